@@ -1,0 +1,26 @@
+cmake_minimum_required(VERSION 3.22)
+project(halyard VERSION 0.1.0 LANGUAGES C CXX)
+
+option(HALYARD_TESTS "Build the tests" ON)
+option(HALYARD_WERROR "Treat warnings as errors" OFF)
+set(HALYARD_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+
+include(GNUInstallDirs)
+include(cmake/Flags.cmake)
+include(cmake/Rooms.cmake)
+
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+
+add_subdirectory(src)
+foreach(part tools bindings examples bench)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/${part}/CMakeLists.txt)
+    add_subdirectory(${part})
+  endif()
+endforeach()
+if(HALYARD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

@@ -1,0 +1,41 @@
+# The front door. CMake does the work; see CONTRIBUTING.md.
+BUILD ?= build
+PREFIX ?= /usr/local
+JOBS ?= $(shell nproc)
+CMAKE_FLAGS ?=
+CTEST_FLAGS ?=
+SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
+
+.PHONY: all setup demo test install format check-format tidy clean
+
+all: setup
+	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
+	@cmake --build $(BUILD) -j $(JOBS)
+
+setup:
+	@scripts/install-packages build
+
+demo: all
+	@$(BUILD)/bin/halyard bench halo -n 8
+
+test:
+	@scripts/install-packages build test
+	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=ON $(CMAKE_FLAGS) >/dev/null
+	@cmake --build $(BUILD) -j $(JOBS)
+	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+
+install: all
+	@cmake --install $(BUILD) --prefix $(PREFIX)
+
+format:
+	@clang-format -i $(SOURCES)
+
+check-format:
+	@clang-format --dry-run --Werror $(SOURCES)
+
+tidy:
+	@run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) -extra-arg=-Wno-unknown-warning-option \
+	  '$(CURDIR)/(src|tools|examples)/.*\.cc?$$' >$(BUILD)/tidy.log 2>&1 || { grep -A3 'error:' $(BUILD)/tidy.log; false; }
+
+clean:
+	rm -rf build build-*

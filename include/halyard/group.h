@@ -1,0 +1,69 @@
+/* Groups of ranks, their collective calls, and recovery.
+ *
+ * Members make a group's collective calls in the same order, one at a time. Different groups are independent, and may
+ * be used from different threads at once. A "member" is a position in the group; a "rank" is always a rank of the job.
+ */
+#ifndef HALYARD_GROUP_H
+#define HALYARD_GROUP_H
+
+#include "halyard/status.h"
+
+HALYARD_BEGIN
+
+typedef struct halyard_group_s* halyard_group;
+#define HALYARD_WORLD ((halyard_group)0)
+
+/* Collective over `ranks` alone, which each of them lists in the same order. Groups with the same list are told apart
+ * by `tag`, and those with the same tag too by the order in which they are made. */
+HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
+HALYARD_API halyard_status halyard_group_destroy(halyard_group group);
+
+HALYARD_API halyard_status halyard_group_size(halyard_group group, int* members);
+/* The caller's position. */
+HALYARD_API halyard_status halyard_group_member(halyard_group group, int* member);
+HALYARD_API halyard_status halyard_group_rank_of(halyard_group group, int member, int* rank);
+
+/* Returns once every member has entered. It completes no writes. */
+HALYARD_API halyard_status halyard_sync(halyard_group group);
+/* Completes the default context's operations with the group's members, then syncs. */
+HALYARD_API halyard_status halyard_barrier(halyard_group group);
+
+/* These take any local memory, and logarithmically many steps. `root` is a member. */
+HALYARD_API halyard_status halyard_broadcast(halyard_group group, void* data, size_t bytes, int root);
+HALYARD_API halyard_status halyard_allgather(halyard_group group, const void* mine, void* all, size_t bytes);
+
+/* Folds `count` elements of `from` into those of `into`. It must be associative and commutative. */
+typedef void (*halyard_combine)(void* into, const void* from, size_t count, void* argument);
+
+/* Every member gets the same bits. `result` may equal `mine`. */
+HALYARD_API halyard_status halyard_allreduce_with(halyard_group group, const void* mine, void* result, size_t count,
+                                                  size_t element_bytes, halyard_combine combine, void* argument);
+
+typedef enum halyard_datatype {
+  HALYARD_INT32 = 0,
+  HALYARD_UINT32,
+  HALYARD_INT64,
+  HALYARD_UINT64,
+  HALYARD_FLOAT,
+  HALYARD_DOUBLE
+} halyard_datatype;
+typedef enum halyard_reduction { HALYARD_SUM = 0, HALYARD_MIN, HALYARD_MAX } halyard_reduction;
+
+HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mine, void* result, size_t count,
+                                             halyard_datatype type, halyard_reduction reduction);
+
+/* Brings the group back after a failure. Collective, replacements included; entering it fails every other wait in the
+ * group. When it returns HALYARD_OK the replacements are in, every earlier write among the survivors has landed,
+ * nothing from before can land any more, and the group's halo objects and collectives are reset. Reset your own
+ * counters, then pass a barrier before any put.
+ *
+ * On HALYARD_PEER_FAILED another member has failed meanwhile: call it again, unless halyard_is_out says that this
+ * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline. */
+HALYARD_API halyard_status halyard_recover(halyard_group group);
+
+/* Whether the job has given up on this process, or this process on the job. One that is out can only exit. */
+HALYARD_API halyard_status halyard_is_out(int* out);
+
+HALYARD_END
+
+#endif

@@ -1,0 +1,52 @@
+/* Joining and leaving the job, and asking about it. */
+#ifndef HALYARD_JOB_H
+#define HALYARD_JOB_H
+
+#include "halyard/status.h"
+
+HALYARD_BEGIN
+
+/* Gathers `bytes` from every rank into `all`, in rank order, as MPI_Allgather does. Returns 0 on success. */
+typedef int (*halyard_allgather_callback)(const void* mine, void* all, size_t bytes, void* argument);
+
+/* Zero it, set `size`, then set what you need. */
+typedef struct halyard_init_options {
+  size_t size;       /* sizeof(halyard_init_options) */
+  size_t heap_bytes; /* overrides HALYARD_HEAP_SIZE */
+  /* With a callback, the caller says who is in the job and no launcher is consulted. */
+  halyard_allgather_callback allgather;
+  void* allgather_argument;
+  int rank;
+  int ranks;
+} halyard_init_options;
+
+/* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the
+ * predecessor. `options` may be NULL. */
+HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
+
+/* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever
+ * the status. No other thread may be inside a call. */
+HALYARD_API halyard_status halyard_finalize(void);
+
+/* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. */
+HALYARD_API halyard_status halyard_abort(int exit_status);
+
+HALYARD_API halyard_status halyard_rank(int* rank);
+HALYARD_API halyard_status halyard_size(int* ranks);
+
+/* 0 in a process that started with the job, and higher in each replacement. A replacement repeats its predecessor's
+ * allocations, groups and halo objects, which then need nobody else, and calls halyard_recover. */
+HALYARD_API halyard_status halyard_incarnation(uint32_t* incarnation);
+
+/* The host that `rank` runs on. Hosts are numbered from 0. */
+HALYARD_API halyard_status halyard_host_of(int rank, int* host);
+
+/* Opens the paths to these ranks under the start-up deadline, and keeps them warm. Never required. */
+HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);
+
+/* Reads one of this process's counters, such as "retransmits". `halyard info` lists them. */
+HALYARD_API halyard_status halyard_counter(const char* name, uint64_t* value);
+
+HALYARD_END
+
+#endif

@@ -1,0 +1,68 @@
+/* Waiting for words in this process's symmetric memory. A long wait sleeps. */
+#ifndef HALYARD_WAIT_H
+#define HALYARD_WAIT_H
+
+#include "halyard/group.h"
+#include "halyard/status.h"
+
+HALYARD_BEGIN
+
+typedef enum halyard_compare {
+  HALYARD_EQ = 0,
+  HALYARD_NE,
+  HALYARD_GT,
+  HALYARD_GE,
+  HALYARD_LT,
+  HALYARD_LE
+} halyard_compare;
+
+typedef enum halyard_word_type {
+  HALYARD_WORD_U64 = 0,
+  HALYARD_WORD_I64,
+  HALYARD_WORD_U32,
+  HALYARD_WORD_I32,
+  HALYARD_WORD_U16,
+  HALYARD_WORD_I16
+} halyard_word_type;
+
+/* "*word compare value", with both sides read as `type`. */
+typedef struct halyard_condition {
+  const void* word;
+  uint64_t value;
+  halyard_compare compare;
+  halyard_word_type type;
+} halyard_condition;
+
+/* Zero it, set `size`, then set what you need. NULL options mean: depend on every rank, and never time out.
+ * A wait or test returns HALYARD_PEER_FAILED if a rank that it depends on has failed, even if its condition holds. */
+typedef struct halyard_wait_options {
+  size_t size;      /* sizeof(halyard_wait_options) */
+  const int* ranks; /* if not NULL, the wait depends on these ranks of the job... */
+  size_t rank_count;
+  halyard_group group; /* ...and otherwise on this group's members */
+  uint64_t timeout_ns; /* 0 for none; tests ignore it */
+} halyard_wait_options;
+
+/* Waits for a signal word. `seen`, which may be NULL, gets the value that satisfied the comparison. */
+HALYARD_API halyard_status halyard_wait(const uint64_t* signal, halyard_compare compare, uint64_t value,
+                                        const halyard_wait_options* options, uint64_t* seen);
+
+/* Waits until one condition holds, and gives the index of the first that does. */
+HALYARD_API halyard_status halyard_wait_any(const halyard_condition* conditions, size_t count,
+                                            const halyard_wait_options* options, size_t* index);
+
+/* Waits until each condition has been seen to hold. */
+HALYARD_API halyard_status halyard_wait_all(const halyard_condition* conditions, size_t count,
+                                            const halyard_wait_options* options);
+
+/* The same three without waiting. `met` is set to 1 or 0; `seen` is always set, and `index` only when met. */
+HALYARD_API halyard_status halyard_test(const uint64_t* signal, halyard_compare compare, uint64_t value,
+                                        const halyard_wait_options* options, int* met, uint64_t* seen);
+HALYARD_API halyard_status halyard_test_any(const halyard_condition* conditions, size_t count,
+                                            const halyard_wait_options* options, int* met, size_t* index);
+HALYARD_API halyard_status halyard_test_all(const halyard_condition* conditions, size_t count,
+                                            const halyard_wait_options* options, int* met);
+
+HALYARD_END
+
+#endif

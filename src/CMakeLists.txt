@@ -1,0 +1,25 @@
+# Every room but the API goes into one archive, which the shared library, the command and the unit tests link.
+set(inner_rooms ${HALYARD_ROOMS})
+list(REMOVE_ITEM inner_rooms api)
+list(TRANSFORM inner_rooms APPEND "/*.cc")
+file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_rooms})
+
+add_library(halyard_rooms STATIC ${inner_sources})
+target_include_directories(halyard_rooms PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
+target_compile_definitions(halyard_rooms PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
+target_link_libraries(halyard_rooms PUBLIC fmt::fmt-header-only PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
+
+file(GLOB api_sources CONFIGURE_DEPENDS api/*.cc)
+add_library(halyard SHARED ${api_sources})
+target_link_libraries(halyard PRIVATE halyard_rooms)
+target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
+set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+
+install(TARGETS halyard EXPORT halyard)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
+
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/shmem/CMakeLists.txt)
+  add_subdirectory(shmem)
+endif()

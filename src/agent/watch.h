@@ -1,0 +1,70 @@
+// Runs membership for this process, on a thread and a datagram socket of its own, so that a heartbeat never queues
+// behind data or waits for the agent's lock.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/card.h"
+#include "base/counters.h"
+#include "base/error.h"
+#include "base/handles.h"
+#include "base/settings.h"
+#include "bootstrap/bootstrap.h"
+
+namespace halyard {
+
+// "`author` has entered round `round` of `topic`." For each topic, the highest round reaches every process.
+struct Notice {
+  uint64_t topic = 0;
+  uint64_t round = 0;
+  Identity author;
+};
+
+class Watch {
+ public:
+  // Called on the watch's thread, one at a time, with no lock held.
+  class Listener {
+   public:
+    // Another process has failed or left. Returns once nothing more from it, or from an earlier incarnation of its
+    // rank, can land here, which takes a fraction of a second at worst.
+    virtual void on_verdict(const Verdict& verdict) = 0;
+    // `rank` has a living replacement. Its predecessor's verdict always comes first.
+    virtual void on_joined(Rank rank, const Card& card) = 0;
+    // This process is out. `reason` is what its calls report from now on. Nothing follows it.
+    virtual void on_out(const Verdict& reason) = 0;
+    virtual void on_notice(const Notice& notice) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // `socket` is bound to `mine.datagram_port`. The references outlive the watch.
+  Watch(const Settings& settings, const Job& job, const Card& mine, Fd socket, Counters& counters, Listener& listener);
+  ~Watch();
+
+  // Returns this process's incarnation, once its fixed watchers answer. A replacement first learns the membership,
+  // which the listener hears as verdicts and joins, and returns when every living process has fenced its predecessor.
+  Incarnation join(Time deadline);
+
+  // The rest never block for long, and may be called with the agent's lock held.
+
+  // Watches a peer that there is traffic with: for a few seconds, or for good if `lasting`. If it has never been heard
+  // from, its silence does not count before `patient_until`.
+  void engage(Identity peer, bool lasting, Time patient_until);
+  // A frame came from `peer` at `when`, which is a sign of life.
+  void heard(Identity peer, Time when);
+  // No path to `peer` has carried anything since `since`, though one was needed all that time. Repeated about ten times
+  // a second while that holds, from half the failure timeout on. It counts even if heartbeats get through.
+  void stalled(Identity peer, Time since);
+  void proclaim(const Notice& notice);
+
+  // Tells the job that this process has passed the final barrier, and lingers briefly until that has been heard.
+  void leave();
+
+ private:
+  class Running;
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,50 @@
+#include <array>
+#include <new>
+#include <string>
+
+#include "api/boundary.h"
+
+namespace halyard {
+namespace {
+
+struct LastError {
+  halyard_error error{HALYARD_OK, HALYARD_CAUSE_NONE, kNoRank, 0, "no error"};
+  std::array<char, 512> text{};
+};
+
+thread_local LastError last;
+
+halyard_status record(halyard_status status, std::string_view message, const Verdict& verdict = {}) {
+  last.text[message.copy(last.text.data(), last.text.size() - 1)] = '\0';
+  last.error = {status, verdict.cause, verdict.process.rank, verdict.process.incarnation, last.text.data()};
+  return status;
+}
+
+}  // namespace
+
+halyard_status record_current_exception() noexcept {
+  try {
+    throw;
+  } catch (const Error& error) {
+    return record(error.status(), error.what(), error.verdict());
+  } catch (const std::bad_alloc&) {
+    return record(HALYARD_NO_RESOURCES, "this process is out of memory");
+  } catch (const std::system_error& error) {
+    return record(HALYARD_NO_RESOURCES, error.what());
+  } catch (const std::exception& error) {
+    return record(HALYARD_INTERNAL_ERROR, error.what());
+  }
+}
+
+}  // namespace halyard
+
+const halyard_error* halyard_last_error() { return &halyard::last.error; }
+
+const char* halyard_status_name(halyard_status status) {
+  static constexpr std::array kNames{"ok",          "peer failed",   "timed out",      "invalid argument",
+                                     "heap full",   "no resources",  "ranks disagree", "bad setting",
+                                     "not started", "launch failed", "internal error"};
+  return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "unknown status";
+}
+
+const char* halyard_version() { return HALYARD_VERSION; }

@@ -1,0 +1,60 @@
+// The counters that every process keeps, always. One table gives their storage, names and help.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <string_view>
+
+namespace halyard {
+
+#define HALYARD_COUNTERS(X)                                                     \
+  X(direct_writes, "puts and atomics stored straight into a heap on this host") \
+  X(direct_bytes, "bytes that those stored")                                    \
+  X(fragments_sent, "fragments sent for the first time")                        \
+  X(bytes_sent, "payload bytes in those")                                       \
+  X(fragments_received, "fragments applied here")                               \
+  X(bytes_received, "payload bytes in those")                                   \
+  X(retransmits, "fragments sent again, because they were lost or late")        \
+  X(retransmitted_bytes, "payload bytes in those")                              \
+  X(hedges, "retransmits of fragments that were only late")                     \
+  X(duplicates, "copies of fragments that had already arrived")                 \
+  X(parked, "fragments that waited here for earlier ones")                      \
+  X(probes, "probes sent after a fragment")                                     \
+  X(acks, "acknowledgements that travelled alone")                              \
+  X(paths_opened, "paths that completed their handshake")                       \
+  X(paths_closed, "paths that broke or were closed")                            \
+  X(rejected, "connections and frames refused as unproven or malformed")        \
+  X(window_stalls, "calls that waited for room in a send window")               \
+  X(waits, "waits that were not satisfied at once")                             \
+  X(sleeps, "times that a wait went to sleep")                                  \
+  X(waited_ns, "time spent in waits, apart from the very short ones")           \
+  X(verdicts, "failures that this process has learnt of")
+
+// Adding is a plain load and store, so that it costs the fast path nothing. Threads that race can lose a count.
+class Counter {
+ public:
+  void add(uint64_t amount = 1) { value_.store(get() + amount, std::memory_order_relaxed); }
+  uint64_t get() const { return value_.load(std::memory_order_relaxed); }
+
+ private:
+  std::atomic<uint64_t> value_{0};
+};
+
+struct Counters {
+#define HALYARD_FIELD(name, help) Counter name;
+  HALYARD_COUNTERS(HALYARD_FIELD)
+#undef HALYARD_FIELD
+};
+
+struct CounterInfo {
+  std::string_view name;
+  std::string_view help;
+  Counter Counters::*field;
+};
+
+#define HALYARD_ROW(name, help) CounterInfo{#name, help, &Counters::name},
+inline constexpr std::array kCounterTable{HALYARD_COUNTERS(HALYARD_ROW)};
+#undef HALYARD_ROW
+
+}  // namespace halyard

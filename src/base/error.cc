@@ -1,0 +1,55 @@
+#include "base/error.h"
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <system_error>
+
+namespace halyard {
+
+std::string_view describe(halyard_cause cause) {
+  switch (cause) {
+    case HALYARD_CAUSE_EXITED:
+      return "exited";
+    case HALYARD_CAUSE_SILENT:
+      return "went silent";
+    case HALYARD_CAUSE_PAUSED:
+      return "was paused for too long";
+    case HALYARD_CAUSE_UNREACHABLE:
+      return "was evicted because another rank could not reach it";
+    case HALYARD_CAUSE_NO_MAJORITY:
+      return "is silent, and this process cannot reach a majority of the job";
+    case HALYARD_CAUSE_LEFT:
+      return "has left the job";
+    case HALYARD_CAUSE_RECOVERING:
+      return "is recovering the group";
+    case HALYARD_CAUSE_NONE:
+      break;
+  }
+  return "failed";
+}
+
+Error::Error(const Verdict& verdict)
+    : std::runtime_error(fmt::format("peer failed: rank {} (incarnation {}) {}", verdict.process.rank,
+                                     verdict.process.incarnation, describe(verdict.cause))),
+      status_(HALYARD_PEER_FAILED),
+      verdict_(verdict) {}
+
+void throw_formatted(halyard_status status, fmt::string_view format, fmt::format_args arguments) {
+  throw Error(status, fmt::vformat(format, arguments));
+}
+
+void fail_errno(std::string_view doing) {
+  const int code = errno;
+  const char* cure = code == EMFILE ? "; raise the limit with ulimit -n" : "";
+  fail(HALYARD_NO_RESOURCES, "cannot {}: {}{}", doing, std::generic_category().message(code), cure);
+}
+
+void broken_invariant(const char* condition, const char* file, int line) {
+  std::fprintf(stderr, "halyard: bug: %s does not hold at %s:%d\n", condition, file, line);
+  std::abort();
+}
+
+}  // namespace halyard

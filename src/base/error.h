@@ -1,0 +1,56 @@
+// Inside the library a failure is an exception. The API turns it into a status, so none ever reaches a user.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "halyard/status.h"
+
+namespace halyard {
+
+// "This process has failed." Verdicts are never withdrawn.
+struct Verdict {
+  Identity process;
+  halyard_cause cause = HALYARD_CAUSE_NONE;
+
+  bool operator==(const Verdict&) const = default;
+};
+
+class Error : public std::runtime_error {
+ public:
+  Error(halyard_status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  explicit Error(const Verdict& verdict);  // peer failed
+
+  halyard_status status() const { return status_; }
+  const Verdict& verdict() const { return verdict_; }
+
+ private:
+  halyard_status status_;
+  Verdict verdict_;
+};
+
+// Completes "rank 3 ...", as in "exited".
+std::string_view describe(halyard_cause cause);
+
+[[noreturn]] void throw_formatted(halyard_status status, fmt::string_view format, fmt::format_args arguments);
+
+template <typename... Arguments>
+[[noreturn, gnu::cold]] void fail(halyard_status status, fmt::format_string<const Arguments&...> format,
+                                  const Arguments&... arguments) {
+  throw_formatted(status, format, fmt::make_format_args(arguments...));
+}
+
+// Reports errno after a failed system call. `doing` completes "cannot ...".
+[[noreturn]] void fail_errno(std::string_view doing);
+
+[[noreturn]] void broken_invariant(const char* condition, const char* file, int line);
+
+}  // namespace halyard
+
+// For our own bugs only, and on in every build.
+#define HALYARD_ASSERT(condition) \
+  (__builtin_expect(!!(condition), 1) ? void() : ::halyard::broken_invariant(#condition, __FILE__, __LINE__))

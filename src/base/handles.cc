@@ -1,0 +1,74 @@
+#include "base/handles.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdint>
+
+#include "base/error.h"
+
+namespace halyard {
+
+Fd::~Fd() {
+  if (descriptor_ >= 0) close(descriptor_);
+}
+
+Fd Fd::checked(long result, const char* doing) {
+  if (result < 0) fail_errno(doing);
+  return Fd(static_cast<int>(result));
+}
+
+Fd make_memory_file(const char* name, size_t bytes) {
+  Fd file = Fd::checked(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory");
+  if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) fail_errno("size shared memory");
+  fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW);
+  return file;
+}
+
+Mapping::Mapping(const Fd& file, Access access, size_t alignment) {
+  struct stat facts {};
+  if (fstat(file.get(), &facts) != 0) fail_errno("measure shared memory");
+  const auto size = static_cast<size_t>(facts.st_size);
+  const size_t pages = round_up(size, getpagesize());
+
+  void* room = mmap(nullptr, pages + alignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (room == MAP_FAILED) fail_errno("reserve addresses for shared memory");
+  const auto start = reinterpret_cast<uintptr_t>(room);
+  const size_t before = alignment ? round_up(start, alignment) - start : 0;
+  std::byte* place = static_cast<std::byte*>(room) + before;
+  if (before) munmap(room, before);
+  if (alignment > before) munmap(place + pages, alignment - before);
+
+  const int protection = access == Access::kRead ? PROT_READ : PROT_READ | PROT_WRITE;
+  if (mmap(place, size, protection, MAP_SHARED | MAP_FIXED, file.get(), 0) == MAP_FAILED) {
+    munmap(place, pages);
+    fail_errno("map shared memory");
+  }
+  bytes_ = {place, size};
+}
+
+Mapping::~Mapping() {
+  if (bytes_.data()) munmap(bytes_.data(), bytes_.size());
+}
+
+std::jthread start_thread(const char* name, std::function<void()> body) {
+  struct BlockSignals {  // a new thread inherits its maker's mask
+    sigset_t before{};
+    BlockSignals() {
+      sigset_t all;
+      sigfillset(&all);
+      pthread_sigmask(SIG_SETMASK, &all, &before);
+    }
+    ~BlockSignals() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
+  } blocked;
+  return std::jthread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    body();
+  });
+}
+
+}  // namespace halyard

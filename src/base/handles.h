@@ -1,0 +1,60 @@
+// Owners of descriptors, mappings and threads.
+#pragma once
+
+#include <functional>
+#include <thread>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace halyard {
+
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int descriptor) : descriptor_(descriptor) {}
+  Fd(Fd&& other) noexcept : descriptor_(std::exchange(other.descriptor_, -1)) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(descriptor_, other.descriptor_);
+    return *this;
+  }
+  ~Fd();
+
+  // Takes the result of a system call, and throws if it failed. `doing` completes "cannot ...".
+  static Fd checked(long result, const char* doing);
+
+  int get() const { return descriptor_; }
+  explicit operator bool() const { return descriptor_ >= 0; }
+
+ private:
+  int descriptor_ = -1;
+};
+
+// A sparse file in memory whose size is sealed, so that no sharer can make the others fault.
+Fd make_memory_file(const char* name, size_t bytes);
+
+class Mapping {
+ public:
+  enum class Access { kRead, kReadWrite };
+
+  Mapping() = default;
+  // Maps all of `file`, shared, at a multiple of `alignment`.
+  Mapping(const Fd& file, Access access, size_t alignment = 0);
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping();
+
+  std::byte* data() const { return bytes_.data(); }
+  size_t size() const { return bytes_.size(); }
+
+ private:
+  ByteSpan bytes_;
+};
+
+// Starts a thread that takes none of the program's signals.
+std::jthread start_thread(const char* name, std::function<void()> body);
+
+}  // namespace halyard

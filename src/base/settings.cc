@@ -1,0 +1,128 @@
+#include "base/settings.h"
+
+#include <unistd.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "base/text.h"
+
+namespace halyard {
+namespace {
+
+using Text = std::string_view;
+
+std::pair<Text, Text> split_at(Text text, char separator) {
+  const size_t at = text.find(separator);
+  if (at == Text::npos) return {text, {}};
+  return {text.substr(0, at), text.substr(at + 1)};
+}
+
+void parse_paths(Settings& settings, Text text) {
+  settings.use_shm = settings.use_tcp = false;
+  for (const Text kind : split(text, ',')) {
+    if (kind != "shm" && kind != "tcp") fail(HALYARD_BAD_SETTING, "'{}' is neither shm nor tcp", kind);
+    (kind == "shm" ? settings.use_shm : settings.use_tcp) = true;
+  }
+}
+
+void parse_interfaces(Settings& settings, Text text) {
+  const auto names = split(text, ',');
+  settings.interfaces = {names.begin(), names.end()};
+}
+
+void parse_ports(Settings& settings, Text text) {
+  if (text == "any") return;
+  const auto [first, last] = split_at(text, '-');
+  settings.ports.first = parse_integer(first, 1, UINT16_MAX);
+  settings.ports.last = parse_integer(last.empty() ? first : last, settings.ports.first, UINT16_MAX);
+}
+
+void parse_impairment(Settings& settings, Text text) {
+  static constexpr std::array<Text, 6> kKeys{"drop", "dup", "reset", "delay", "jitter", "seed"};
+  Impairment& impairment = settings.impairment;
+  for (const Text item : split(text, ',')) {
+    const auto [key, value] = split_at(item, '=');
+    if (key == "drop")
+      impairment.drop = parse_probability(value);
+    else if (key == "dup")
+      impairment.duplicate = parse_probability(value);
+    else if (key == "reset")
+      impairment.reset = parse_probability(value);
+    else if (key == "delay")
+      impairment.delay = parse_duration(value);
+    else if (key == "jitter")
+      impairment.jitter = parse_duration(value);
+    else if (key == "seed")
+      impairment.seed = parse_integer(value, 0, UINT64_MAX);
+    else
+      fail(HALYARD_BAD_SETTING, "'{}' is not an impairment{}", key, suggestion(key, kKeys));
+  }
+}
+
+constexpr SettingInfo kTable[] = {
+    {"HALYARD_PATHS", "shm,tcp", "which kinds of path may be used; tcp alone sends same-host traffic through TCP too",
+     parse_paths},
+    {"HALYARD_TCP_PATHS", "2", "TCP paths kept open to each peer; there is at least one for each interface",
+     [](Settings& s, Text text) { s.tcp_paths = parse_integer(text, 1, 4); }},
+    {"HALYARD_SHORT_RTO", "on", "shorten TCP's minimum retransmit timeout, on kernels that allow it",
+     [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
+    {"HALYARD_INTERFACES", "",
+     "names or CIDR blocks of the interfaces to use; by default, the one that reaches the rendezvous",
+     parse_interfaces},
+    {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
+    {"HALYARD_IMPAIR", "",
+     "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7",
+     parse_impairment},
+    {"HALYARD_HEAP_SIZE", "8GiB", "the size of the symmetric heap; only the pages that are touched cost memory",
+     [](Settings& s, Text text) { s.heap_bytes = parse_size(text); }},
+    {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
+     [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
+    {"HALYARD_FIRST_CONTACT_TIMEOUT", "0",
+     "if longer than the failure timeout, how long a peer that no set-up call connected may take to answer at first",
+     [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
+    {"HALYARD_STARTUP_TIMEOUT", "60s",
+     "the deadline for start-up, for opening paths in set-up calls, and for a replacement to come",
+     [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
+    {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
+     [](Settings& s, Text text) { s.secret = text; }},
+    {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
+};
+
+void assign(Settings& settings, Text name, Text value) {
+  std::vector<Text> names;
+  for (const SettingInfo& setting : kTable) {
+    names.push_back(setting.name);
+    if (setting.name != name) continue;
+    try {
+      if (setting.parse && !value.empty()) setting.parse(settings, value);
+      return;
+    } catch (const Error& error) {
+      fail(HALYARD_BAD_SETTING, "{}: {}", name, error.what());
+    }
+  }
+  fail(HALYARD_BAD_SETTING, "{} is not a setting{}", name, suggestion(name, names));
+}
+
+}  // namespace
+
+std::span<const SettingInfo> setting_table() { return kTable; }
+
+Settings Settings::parse(std::span<const Text> variables) {
+  Settings settings;
+  for (const SettingInfo& setting : kTable) assign(settings, setting.name, setting.fallback);
+  for (const Text variable : variables) {
+    const auto [name, value] = split_at(variable, '=');
+    if (name.starts_with("HALYARD_")) assign(settings, name, value);
+  }
+  return settings;
+}
+
+Settings Settings::from_environment() {
+  std::vector<Text> variables;
+  for (char** variable = environ; *variable; ++variable) variables.emplace_back(*variable);
+  return parse(variables);
+}
+
+}  // namespace halyard

@@ -1,0 +1,59 @@
+// Every HALYARD_* variable. One table in settings.cc gives their parsing, defaults and help.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace halyard {
+
+// What HALYARD_IMPAIR does to each frame. The first three are probabilities.
+struct Impairment {
+  double drop = 0;
+  double duplicate = 0;
+  double reset = 0;
+  Duration delay{};
+  Duration jitter{};
+  uint64_t seed = 0;
+
+  bool any() const { return drop > 0 || duplicate > 0 || reset > 0 || delay + jitter > Duration::zero(); }
+};
+
+struct PortRange {
+  uint16_t first = 0;  // 0 lets the kernel choose
+  uint16_t last = 0;
+};
+
+struct Settings {
+  bool use_shm{};
+  bool use_tcp{};
+  size_t tcp_paths{};
+  bool short_rto{};
+  std::vector<std::string> interfaces;
+  PortRange ports;
+  Impairment impairment;
+  size_t heap_bytes{};
+  Duration failure_timeout{};  // zero when silence is never a failure
+  Duration first_contact_timeout{};
+  Duration startup_timeout{};
+  std::string secret;
+
+  // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value or an unknown HALYARD_* name.
+  static Settings parse(std::span<const std::string_view> variables = {});
+  static Settings from_environment();
+};
+
+struct SettingInfo {
+  std::string_view name;
+  std::string_view fallback;
+  std::string_view help;
+  void (*parse)(Settings&, std::string_view);  // null for a variable that another room reads
+};
+
+std::span<const SettingInfo> setting_table();
+
+}  // namespace halyard

@@ -1,0 +1,26 @@
+// Time. The protocol rooms take a `Time` as an argument and never call `now`.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <ctime>
+
+namespace halyard {
+
+using namespace std::chrono_literals;
+
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
+
+constexpr Time kNever = Time::max();
+
+inline Time now() { return std::chrono::steady_clock::now(); }
+
+inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+inline timespec to_timespec(Duration span) {
+  const auto nanoseconds = std::max(span, Duration::zero()).count();
+  return {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000};
+}
+
+}  // namespace halyard

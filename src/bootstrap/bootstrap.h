@@ -1,0 +1,52 @@
+// How a process finds its job.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/card.h"
+#include "base/error.h"
+#include "base/settings.h"
+#include "halyard/job.h"
+#include "path/secret.h"
+
+namespace halyard {
+
+// What a process knows once it has swapped cards with the others.
+struct Job {
+  JobId id = 0;
+  Rank rank = 0;
+  Secret secret;
+  // One card for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of date:
+  // they are only where it starts to look for the living.
+  std::span<const Card> cards;
+  // The job was already running. Membership then settles this process's incarnation.
+  bool replacement = false;
+  // The predecessor, if this host's launcher saw it exit. Replacing it then needs no majority.
+  std::optional<Incarnation> seen_exit;
+
+  Rank size() const { return static_cast<Rank>(cards.size()); }
+};
+
+class Bootstrap {
+ public:
+  // Chooses the caller's allgather, our launcher, PMIx, PMI-1 or a job of one. `options` may be null.
+  static std::unique_ptr<Bootstrap> open(const Settings& settings, const halyard_init_options* options);
+  virtual ~Bootstrap() = default;
+
+  // Where to listen: only loopback for a job on one host.
+  virtual std::vector<Ipv4> addresses() = 0;
+  // Gives this process's card, whose host and incarnation are ignored, and waits for everyone's.
+  virtual Job exchange(const Card& mine, Time deadline) = 0;
+
+  // News for the launcher. These may be called from any thread, and never throw.
+  virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
+  virtual void report_verdict(const Verdict& /*verdict*/) {}
+  virtual void report_out() {}
+  virtual void report_finalized() {}
+  virtual void abort(int /*exit_status*/) {}
+};
+
+}  // namespace halyard

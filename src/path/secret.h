@@ -1,0 +1,30 @@
+// The job's key, and proofs of knowing it. The cryptography is libsodium's keyed BLAKE2b.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+
+#include "base/bytes.h"
+
+namespace halyard {
+
+using Proof = std::array<std::byte, 16>;
+
+class Secret {
+ public:
+  explicit Secret(std::string_view passphrase);
+
+  // `purpose` keeps a proof made for one protocol, or one side of it, from serving in another.
+  Proof prove(std::string_view purpose, std::initializer_list<ByteView> parts) const;
+  bool verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const;
+
+ private:
+  std::array<unsigned char, 32> key_{};
+};
+
+void fill_random(ByteSpan bytes);
+uint64_t random_word();
+
+}  // namespace halyard

@@ -1,0 +1,25 @@
+find_package(GTest REQUIRED)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
+include_directories(${CMAKE_CURRENT_SOURCE_DIR})
+
+# One GoogleTest program from every .cc file in the calling folder, which may reach inside the library.
+function(halyard_unit_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  target_link_libraries(${name}_test PRIVATE halyard_rooms GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600)
+endfunction()
+
+# Runs COMMAND as a job of RANKS processes on this machine, with the settings in ENV.
+function(halyard_job_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 job "" "RANKS" "ENV;COMMAND")
+  add_test(NAME ${name} COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n ${job_RANKS} -- ${job_COMMAND})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "${job_ENV}" PROCESSORS ${job_RANKS} TIMEOUT 600)
+endfunction()
+
+file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
+foreach(suite ${suites})
+  cmake_path(GET suite PARENT_PATH folder)
+  add_subdirectory(${folder})
+endforeach()
