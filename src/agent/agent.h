@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "agent/watch.h"
 #include "base/function_ref.h"
@@ -77,7 +78,8 @@ class Agent {
   // Completes every context's operations with the chosen ranks that are alive. Failures are no error.
   void drain(FunctionRef<bool(Rank)> chosen);
 
-  // Opens paths under the start-up deadline, and keeps the peers watched and warm.
+  // Opens paths under the start-up deadline, and keeps the peers watched and warm. Like a message, it reaches a
+  // replacement that has not been forgiven yet.
   void connect(std::span<const Rank> ranks);
 
   struct Met {
@@ -97,6 +99,10 @@ class Agent {
   std::optional<Bytes> take_message(Identity from, uint64_t tag);
   void discard_messages(FunctionRef<bool(Identity from, uint64_t tag)> stale);
 
+  // Rises after each verdict, join and notice, and on being put out. It takes no lock.
+  uint64_t news() const;
+  // Every verdict that has been heard, forgiven or not, earliest first.
+  std::vector<Verdict> verdicts() const;
   Standing standing(Rank rank) const;
   // Throws if this process is out, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
   void check(FunctionRef<bool(Rank)> chosen) const;

@@ -40,6 +40,8 @@ class Bootstrap {
   virtual std::vector<Ipv4> addresses() = 0;
   // Gives this process's card, whose host and incarnation are ignored, and waits for everyone's.
   virtual Job exchange(const Card& mine, Time deadline) = 0;
+  // Whether a rank that fails may be replaced. Known once the cards have been swapped.
+  virtual bool replaces_ranks() const { return false; }
 
   // News for the launcher. These may be called from any thread, and never throw.
   virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
