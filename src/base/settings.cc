@@ -85,9 +85,12 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_STARTUP_TIMEOUT", "60s",
      "the deadline for start-up, for opening paths in set-up calls, and for a replacement to come",
      [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
+    {"HALYARD_GRACE", "10s", "how long the launcher lets the survivors of a failure run before it ends them",
+     [](Settings& s, Text text) { s.grace = parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
      [](Settings& s, Text text) { s.secret = text; }},
     {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
+    {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},
 };
 
 void assign(Settings& settings, Text name, Text value) {

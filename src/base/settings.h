@@ -40,6 +40,7 @@ struct Settings {
   Duration failure_timeout{};  // zero when silence is never a failure
   Duration first_contact_timeout{};
   Duration startup_timeout{};
+  Duration grace{};
   std::string secret;
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value or an unknown HALYARD_* name.

@@ -50,4 +50,6 @@ uint64_t random_word() {
   return word;
 }
 
+std::string random_passphrase() { return fmt::format("{:016x}{:016x}", random_word(), random_word()); }
+
 }  // namespace halyard

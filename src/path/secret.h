@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <initializer_list>
+#include <string>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -26,5 +27,6 @@ class Secret {
 
 void fill_random(ByteSpan bytes);
 uint64_t random_word();
+std::string random_passphrase();
 
 }  // namespace halyard

@@ -1,0 +1,49 @@
+// What a rank and `halyard run` say to each other, over the packet socket that the rank inherits.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/card.h"
+#include "base/error.h"
+#include "base/handles.h"
+
+namespace halyard {
+
+// From a rank to its launcher.
+struct Report {
+  enum class Kind : uint32_t {
+    kCard = 1,  // `card` is mine, and I wait for an Admission
+    kOverdue,   // my start-up deadline has passed: say who is missing
+    kJoined,    // `rank` is now `card`
+    kVerdict,   // `verdict`
+    kOut,
+    kFinalized,
+    kAbort,  // `exit_status`
+  };
+
+  Kind kind{};
+  Rank rank = kNoRank;
+  Card card;
+  Verdict verdict;
+  int32_t exit_status = 0;
+};
+
+// The launcher's answer to a card. With HALYARD_OK it carries a descriptor: the sealed table of every rank's card.
+struct Admission {
+  halyard_status status = HALYARD_OK;
+  Rank rank = kNoRank;
+  JobId job = 0;
+  uint16_t replaces_ranks = 0;
+  uint8_t replacement = 0;
+  uint8_t saw_exit = 0;
+  Incarnation seen_exit = 0;       // if `saw_exit`
+  Verdict verdict;                 // with HALYARD_PEER_FAILED
+  std::array<char, 244> reason{};  // with any other failure; ends in a zero
+};
+
+// Neither blocks. Each returns whether one whole packet went or came.
+bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment = nullptr);
+bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment);
+
+}  // namespace halyard

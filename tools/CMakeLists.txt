@@ -1,0 +1,17 @@
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET hwloc)
+
+# The launcher is an archive of its own, so that the tests can reach inside it.
+file(GLOB_RECURSE launch_sources CONFIGURE_DEPENDS halyard/launch/*.cc)
+add_library(halyard_launch STATIC ${launch_sources})
+target_include_directories(halyard_launch PUBLIC halyard)
+target_link_libraries(halyard_launch PUBLIC halyard_rooms PRIVATE PkgConfig::hwloc)
+
+file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS halyard/*.cc)
+list(REMOVE_ITEM command_sources ${launch_sources})
+add_executable(halyard_command ${command_sources})
+set_target_properties(halyard_command PROPERTIES OUTPUT_NAME halyard)
+target_link_libraries(halyard_command PRIVATE halyard halyard_launch CLI11::CLI11 nlohmann_json::nlohmann_json)
+
+install(TARGETS halyard_command)

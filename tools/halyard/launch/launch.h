@@ -1,0 +1,52 @@
+// Launching this host's part of a job.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace halyard {
+
+// Consecutive ranks.
+struct Block {
+  Rank first = 0;
+  Rank count = 0;
+
+  Rank end() const { return first + count; }
+  bool holds(Rank rank) const { return rank >= first && rank < end(); }
+};
+
+struct JobOptions {
+  Rank ranks = 0;  // in the whole job
+  HostIndex hosts = 1;
+  HostIndex host_index = 0;
+  std::string rendezvous;  // ADDR:PORT, or several with commas between
+  unsigned restarts = 0;
+  bool bind = false;
+
+  // Where the ranks do not divide evenly, the first hosts take one more each.
+  Block block_of(HostIndex host) const;
+  HostIndex host_of(Rank rank) const;
+};
+
+enum class Stream { kOut = 1, kError = 2 };
+
+// All are optional, are called on the thread that called `launch`, and must not block.
+struct LaunchHooks {
+  std::function<void(Rank, pid_t)> on_start;  // of a replacement too
+  std::function<void(Rank, pid_t, int wait_status)> on_exit;
+  // One line of a rank's output, without its newline. Returns true to keep it from being printed.
+  std::function<bool(Rank, Stream, std::string_view)> on_line;
+};
+
+// Runs `command` as each of this host's ranks, and returns the job's exit status once nothing is left of them. Throws
+// if the options or the settings are wrong. While it runs it owns the process's signals and reaps the calling thread's
+// children, so a process may have only one launch at a time.
+int launch(const JobOptions& options, const std::vector<std::string>& command, const LaunchHooks& hooks = {});
+
+}  // namespace halyard

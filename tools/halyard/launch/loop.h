@@ -1,0 +1,69 @@
+// The launcher's event loop. A handler may destroy any Interest or Timer, its own included.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <unordered_map>
+
+#include "base/handles.h"
+#include "base/time.h"
+
+namespace halyard {
+
+class Loop {
+ public:
+  using Handler = std::function<void()>;
+
+  Loop();
+  // Waits until something is ready or due, or until `limit`, and runs the handlers.
+  void turn(Time limit = kNever);
+  // Readable while any descriptor is ready, so that one loop can sit inside another.
+  int descriptor() const { return epoll_.get(); }
+
+ private:
+  friend class Interest;
+  friend class Timer;
+
+  Fd epoll_;
+  uint64_t next_id_ = 0;
+  std::unordered_map<uint64_t, Handler> handlers_;
+  std::map<std::pair<Time, uint64_t>, Handler> timers_;
+};
+
+// Calls a handler whenever a descriptor is ready. It must be destroyed before the descriptor is closed.
+class Interest {
+ public:
+  Interest(Loop& loop, int descriptor, Loop::Handler handler);
+  Interest(const Interest&) = delete;
+  ~Interest();
+
+  // At first, EPOLLIN.
+  void await(uint32_t events);
+
+ private:
+  Loop& loop_;
+  int descriptor_;
+  uint64_t id_;
+  uint32_t events_ = EPOLLIN;
+};
+
+class Timer {
+ public:
+  explicit Timer(Loop& loop) : loop_(loop), key_(kNever, loop.next_id_++) {}
+  Timer(const Timer&) = delete;
+  ~Timer() { cancel(); }
+
+  // Replaces whatever was set before.
+  void set(Duration delay, Loop::Handler handler);
+  void cancel() { loop_.timers_.erase(key_); }
+  bool pending() const { return loop_.timers_.contains(key_); }
+
+ private:
+  Loop& loop_;
+  std::pair<Time, uint64_t> key_;
+};
+
+}  // namespace halyard

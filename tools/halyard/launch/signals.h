@@ -1,0 +1,30 @@
+// Turns the signals that a launcher gets into calls from its loop, whichever thread they land on.
+#pragma once
+
+#include <array>
+#include <csignal>
+#include <functional>
+
+#include "launch/loop.h"
+#include "launch/pipes.h"
+
+namespace halyard {
+
+class Signals {
+ public:
+  static constexpr std::array kCaught{SIGCHLD, SIGINT,  SIGTERM, SIGHUP,  SIGQUIT,
+                                      SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGPIPE};
+
+  Signals(Loop& loop, std::function<void(int)> handler);
+  ~Signals();
+
+ private:
+  void deliver();
+
+  std::function<void(int)> handler_;
+  Pipe bell_{O_NONBLOCK};
+  Interest interest_;
+  std::array<struct sigaction, kCaught.size()> before_{};
+};
+
+}  // namespace halyard
