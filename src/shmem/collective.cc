@@ -1,0 +1,123 @@
+// The collectives that synchronize or move data.
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+bool sync(Team& team) { return ok(halyard_sync(team.group())); }
+
+bool broadcast(Team& team, void* dest, const void* source, size_t bytes, int root) {
+  if (bytes == 0) return true;
+  // The root only reads.
+  void* data = team.me() == root ? const_cast<void*>(source) : dest;
+  return ok(halyard_broadcast(team.group(), data, bytes, root));
+}
+
+bool fcollect(Team& team, void* dest, const void* source, size_t bytes) {
+  return bytes == 0 || ok(halyard_allgather(team.group(), source, dest, bytes));
+}
+
+void merge_bytes(void* into, const void* from, size_t count, void*) {
+  auto* merged = static_cast<std::byte*>(into);
+  std::transform(merged, merged + count, static_cast<const std::byte*>(from), merged, std::bit_or{});
+}
+
+bool collect(Team& team, void* dest, const void* source, size_t bytes) {
+  std::vector<size_t> sizes(team.size());
+  if (!fcollect(team, sizes.data(), &bytes, sizeof bytes)) return false;
+  if (std::count(sizes.begin(), sizes.end(), bytes) == team.size()) return fcollect(team, dest, source, bytes);
+
+  // Each PE offers its part among zeros. Unlike padding the parts, that needs no more room however uneven they are.
+  const size_t before = std::accumulate(sizes.begin(), sizes.begin() + team.me(), size_t{0});
+  const size_t total = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
+  auto* all = static_cast<char*>(dest);
+  if (bytes > 0) std::memmove(all + before, source, bytes);
+  std::memset(all, 0, before);
+  std::memset(all + before + bytes, 0, total - before - bytes);
+  return ok(halyard_allreduce_with(team.group(), all, all, total, 1, merge_bytes, nullptr));
+}
+
+// `block` describes what one PE sends to another.
+bool alltoall(Team& team, void* dest, const void* source, const halyard_strides& block) {
+  if (block.block_bytes == 0 || block.count[0] == 0) return true;
+  // The standard makes the caller see to it that every `dest` is ready, but programs that loop often do not.
+  if (!sync(team)) return false;
+  char* mine = static_cast<char*>(dest) + team.me() * block.count[0] * block.remote_stride[0];
+  for (int step = 1; step <= team.size(); ++step) {
+    const int pe = (team.me() + step) % team.size();  // so that no PE is everyone's first target
+    const char* theirs = static_cast<const char*>(source) + pe * block.count[0] * block.local_stride[0];
+    if (!ok(halyard_put_strided(team.context(), mine, theirs, &block, nullptr, 0, HALYARD_SIGNAL_SET,
+                                team.rank_of(pe)))) {
+      return false;
+    }
+  }
+  return ok(halyard_quiet(team.context())) && sync(team);
+}
+
+int alltoall_elements(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dst, ptrdiff_t sst, size_t count,
+                      size_t element) {
+  if (dst < 1 || sst < 1) fatal("the strides of an alltoalls must be at least 1, not %td and %td", dst, sst);
+  const size_t bytes = count * element;
+  const halyard_strides block = dst == 1 && sst == 1
+                                    ? halyard_strides{bytes, {1, 1}, {bytes, 0}, {bytes, 0}}
+                                    : halyard_strides{element, {count, 1}, {sst * element, 0}, {dst * element, 0}};
+  return collectively(handle, [&](Team& team) { return alltoall(team, dest, source, block); });
+}
+
+template <typename T>
+int generic_broadcast_to_others(shmem_team_t handle, void* dest, const void* source, size_t count, int root) {
+  return collectively(handle, [&](Team& team) { return broadcast(team, dest, source, count * sizeof(T), root); });
+}
+
+template <typename T>
+int generic_broadcast(shmem_team_t handle, void* dest, const void* source, size_t count, int root) {
+  const int result = generic_broadcast_to_others<T>(handle, dest, source, count, root);
+  if (count > 0 && team_of(handle).me() == root) std::memmove(dest, source, count * sizeof(T));
+  return result;
+}
+
+template <typename T, auto kCollect>
+int gather(shmem_team_t handle, void* dest, const void* source, size_t count) {
+  return collectively(handle, [&](Team& team) { return kCollect(team, dest, source, count * sizeof(T)); });
+}
+
+template <typename T>
+constexpr auto& generic_collect = gather<T, collect>;
+template <typename T>
+constexpr auto& generic_fcollect = gather<T, fcollect>;
+
+template <typename T>
+int generic_alltoalls(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dst, ptrdiff_t sst, size_t count) {
+  return alltoall_elements(handle, dest, source, dst, sst, count, sizeof(T));
+}
+
+template <typename T>
+int generic_alltoall(shmem_team_t handle, void* dest, const void* source, size_t count) {
+  return alltoall_elements(handle, dest, source, 1, 1, count, sizeof(T));
+}
+
+int sync_team(shmem_team_t handle) { return collectively(handle, sync); }
+
+}  // namespace
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+SHMEMI_MOVE_CALLS(SHMEMI_DEFINE)
+
+SHMEMI_CALL(void, shmem_barrier_all, ()) { barrier_all(); }
+SHMEMI_CALL(void, shmem_sync_all, ()) { sync_team(SHMEM_TEAM_WORLD); }
+SHMEMI_CALL(int, shmem_team_sync, (shmem_team_t team)) { return sync_team(team); }
+
+SHMEMI_CALL(void, shmem_sync, (int PE_start, int logPE_stride, int PE_size, long* pSync)) {
+  sync_team(active_set(PE_start, logPE_stride, PE_size, pSync));
+}
+
+SHMEMI_CALL(void, shmem_barrier, (int PE_start, int logPE_stride, int PE_size, long* pSync)) {
+  // Writes to PEs outside the set must complete too, which halyard_barrier would not wait for.
+  if (ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) sync_team(active_set(PE_start, logPE_stride, PE_size, pSync));
+}

@@ -1,0 +1,66 @@
+#include "shmem/failure.h"
+
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+#include <mutex>
+
+#include "shmem/environment.h"
+
+namespace halyard::shmem {
+namespace {
+
+std::atomic<int> failure_mode{SHMEMX_FAILURE_EXITS};
+std::atomic<int> failed_pe{-1};
+
+}  // namespace
+
+void fatal(const char* format, ...) {
+  // Never unlocked: of several threads that fail together, one speaks.
+  static std::mutex speaking;
+  speaking.lock();
+
+  std::array<char, 1024> text{};
+  va_list arguments;
+  va_start(arguments, format);
+  std::vsnprintf(text.data(), text.size(), format, arguments);
+  va_end(arguments);
+
+  int rank = 0;
+  if (halyard_rank(&rank) == HALYARD_OK) {
+    dprintf(STDERR_FILENO, "halyard: PE %d: %s\n", rank, text.data());
+  } else {
+    dprintf(STDERR_FILENO, "halyard: %s\n", text.data());
+  }
+  // Not fflush(nullptr), which would wait for a thread that is blocked reading standard input.
+  std::fflush(stdout);
+  if (variable("DEBUG")) std::abort();
+  // Not exit: the program's exit handlers may make collective calls, and its other threads are still running.
+  _exit(EXIT_FAILURE);
+}
+
+void handle_error() {
+  const halyard_error& error = *halyard_last_error();
+  if (error.status == HALYARD_NOT_STARTED) fatal("an OpenSHMEM call was made before shmem_init");
+  if (error.status != HALYARD_PEER_FAILED) fatal("%s: %s", halyard_status_name(error.status), error.message);
+  if (failure_mode == SHMEMX_FAILURE_EXITS) fatal("peer failed: rank %d (%s)", error.rank, error.message);
+  int none = -1;
+  failed_pe.compare_exchange_strong(none, error.rank);
+}
+
+void forget_failure() { failed_pe = -1; }
+
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+void shmemx_set_failure_mode(int mode) {
+  if (mode != SHMEMX_FAILURE_EXITS && mode != SHMEMX_FAILURE_RETURNS) fatal("%d is not a failure mode", mode);
+  failure_mode = mode;
+}
+
+int shmemx_failed_pe() { return failed_pe; }

@@ -1,0 +1,32 @@
+// Where the executable's global and static variables lie. Those of shared libraries are not symmetric.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace halyard::shmem {
+
+struct Range {
+  uintptr_t begin = UINTPTR_MAX;
+  uintptr_t end = 0;
+
+  bool empty() const { return begin >= end; }
+  bool contains(const void* memory, size_t bytes) const {
+    const auto address = reinterpret_cast<uintptr_t>(memory);
+    return address >= begin && address < end && bytes <= end - address;
+  }
+};
+
+struct Image {
+  Range whole;
+  Range variables;  // what is still writable once the program runs
+
+  // Every PE has the same constants, so they need not be registered: reading a peer's is reading one's own.
+  bool is_constant(const void* memory, size_t bytes) const {
+    return whole.contains(memory, bytes) && !variables.contains(memory, 1);
+  }
+
+  static Image of_executable();
+};
+
+}  // namespace halyard::shmem

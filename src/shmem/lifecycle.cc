@@ -1,0 +1,219 @@
+// Starting, finishing and recovering.
+//
+// A program may initialize again after its last shmem_finalize, but a launcher lets a process join only once. So the
+// process stays in the job until it exits.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+
+#include "shmem/environment.h"
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+constexpr size_t kHeapSlack = size_t{4} << 20;  // for the anchor and for alignment
+constexpr uint64_t kFarewellTimeoutNs = 1'000'000'000;
+
+std::mutex lifecycle_mutex;
+bool finalizes_implicitly = false;
+// The process that must leave the job when it exits. A child that it forks inherits the exit handler, but not the duty.
+std::atomic<pid_t> member_process{0};
+
+// Whether every PE is exiting. This is no collective call, which another PE's barrier could be mistaken for.
+bool farewell(const Pe& pe) {
+  const halyard_wait_options options{.size = sizeof options, .timeout_ns = kFarewellTimeoutNs};
+  uint64_t* word = pe.anchor;
+  for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
+    const auto next = static_cast<int>((pe.rank + distance) % pe.size);
+    halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, 1, HALYARD_SIGNAL_SET, next);
+    if (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) != HALYARD_OK) return false;
+  }
+  return true;
+}
+
+// Many programs never call shmem_finalize. If they all end together, that is harmless; one that ends alone has failed.
+void leave_at_exit(int status, void*) {
+  if (member_process != getpid()) return;
+  const Pe& pe = this_pe();
+  std::fflush(stdout);
+  if (pe.initializations == 0 || (status == 0 && (finalizes_implicitly || farewell(pe)))) halyard_finalize();
+}
+
+bool report(halyard_status status) {
+  if (status != HALYARD_OK) {
+    std::fprintf(stderr, "halyard: shmem_init: %s: %s\n", halyard_status_name(status), halyard_last_error()->message);
+  }
+  return status == HALYARD_OK;
+}
+
+bool join_job() {
+  halyard_init_options options{.size = sizeof options};
+  if (const char* text = variable("SYMMETRIC_SIZE")) {
+    const std::optional<size_t> bytes = parse_symmetric_size(text);
+    if (!bytes) {
+      std::fprintf(stderr, "halyard: SHMEM_SYMMETRIC_SIZE is \"%s\"; give a size such as 512m or 1.5g\n", text);
+      return false;
+    }
+    options.heap_bytes = *bytes + kHeapSlack;
+  }
+  return report(halyard_init(&options));
+}
+
+bool register_variables(Pe& pe) {
+  const Image image = Image::of_executable();
+  const halyard_status status =
+      halyard_register(reinterpret_cast<void*>(image.variables.begin), image.variables.end - image.variables.begin);
+  if (status == HALYARD_MISMATCH) return true;  // different executables share only the heap
+  pe.image = image;
+  return report(status);
+}
+
+// Launchers give a PE a pipe for its output, which C buffers. Lines would be late, and lost when another PE ends the
+// job.
+void flush_output_by_lines() {
+  struct stat output {};
+  if (fstat(STDOUT_FILENO, &output) == 0 && (S_ISFIFO(output.st_mode) || S_ISSOCK(output.st_mode))) {
+    setlinebuf(stdout);
+  }
+}
+
+bool start(Pe& pe) {
+  // A program may have called halyard_init itself, to start from an MPI communicator. It then calls halyard_finalize
+  // too.
+  const bool joined_already = halyard_rank(&pe.rank) == HALYARD_OK;
+  if (!joined_already && !join_job()) return false;
+
+  uint32_t incarnation = 0;
+  halyard_rank(&pe.rank);
+  halyard_size(&pe.size);
+  halyard_incarnation(&incarnation);
+  pe.incarnation = static_cast<int>(incarnation);
+  pe.rejoining = incarnation > 0;
+
+  void* anchor = nullptr;
+  if (!register_variables(pe) || !report(halyard_alloc(Pe::kAnchorWords * sizeof *pe.anchor, 0, &anchor))) return false;
+  pe.anchor = static_cast<uint64_t*>(anchor);
+
+  if (!joined_already) {
+    member_process = getpid();
+    on_exit(leave_at_exit, nullptr);
+  }
+  flush_output_by_lines();
+  if (pe.rank == 0) print_requested_information();
+  if (variable("DEBUG")) {
+    std::fprintf(stderr, "halyard: PE %d of %d is process %d, incarnation %d\n", pe.rank, pe.size, getpid(),
+                 pe.incarnation);
+  }
+  return true;
+}
+
+bool initialize() {
+  const std::lock_guard lock(lifecycle_mutex);
+  Pe& pe = this_pe();
+  if (pe.initializations == 0) {
+    const bool first = halyard_is_symmetric(pe.anchor, sizeof *pe.anchor) != HALYARD_OK;
+    if (first ? !start(pe) : !ok(halyard_sync(HALYARD_WORLD))) return false;
+    pe.teams.create_world(pe.rank, pe.size);
+  }
+  ++pe.initializations;
+  return true;
+}
+
+void initialize_or_exit() {
+  if (!initialize()) std::exit(EXIT_FAILURE);
+}
+
+// One attempt. The PEs' epochs differ if an earlier attempt succeeded on only some of them.
+halyard_status recover_world(Pe& pe) {
+  const halyard_status status = halyard_recover(HALYARD_WORLD);
+  if (status != HALYARD_OK) return status;
+  const uint64_t next = pe.epoch + 1;
+  uint64_t agreed = 0;
+  const halyard_status agreement = halyard_allreduce(HALYARD_WORLD, &next, &agreed, 1, HALYARD_UINT64, HALYARD_MAX);
+  if (agreement == HALYARD_OK) pe.epoch = agreed;
+  return agreement;
+}
+
+}  // namespace
+
+void barrier_all() {
+  if (!initialized_pe().rejoining) ok(halyard_barrier(HALYARD_WORLD));
+}
+
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+SHMEMI_CALL(void, shmem_init, ()) { initialize_or_exit(); }
+
+SHMEMI_CALL(int, shmem_init_thread, (int, int* provided)) {
+  if (!initialize()) return 1;
+  if (provided) *provided = SHMEM_THREAD_MULTIPLE;
+  return 0;
+}
+
+SHMEMI_CALL(void, start_pes, (int)) {
+  if (finalizes_implicitly) return;
+  initialize_or_exit();
+  finalizes_implicitly = true;
+}
+
+SHMEMI_CALL(void, shmem_finalize, ()) {
+  const std::lock_guard lock(lifecycle_mutex);
+  Pe& pe = this_pe();
+  if (pe.initializations == 0) return;
+  const bool last = pe.initializations == 1;
+  if (last) pe.teams.destroy_contexts();
+  barrier_all();
+  if (last) {
+    pe.teams.clear();
+    free_all_allocations();
+  }
+  --pe.initializations;
+}
+
+SHMEMI_CALL(void, shmem_global_exit, (int status)) {
+  member_process = 0;
+  std::fflush(nullptr);
+  halyard_abort(status);
+  std::exit(status);
+}
+
+SHMEMI_CALL(void, shmem_query_initialized, (int* initialized)) { *initialized = this_pe().initializations > 0; }
+SHMEMI_CALL(void, shmem_query_thread, (int* provided)) { *provided = SHMEM_THREAD_MULTIPLE; }
+SHMEMI_CALL(int, shmem_my_pe, ()) { return this_pe().rank; }
+SHMEMI_CALL(int, shmem_n_pes, ()) { return this_pe().size; }
+SHMEMI_OLD_NAME(_my_pe, shmem_my_pe)
+SHMEMI_OLD_NAME(_num_pes, shmem_n_pes)
+
+SHMEMI_CALL(int, shmem_pe_accessible, (int pe)) { return pe >= 0 && pe < initialized_pe().size; }
+
+SHMEMI_CALL(void, shmem_info_get_version, (int* major, int* minor)) {
+  *major = SHMEM_MAJOR_VERSION;
+  *minor = SHMEM_MINOR_VERSION;
+}
+
+SHMEMI_CALL(void, shmem_info_get_name, (char* name)) {
+  std::memcpy(name, SHMEM_VENDOR_STRING, sizeof SHMEM_VENDOR_STRING);
+}
+
+// The specification has this do nothing: it is there for a profiler to replace.
+SHMEMI_CALL(void, shmem_pcontrol, (int, ...)) {}
+
+int shmemx_incarnation() { return initialized_pe().incarnation; }
+
+int shmemx_recover() {
+  Pe& pe = initialized_pe();
+  for (halyard_status status = recover_world(pe); status != HALYARD_OK; status = recover_world(pe)) {
+    int out = 0;
+    if (status != HALYARD_PEER_FAILED || halyard_is_out(&out) != HALYARD_OK || out) return 1;
+  }
+  pe.rejoining = false;
+  pe.teams.renew(pe.epoch);
+  forget_failure();
+  return 0;
+}

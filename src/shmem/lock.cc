@@ -1,0 +1,88 @@
+// Locks: a queue in which each PE waits on its own memory, first come, first served (Mellor-Crummey and Scott).
+//
+// The program's `long` is two words. The tail, used on one PE only, names the last PE in the queue. The node, on each
+// PE in the queue, names its successor and says whether it has been granted the lock.
+//
+// Nobody alive may know which locks a dead PE held, so recovery cannot visit them. Instead the tail carries the epoch
+// in which it was written, and a tail from another epoch means that the lock is free.
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+constexpr int kRankBits = 20;
+constexpr uint32_t kRankMask = (1U << kRankBits) - 1;  // holds a rank plus one, so that 0 is nobody
+constexpr uint32_t kGranted = 1U << 31;
+
+class Lock {
+ public:
+  explicit Lock(long* lock) : tail_(reinterpret_cast<uint32_t*>(lock)), node_(tail_ + 1) {
+    static_assert(sizeof *lock == 2 * sizeof *tail_);
+    const Pe& pe = initialized_pe();
+    home_ = static_cast<int>(symmetric_offset(lock) / sizeof *lock % pe.size);
+    ticket_ = static_cast<uint32_t>(pe.epoch << kRankBits) | (pe.rank + 1);
+  }
+
+  void acquire() {
+    clear_node();
+    uint32_t last = 0;
+    if (!update(HALYARD_ATOMIC_SET, tail_, ticket_, 0, &last, home_) || is_free(last)) return;
+    if (update(HALYARD_ATOMIC_OR, node_, ticket_ & kRankMask, 0, nullptr, rank_in(last))) await_node(kGranted);
+  }
+
+  bool try_acquire() {
+    clear_node();
+    for (uint32_t expected = 0, last = 0;; expected = last) {
+      if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, ticket_, expected, &last, home_) || !is_free(last)) return false;
+      if (last == expected) return true;
+    }
+  }
+
+  void release() {
+    if (!ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) return;
+    if ((node() & kRankMask) == 0) {
+      uint32_t last = 0;
+      if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, 0, ticket_, &last, home_)) return;
+      if (last == ticket_) return clear_node();
+      if (!await_node(kRankMask)) return;
+    }
+    const int successor = rank_in(node());
+    clear_node();
+    update(HALYARD_ATOMIC_OR, node_, kGranted, 0, nullptr, successor);
+  }
+
+ private:
+  static int rank_in(uint32_t word) { return static_cast<int>(word & kRankMask) - 1; }
+  bool is_free(uint32_t tail) const { return tail == 0 || tail >> kRankBits != ticket_ >> kRankBits; }
+
+  static bool update(halyard_atomic_op op, uint32_t* word, uint32_t operand, uint32_t expected, uint32_t* old,
+                     int rank) {
+    return ok(halyard_atomic(HALYARD_DEFAULT_CONTEXT, op, word, sizeof *word, operand, expected, old, rank));
+  }
+
+  uint32_t node() const { return __atomic_load_n(node_, __ATOMIC_SEQ_CST); }
+  void clear_node() { __atomic_store_n(node_, 0, __ATOMIC_SEQ_CST); }
+
+  // Waits until the node has one of these bits.
+  bool await_node(uint32_t bits) const {
+    for (uint32_t seen = node(); (seen & bits) == 0; seen = node()) {
+      const halyard_condition changed{node_, seen, HALYARD_NE, HALYARD_WORD_U32};
+      if (!ok(halyard_wait_all(&changed, 1, nullptr))) return false;
+    }
+    return true;
+  }
+
+  uint32_t* tail_;
+  uint32_t* node_;
+  int home_;
+  uint32_t ticket_;  // what this PE writes to the tail
+};
+
+}  // namespace
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+SHMEMI_CALL(void, shmem_set_lock, (long* lock)) { Lock(lock).acquire(); }
+SHMEMI_CALL(int, shmem_test_lock, (long* lock)) { return Lock(lock).try_acquire() ? 0 : 1; }
+SHMEMI_CALL(void, shmem_clear_lock, (long* lock)) { Lock(lock).release(); }

@@ -1,0 +1,57 @@
+// What this process holds as a PE. It outlives shmem_finalize, since the program may initialize again.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <mutex>
+
+#include "shmem/failure.h"
+#include "shmem/image.h"
+#include "shmem/team.h"
+
+namespace halyard::shmem {
+
+struct Pe {
+  int rank = -1;
+  int size = -1;
+  int incarnation = 0;
+  std::atomic<int> initializations{0};  // those that no shmem_finalize has matched yet
+
+  // A replacement that has not recovered yet must not wait for anybody.
+  bool rejoining = false;
+  // Rises with each recovery, equally on every PE. Locks and groups from an earlier epoch count for nothing.
+  uint64_t epoch = 0;
+
+  Image image;  // empty if the PEs run different executables
+  // The library's own block of the heap: the origin of heap offsets, and a word for each round of the farewell.
+  uint64_t* anchor = nullptr;
+  static constexpr size_t kAnchorWords = 32;
+
+  std::mutex allocations_mutex;
+  std::map<const void*, size_t> allocations;
+
+  Teams teams;
+};
+
+// Never destroyed: other threads may be inside a call when the process exits.
+inline Pe& this_pe() {
+  static Pe* const pe = new Pe;
+  return *pe;
+}
+
+inline Pe& initialized_pe() {
+  Pe& pe = this_pe();
+  if (pe.initializations == 0) fatal("an OpenSHMEM call was made before shmem_init or after shmem_finalize");
+  return pe;
+}
+
+// A number for a symmetric address that is the same on every PE. It is 0 for any other address.
+uint64_t symmetric_offset(const void* memory);
+
+void barrier_all();
+void free_all_allocations();
+
+// From now on this PE's waits look often for plain stores, which wake nobody.
+void expect_plain_stores();
+
+}  // namespace halyard::shmem

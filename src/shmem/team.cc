@@ -1,0 +1,188 @@
+#include "shmem/team.h"
+
+#include <algorithm>
+#include <initializer_list>
+#include <numeric>
+
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+// Keeps the tags of different kinds of team apart, and apart from the small ones that a program gives its own groups.
+enum Kind : uint64_t { kWorld = 0x73686d656d00, kShared, kActiveSet, kSplit };
+
+uint64_t mix(std::initializer_list<uint64_t> values) {
+  uint64_t hash = 0;
+  for (const uint64_t value : values) {
+    hash = (hash ^ value) * 0x9e3779b97f4a7c15;
+    hash ^= hash >> 32;
+  }
+  return hash;
+}
+
+// The ranks on this host, if their heaps can be mapped. That depends only on the job's settings, so one of them tells.
+std::vector<int> ranks_sharing_memory(const Pe& pe) {
+  std::vector<int> ranks;
+  int own_host = 0;
+  ok(halyard_host_of(pe.rank, &own_host));
+  for (int rank = 0, host = 0; rank < pe.size; ++rank) {
+    if (ok(halyard_host_of(rank, &host)) && host == own_host) ranks.push_back(rank);
+  }
+  const int other = ranks.front() == pe.rank ? ranks.back() : ranks.front();
+  void* pointer = nullptr;
+  const bool unmappable = halyard_pointer_to(pe.anchor, other, &pointer) == HALYARD_OK && !pointer;
+  return unmappable ? std::vector{pe.rank} : ranks;
+}
+
+}  // namespace
+
+Team::Team(std::vector<int> ranks, int own_rank, uint64_t tag)
+    : ranks_(std::move(ranks)), me_(pe_of(own_rank)), tag_(tag) {}
+
+Team::~Team() {
+  close();
+  if (context_) halyard_context_destroy(context_);
+}
+
+int Team::pe_of(int rank) const {
+  // Splitting keeps ranks in order, or reverses them.
+  const auto found = ranks_.front() < ranks_.back()
+                         ? std::lower_bound(ranks_.begin(), ranks_.end(), rank)
+                         : std::lower_bound(ranks_.begin(), ranks_.end(), rank, std::greater{});
+  return found != ranks_.end() && *found == rank ? static_cast<int>(found - ranks_.begin()) : -1;
+}
+
+halyard_status Team::open() {
+  if (group_) return HALYARD_OK;
+  halyard_group group = nullptr;
+  const halyard_status status = halyard_group_create(ranks_.data(), ranks_.size(), tag_, &group);
+  if (status == HALYARD_OK) group_ = group;
+  return status;
+}
+
+void Team::close() {
+  if (!group_ || *group_ == HALYARD_WORLD) return;
+  halyard_group_destroy(*group_);
+  group_.reset();
+}
+
+halyard_context Team::context() {
+  if (!context_) ok(halyard_context_create(&context_));
+  return context_;
+}
+
+uint64_t Team::next_child_tag() {
+  return mix({tag_, uint64_t(ranks_.front()), uint64_t(ranks_.back()), ranks_.size(), ++children_});
+}
+
+void Team::renew(uint64_t tag) {
+  close();
+  tag_ = tag;
+  children_ = 0;
+}
+
+void Teams::create_world(int rank, int size) {
+  std::vector<int> ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  world_ = std::make_unique<Team>(std::move(ranks), rank, mix({kWorld, epoch_}));
+  world_->use_world_group();
+}
+
+void Teams::clear() {
+  const std::lock_guard lock(mutex_);
+  active_sets_.clear();
+  splits_.clear();
+  shared_.reset();
+  world_.reset();
+}
+
+Team& Teams::shared() {
+  const std::lock_guard lock(mutex_);
+  if (!shared_) shared_ = std::make_unique<Team>(ranks_sharing_memory(this_pe()), world_->me(), mix({kShared, epoch_}));
+  return *shared_;
+}
+
+Team& Teams::active_set(int start, int log_stride, int size, uint64_t sync_offset) {
+  const std::tuple key(start, log_stride, size, sync_offset);
+  const std::lock_guard lock(mutex_);
+  if (const auto found = active_sets_.find(key); found != active_sets_.end()) return found->second;
+
+  std::vector<int> ranks(size);
+  for (int i = 0; i < size; ++i) ranks[i] = start + (i << log_stride);
+  const uint64_t tag = mix({kActiveSet, epoch_, sync_offset});
+  return active_sets_.try_emplace(key, std::move(ranks), world_->me(), tag).first->second;
+}
+
+Team& Teams::add(std::vector<int> ranks, uint64_t tag) {
+  const std::lock_guard lock(mutex_);
+  return splits_.emplace_back(std::move(ranks), world_->me(), tag);
+}
+
+void Teams::remove(const Team& team) {
+  destroy_contexts(&team);
+  std::list<Team> removed;  // destroyed once the lock is released
+  const std::lock_guard lock(mutex_);
+  const auto found = std::find_if(splits_.begin(), splits_.end(), [&](const Team& split) { return &split == &team; });
+  if (found == splits_.end()) fatal("shmem_team_destroy was given a predefined team, or one that is destroyed already");
+  removed.splice(removed.end(), splits_, found);
+}
+
+Context& Teams::add(const Context& context) {
+  auto owned = std::make_unique<Context>(context);
+  Context& added = *owned;
+  const std::lock_guard lock(mutex_);
+  contexts_.emplace(&added, std::move(owned));
+  return added;
+}
+
+void Teams::remove(const Context* context) {
+  std::unique_lock lock(mutex_);
+  const auto removed = contexts_.extract(context);
+  lock.unlock();
+  if (!removed) fatal("shmem_ctx_destroy was given the default context, or one that is destroyed already");
+  ok(halyard_context_destroy(context->context));
+}
+
+void Teams::destroy_contexts(const Team* team) {
+  std::vector<const Context*> chosen;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [context, owner] : contexts_) {
+      if (!team || context->team == team) chosen.push_back(context);
+    }
+  }
+  for (const Context* context : chosen) remove(context);
+}
+
+void Teams::renew(uint64_t epoch) {
+  const std::lock_guard lock(mutex_);
+  epoch_ = epoch;
+  active_sets_.clear();
+  world_->renew(mix({kWorld, epoch}));
+  if (shared_) shared_->renew(mix({kShared, epoch}));
+  std::map<std::vector<int>, uint64_t> twins;
+  for (Team& team : splits_) team.renew(mix({kSplit, epoch, twins[team.ranks()]++}));
+}
+
+Team& team_of(shmem_team_t handle) {
+  Teams& teams = initialized_pe().teams;
+  if (handle == SHMEM_TEAM_WORLD) return teams.world();
+  if (handle == SHMEM_TEAM_SHARED) return teams.shared();
+  if (handle == SHMEM_TEAM_INVALID) fatal("a collective was called on SHMEM_TEAM_INVALID");
+  return *reinterpret_cast<Team*>(handle);
+}
+
+shmem_team_t active_set(int start, int log_stride, int size, const long* sync) {
+  Pe& pe = initialized_pe();
+  if (start < 0 || log_stride < 0 || log_stride > 30 || size < 1 ||
+      start + ((int64_t{size} - 1) << log_stride) >= pe.size) {
+    fatal("the active set (%d, %d, %d) does not fit in a job of %d PEs", start, log_stride, size, pe.size);
+  }
+  // Threads may run collectives on one set at once if each has its own pSync, so each pSync has its own group.
+  Team& team = pe.teams.active_set(start, size == 1 ? 0 : log_stride, size, symmetric_offset(sync));
+  if (team.me() < 0) fatal("this PE is not in the active set (%d, %d, %d) that it named", start, log_stride, size);
+  return handle_of(team);
+}
+
+}  // namespace halyard::shmem

@@ -1,0 +1,106 @@
+// Teams, active sets and contexts. Each team and each active set has a Halyard group for its collectives.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "shmem/failure.h"
+
+namespace halyard::shmem {
+
+class Team {
+ public:
+  // `tag` tells this team from others with the same ranks, and is the same on each of them.
+  Team(std::vector<int> ranks, int own_rank, uint64_t tag);
+  Team(const Team&) = delete;
+  Team& operator=(const Team&) = delete;
+  ~Team();
+
+  int size() const { return static_cast<int>(ranks_.size()); }
+  int me() const { return me_; }
+  const std::vector<int>& ranks() const { return ranks_; }
+  // These two give -1 for one that is not in the team.
+  int rank_of(int pe) const { return pe >= 0 && pe < size() ? ranks_[pe] : -1; }
+  int pe_of(int rank) const;
+
+  // The group is made when it is first needed, so a team that has no collectives needs none. Collective.
+  halyard_status open();
+  halyard_group group() const { return *group_; }
+  void use_world_group() { group_ = HALYARD_WORLD; }
+  // For the collectives' own puts, whose quiet must not wait for the program's.
+  halyard_context context();
+
+  uint64_t next_child_tag();
+  // Drops the group, so that the next collective makes one under the new tag.
+  void renew(uint64_t tag);
+
+  int num_contexts = 0;
+
+ private:
+  void close();
+
+  std::vector<int> ranks_;
+  int me_;
+  uint64_t tag_;
+  uint64_t children_ = 0;
+  std::optional<halyard_group> group_;
+  halyard_context context_ = nullptr;
+};
+
+struct Context {
+  halyard_context context;
+  shmem_team_t team_handle;
+  const Team* team;
+};
+
+// Owns every team, active set and context of this PE. Any thread may use it.
+class Teams {
+ public:
+  void create_world(int rank, int size);
+  void clear();
+
+  Team& world() { return *world_; }
+  Team& shared();
+  Team& active_set(int start, int log_stride, int size, uint64_t sync_offset);
+
+  Team& add(std::vector<int> ranks, uint64_t tag);
+  void remove(const Team& team);
+
+  Context& add(const Context& context);
+  void remove(const Context* context);
+  // Those of one team, or all of them.
+  void destroy_contexts(const Team* team = nullptr);
+
+  // After a recovery: gives each team a tag that its members, replacements too, arrive at without talking.
+  void renew(uint64_t epoch);
+
+ private:
+  std::mutex mutex_;
+  uint64_t epoch_ = 0;
+  std::unique_ptr<Team> world_;
+  std::unique_ptr<Team> shared_;
+  std::list<Team> splits_;  // in the order in which they were made
+  std::map<std::tuple<int, int, int, uint64_t>, Team> active_sets_;
+  std::map<const Context*, std::unique_ptr<Context>> contexts_;
+};
+
+// Ends the process if the handle is SHMEM_TEAM_INVALID.
+Team& team_of(shmem_team_t handle);
+inline shmem_team_t handle_of(Team& team) { return reinterpret_cast<shmem_team_t>(&team); }
+
+// The team that stands for an active set.
+shmem_team_t active_set(int start, int log_stride, int size, const long* sync);
+
+// Runs a collective, which takes the team and says whether it succeeded, and gives the standard's return code.
+template <typename Body>
+int collectively(shmem_team_t handle, const Body& body) {
+  Team& team = team_of(handle);
+  return ok(team.open()) && body(team) ? 0 : 1;
+}
+
+}  // namespace halyard::shmem

@@ -1,0 +1,167 @@
+// The wait and test families. Each depends on every PE, since the standard's calls do not say whom they wait for.
+#include <random>
+#include <span>
+#include <type_traits>
+#include <vector>
+
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+static_assert(SHMEM_CMP_EQ == HALYARD_EQ && SHMEM_CMP_NE == HALYARD_NE && SHMEM_CMP_GT == HALYARD_GT &&
+              SHMEM_CMP_GE == HALYARD_GE && SHMEM_CMP_LT == HALYARD_LT && SHMEM_CMP_LE == HALYARD_LE);
+
+// Another thread, or a PE with a pointer from shmem_ptr, may change a word by a plain store. That wakes nobody, so a
+// sleeping wait looks again from time to time: seldom, unless the program has asked for such a pointer.
+constexpr halyard_wait_options kLookSeldom{.size = sizeof(halyard_wait_options), .timeout_ns = 50'000'000};
+constexpr halyard_wait_options kLookOften{.size = sizeof(halyard_wait_options), .timeout_ns = 500'000};
+std::atomic<const halyard_wait_options*> wait_options{&kLookSeldom};
+
+// `index` is set to the condition that holds.
+inline bool await(std::span<const halyard_condition> conditions, size_t& index) {
+  for (;;) {
+    const halyard_status status =
+        halyard_wait_any(conditions.data(), conditions.size(), wait_options.load(std::memory_order_relaxed), &index);
+    if (status == HALYARD_OK) [[likely]] {
+      return true;
+    }
+    if (status != HALYARD_TIMED_OUT) return ok(status);
+  }
+}
+
+inline bool poll(std::span<const halyard_condition> conditions, size_t& index) {
+  int met = 0;
+  return ok(halyard_test_any(conditions.data(), conditions.size(), nullptr, &met, &index)) && met;
+}
+
+template <typename T>
+halyard_condition condition(const T* word, int cmp, T value) {
+  constexpr bool kSigned = std::is_signed_v<T>;
+  constexpr halyard_word_type kType = sizeof(T) == 8   ? (kSigned ? HALYARD_WORD_I64 : HALYARD_WORD_U64)
+                                      : sizeof(T) == 4 ? (kSigned ? HALYARD_WORD_I32 : HALYARD_WORD_U32)
+                                                       : (kSigned ? HALYARD_WORD_I16 : HALYARD_WORD_U16);
+  return {word, static_cast<uint64_t>(value), static_cast<halyard_compare>(cmp), kType};
+}
+
+template <typename T>
+bool holds_now(const halyard_condition& condition) {
+  // Acquires the data that the word's writer released.
+  const T seen = __atomic_load_n(static_cast<const T*>(condition.word), __ATOMIC_ACQUIRE);
+  const T value = static_cast<T>(condition.value);
+  const bool by_comparison[] = {seen == value, seen != value, seen > value, seen >= value, seen < value, seen <= value};
+  return by_comparison[condition.compare];
+}
+
+template <typename T, auto kSearch>
+bool one(T* word, int cmp, T value) {
+  const halyard_condition only = condition(word, cmp, value);
+  size_t index = 0;
+  return kSearch({&only, 1}, index);
+}
+
+template <typename T>
+void generic_wait(T* word, T value) {
+  one<T, await>(word, SHMEM_CMP_NE, value);
+}
+
+// The conditions on the words that `excluded` leaves in, valid until this thread's next call. `values` is one value or
+// an array of them.
+template <typename T, typename Values>
+std::span<halyard_condition> wait_set(T* words, size_t count, const int* excluded, int cmp, Values values) {
+  thread_local std::vector<halyard_condition> conditions;
+  conditions.clear();
+  for (size_t i = 0; i < count; ++i) {
+    if (excluded && excluded[i]) continue;
+    if constexpr (std::is_pointer_v<Values>) {
+      conditions.push_back(condition(&words[i], cmp, values[i]));
+    } else {
+      conditions.push_back(condition(&words[i], cmp, values));
+    }
+  }
+  return conditions;
+}
+
+// A series of calls must come to every word that is ready. Taking turns could fall into step with the caller's loop.
+void start_at_random(std::span<halyard_condition> conditions) {
+  thread_local std::minstd_rand random;
+  std::swap(conditions.front(), conditions[random() % conditions.size()]);
+}
+
+template <typename T, typename Values, auto kSearch>
+bool all(T* words, size_t count, const int* excluded, int cmp, Values values) {
+  size_t index = 0;
+  for (const halyard_condition& each : wait_set(words, count, excluded, cmp, values)) {
+    if (!kSearch({&each, 1}, index)) return false;
+  }
+  return true;
+}
+
+template <typename T, typename Values, auto kSearch>
+size_t any(T* words, size_t count, const int* excluded, int cmp, Values values) {
+  const std::span conditions = wait_set(words, count, excluded, cmp, values);
+  if (conditions.empty()) return SIZE_MAX;
+  start_at_random(conditions);
+  size_t index = 0;
+  return kSearch(conditions, index) ? static_cast<const T*>(conditions[index].word) - words : SIZE_MAX;
+}
+
+template <typename T, typename Values, auto kSearch>
+size_t some(T* words, size_t count, size_t* indices, const int* excluded, int cmp, Values values) {
+  const std::span conditions = wait_set(words, count, excluded, cmp, values);
+  size_t first = 0;
+  if (conditions.empty() || !kSearch(conditions, first)) return 0;
+  size_t found = 0;
+  for (size_t i = 0; i < conditions.size(); ++i) {
+    if (i == first || holds_now<T>(conditions[i])) indices[found++] = static_cast<const T*>(conditions[i].word) - words;
+  }
+  return found;
+}
+
+// clang-format off
+template <typename T> constexpr auto& generic_wait_until = one<T, await>;
+template <typename T> constexpr auto& generic_wait_until_all = all<T, T, await>;
+template <typename T> constexpr auto& generic_wait_until_any = any<T, T, await>;
+template <typename T> constexpr auto& generic_wait_until_some = some<T, T, await>;
+template <typename T> constexpr auto& generic_wait_until_all_vector = all<T, const T*, await>;
+template <typename T> constexpr auto& generic_wait_until_any_vector = any<T, const T*, await>;
+template <typename T> constexpr auto& generic_wait_until_some_vector = some<T, const T*, await>;
+template <typename T> constexpr auto& generic_test = one<T, poll>;
+template <typename T> constexpr auto& generic_test_all = all<T, T, poll>;
+template <typename T> constexpr auto& generic_test_any = any<T, T, poll>;
+template <typename T> constexpr auto& generic_test_some = some<T, T, poll>;
+template <typename T> constexpr auto& generic_test_all_vector = all<T, const T*, poll>;
+template <typename T> constexpr auto& generic_test_any_vector = any<T, const T*, poll>;
+template <typename T> constexpr auto& generic_test_some_vector = some<T, const T*, poll>;
+// clang-format on
+
+}  // namespace
+
+void expect_plain_stores() {
+  // Reading first keeps the cache line shared among threads that call shmem_ptr in a loop.
+  if (wait_options != &kLookOften) wait_options = &kLookOften;
+}
+
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+SHMEMI_WAIT_CALLS(SHMEMI_DEFINE)
+SHMEMI_OLD_NAME(shmem_wait, shmem_long_wait)
+
+// The name is overloaded in C++, so it cannot be given by SHMEMI_OLD_NAME.
+SHMEMI_CALL(void, shmem_wait_until, (long* ivar, int cmp, long cmp_value)) { one<long, await>(ivar, cmp, cmp_value); }
+
+SHMEMI_CALL(uint64_t, shmem_signal_wait_until, (uint64_t * sig_addr, int cmp, uint64_t cmp_value)) {
+  uint64_t seen = 0;
+  ok(halyard_wait(sig_addr, static_cast<halyard_compare>(cmp), cmp_value, nullptr, &seen));
+  return seen;
+}
+
+SHMEMI_CALL(uint64_t, shmem_signal_fetch, (const uint64_t* sig_addr)) {
+  // Programs poll with this. A test that is never met moves what has arrived, and notices a failure.
+  int met = 0;
+  uint64_t seen = 0;
+  ok(halyard_test(sig_addr, HALYARD_LT, 0, nullptr, &met, &seen));
+  return seen;
+}
