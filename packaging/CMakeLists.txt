@@ -1,0 +1,45 @@
+# How other programs find Halyard. Every path is relative to the file that holds it, so an installation can be moved.
+include(CMakePackageConfigHelpers)
+
+set(staged ${CMAKE_CURRENT_BINARY_DIR}/staged)
+set(executable FILE_PERMISSIONS OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
+
+# Writes one wrapper for the build tree, and one to install.
+function(compiler_wrapper name variable compiler)
+  list(JOIN sanitize " " flags)
+  file(RELATIVE_PATH to_include ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+  file(RELATIVE_PATH to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+  configure_file(oshcc.in ${staged}/${name} @ONLY ${executable})
+  install(PROGRAMS ${staged}/${name} TYPE BIN)
+
+  set(to_include ../include)
+  set(to_lib ../lib)
+  configure_file(oshcc.in ${PROJECT_BINARY_DIR}/bin/${name} @ONLY ${executable})
+endfunction()
+
+file(CREATE_LINK ${PROJECT_SOURCE_DIR}/include ${PROJECT_BINARY_DIR}/include SYMBOLIC)
+# The library has a C interface, so a program need not use the compiler that built it, unless that added a sanitizer.
+if(HALYARD_SANITIZE)
+  compiler_wrapper(oshcc OSHMEM_CC ${CMAKE_C_COMPILER})
+  compiler_wrapper(oshc++ OSHMEM_CXX ${CMAKE_CXX_COMPILER})
+else()
+  compiler_wrapper(oshcc OSHMEM_CC cc)
+  compiler_wrapper(oshc++ OSHMEM_CXX c++)
+endif()
+configure_file(oshrun ${PROJECT_BINARY_DIR}/bin/oshrun COPYONLY)
+install(PROGRAMS oshrun TYPE BIN)
+
+function(pkg_config_file name description requires)
+  file(RELATIVE_PATH pc_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+  configure_file(halyard.pc.in ${staged}/${name}.pc @ONLY)
+  install(FILES ${staged}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endfunction()
+
+pkg_config_file(halyard "Put-with-signal over shared memory and TCP" "")
+pkg_config_file(halyard-shmem "OpenSHMEM 1.6 on Halyard" "halyard = ${PROJECT_VERSION}")
+
+# find_package(halyard) gives halyard::halyard and halyard::shmem.
+set(package ${CMAKE_INSTALL_LIBDIR}/cmake/halyard)
+install(EXPORT halyard NAMESPACE halyard:: FILE halyard-targets.cmake DESTINATION ${package})
+write_basic_package_version_file(${staged}/halyard-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES halyard-config.cmake ${staged}/halyard-config-version.cmake DESTINATION ${package})
