@@ -1,0 +1,103 @@
+#include "wire/datagram.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace halyard {
+namespace {
+
+using Counts = std::array<uint16_t, 6>;
+
+constexpr size_t kFixedBytes = sizeof(Datagram::Header) + sizeof(Counts);
+constexpr Duration kLatestStamp = Duration::max() / 4;  // so that no sum of stamps overflows
+constexpr Incarnation kLastIncarnation = UINT32_MAX - 1;
+
+template <typename AnyDatagram, typename Visit>
+void for_each_list(AnyDatagram& datagram, Visit visit) {
+  visit(0, datagram.verdicts);
+  visit(1, datagram.admissions);
+  visit(2, datagram.notices);
+  visit(3, datagram.hosts);
+  visit(4, datagram.inquiries);
+  visit(5, datagram.complaints);
+}
+
+size_t encoded_size(const Datagram& datagram) {
+  size_t size = kFixedBytes;
+  for_each_list(datagram, [&](int, const auto& list) { size += std::span(list).size_bytes(); });
+  return size;
+}
+
+// Reads the cause as a number, because merely loading an enum that is out of range is undefined.
+bool is_cause(const halyard_cause& cause) {
+  uint32_t number = 0;
+  std::memcpy(&number, &cause, sizeof number);
+  return number >= HALYARD_CAUSE_EXITED && number <= HALYARD_CAUSE_LEFT;
+}
+
+struct Limits {
+  Rank ranks;
+  HostIndex hosts;
+
+  bool allow(Rank rank) const { return rank >= 0 && rank < ranks; }
+  bool allow(Identity process) const { return allow(process.rank) && process.incarnation <= kLastIncarnation; }
+  bool allow(Duration stamp) const { return stamp >= Duration::zero() && stamp <= kLatestStamp; }
+  bool allow(Age) const { return true; }
+  bool allow(const Verdict& verdict) const { return allow(verdict.process) && is_cause(verdict.cause); }
+  bool allow(const Notice& notice) const { return allow(notice.author); }
+  bool allow(const Inquiry& inquiry) const { return allow(inquiry.rank); }
+  bool allow(const Complaint& complaint) const { return allow(complaint.complainant) && allow(complaint.respondent); }
+  bool allow(const Admission& admission) const {
+    return allow(Identity{admission.rank, admission.card.incarnation}) && is_cause(admission.cause) &&
+           admission.card.host < hosts;
+  }
+  bool allow(const Datagram::Header& header) const {
+    const bool from_launcher = header.kind == Datagram::Kind::kObituary && header.from.rank == kNoRank;
+    return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kAnswer &&
+           (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
+           allow(header.alarm_until) && header.log_first <= header.log_next && header.log_next <= header.log_size;
+  }
+};
+
+}  // namespace
+
+size_t Datagram::room() const { return kMaxBytes - encoded_size(*this); }
+
+Bytes Datagram::encode() const {
+  Bytes bytes(encoded_size(*this));
+  HALYARD_ASSERT(bytes.size() <= kMaxBytes);
+  Counts counts{};
+  auto next = bytes.begin() + kFixedBytes;
+  for_each_list(*this, [&](int index, const auto& list) {
+    counts[index] = list.size();
+    next = std::ranges::copy(std::as_bytes(std::span(list)), next).out;
+  });
+  std::memcpy(bytes.data(), &header, sizeof header);
+  std::memcpy(bytes.data() + sizeof header, &counts, sizeof counts);
+  return bytes;
+}
+
+std::optional<Datagram> Datagram::parse(ByteView bytes, Rank ranks, HostIndex hosts) {
+  if (bytes.size() < kFixedBytes || bytes.size() > kMaxBytes) return std::nullopt;
+  Datagram datagram;
+  Counts counts{};
+  std::memcpy(&datagram.header, bytes.data(), sizeof(Header));
+  std::memcpy(&counts, bytes.data() + sizeof(Header), sizeof counts);
+  bytes = bytes.subspan(kFixedBytes);
+
+  const Limits limits{ranks, hosts};
+  bool valid = limits.allow(datagram.header);
+  for_each_list(datagram, [&]<typename Entry>(int index, std::vector<Entry>& list) {
+    const size_t size = counts[index] * sizeof(Entry);
+    valid = valid && size <= bytes.size();
+    if (!valid || size == 0) return;
+    list.resize(counts[index]);
+    std::memcpy(list.data(), bytes.data(), size);
+    bytes = bytes.subspan(size);
+    valid = std::ranges::all_of(list, [&](const Entry& entry) { return limits.allow(entry); });
+  });
+  if (!valid || !bytes.empty() || datagram.header.first_host + datagram.hosts.size() > hosts) return std::nullopt;
+  return datagram;
+}
+
+}  // namespace halyard

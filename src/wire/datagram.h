@@ -1,0 +1,104 @@
+// What membership says over UDP. docs/membership.md explains the protocol; agent/watch_socket.h adds the proof.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/card.h"
+#include "base/error.h"
+#include "base/time.h"
+
+namespace halyard {
+
+// "`author` has entered round `round` of `topic`." For each topic, the highest round reaches every process.
+struct Notice {
+  uint64_t topic = 0;
+  uint64_t round = 0;
+  Identity author;
+};
+
+// "The process with this card now holds `rank`", which implies that every earlier incarnation has failed.
+struct Admission {
+  Rank rank = kNoRank;
+  halyard_cause cause = HALYARD_CAUSE_SILENT;  // of the predecessor's failure
+  Card card;
+};
+
+// An age counts grains of the job's clock back from the datagram's stamp. A grain is 1/64 of the failure timeout.
+using Age = uint8_t;
+constexpr Age kUnknownAge = UINT8_MAX;
+
+// "Somebody misses `rank`, and this is the latest that anybody has heard from it."
+struct Inquiry {
+  Rank rank = kNoRank;
+  Age asked = 0;
+  Age alive = kUnknownAge;
+  uint16_t unused = 0;
+};
+
+// "`complainant` cannot reach `respondent`."
+struct Complaint {
+  Rank complainant = kNoRank;
+  Rank respondent = kNoRank;
+  Age made = 0;
+  std::array<uint8_t, 3> unused{};
+};
+
+struct Datagram {
+  static constexpr size_t kMaxBytes = 1368;  // with its proof, under 1,400
+
+  enum class Kind : uint8_t {
+    kBeat,      // a sign of life along an edge that gossips, with facts and, during an alarm, the roll
+    kProbe,     // a sign of life alone
+    kObituary,  // verdicts that need no edge: to a process that is out, from one, from a launcher, or at the job's end
+    kKnock,     // a claimant asks for a rank
+    kAnswer,    // what the sender knows of the claimed rank
+  };
+  enum Flag : uint8_t {
+    kAnswerMe = 1,    // the sender wants a sign of life at once
+    kKeepEdge = 2,    // the sender has its own reason for this edge, so the receiver should beat along it too
+    kNoMajority = 4,  // the sender is out because it cannot reach a majority
+  };
+
+  struct Header {
+    uint8_t version = 1;
+    Kind kind = Kind::kBeat;
+    uint8_t flags = 0;
+    uint8_t depth = 0;        // everyone fewer than this many hops from the sender has fenced the view in `digest`
+    uint32_t first_host = 0;  // whom `hosts` starts with
+    Identity from;            // a launcher has no rank
+    Identity to;
+    uint64_t token = 0;      // from the sender's card
+    Duration stamp{};        // the job's clock when this was sent; it only rises, so it exposes a replay
+    Duration alarm_until{};  // on the job's clock
+    uint64_t digest = 0;     // of the sender's view
+    uint32_t log_first = 0;  // the facts here are the entries of the sender's log from this one...
+    uint32_t log_next = 0;   // ...up to but not including this one
+    uint32_t log_size = 0;   // of the sender's log
+    uint32_t log_acked = 0;  // how much of the receiver's log the sender has, with no gap
+  };
+
+  Header header;
+  std::vector<Verdict> verdicts;
+  std::vector<Admission> admissions;
+  std::vector<Notice> notices;
+  std::vector<Age> hosts;  // since anybody last heard from each host
+  std::vector<Inquiry> inquiries;
+  std::vector<Complaint> complaints;
+
+  bool has(Flag flag) const { return header.flags & flag; }
+  // How many more bytes of entries fit.
+  size_t room() const;
+
+  // The header, then a 16-bit count for each list, then the lists.
+  Bytes encode() const;
+  // Returns nothing unless every field is in range for a job of this size.
+  static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
+};
+
+static_assert(sizeof(Datagram::Header) == 72 && sizeof(Verdict) == 12 && sizeof(Admission) == 48 &&
+              sizeof(Notice) == 24 && sizeof(Inquiry) == 8 && sizeof(Complaint) == 12);
+
+}  // namespace halyard
