@@ -1,0 +1,56 @@
+// A replacement's search for a sponsor: any living process, which admits it once the rank's holder has failed.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/timing.h"
+#include "membership/view.h"
+
+namespace halyard {
+
+class Claim {
+ public:
+  Claim(const Timing& timing, const View& view, Rank rank, const Card& card, Time now);
+
+  struct Door {
+    Rank rank;
+    Card card;
+  };
+  // Whom to knock at now. The cards may be stale, so in time it tries every rank.
+  std::vector<Door> take_doors(Time now);
+  // What a knock asks for: the next incarnation, or 0 merely to ask who holds the rank.
+  Admission request() const;
+
+  void answered_by(Rank sponsor, Time now);
+  // Another claimant knocked here. Its card is newer than any that this process has for that rank.
+  void met(const Admission& fellow) { fellows_[fellow.rank] = fellow.card; }
+  // The admission came to nothing. Waits a random while, in case a rival is about to try again too.
+  void start_over(Time now);
+
+  bool granted() const { return view_.living(rank_) && view_.holder(rank_).incarnation > 0 && is_mine(); }
+  // Another process holds the rank, and has outlived any doubt.
+  bool refused(Time now) const;
+  // Every rank is known to have exited, so there is no sponsor, and of the claimants this one is to go first.
+  bool must_found(Time now);
+
+ private:
+  bool is_mine() const { return view_.card(rank_).token == card_.token; }
+
+  const Timing& timing_;
+  const View& view_;
+  Rank rank_;
+  Card card_;
+  std::vector<Rank> untried_;  // the next is last
+  Rank sweep_;
+  std::map<Rank, Card> fellows_;
+  Rank sponsor_ = kNoRank;
+  Time answered_at_ = kLongAgo;
+  Time quiet_until_;
+  Identity rival_;
+  Time rival_since_ = kNever;
+  Time deserted_since_ = kNever;
+};
+
+}  // namespace halyard

@@ -1,0 +1,62 @@
+#include "membership/disputes.h"
+
+#include <tuple>
+
+namespace halyard {
+namespace {
+
+constexpr size_t kMostDisputes = 1024;  // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
+
+}  // namespace
+
+void Disputes::note(Rank complainant, Rank respondent, Duration made) {
+  const bool are_hosts = view_.host_of(complainant) != view_.host_of(respondent);
+  const uint32_t one = are_hosts ? view_.host_of(complainant) : complainant;
+  const uint32_t other = are_hosts ? view_.host_of(respondent) : respondent;
+  const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
+  if (const auto found = disputes_.find(parties); found != disputes_.end())
+    found->second.made = std::max(found->second.made, made);
+  else if (disputes_.size() < kMostDisputes)
+    disputes_.emplace(parties, Dispute{complainant, respondent, made});
+}
+
+bool Disputes::both_alive(Rank one, Rank other, Time since) const {
+  return std::min(roll_.host_alive(view_.host_of(one)), roll_.host_alive(view_.host_of(other))) >= since;
+}
+
+int Disputes::count(bool among_hosts, uint32_t party, Time now) const {
+  return std::ranges::count_if(disputes_, [&](const auto& entry) {
+    const auto& [parties, dispute] = entry;
+    return parties.are_hosts == among_hosts && (parties.lower == party || parties.higher == party) &&
+           both_alive(dispute.complainant, dispute.respondent, now - timing_.recent);
+  });
+}
+
+Rank Disputes::loser(Rank one, Rank other, Time now) const {
+  const auto blame = [&](Rank rank) {
+    const HostIndex host = view_.host_of(rank);
+    const bool among_hosts = view_.host_of(one) != view_.host_of(other);
+    return std::tuple(count(among_hosts, among_hosts ? host : rank, now), -view_.living_on(host), host, rank);
+  };
+  return blame(one) > blame(other) ? one : other;
+}
+
+// A deaf host cannot tell that the others are alive, so it complains of every silence, and those who can tell sift
+// them.
+void Disputes::merge(const Datagram& datagram, Time now) {
+  for (const Complaint& complaint : datagram.complaints)
+    if (both_alive(complaint.complainant, complaint.respondent, now - timing_.suspect_after))
+      note(complaint.complainant, complaint.respondent, clock_.stamp_at(complaint.made, datagram.header.stamp));
+}
+
+void Disputes::forget_old(Time now) {
+  std::erase_if(disputes_, [&](const auto& entry) { return now - clock_.local(entry.second.made) > timing_.recent; });
+}
+
+void Disputes::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
+  for (const auto& [parties, dispute] : disputes_)
+    with_room(datagrams, blank, sizeof(Complaint))
+        .complaints.push_back({dispute.complainant, dispute.respondent, clock_.age(dispute.made, blank.header.stamp)});
+}
+
+}  // namespace halyard

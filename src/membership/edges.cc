@@ -1,0 +1,135 @@
+#include "membership/edges.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/mix.h"
+#include "membership/watch_graph.h"
+
+namespace halyard {
+namespace {
+
+// Past these, an engaged peer is left to its fixed watchers and to reports of stalls, and a stall to the other stalls.
+constexpr int kMostEngaged = 16;
+constexpr size_t kMostEdges = 96;
+constexpr int kMostReachedOut = 8;
+
+}  // namespace
+
+Edges::Edges(const Timing& timing, const View& view, Rank own_rank)
+    : timing_(timing), view_(view), own_rank_(own_rank), framed_(view.size()) {}
+
+Edge* Edges::find(Identity peer) {
+  const auto found = edges_.find(peer.rank);
+  return found != edges_.end() && found->second.peer == peer ? &found->second : nullptr;
+}
+
+Edge& Edges::to(Rank rank, Time now) {
+  const Identity peer = view_.holder(rank);
+  if (Edge* edge = find(peer)) return *edge;
+  return edges_[rank] = {.peer = peer, .counts_from = now};
+}
+
+void Edges::rewire(Time now, Time patient_until) {
+  const std::vector<Rank> watchers = fixed_watchers(view_, own_rank_);
+  for (auto& [rank, edge] : edges_) {
+    if (!edge.fixed || std::ranges::binary_search(watchers, rank)) continue;
+    // The peer may have gone silent already, and its new watchers would start counting too late.
+    edge.fixed = false;
+    edge.watched_until = edge.gossip_until = now + timing_.linger;
+  }
+  for (const Rank rank : watchers) {
+    Edge& edge = to(rank, now);
+    if (!edge.watched(now)) edge.counts_from = now;
+    if (!edge.fixed && !edge.ever_heard()) {
+      edge.counts_from = std::max(now, patient_until);
+      edge.disputes_from = now + timing_.startup;
+    }
+    edge.fixed = true;
+  }
+}
+
+void Edges::prune(Time now) {
+  std::erase_if(edges_, [&](const auto& entry) {
+    const Edge& edge = entry.second;
+    const bool needed = edge.watched(now) || edge.gossips(now) || now - edge.stall_reported < timing_.round_trip;
+    return !needed || !view_.living(edge.peer);
+  });
+  if (std::exchange(pruned_log_size_, view_.log_size()) == view_.log_size()) return;
+  for (Rank rank = 0; rank < view_.size(); ++rank)
+    if (!view_.living(rank)) framed_[rank] = false;
+}
+
+void Edges::reach_out(Time now) {
+  int wanted = kMostReachedOut;
+  for (const auto& [rank, edge] : edges_) wanted -= !edge.guards(now) && edge.wants_gossip(now);
+  const auto enlist = [&](Rank rank) {
+    if (wanted <= 0 || !view_.living(rank) || view_.host_of(rank) == view_.host_of(own_rank_)) return;
+    Edge& edge = to(rank, now);
+    if (edge.wants_gossip(now)) return;
+    edge.gossip_until = now + timing_.linger;
+    --wanted;
+  };
+  for (const auto& [rank, edge] : edges_)
+    if (!edge.suspicion) enlist(rank);
+  for (int attempt = 0; attempt < kMostReachedOut; ++attempt)
+    enlist(static_cast<Rank>(mix(own_rank_, attempt, now.time_since_epoch().count()) % view_.size()));
+}
+
+// One peer stands for its host, and nothing can come between two ranks of one host.
+bool Edges::room_to_engage(Rank rank, Time now) const {
+  const HostIndex host = view_.host_of(rank);
+  if (host == view_.host_of(own_rank_)) return false;
+  int engaged = 0;
+  for (const auto& [other, edge] : edges_) {
+    if (now >= edge.engaged_until) continue;
+    if (view_.host_of(other) == host) return other == rank;
+    ++engaged;
+  }
+  return engaged < kMostEngaged;
+}
+
+void Edges::engage(Identity peer, bool lasting, Time patient_until, Time now) {
+  if (!is_peer(peer)) return;
+  const Rank rank = peer.rank;
+  if (!framed_[rank] && patient_until > now) patience_[rank] = std::max(patience_[rank], patient_until);
+  if (lasting && view_.host_of(rank) != view_.host_of(own_rank_)) kept_warm_[view_.host_of(rank)] = rank;
+  if (!room_to_engage(rank, now)) return;
+
+  Edge& edge = to(rank, now);
+  if (!edge.watched(now)) edge.counts_from = now;
+  if (!edge.guards(now) && !edge.ever_heard() && !framed_[rank])
+    edge.counts_from = std::max(edge.counts_from, patient_until);
+  edge.engaged_until = std::max(edge.engaged_until, lasting ? kNever : now + timing_.linger);
+}
+
+void Edges::heard(Identity peer, Time when) {
+  if (!is_peer(peer)) return;
+  framed_[peer.rank] = true;
+  patience_.erase(peer.rank);
+  Edge* edge = find(peer);
+  if (!edge) return;
+  edge->hear(when);
+  if (when > edge->stalled_since) edge->stalled_since = kNever;
+}
+
+void Edges::stalled(Identity peer, Time since, Time now) {
+  if (!is_peer(peer) || (!find(peer) && edges_.size() >= kMostEdges)) return;
+  if (const auto found = patience_.find(peer.rank); found != patience_.end()) since = std::max(since, found->second);
+  if (since > now) return;
+  Edge& edge = to(peer.rank, now);
+  edge.stalled_since = since;
+  edge.stall_reported = now;
+}
+
+std::vector<Rank> Edges::take_cooling(Time now) {
+  if (now < next_warming_) return {};
+  next_warming_ = now + timing_.warm;
+  std::erase_if(patience_, [&](const auto& entry) { return entry.second + timing_.linger < now; });
+  std::vector<Rank> cooling;
+  for (const auto& [host, rank] : kept_warm_)
+    if (view_.living(rank) && !edges_.contains(rank)) cooling.push_back(rank);
+  return cooling;
+}
+
+}  // namespace halyard

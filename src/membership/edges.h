@@ -1,0 +1,104 @@
+// The peers that this process is in touch with, and why. There are few, however large the job.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "membership/feed.h"
+#include "membership/job_clock.h"
+
+namespace halyard {
+
+// How far a spell of trouble on an edge has come.
+struct Suspicion {
+  Time began;
+  Time inquired = kNever;   // when it turned out that the peer's host is alive, so that the rank itself is in question
+  Time contested = kNever;  // when it turned out that the peer is alive
+};
+
+struct Edge {
+  Identity peer;
+
+  // The reasons for the edge. It goes when all have run out.
+  bool fixed = false;
+  Time watched_until = kLongAgo;   // its silence counts
+  Time gossip_until = kLongAgo;    // this process wants beats to flow both ways
+  Time courtesy_until = kLongAgo;  // the peer does
+  Time engaged_until = kLongAgo;   // there is traffic
+
+  Time heard_at = kLongAgo;
+  Time counts_from = kLongAgo;    // silence before this is nobody's fault
+  Time disputes_from = kLongAgo;  // the same for evictions, since a new pair of hosts may be slow to connect
+  Time stalled_since = kNever;
+  Time stall_reported = kLongAgo;
+  std::optional<Suspicion> suspicion;
+
+  // From the peer's newest datagram.
+  Duration stamp = JobClock::kUnknown;
+  uint64_t digest = 0;
+  uint8_t depth = 0;
+  bool owed_answer = false;
+  bool knows_job_is_over = false;
+  Feed feed;
+
+  bool ever_heard() const { return heard_at != kLongAgo; }
+  bool wants_gossip(Time now) const { return fixed || now < gossip_until; }
+  bool gossips(Time now) const { return wants_gossip(now) || now < courtesy_until; }
+  // Whether this process is one of those that must say so if the peer goes silent.
+  bool guards(Time now) const { return fixed || now < watched_until; }
+  bool watched(Time now) const { return guards(now) || now < engaged_until || suspicion; }
+  Time quiet_since() const { return std::max(heard_at, counts_from); }
+
+  void hear(Time when) {
+    heard_at = std::max(heard_at, when);
+    counts_from = std::min(counts_from, heard_at);
+    disputes_from = kLongAgo;
+  }
+};
+
+class Edges {
+ public:
+  Edges(const Timing& timing, const View& view, Rank own_rank);
+
+  auto begin() { return edges_.begin(); }
+  auto end() { return edges_.end(); }
+  auto begin() const { return edges_.begin(); }
+  auto end() const { return edges_.end(); }
+  Edge* find(Identity peer);
+  // Finds or makes the edge to a living rank.
+  Edge& to(Rank rank, Time now);
+  void clear() { edges_.clear(); }
+
+  // Makes the fixed edges match the view. Those that are new count silence from `patient_until`, until first heard.
+  void rewire(Time now, Time patient_until);
+  // Drops the edges to the failed, and those with no reason left.
+  void prune(Time now);
+  // Asks a few more hosts to gossip, engaged ones first, because the fixed watchers no longer lead to a majority.
+  void reach_out(Time now);
+
+  // As in agent/watch.h.
+  void engage(Identity peer, bool lasting, Time patient_until, Time now);
+  void heard(Identity peer, Time when);
+  void stalled(Identity peer, Time since, Time now);
+
+  // The peers that are due a datagram only so that the network does not forget the way to their hosts.
+  std::vector<Rank> take_cooling(Time now);
+
+ private:
+  bool is_peer(Identity process) const { return process.rank != own_rank_ && view_.living(process); }
+  bool room_to_engage(Rank rank, Time now) const;
+
+  const Timing& timing_;
+  const View& view_;
+  Rank own_rank_;
+  std::map<Rank, Edge> edges_;
+  std::vector<bool> framed_;                 // by rank: a frame has come from it since it last failed
+  std::unordered_map<Rank, Time> patience_;  // for engaged peers from which none has
+  std::map<HostIndex, Rank> kept_warm_;
+  Time next_warming_ = kLongAgo;
+  uint32_t pruned_log_size_ = 0;
+};
+
+}  // namespace halyard

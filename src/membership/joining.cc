@@ -1,0 +1,100 @@
+// Starting with the job, joining it later, and sponsoring those who do.
+#include <algorithm>
+
+#include "membership/membership.h"
+#include "membership/watch_graph.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kMostAdmissions = 5;  // each that comes to nothing is one more failure for the job to hear of
+
+}  // namespace
+
+void Membership::pursue_claim(Time now) {
+  if (!claim_) return;
+  if (phase_ == Phase::kCatchingUp) {
+    const auto lively = [&](const auto& entry) { return now - entry.second.quiet_since() < timing_.farewell; };
+    if (std::ranges::none_of(edges_, lively)) knock_again(now);
+  }
+  if (phase_ != Phase::kKnocking) return;
+
+  if (claim_->refused(now)) {
+    phase_ = Phase::kOut;
+    events_.emplace_back(Refused{view_.holder(self_.rank)});
+  } else if (claim_->must_found(now)) {
+    view_.add(claim_->request());
+    self_ = view_.holder(self_.rank);
+    phase_ = Phase::kStarting;
+    follow_view(now);
+  } else if (now >= next_beat_) {
+    Datagram knock = draft(Datagram::Kind::kKnock, now);
+    knock.admissions = {claim_->request()};
+    if (const auto verdict = view_.verdict_on(view_.holder(self_.rank))) knock.verdicts = {*verdict};
+    for (const Claim::Door& door : claim_->take_doors(now)) send(knock, {door.rank, 0}, door.card);
+  }
+}
+
+void Membership::handle_knock(const Datagram& knock, Time now) {
+  if (knock.admissions.size() != 1) return;
+  const Admission& request = knock.admissions.front();
+  if (phase_ == Phase::kKnocking && claim_ && request.rank != self_.rank) claim_->met(request);
+  for (const Verdict& verdict : knock.verdicts) view_.add(verdict);
+  follow_view(now);
+  if (!is_member()) return;
+
+  // A request names the incarnation that it wants, so an old one that is replayed asks for one that has gone.
+  const Identity holder = view_.holder(request.rank);
+  if (!view_.living(holder) && request.card.incarnation == holder.incarnation + 1) view_.add(request);
+
+  Datagram answer = draft(Datagram::Kind::kAnswer, now);
+  view_.copy_fact_about(request.rank, answer);
+  view_.copy_fact_about(self_.rank, answer);
+  send(answer, knock.header.from, request.card);
+}
+
+void Membership::handle_answer(const Datagram& answer, Time now) {
+  if (phase_ != Phase::kKnocking || !claim_ || answer.header.to.rank != self_.rank) return;
+  const Identity sponsor = answer.header.from;
+  view_.add_facts_of(answer);
+  if (!view_.living(sponsor) || sponsor.rank == self_.rank) return;
+  claim_->answered_by(sponsor.rank, now);
+  clock_.catch_up(answer.header.stamp, now);
+
+  // This process may remember an admission that only a sponsor that has since failed ever knew of.
+  const bool confirmed = std::ranges::count(answer.admissions, self_.rank, &Admission::rank) > 0;
+  if (!claim_->granted() || !confirmed) return;
+  admissions_ += std::exchange(self_, view_.holder(self_.rank)) != self_;
+  phase_ = Phase::kCatchingUp;
+  edges_.to(sponsor.rank, now).gossip_until = kNever;
+  next_beat_ = now;
+}
+
+void Membership::knock_again(Time now) {
+  const auto verdict = view_.verdict_on(self_);
+  if (verdict && admissions_ >= kMostAdmissions) return go_out(*verdict, verdict->cause, now);
+  phase_ = Phase::kKnocking;
+  edges_.clear();
+  wired_digest_.reset();
+  depth_ = 0;
+  if (claim_) claim_->start_over(now);
+}
+
+void Membership::finish_starting() {
+  if (view_.has_news()) return;
+  if (replacement_) {
+    if (depth_ < std::min(view_.living_count(), 2)) return;  // too soon to be worth walking the graph
+    if (!farthest_) farthest_ = farthest_hops(view_, self_.rank);
+    if (depth_ <= *farthest_) return;
+    for (auto& [rank, edge] : edges_) edge.gossip_until = std::min(edge.gossip_until, awake_at_ + timing_.linger);
+  } else {
+    // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.
+    const auto answered = [](const auto& entry) { return !entry.second.fixed || entry.second.ever_heard(); };
+    if (view_.digest() == 0 && !std::ranges::all_of(edges_, answered)) return;
+  }
+  phase_ = Phase::kRunning;
+  claim_.reset();
+  events_.emplace_back(Ready{self_.incarnation});
+}
+
+}  // namespace halyard

@@ -1,0 +1,111 @@
+#include "membership/judge.h"
+
+#include <algorithm>
+
+#include "membership/watch_graph.h"
+
+namespace halyard {
+
+Time Judge::stalled_since(const Edge& edge, Time now) const {
+  return now - edge.stall_reported < timing_.round_trip ? edge.stalled_since : kNever;
+}
+
+Time Judge::trouble_since(const Edge& edge, Time now) const {
+  return std::min(edge.watched(now) ? edge.quiet_since() : kNever, stalled_since(edge, now));
+}
+
+void Judge::suspect(Time now) {
+  int abroad = 0;
+  int missed_abroad = 0;
+  for (auto& [rank, edge] : edges_) {
+    const Time since = trouble_since(edge, now);
+    if (since <= now - timing_.suspect_after)
+      pursue(edge, since, now);
+    else
+      edge.suspicion.reset();
+    if (!edge.fixed || view_.host_of(rank) == view_.host_of(own_rank_)) continue;
+    ++abroad;
+    missed_abroad += edge.suspicion.has_value();
+  }
+
+  const bool majority = roll_.alarmed(now) && roll_.majority_since(now - timing_.recent);
+  majority_since_ = majority ? std::min(majority_since_, now) : kNever;
+  if (missed_abroad > abroad / 2 && !roll_.majority_since(now - timing_.suspect_after)) edges_.reach_out(now);
+}
+
+void Judge::pursue(Edge& edge, Time since, Time now) {
+  const Rank rank = edge.peer.rank;
+  Suspicion& suspicion = edge.suspicion ? *edge.suspicion : edge.suspicion.emplace(Suspicion{now});
+  roll_.raise_alarm(clock_.stamp(now) + timing_.alarm, now);
+  if (now >= edge.disputes_from || stalled_since(edge, now) != kNever) disputes_.complain(own_rank_, rank, now);
+
+  // When whole hosts go, the roll of hosts says it all, and asking after each of their ranks would only swell it.
+  if (roll_.host_alive(view_.host_of(rank)) > since + timing_.round_trip) {
+    roll_.inquire(rank, now);
+    suspicion.inquired = std::min(suspicion.inquired, now);
+  }
+  const bool contested = last_alive(edge) >= since + timing_.contest_after;
+  suspicion.contested = contested ? std::min(suspicion.contested, now) : kNever;
+}
+
+bool Judge::host_is_silent(const Edge& edge, Time now) const {
+  const HostIndex host = view_.host_of(edge.peer.rank);
+  const auto silent = [&](HostIndex other) { return roll_.host_alive(other) <= now - timing_.silent_after; };
+  if (!edge.guards(now) || !silent(host) || edge.counts_from > now) return false;
+  if (edge.ever_heard() || edge.quiet_since() <= now - timing_.silent_after)
+    return edge.suspicion && edge.suspicion->began <= now - timing_.round_trip &&
+           edge.quiet_since() <= now - timing_.silent_after;
+
+  // The edge is new, because a ring has closed. If the host's first watchers went with it, nobody else will speak up.
+  return roll_.listened(now) >= timing_.roll_call && majority_since_ <= now - timing_.round_trip &&
+         std::ranges::all_of(first_neighbours(view_, host), silent);
+}
+
+bool Judge::rank_is_silent(const Edge& edge, Time now) const {
+  return edge.guards(now) && edge.suspicion && edge.suspicion->inquired <= now - timing_.round_trip &&
+         std::max(edge.quiet_since(), last_alive(edge)) <= now - timing_.silent_after;
+}
+
+bool Judge::is_deadlocked(const Edge& edge, Time now) const {
+  if (!edge.suspicion || edge.suspicion->contested > now - timing_.round_trip) return false;
+  if (last_alive(edge) < now - timing_.recent) return false;
+  // A stall counts only if it was still being reported once it had lasted long enough.
+  return std::max(edge.quiet_since(), edge.disputes_from) <= now - timing_.evict_after ||
+         stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
+}
+
+std::vector<Verdict> Judge::rule(Time now) const {
+  std::vector<Verdict> verdicts;
+  if (majority_since_ > now - timing_.steady) return verdicts;
+  for (const auto& [rank, edge] : edges_) {
+    if (host_is_silent(edge, now)) {
+      for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
+        if (view_.living(lost)) verdicts.push_back({view_.holder(lost), HALYARD_CAUSE_SILENT});
+    } else if (rank_is_silent(edge, now)) {
+      verdicts.push_back({edge.peer, HALYARD_CAUSE_SILENT});
+    } else if (is_deadlocked(edge, now)) {
+      verdicts.push_back({view_.holder(disputes_.loser(own_rank_, rank, now)), HALYARD_CAUSE_UNREACHABLE});
+    }
+  }
+  return verdicts;
+}
+
+bool Judge::troubled_for(Duration span, Time now) const {
+  return std::ranges::any_of(edges_, [&](const auto& entry) { return trouble_since(entry.second, now) <= now - span; });
+}
+
+std::optional<Identity> Judge::stranded(Duration span, Time now) const {
+  // Whoever allows a shorter span has a reason to hurry, and allows the roll call as much less.
+  const Duration roll_call = timing_.roll_call - (timing_.strand_after - span);
+  if (roll_.listened(now) < roll_call || roll_.majority_since(now - span)) return std::nullopt;
+  const auto missed = [&](Rank rank) {
+    return view_.living(rank) && roll_.host_alive(view_.host_of(rank)) < now - span;
+  };
+  for (const auto& [rank, edge] : edges_)
+    if (missed(rank)) return edge.peer;
+  for (Rank rank = 0; rank < view_.size(); ++rank)
+    if (missed(rank)) return view_.holder(rank);
+  return std::nullopt;
+}
+
+}  // namespace halyard

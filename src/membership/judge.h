@@ -1,0 +1,54 @@
+// Turns silence into suspicion, and suspicion into verdicts, once the roll bears it out.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "membership/disputes.h"
+#include "membership/edges.h"
+
+namespace halyard {
+
+class Judge {
+ public:
+  Judge(const Timing& timing, const View& view, const JobClock& clock, Edges& edges, Roll& roll, Disputes& disputes,
+        Rank own_rank)
+      : timing_(timing),
+        view_(view),
+        clock_(clock),
+        edges_(edges),
+        roll_(roll),
+        disputes_(disputes),
+        own_rank_(own_rank) {}
+
+  // Looks over every edge, raising the alarm and asking after the peers that it misses.
+  void suspect(Time now);
+  // The verdicts that are due. One may name this process.
+  std::vector<Verdict> rule(Time now) const;
+
+  // Whether an edge has been in trouble for at least this long.
+  bool troubled_for(Duration span, Time now) const;
+  // If a roll call has found no majority alive within `span`, one of the ranks that it missed.
+  std::optional<Identity> stranded(Duration span, Time now) const;
+
+ private:
+  Time stalled_since(const Edge& edge, Time now) const;
+  Time trouble_since(const Edge& edge, Time now) const;
+  Time last_alive(const Edge& edge) const { return std::max(edge.heard_at, roll_.rank_alive(edge.peer.rank)); }
+  void pursue(Edge& edge, Time since, Time now);
+
+  bool host_is_silent(const Edge& edge, Time now) const;
+  bool rank_is_silent(const Edge& edge, Time now) const;
+  bool is_deadlocked(const Edge& edge, Time now) const;
+
+  const Timing& timing_;
+  const View& view_;
+  const JobClock& clock_;
+  Edges& edges_;
+  Roll& roll_;
+  Disputes& disputes_;
+  Rank own_rank_;
+  Time majority_since_ = kNever;  // without a break
+};
+
+}  // namespace halyard

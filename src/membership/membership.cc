@@ -1,0 +1,183 @@
+// Membership's phases, and its turn of work.
+#include "membership/membership.h"
+
+#include <algorithm>
+
+#include "membership/watch_graph.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kFormedDepth = 6;
+constexpr int kMostDepth = UINT8_MAX;
+
+Card with_host(Card card, HostIndex host) {
+  card.host = host;
+  card.incarnation = 0;
+  return card;
+}
+
+}  // namespace
+
+Membership::Membership(const Setup& setup, Time now)
+    : timing_(setup.failure_timeout, setup.startup_timeout),
+      mine_(with_host(setup.mine, setup.cards[setup.rank].host)),
+      replacement_(setup.replacement),
+      patient_until_(now + setup.startup_timeout),
+      self_{setup.rank, 0},
+      phase_(setup.replacement ? Phase::kKnocking : Phase::kStarting),
+      view_(setup.cards, setup.rank),
+      clock_(now, timing_.grain),
+      edges_(timing_, view_, setup.rank),
+      roll_(timing_, view_, clock_, setup.rank),
+      disputes_(timing_, view_, clock_, roll_),
+      judge_(timing_, view_, clock_, edges_, roll_, disputes_, setup.rank),
+      formed_(setup.replacement),
+      awake_at_(now),
+      next_beat_(now),
+      next_flush_(now) {
+  if (setup.seen_exit) view_.add(Verdict{{setup.rank, *setup.seen_exit}, HALYARD_CAUSE_EXITED});
+  if (replacement_) claim_.emplace(timing_, view_, setup.rank, mine_, now);
+  follow_view(now);
+}
+
+void Membership::handle_exit(Identity process) {
+  if (is_member()) view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
+}
+
+void Membership::engage(Identity peer, bool lasting, Time patient_until, Time now) {
+  if (is_member()) edges_.engage(peer, lasting, patient_until, now);
+}
+
+void Membership::leave(Time now) {
+  if (is_member()) end_job({self_, HALYARD_CAUSE_LEFT}, now);
+  leaving_ = true;
+  next_beat_ = now;
+}
+
+void Membership::resign(Time now) {
+  if (is_member() || phase_ == Phase::kCatchingUp) go_out({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
+}
+
+void Membership::advance(Time now) {
+  wake(now);
+  follow_view(now);
+  if (!is_member()) pursue_claim(now);
+  if (is_member()) hold_court(now);
+  if (is_member()) measure_depth();
+  if (phase_ == Phase::kStarting) finish_starting();
+
+  if (phase_ == Phase::kOver || phase_ == Phase::kOut) return say_farewell(now);
+  const bool alarmed = roll_.alarmed(now);
+  const bool beat = now >= next_beat_ || (alarmed && !alarm_passed_on_);
+  alarm_passed_on_ = alarmed;
+  if (beat) next_beat_ = now + (alarmed || claim_ ? timing_.hurried_beat : timing_.beat);
+  if (beat || now >= next_flush_) send_due(beat, now);
+}
+
+Time Membership::next_wake() const {
+  if (phase_ == Phase::kOver || phase_ == Phase::kOut) return next_beat_;
+  Time due = kNever;
+  for (const auto& [rank, edge] : edges_) {
+    if (edge.owed_answer) due = kLongAgo;
+    if (edge.gossips(awake_at_)) due = std::min(due, edge.feed.due(view_));
+  }
+  return std::min(next_beat_, std::max(due, next_flush_));
+}
+
+std::optional<Membership::Event> Membership::take_event() {
+  if (!events_.empty()) {
+    const Event event = events_.front();
+    events_.pop_front();
+    return event;
+  }
+  if (!is_member()) return std::nullopt;
+  const std::optional<Fact> fact = view_.take_news();
+  if (!fact) return std::nullopt;
+  return std::visit([](const auto& news) { return Event(news); }, *fact);
+}
+
+std::vector<Identity> Membership::exits_to_watch() const {
+  std::vector<Identity> watched;
+  if (!is_member()) return watched;
+  for (const Identity peer : exit_neighbours_) {
+    // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
+    const bool same_machine = view_.card(peer.rank).addresses == mine_.addresses;
+    if (same_machine) watched.push_back(peer);
+  }
+  return watched;
+}
+
+// Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.
+void Membership::wake(Time now) {
+  const Duration gap = now - std::exchange(awake_at_, now);
+  if (gap > 2 * timing_.beat) roll_.discount(gap, now);
+  if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
+    go_out({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
+}
+
+void Membership::follow_view(Time now) {
+  if (!is_member() && phase_ != Phase::kCatchingUp) return;
+  if (const auto verdict = view_.verdict_on(self_)) {
+    if (claim_) return knock_again(now);
+    return go_out(*verdict, verdict->cause, now);
+  }
+  edges_.prune(now);
+  if (!is_member() || wired_digest_ == view_.digest()) return;
+  wired_digest_ = view_.digest();
+  farthest_.reset();
+  depth_ = 0;
+  edges_.rewire(now, formed_ ? now : patient_until_);
+  exit_neighbours_.clear();
+  for (const Rank rank : exit_watchers(view_, self_.rank)) exit_neighbours_.push_back(view_.holder(rank));
+}
+
+void Membership::hold_court(Time now) {
+  if (!timing_.enforced) return;
+  roll_.witness(self_.rank, clock_.stamp(now));
+  for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
+    judge_.suspect(now);
+    const std::vector<Verdict> verdicts = judge_.rule(now);
+    for (const Verdict& verdict : verdicts) view_.add(verdict);
+    more = !verdicts.empty();
+    if (more) follow_view(now);
+  }
+  // While the job is still starting, a majority may simply not be there yet.
+  if (!is_member() || !(formed_ || judge_.troubled_for(timing_.strand_after, now))) return;
+  if (const auto silent = judge_.stranded(timing_.strand_after, now))
+    go_out({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+}
+
+void Membership::measure_depth() {
+  if (view_.has_news()) return;
+  int nearest = kMostDepth - 1;
+  for (const auto& [rank, edge] : edges_)
+    if (edge.fixed) nearest = std::min<int>(nearest, edge.digest == view_.digest() ? edge.depth : 0);
+  depth_ = std::max<int>(depth_, nearest + 1);
+  formed_ = formed_ || depth_ >= std::min(view_.size(), kFormedDepth) ||
+            (depth_ > 1 && fixed_watchers(view_, self_.rank).size() + 1 == size_t(view_.living_count()));
+}
+
+void Membership::go_out(const Verdict& reason, halyard_cause told, Time now) {
+  last_words_ = {{self_, told}};
+  last_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoMajority : 0;
+  // A claimant with no sponsor has no incarnation of its own to give up.
+  if (phase_ == Phase::kKnocking) edges_.clear();
+  phase_ = Phase::kOut;
+  events_.emplace_back(Out{reason});
+  next_beat_ = now;
+  farewell_until_ = now + timing_.farewell;
+}
+
+// One verdict stands for all who leave: it shows that every rank has reached the final barrier.
+void Membership::end_job(const Verdict& left, Time now) {
+  while (const auto fact = view_.take_news()) std::visit([&](const auto& news) { events_.emplace_back(news); }, *fact);
+  if (left.process != self_) events_.emplace_back(left);
+  if (phase_ == Phase::kStarting) events_.emplace_back(Ready{self_.incarnation});
+  phase_ = Phase::kOver;
+  last_words_ = {left};
+  next_beat_ = now;
+  farewell_until_ = now + timing_.farewell;
+}
+
+}  // namespace halyard

@@ -1,0 +1,152 @@
+// One process's part in deciding who is in the job. docs/membership.md explains the protocol.
+//
+// Bytes and the time go in through `handle_*`. After any input, and at `next_wake`, the owner calls `advance`, sends
+// what `take_outgoing` gives, and acts on each event. An event counts as acted on by the next `advance`.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "membership/claim.h"
+#include "membership/judge.h"
+
+namespace halyard {
+
+class Membership {
+ public:
+  struct Setup {
+    std::span<const Card> cards;  // outlive the membership
+    Rank rank = 0;
+    Card mine;
+    bool replacement = false;
+    std::optional<Incarnation> seen_exit;
+    Duration failure_timeout{};  // zero when silence is never a failure
+    Duration startup_timeout{};
+  };
+
+  struct Outgoing {
+    Card to;
+    Bytes bytes;
+  };
+
+  // Start-up ends with Ready, Refused or Out. Nothing follows Refused or Out, except Gone.
+  struct Ready {
+    Incarnation incarnation;
+  };
+  struct Refused {
+    Identity holder;
+  };
+  struct Out {
+    Verdict reason;
+  };
+  struct Gone {};  // after `leave`: the watchers have been told, or have had long enough to listen
+  using Event = std::variant<Verdict, Admission, Notice, Ready, Refused, Out, Gone>;
+
+  Membership(const Setup& setup, Time now);
+  Membership(const Membership&) = delete;
+
+  // The datagram must already have proved that it comes from this job. Returns false if it is malformed.
+  bool handle_datagram(ByteView bytes, Time now);
+  void handle_exit(Identity process);
+
+  // As in agent/watch.h.
+  void engage(Identity peer, bool lasting, Time patient_until, Time now);
+  void heard(Identity peer, Time when) { edges_.heard(peer, when); }
+  void stalled(Identity peer, Time since, Time now) { edges_.stalled(peer, since, now); }
+  void proclaim(const Notice& notice) { view_.add(notice); }
+  void leave(Time now);
+  // This process is giving up without having passed the final barrier.
+  void resign(Time now);
+
+  void advance(Time now);
+  Time next_wake() const;
+  std::vector<Outgoing> take_outgoing() { return std::exchange(outgoing_, {}); }
+  std::optional<Event> take_event();
+
+  // The processes on this host whose exits `handle_exit` should hear of.
+  std::vector<Identity> exits_to_watch() const;
+  const View& view() const { return view_; }
+
+ private:
+  enum class Phase {
+    kKnocking,    // a claimant with no sponsor
+    kCatchingUp,  // admitted, and reading its sponsor's log
+    kStarting,    // a full member, waiting for its watchers or for its predecessor to be fenced
+    kRunning,
+    kOver,  // somebody has passed the final barrier
+    kOut,
+  };
+  bool is_member() const { return phase_ == Phase::kStarting || phase_ == Phase::kRunning; }
+
+  // membership.cc
+  void wake(Time now);
+  void follow_view(Time now);
+  void hold_court(Time now);
+  void measure_depth();
+  void go_out(const Verdict& reason, halyard_cause told, Time now);
+  void end_job(const Verdict& left, Time now);
+
+  // joining.cc
+  void pursue_claim(Time now);
+  void handle_knock(const Datagram& knock, Time now);
+  void handle_answer(const Datagram& answer, Time now);
+  void knock_again(Time now);
+  void finish_starting();
+
+  // receiving.cc
+  void handle_sign_of_life(const Datagram& datagram, Time now);
+  void handle_beat(const Datagram& beat, Edge& edge, bool newest, Time now);
+  void handle_obituary(const Datagram& obituary, Time now);
+  void handle_after_the_end(const Datagram& datagram, Time now);
+
+  // sending.cc
+  Datagram draft(Datagram::Kind kind, Time now) const;
+  void send(Datagram& datagram, Identity to, const Card& card);
+  void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
+  void send_probe(Identity to, uint8_t flags, Time now);
+  void send_due(bool beat, Time now);
+  void send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> notes, Time now);
+  std::vector<Datagram> write_notes(Time now);
+  void say_farewell(Time now);
+
+  const Timing timing_;
+  const Card mine_;
+  const bool replacement_;
+  const Time patient_until_;  // the start-up deadline
+  Identity self_;
+  Phase phase_;
+
+  View view_;
+  JobClock clock_;
+  Edges edges_;
+  Roll roll_;
+  Disputes disputes_;
+  Judge judge_;
+
+  std::optional<Claim> claim_;
+  int admissions_ = 0;
+  std::optional<int> farthest_;  // hops, in the wired view
+
+  std::optional<uint64_t> wired_digest_;
+  std::vector<Identity> exit_neighbours_;
+  uint8_t depth_ = 0;    // see Datagram::Header
+  bool formed_ = false;  // everyone nearby has started, so that a new edge's silence means something
+
+  Time awake_at_;
+  Time next_beat_;
+  Time next_flush_;
+  bool alarm_passed_on_ = false;
+
+  std::vector<Verdict> last_words_;  // why the job is over, or who on this host is out
+  uint8_t last_flags_ = 0;
+  Time farewell_until_ = kLongAgo;
+  bool leaving_ = false;
+
+  std::vector<Outgoing> outgoing_;
+  std::deque<Event> events_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,103 @@
+// What membership sends, and when.
+#include <algorithm>
+
+#include "membership/membership.h"
+
+namespace halyard {
+
+using Kind = Datagram::Kind;
+
+Datagram Membership::draft(Kind kind, Time now) const {
+  return {.header = {.kind = kind,
+                     .depth = wired_digest_ == view_.digest() ? depth_ : uint8_t{0},
+                     .from = self_,
+                     .token = mine_.token,
+                     .stamp = clock_.stamp(now),
+                     .alarm_until = roll_.alarm_until(),
+                     .digest = view_.digest(),
+                     .log_size = view_.log_size()}};
+}
+
+void Membership::send(Datagram& datagram, Identity to, const Card& card) {
+  datagram.header.to = to;
+  outgoing_.push_back({card, datagram.encode()});
+}
+
+void Membership::send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now) {
+  Datagram obituary = draft(Kind::kObituary, now);
+  obituary.header.flags = flags;
+  obituary.verdicts = std::move(verdicts);
+  send(obituary, to, card);
+}
+
+void Membership::send_probe(Identity to, uint8_t flags, Time now) {
+  Datagram probe = draft(Kind::kProbe, now);
+  probe.header.flags = flags;
+  send(probe, to, view_.card(to.rank));
+}
+
+void Membership::send_due(bool beat, Time now) {
+  const size_t sent_before = outgoing_.size();
+  const std::vector<Datagram> notes = beat ? write_notes(now) : std::vector<Datagram>();
+  for (auto& [rank, edge] : edges_) {
+    const bool owed = std::exchange(edge.owed_answer, false);
+    const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
+    const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
+    if (edge.gossips(now)) {
+      if (beat || owed || edge.feed.due(view_) <= now) send_beat(edge, ask, notes, now);
+    } else if (owed || (missed && timing_.enforced)) {
+      send_probe(edge.peer, ask, now);
+    }
+  }
+  for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  if (!beat && outgoing_.size() > sent_before) next_flush_ = now + timing_.flush;
+}
+
+// The roll and the disputes, which are the same for every edge.
+std::vector<Datagram> Membership::write_notes(Time now) {
+  roll_.forget_old(now);
+  disputes_.forget_old(now);
+  std::vector<Datagram> notes;
+  if (!roll_.alarmed(now)) return notes;
+
+  roll_.witness(self_.rank, clock_.stamp(now));
+  for (const auto& [rank, edge] : edges_) roll_.witness(rank, edge.stamp);
+  const Datagram blank = draft(Kind::kBeat, now);
+  roll_.copy_to(notes, blank);
+  disputes_.copy_to(notes, blank);
+  return notes;
+}
+
+void Membership::send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> notes, Time now) {
+  if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
+  const auto post = [&](Datagram& datagram) {
+    datagram.header.flags = flags;
+    datagram.header.log_acked = edge.feed.received();
+    send(datagram, edge.peer, view_.card(edge.peer.rank));
+  };
+  for (bool bare = notes.empty(); bare || edge.feed.due(view_) <= now; bare = false) {
+    Datagram beat = draft(Kind::kBeat, now);
+    edge.feed.fill(beat, view_, timing_, now);
+    post(beat);
+  }
+  for (Datagram note : notes) post(note);
+}
+
+void Membership::say_farewell(Time now) {
+  const auto untold = [&](const Edge& edge) {
+    return edge.gossips(farewell_until_ - timing_.farewell) && !edge.knows_job_is_over;
+  };
+  const bool done =
+      now >= farewell_until_ || std::ranges::none_of(edges_, [&](const auto& entry) { return untold(entry.second); });
+  if (done) {
+    next_beat_ = kNever;
+    if (std::exchange(leaving_, false)) events_.emplace_back(Gone{});
+  } else if (now >= next_beat_) {
+    next_beat_ = now + (phase_ == Phase::kOver ? timing_.hurried_beat : timing_.resend);
+    const uint8_t flags = phase_ == Phase::kOver ? uint8_t{Datagram::kAnswerMe} : last_flags_;
+    for (const auto& [rank, edge] : edges_)
+      if (untold(edge)) send_obituary(edge.peer, view_.card(rank), last_words_, flags, now);
+  }
+}
+
+}  // namespace halyard

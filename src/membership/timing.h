@@ -1,0 +1,50 @@
+// Every interval in membership. The figures in the comments are for the default failure timeout of 2 s.
+#pragma once
+
+#include "base/time.h"
+
+namespace halyard {
+
+constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the limit to subtract from
+
+struct Timing {
+  Timing(Duration failure_timeout, Duration startup_timeout)
+      : enforced(failure_timeout > Duration::zero()),
+        timeout(enforced ? failure_timeout : 2s),
+        startup(startup_timeout) {}
+
+  bool enforced;  // whether silence is ever a failure
+  Duration timeout;
+  Duration startup;
+
+  // Sending. A longer timeout does not slow these, so that exits and joins stay quick.
+  Duration beat = std::min<Duration>(timeout / 10, 200ms);
+  Duration hurried_beat = beat / 2;  // during an alarm or a join
+  Duration flush = beat / 10;        // facts that arrive this close together travel together
+  Duration resend = beat / 5;        // doubles up to a beat
+  Duration farewell = beat * 5;      // how long a process that is out, or leaving, goes on saying so
+  Duration warm = 10s;               // networks that forget a peer do so after 30 s
+
+  // Silence on an edge. A pause of 1.5 s can look like 1.7 s, and whatever is decided must cross the job by 3 s.
+  Duration probe_after = percent(22);     // 0.44 s
+  Duration suspect_after = percent(45);   // 0.9 s
+  Duration contest_after = percent(50);   // 1 s: a peer that is alive this far into the silence is cut off, not dead
+  Duration silent_after = percent(115);   // 2.3 s; a process that wakes sooner knows by itself that it passed 2 s
+  Duration evict_after = percent(120);    // 2.4 s
+  Duration stalled_after = percent(125);  // 2.5 s
+  Duration strand_after = percent(125);   // 2.5 s without word from a majority
+  Duration linger = percent(200);         // 4 s: how long an edge outlives its reason
+
+  // Hearsay.
+  Duration grain = std::max<Duration>(timeout / 64, 1ns);
+  Duration alarm = percent(50);       // 1 s: how far ahead a suspicion keeps the alarm on
+  Duration round_trip = percent(25);  // 0.5 s for a question to reach the other watchers and come back
+  Duration roll_call = percent(65);   // 1.3 s for an alarm to cross the job and the roll to come back
+  Duration recent = percent(75);      // 1.5 s: older word counts for nothing
+  Duration steady = percent(15);      // 0.3 s for a healed edge to be heard, once a majority is back
+
+ private:
+  Duration percent(int share) const { return timeout / 100 * share; }
+};
+
+}  // namespace halyard

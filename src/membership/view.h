@@ -1,0 +1,88 @@
+// What one process knows of the job: who holds each rank, who has failed, and the notices.
+//
+// Facts only accumulate, and give the same view in whatever order they come, so any copy of one may be believed.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <variant>
+#include <vector>
+
+#include "wire/datagram.h"
+
+namespace halyard {
+
+using Fact = std::variant<Verdict, Admission, Notice>;
+
+class View {
+ public:
+  // Starts with incarnation 0 of every rank alive. The cards outlive the view.
+  View(std::span<const Card> cards, Rank own_rank);
+
+  // A rank stays under its host's index for the whole job.
+  Rank size() const { return static_cast<Rank>(cards_.size()); }
+  HostIndex host_count() const { return living_on_.size(); }
+  HostIndex host_of(Rank rank) const { return cards_[rank].host; }
+  std::span<const Rank> ranks_on(HostIndex host) const;  // ascending
+
+  bool living(Rank rank) const { return living_[rank]; }
+  bool living(Identity process) const { return living(process.rank) && holder(process.rank) == process; }
+  Rank living_count() const { return living_count_; }
+  Rank living_on(HostIndex host) const { return living_on_[host]; }
+  Identity holder(Rank rank) const;  // the newest incarnation, alive or not
+  const Card& card(Rank rank) const;
+  std::optional<Verdict> verdict_on(Identity process) const;
+  // Equal in two views if they agree on every rank.
+  uint64_t digest() const { return digest_; }
+
+  void add(const Verdict& verdict);
+  void add(const Admission& admission);
+  void add(const Notice& notice);
+  void add_facts_of(const Datagram& datagram);
+
+  // The log lists the facts in the order in which they came here.
+  uint32_t log_size() const { return log_.size(); }
+  // Copies as many entries from `first` on as fit, skipping the superseded, and returns the next entry's index.
+  uint32_t copy_log(uint32_t first, Datagram& datagram) const;
+  void copy_fact_about(Rank rank, Datagram& datagram) const;
+
+  // What has changed, oldest first, but for this process's own rank. A verdict precedes its replacement's admission.
+  std::optional<Fact> take_news();
+  bool has_news() const { return !news_.empty(); }
+
+ private:
+  struct Record {
+    Card card;            // its incarnation is the holder's; the rest is stale if the holder has failed
+    halyard_cause cause;  // of the holder's failure, or else of its predecessor's
+    uint32_t entry;       // in the log
+  };
+  struct Topic {
+    Notice notice;
+    uint32_t entry;
+  };
+  struct Entry {
+    bool is_topic;
+    uint64_t key;  // a topic or a rank
+  };
+
+  void record(Rank rank, const Card& card, halyard_cause cause, bool living);
+  uint64_t digest_of(Rank rank) const;
+
+  std::span<const Card> cards_;
+  Rank own_rank_;
+  std::vector<Rank> by_host_;
+  std::vector<uint32_t> host_starts_;  // into by_host_
+
+  std::vector<bool> living_;
+  std::vector<Rank> living_on_;
+  Rank living_count_;
+  std::unordered_map<Rank, Record> records_;  // only of ranks that have ever failed
+  std::unordered_map<uint64_t, Topic> topics_;
+  uint64_t digest_ = 0;
+  std::vector<Entry> log_;
+  std::deque<Fact> news_;
+};
+
+}  // namespace halyard
