@@ -11,15 +11,9 @@
 #include "base/handles.h"
 #include "base/settings.h"
 #include "bootstrap/bootstrap.h"
+#include "wire/datagram.h"
 
 namespace halyard {
-
-// "`author` has entered round `round` of `topic`." For each topic, the highest round reaches every process.
-struct Notice {
-  uint64_t topic = 0;
-  uint64_t round = 0;
-  Identity author;
-};
 
 class Watch {
  public:

@@ -1,0 +1,258 @@
+#include "agent/watch.h"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "agent/watch_socket.h"
+#include "membership/membership.h"
+
+namespace halyard {
+namespace {
+
+constexpr Duration kListenerShare = 20ms;  // then the socket has its turn, however many events are left
+constexpr int kNiceness = -10;
+
+// What other threads have told the watch since it last looked. Repeats fold together, so it stays small.
+struct Inbox {
+  struct Engagement {
+    bool lasting = false;
+    Time patient_until = kLongAgo;
+  };
+  struct Stall {
+    Time since;
+    Time reported;
+  };
+
+  std::map<Identity, Engagement> engaged;
+  std::map<Identity, Time> heard;
+  std::map<Identity, Stall> stalled;
+  std::vector<Notice> notices;
+  bool leave = false;
+  bool stop = false;
+};
+
+// The processes on this host whose exits the watch looks out for.
+class Exits {
+ public:
+  // Returns those that turn out to have gone already.
+  std::vector<Identity> follow(const std::vector<Identity>& processes, const View& view) {
+    std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+    std::vector<Identity> gone;
+    for (const Identity process : processes) {
+      if (pidfds_.contains(process)) continue;
+      // If the system will not give a pidfd, silence tells instead.
+      const long pidfd = syscall(SYS_pidfd_open, view.card(process.rank).pid, 0);
+      if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
+      pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));
+    }
+    return gone;
+  }
+
+  // Sleeps until one of them exits, one of `others` is readable, or the deadline. Returns those that exited.
+  std::vector<Identity> sleep(std::initializer_list<int> others, Time deadline) const {
+    std::vector<pollfd> polled;
+    polled.reserve(pidfds_.size() + others.size());
+    for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
+    for (const int other : others) polled.push_back({other, POLLIN, 0});
+    const timespec timeout = to_timespec(deadline - now());
+    ppoll(polled.data(), polled.size(), deadline == kNever ? nullptr : &timeout, nullptr);
+
+    std::vector<Identity> exited;
+    auto result = polled.begin();
+    for (const auto& [process, pidfd] : pidfds_)
+      if (result++->revents & POLLIN) exited.push_back(process);
+    return exited;
+  }
+
+ private:
+  std::map<Identity, Fd> pidfds_;
+};
+
+}  // namespace
+
+class Watch::Running {
+ public:
+  Running(const Settings& settings, const Job& job, const Card& mine, Fd socket, Counters& counters, Listener& listener)
+      : setup_{job.cards,
+               job.rank,
+               mine,
+               job.replacement,
+               job.seen_exit,
+               settings.failure_timeout,
+               settings.startup_timeout},
+        counters_(counters),
+        listener_(listener),
+        socket_(std::move(socket), job.secret, job.id, job.cards[job.rank].host, settings.impairment),
+        bell_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
+
+  ~Running() {
+    post([](Inbox& inbox) { inbox.stop = true; });
+    ring();
+  }
+
+  Incarnation join(Time deadline) {
+    thread_ = start_thread("halyard-watch", [this] { run(); });
+    std::unique_lock lock(mutex_);
+    if (!changed_.wait_until(lock, deadline, [&] { return incarnation_ || failure_; }))
+      fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
+           setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its watchers");
+    if (!incarnation_) std::rethrow_exception(failure_);
+    return *incarnation_;
+  }
+
+  void leave() {
+    if (!thread_.joinable()) return;
+    post([](Inbox& inbox) { inbox.leave = true; });
+    ring();
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return gone_; });
+  }
+
+  // The thread looks at least once a beat. What cannot wait that long also rings.
+  void post(FunctionRef<void(Inbox&)> write) {
+    const std::lock_guard lock(mutex_);
+    write(inbox_);
+  }
+  void ring() { eventfd_write(bell_.get(), 1); }
+
+ private:
+  void run() {
+    setpriority(PRIO_PROCESS, gettid(), kNiceness);  // where that is allowed, busy programs cannot make a beat late
+    Membership membership(setup_, now());
+    Exits exits;
+    for (bool stop = false, busy = true; !stop;) {
+      std::vector<Identity> exited = exits.follow(membership.exits_to_watch(), membership.view());
+      const Time deadline = std::min(membership.next_wake(), socket_.next_delayed());
+      if (exited.empty()) exited = exits.sleep({socket_.descriptor(), bell_.get()}, busy ? kLongAgo : deadline);
+
+      // A process that leaves says so before it exits, so the socket is read first.
+      receive(membership);
+      for (const Identity process : exited) membership.handle_exit(process);
+      stop = read_inbox(membership);
+      const Time time = now();
+      membership.advance(time);
+      for (const auto& [to, bytes] : membership.take_outgoing()) socket_.send(to, bytes, time);
+      socket_.send_delayed(stop ? kNever : time);
+      busy = !stop && tell_events(membership);
+    }
+  }
+
+  void receive(Membership& membership) {
+    size_t malformed = 0;
+    const size_t unproven =
+        socket_.receive([&](ByteView body) { malformed += !membership.handle_datagram(body, now()); });
+    if (unproven + malformed > 0) counters_.rejected.add(unproven + malformed);
+  }
+
+  // Returns whether to stop.
+  bool read_inbox(Membership& membership) {
+    eventfd_t rings = 0;
+    eventfd_read(bell_.get(), &rings);
+    Inbox inbox;
+    post([&](Inbox& shared) { std::swap(inbox, shared); });
+
+    const Time time = now();
+    for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
+    for (const auto& [peer, stall] : inbox.stalled) membership.stalled(peer, stall.since, stall.reported);
+    for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
+    for (const Notice& notice : inbox.notices) membership.proclaim(notice);
+    if (inbox.leave) membership.leave(time);
+    if (inbox.stop) membership.resign(time);
+    return inbox.stop;
+  }
+
+  // Returns whether there were any, in which case membership has more to do.
+  bool tell_events(Membership& membership) {
+    const Time until = now() + kListenerShare;
+    bool any = false;
+    while (const auto event = membership.take_event()) {
+      any = true;
+      std::visit([this](const auto& news) { tell(news); }, *event);
+      if (now() >= until) break;
+    }
+    return any;
+  }
+
+  void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
+  void tell(const Admission& admission) { listener_.on_joined(admission.rank, admission.card); }
+  void tell(const Notice& notice) { listener_.on_notice(notice); }
+  void tell(const Membership::Ready& ready) {
+    announce([&] { incarnation_ = ready.incarnation; });
+  }
+  void tell(const Membership::Gone&) {
+    announce([&] { gone_ = true; });
+  }
+  void tell(const Membership::Out& out) {
+    listener_.on_out(out.reason);
+    announce([&] { failure_ = std::make_exception_ptr(Error(out.reason)); });
+  }
+  void tell(const Membership::Refused& refused) {
+    const Error error(HALYARD_LAUNCH_FAILED,
+                      fmt::format("rank {} needs no replacement: its incarnation {} is alive and in the job",
+                                  refused.holder.rank, refused.holder.incarnation));
+    announce([&] { failure_ = std::make_exception_ptr(error); });
+  }
+
+  void announce(FunctionRef<void()> change) {
+    const std::lock_guard lock(mutex_);
+    change();
+    changed_.notify_all();
+  }
+
+  const Membership::Setup setup_;
+  Counters& counters_;
+  Listener& listener_;
+  WatchSocket socket_;
+  Fd bell_;
+
+  std::mutex mutex_;  // guards the rest
+  std::condition_variable changed_;
+  Inbox inbox_;
+  std::optional<Incarnation> incarnation_;
+  std::exception_ptr failure_;
+  bool gone_ = false;
+
+  std::jthread thread_;  // last, so that it ends before anything that it uses
+};
+
+Watch::Watch(const Settings& settings, const Job& job, const Card& mine, Fd socket, Counters& counters,
+             Listener& listener)
+    : running_(std::make_unique<Running>(settings, job, mine, std::move(socket), counters, listener)) {}
+
+Watch::~Watch() = default;
+
+Incarnation Watch::join(Time deadline) { return running_->join(deadline); }
+
+void Watch::engage(Identity peer, bool lasting, Time patient_until) {
+  running_->post([&](Inbox& inbox) {
+    Inbox::Engagement& engagement = inbox.engaged[peer];
+    engagement = {engagement.lasting || lasting, std::max(engagement.patient_until, patient_until)};
+  });
+}
+
+void Watch::heard(Identity peer, Time when) {
+  running_->post([&](Inbox& inbox) { inbox.heard[peer] = std::max(inbox.heard[peer], when); });
+}
+
+void Watch::stalled(Identity peer, Time since) {
+  running_->post([&](Inbox& inbox) { inbox.stalled[peer] = {since, now()}; });
+}
+
+void Watch::proclaim(const Notice& notice) {
+  running_->post([&](Inbox& inbox) { inbox.notices.push_back(notice); });
+  running_->ring();
+}
+
+void Watch::leave() { running_->leave(); }
+
+}  // namespace halyard

@@ -1,0 +1,61 @@
+// The datagram socket under the watch: it proves what it sends, and lets in only what is proven.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <map>
+#include <random>
+#include <span>
+
+#include "base/card.h"
+#include "base/function_ref.h"
+#include "base/handles.h"
+#include "base/settings.h"
+#include "path/secret.h"
+
+namespace halyard {
+
+class WatchSocket {
+ public:
+  WatchSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host, const Impairment& impairment);
+
+  int descriptor() const { return socket_.get(); }
+
+  // Sends to every address of another host, so that one dead interface loses nothing. Never waits.
+  void send(const Card& to, ByteView body, Time now);
+  // When `send_delayed` next has something to send. Only HALYARD_IMPAIR delays anything.
+  Time next_delayed() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  void send_delayed(Time now);
+
+  // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.
+  size_t receive(FunctionRef<void(ByteView body)> handle);
+
+ private:
+  // Leads every datagram.
+  struct Seal {
+    uint64_t mark;  // the same for the whole job, and unknown to strangers, whom the kernel can therefore turn away
+    Proof proof;    // of the job's id and the body, which names both ends and the time
+  };
+  struct Packet {
+    sockaddr_in address;
+    Bytes bytes;
+  };
+
+  void turn_strangers_away();
+  void impair(const Packet& packet, Time now);
+  void transmit(const Packet& packet);
+
+  Fd socket_;
+  Secret secret_;
+  JobId job_;
+  HostIndex own_host_;
+  uint64_t mark_ = 0;
+  Impairment impairment_;
+  std::minstd_rand luck_;
+  std::multimap<Time, Packet> delayed_;
+};
+
+// For a launcher: tells the watchers of a process that it saw exit, which makes a verdict at once. Best effort.
+void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited) noexcept;
+
+}  // namespace halyard

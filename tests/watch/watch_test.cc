@@ -1,0 +1,167 @@
+#include <gmock/gmock.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "agent/watch_socket.h"
+#include "watch/watched_job.h"
+
+namespace halyard {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr std::string_view kSilenceIsFine = "HALYARD_FAILURE_TIMEOUT=off";
+
+Verdict exited(Rank rank, Incarnation incarnation = 0) { return {{rank, incarnation}, HALYARD_CAUSE_EXITED}; }
+
+// Runs one rank's watch in a child, which must be made before this process has any other thread.
+class Child {
+ public:
+  Child(WatchedJob& job, Rank rank) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(pipe(ends.data()), 0);
+    const Fd write_end(ends[1]);
+    reasons_ = Fd(ends[0]);
+    pid_ = fork();
+    if (pid_ != 0) {
+      job.cards[rank].pid = pid_;
+      return;
+    }
+    job.start(job[rank]).wait();
+    const auto reason = job[rank].told.once([](const Told::Record& record) { return record.out.has_value(); }).out;
+    if (write(write_end.get(), &*reason, sizeof(Verdict)) > 0) std::this_thread::sleep_for(kTestPatience);
+    _exit(1);
+  }
+  ~Child() {
+    signal(SIGKILL);
+    waitpid(pid_, nullptr, 0);
+  }
+
+  void signal(int number) const { kill(pid_, number); }
+  Verdict reason_for_being_out() const {
+    Verdict reason;
+    EXPECT_EQ(read(reasons_.get(), &reason, sizeof reason), sizeof reason);
+    return reason;
+  }
+
+ private:
+  pid_t pid_;
+  Fd reasons_;
+};
+
+TEST(Watch, AJobOfOneJoinsAndLeaves) {
+  WatchedJob job(1, 1);
+  EXPECT_EQ(job.start(job[0]).get(), 0);
+  job[0].watch->leave();
+}
+
+TEST(Watch, StartUpEndsAtItsDeadlineIfAWatcherNeverComes) {
+  WatchedJob job(2, 1);
+  EXPECT_THAT([&] { job.start(job[0], 300ms).get(); },
+              testing::Throws<Error>(testing::Property(&Error::status, HALYARD_TIMED_OUT)));
+}
+
+TEST(Watch, AnExitOnTheSameHostIsAVerdictEverywhereWithoutAnySilence) {
+  WatchedJob job(12, 2, {kSilenceIsFine});
+  const Child child(job, 5);
+  job.start_all(5);
+  child.signal(SIGKILL);
+  for (const Rank rank : {0, 4, 11}) EXPECT_THAT(job[rank].told.verdicts(1), ElementsAre(exited(5)));
+}
+
+TEST(Watch, AnExitDuringStartUpIsAnAnswer) {
+  WatchedJob job(3, 3, {kSilenceIsFine});
+  const pid_t gone = fork();
+  if (gone == 0) _exit(0);
+  waitpid(gone, nullptr, 0);
+  job.cards[1].pid = gone;
+  job.start_all(1);
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(1)));
+}
+
+TEST(Watch, ALauncherSpeaksForARankThatWasAloneOnItsHost) {
+  WatchedJob job(4, 1, {kSilenceIsFine});
+  const Child child(job, 2);
+  job.start_all(2);
+  child.signal(SIGKILL);
+  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0});
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
+}
+
+TEST(Watch, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
+  WatchedJob job(2, 2);
+  const Child child(job, 1);
+  job.start_all(1);
+  std::this_thread::sleep_for(500ms);
+  child.signal(SIGSTOP);
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(Verdict{{1, 0}, HALYARD_CAUSE_SILENT}));
+  child.signal(SIGCONT);
+  EXPECT_EQ(child.reason_for_being_out().process, (Identity{1, 0}));
+  EXPECT_FALSE(job[0].told.record().out);
+}
+
+TEST(Watch, WithoutAMajorityAProcessIsOutAndNamesTheSilentRank) {
+  WatchedJob job(2, 1);
+  const Child child(job, 1);
+  job.start_all(1);
+  child.signal(SIGSTOP);
+  const Told::Record record = job[0].told.once([](const Told::Record& told) { return told.out.has_value(); });
+  EXPECT_EQ(record.out, (Verdict{{1, 0}, HALYARD_CAUSE_NO_MAJORITY}));
+  EXPECT_THAT(record.verdicts, IsEmpty());
+}
+
+TEST(Watch, AStallEvictsOneEndThoughBeatsPass) {
+  WatchedJob job(3, 1);
+  job.start_all();
+  const Time since = now();
+  while (job[0].told.record().verdicts.empty() && now() < since + kTestPatience) {
+    job[1].watch->stalled({2, 0}, since);
+    std::this_thread::sleep_for(100ms);
+  }
+  EXPECT_GE(now() - since, 2500ms);
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(Verdict{{2, 0}, HALYARD_CAUSE_UNREACHABLE}));
+}
+
+TEST(Watch, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor) {
+  WatchedJob job(20, 2, {kSilenceIsFine, "HALYARD_IMPAIR=drop=0.1,dup=0.1,jitter=5ms"});
+  job.start_all();
+  job[3].watch->proclaim({.topic = 7, .round = 2, .author = {3, 0}});
+  job[3].told.once([](const Told::Record& record) { return !record.notices.empty(); });
+  job[19].told.once([](const Told::Record& record) { return !record.notices.empty(); });
+  job[19].told.fencing_takes = 1500ms;
+  job[0].watch.reset();
+
+  const auto replacement = job.make(0);
+  replacement->job.replacement = true;
+  replacement->job.seen_exit = 0;
+  EXPECT_EQ(job.start(*replacement).get(), 1);
+  for (Rank rank = 1; rank < 20; ++rank) {
+    EXPECT_THAT(job[rank].told.record().verdicts, ElementsAre(exited(0)));
+    EXPECT_THAT(job[rank].told.record().joined, ElementsAre(Identity{0, 1}));
+  }
+  EXPECT_THAT(replacement->told.record().notices, ElementsAre(testing::Field(&Notice::round, 2)));
+}
+
+TEST(Watch, OneVerdictTellsEveryoneThatTheJobIsOver) {
+  WatchedJob job(12, 3, {kSilenceIsFine});
+  job.start_all();
+  for (const Rank rank : {4, 9}) {
+    job[rank].watch->leave();
+    job[rank].watch.reset();
+  }
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(testing::Field(&Verdict::cause, HALYARD_CAUSE_LEFT)));
+}
+
+TEST(Watch, AnotherJobOrAnotherSecretCannotCauseAVerdict) {
+  WatchedJob job(3, 1, {kSilenceIsFine});
+  job.start_all();
+  announce_exit(Secret("a guess"), WatchedJob::kId, job.cards, {1, 0});
+  announce_exit(job.secret, WatchedJob::kId + 1, job.cards, {1, 0});
+  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0});
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
+}
+
+}  // namespace
+}  // namespace halyard
