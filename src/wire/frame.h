@@ -1,0 +1,70 @@
+// What travels on a path: a fixed header, then `length` bytes of payload. docs/protocol.md tells the story.
+#pragma once
+
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace halyard {
+
+// One space for each direction of each pair of incarnations. It may wrap, so compare only differences.
+using Sequence = uint64_t;
+
+// The limits that both ends of a link keep to. A peer that passes one is treated as malformed.
+constexpr uint32_t kMaxPayload = 256 * kKiB;
+constexpr uint32_t kWindowFragments = 4096;  // from the oldest unacknowledged fragment to the newest
+constexpr size_t kWindowBytes = 4 * kMiB;    // payload not yet known to be applied
+constexpr uint32_t kMaxRequests = 1024;      // gets and fetching atomics that await their replies
+
+enum class FrameKind : uint8_t {
+  // Fragments: numbered, acknowledged, and applied exactly once.
+  kWrite = 1,  // the payload, if any, goes to `address`; then the word, if any, is updated
+  kScatter,    // the payload is blocks of `operand` bytes, which go `extra` bytes apart from `address` on
+  kGet,        // asks for the `operand` bytes at `address`
+  kReply,      // the payload answers request `token`
+  kMessage,    // the payload goes to the mailbox, under the tag in `operand`
+
+  // Not numbered, and never sent again.
+  kProbe,  // asks for a kAck at once, on this path
+  kAck,    // the payload has a bit for each fragment from `ack` on, set if it has arrived
+};
+
+struct Header {
+  static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so do not hold the acknowledgement for a ride
+  static constexpr uint8_t kFetch = 2;   // kWrite: reply with the word's old value
+  static constexpr uint8_t kEcho = 4;    // kAck: `operand` is that of the probe that it answers
+  static constexpr uint8_t kLastOp = 6;
+
+  FrameKind kind{};
+  uint8_t flags = 0;
+  uint8_t op = 0;         // kWrite: how the word is updated, as a halyard_atomic_op
+  uint8_t width = 0;      // kWrite: the word's size in bytes, or 0 for no update
+  uint32_t length = 0;    // of the payload, in bytes
+  Sequence sequence = 0;  // of this fragment
+  Sequence ack = 0;       // in every frame: its sender has applied all of the receiver's fragments before this one
+  uint32_t behind = 0;    // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
+  uint32_t token = 0;     // chosen by whoever sends a request, and returned in its reply
+  uint64_t address = 0;   // in the receiver's memory: a region in the top byte, and an offset
+  uint64_t word = 0;      // kWrite: the address of the signal or atomic word
+  uint64_t operand = 0;   // kWrite: the update's operand; kProbe: the prober's clock; others as above
+  uint64_t extra = 0;     // kWrite: what a compare-and-swap expects
+
+  bool is_fragment() const { return kind < FrameKind::kProbe; }
+  bool is_request() const { return kind == FrameKind::kGet || (flags & kFetch); }
+};
+static_assert(sizeof(Header) == 64);
+
+// Whether a header from the network makes sense by itself. Its addresses and numbers are for the link to judge.
+bool well_formed(const Header& header);
+
+// The bytes from the start of a scatter's first block to the end of its last.
+inline uint64_t scatter_extent(const Header& header) {
+  return (header.length / header.operand - 1) * header.extra + header.operand;
+}
+
+// Thrown at a frame that no correct peer sends. Nothing of it has been applied, and its path is closed.
+struct MalformedFrame {
+  const char* what;
+};
+
+}  // namespace halyard
