@@ -1,0 +1,108 @@
+// The sending half of a link. link_input.cc has the other.
+#include "link/link.h"
+
+namespace halyard {
+
+Link::Link(Carrier& carrier, Target& target, Commons& commons, Sequence first)
+    : carrier_(carrier),
+      commons_(commons),
+      window_(first),
+      outbox_(window_, requests_, commons.blocks),
+      recovery_(window_, choice_, carrier, commons),
+      receiver_(first, target, requests_, *this, commons) {}
+
+Ticket Link::issue(StreamId stream, Operation operation, Time now) {
+  return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
+}
+
+void Link::hurry(StreamId stream, Time now) {
+  if (Stream* own = outbox_.find(stream); own && own->since_quiet != 0)
+    own->before_quiet = std::exchange(own->since_quiet, 0);
+  recovery_.hurry(now, [&](PathId path) { send_probe(path, now); });
+}
+
+void Link::on_path_up(PathId path, uint32_t order, bool reliable) {
+  choice_.add(path, order);
+  recovery_.on_path_up(path, reliable);
+}
+
+void Link::on_path_down(PathId path) {
+  choice_.remove(path);
+  recovery_.on_path_down(path);
+  inlets_[path] = {};
+}
+
+void Link::service(Time now) {
+  const auto probe = [&](PathId path) { send_probe(path, now); };
+  if (recovery_.due() <= now) recovery_.on_timer(now, probe);
+  if (window_.due() != 0) transmit_due(now);
+  outbox_.refill([&](Fragment& fragment) { transmit(fragment, now); });
+  send_acks(now);
+}
+
+// False if it must wait for a path.
+bool Link::transmit(Fragment& fragment, Time now) {
+  Header& header = fragment.header;
+  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload);
+  if (!path) return false;
+
+  const bool first_time = !fragment.ever_sent;
+  (first_time ? commons_.counters.fragments_sent : commons_.counters.retransmits).add();
+  (first_time ? commons_.counters.bytes_sent : commons_.counters.retransmitted_bytes).add(header.length);
+  header.ack = receiver_.ledger().next();
+  if (!receiver_.ledger().has_gap()) {
+    receiver_.acked();
+    ack_due_ = kNever;
+  }
+  carrier_.send(*path, header, fragment.payload());
+  window_.mark_sent(fragment, *path, now);
+  recovery_.on_sent(fragment, first_time, now);
+  return true;
+}
+
+void Link::transmit_due(Time now) {
+  for (Sequence at = window_.begin(); window_.due() != 0; ++at) {
+    Fragment& fragment = window_[at];
+    if (fragment.state != Fragment::State::kDue) continue;
+    // A quiet that began meanwhile could not ask after this one.
+    if (fragment.ever_sent || (window_.due() == 1 && recovery_.awaited())) fragment.header.flags |= Header::kAckNow;
+    if (!transmit(fragment, now)) return;
+  }
+}
+
+void Link::send_probe(PathId path, Time now) {
+  const Header probe{.kind = FrameKind::kProbe,
+                     .ack = receiver_.ledger().next(),
+                     .operand = static_cast<uint64_t>(now.time_since_epoch().count())};
+  carrier_.send(path, probe, {});
+  commons_.counters.probes.add();
+}
+
+void Link::send_ack(PathId path, std::optional<uint64_t> probe) {
+  ReceiveLedger::Bitmap storage;
+  const ByteView bitmap = receiver_.ledger().describe(storage);
+  const Header ack{.kind = FrameKind::kAck,
+                   .flags = probe ? Header::kEcho : uint8_t{0},
+                   .length = static_cast<uint32_t>(bitmap.size()),
+                   .ack = receiver_.ledger().next(),
+                   .operand = probe.value_or(0)};
+  carrier_.send(path, ack, bitmap);
+  receiver_.acked();
+  ack_due_ = kNever;
+  commons_.counters.acks.add();
+}
+
+void Link::send_acks(Time now) {
+  for (PathId path = 0; path < kMaxPaths; ++path)
+    if (inlets_[path].probe) send_ack(path, std::exchange(inlets_[path].probe, std::nullopt));
+
+  if (receiver_.owes_ack_now() || ack_due_ <= now) {
+    ack_due_ = kNever;  // with no path, the peer will dial one and ask again
+    if (const auto path = choice_.up(last_heard_) ? last_heard_ : choice_.pick(carrier_, true))
+      send_ack(*path, std::nullopt);
+  } else if (receiver_.owes_ack() && ack_due_ == kNever) {
+    ack_due_ = now + kAckDelay;
+  }
+}
+
+}  // namespace halyard

@@ -1,0 +1,84 @@
+// The protocol between this process and one incarnation of one peer. It does no I/O and reads no clock: bytes and the
+// time come in through these calls, and frames and writes go out through a Carrier and a Target.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "link/outbox.h"
+#include "link/path_choice.h"
+#include "link/receiver.h"
+#include "link/recovery.h"
+
+namespace halyard {
+
+class Link final : private Receiver::Replies {
+ public:
+  // Both ends number their fragments from `first`.
+  Link(Carrier& carrier, Target& target, Commons& commons, Sequence first = 0);
+  Link(const Link&) = delete;
+
+  // Sends what it can at once. Ask `outbox()` what has become of the ticket.
+  Ticket issue(StreamId stream, Operation operation, Time now);
+  // A quiet has begun on `stream`.
+  void hurry(StreamId stream, Time now);
+
+  void on_path_up(PathId path, uint32_t order, bool reliable);
+  void on_path_down(PathId path);
+
+  // Bytes read from a path, split anywhere. Throws MalformedFrame, after which that path must go down.
+  void on_bytes(PathId path, ByteView bytes, Time now);
+  // To spare a copy, payload may instead be read straight to its place: if much of it is to come, ask where the next
+  // `available` bytes go, read exactly as many as that gives, and say so.
+  size_t payload_to_come(PathId path) const;
+  ByteSpan landing(PathId path, size_t available);
+  void on_landed(PathId path, size_t count);
+
+  // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
+  void service(Time now);
+  Time due() const { return std::min(ack_due_, recovery_.due()); }
+
+  // Whether the peer has yet to acknowledge something.
+  bool in_flight() const { return !window_.empty(); }
+  bool unfinished() const { return in_flight() || !requests_.empty(); }
+  const Outbox& outbox() const { return outbox_; }
+  const PathChoice& paths() const { return choice_; }
+  const Recovery& recovery() const { return recovery_; }
+
+ private:
+  // How far one path has got through its present frame.
+  struct Inlet {
+    Header header;
+    size_t header_bytes = 0;
+    size_t payload_bytes = 0;
+    Bytes bitmap;                   // of an acknowledgement that a read has split
+    std::optional<uint64_t> probe;  // the operand of one that is not yet answered
+  };
+
+  ByteView read_header(PathId path, ByteView bytes, Time now);
+  ByteView read_payload(PathId path, ByteView bytes, Time now);
+  void on_ack(PathId path, const Header& header, ByteView bitmap, Time now);
+
+  void reply(uint32_t token, ByteView payload) override;
+  void reply_word(uint32_t token, uint64_t value, size_t width) override;
+
+  bool transmit(Fragment& fragment, Time now);
+  void transmit_due(Time now);
+  void send_probe(PathId path, Time now);
+  void send_ack(PathId path, std::optional<uint64_t> probe);
+  void send_acks(Time now);
+
+  Carrier& carrier_;
+  Commons& commons_;
+  SendWindow window_;
+  Requests requests_;
+  Outbox outbox_;
+  PathChoice choice_;
+  Recovery recovery_;
+  Receiver receiver_;
+  std::array<Inlet, kMaxPaths> inlets_;
+  PathId last_heard_ = 0;
+  Time ack_due_ = kNever;
+};
+
+}  // namespace halyard

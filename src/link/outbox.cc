@@ -1,0 +1,123 @@
+#include "link/outbox.h"
+
+#include <algorithm>
+#include <cstring>
+
+namespace halyard {
+namespace {
+
+constexpr size_t kFewOperations = 8;
+
+}  // namespace
+
+Stream* Outbox::find(StreamId id) const {
+  for (const auto& stream : streams_)
+    if (stream->id == id) return stream.get();
+  return nullptr;
+}
+
+Stream& Outbox::stream(StreamId id) {
+  if (Stream* known = find(id)) return *known;
+  streams_.push_back(std::make_unique<Stream>(Stream{.id = id, .end = window_.begin(), .fence = window_.begin()}));
+  return *streams_.back();
+}
+
+Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
+  Stream& own = stream(id);
+  operation.ticket = next_ticket_++;
+  if (own.unfinished == 0) own.oldest_epoch = operation.epoch;
+  if (++own.since_quiet == own.before_quiet && own.before_quiet <= kFewOperations)
+    operation.header.flags |= Header::kAckNow;
+
+  const bool may_pass = operation.epoch == own.epoch && !operation.ordered && operation.source.size() <= kSmallPayload;
+  Step step = own.queue.empty() || may_pass ? Step::kMore : Step::kNoRoom;
+  while (step == Step::kMore) step = admit_fragment(own, operation, offer);
+  if (step == Step::kNoRoom) {
+    operation.header.flags |= Header::kAckNow;  // a quiet may begin while it is queued, and could not ask for it
+    own.queue.push_back(operation);
+    ++own.unfinished;
+    ++queued_;
+  }
+  return operation.ticket;
+}
+
+void Outbox::refill(Offer offer) {
+  for (size_t idle = 0; queued_ != 0 && idle < streams_.size();) {
+    Stream& next = *streams_[turn_++ % streams_.size()];
+    const Step step = next.queue.empty() ? Step::kNoRoom : admit_fragment(next, next.queue.front(), offer);
+    idle = step == Step::kNoRoom ? idle + 1 : 0;
+    if (step != Step::kDone) continue;
+    next.queue.pop_front();
+    --next.unfinished;
+    --queued_;
+  }
+}
+
+// A write that needs several fragments sends its data bare, and then its signal in an empty fragment that is fenced
+// behind them. Whichever of them arrives last applies the signal.
+Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer offer) {
+  Header header = operation.header;
+  if (operation.word_bytes != 0) operation.source = bytes_of(operation.word).first(operation.word_bytes);
+  operation.split |= operation.source.size() > kMaxPayload;
+  const bool bare = operation.split && !operation.source.empty();
+  header.length = operation.source.size() > kMaxPayload ? kMaxPayload - header.address % 8  // so as to split no word
+                                                        : operation.source.size();
+  const bool last = header.length == operation.source.size() && !(bare && header.width != 0);
+  if (!window_.has_room(header.length, header.length <= kSmallPayload)) return Step::kNoRoom;
+  if (header.is_request()) {
+    if (!requests_.has_room(operation.destination.size())) return Step::kNoRoom;
+    header.token = requests_.open(operation.destination, stream, operation.ticket);
+  }
+  if (bare) header.width = 0;
+  if (!last) header.flags &= ~Header::kAckNow;
+
+  if (operation.epoch != stream.epoch) {
+    stream.epoch = operation.epoch;
+    stream.fence = stream.end;
+  }
+  const Sequence fence = operation.ordered || (operation.split && !bare) ? stream.end : stream.fence;
+  if (window_.holds(fence - 1)) header.behind = window_.end() - (fence - 1);
+
+  Fragment& fragment = window_.push(header, stream, operation.ticket);
+  stream.end = window_.end();
+  fragment.source = operation.source.data();
+  if (header.length <= fragment.tiny.size()) keep_payload(fragment, true);
+  offer(fragment);
+  keep_payload(fragment, operation.copy);
+
+  operation.source = operation.source.subspan(header.length);
+  operation.header.address += header.length;
+  return last ? Step::kDone : Step::kMore;
+}
+
+void Outbox::keep_payload(Fragment& fragment, bool copy) {
+  if (!copy || !fragment.source) return;
+  const size_t length = fragment.header.length;
+  if (length > fragment.tiny.size()) fragment.copy = blocks_.take(length);
+  std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);
+  fragment.source = fragment.copy.get();
+}
+
+bool Outbox::admitted(StreamId id, Ticket ticket) const {
+  const Stream* own = queued_ ? find(id) : nullptr;
+  return !own || std::none_of(own->queue.rbegin(), own->queue.rend(),
+                              [&](const Operation& each) { return each.ticket == ticket; });
+}
+
+bool Outbox::answered(StreamId id, Ticket ticket) const {
+  const Stream* own = find(id);
+  return !own || (admitted(id, ticket) && !requests_.awaits(*own, ticket, ticket + 1));
+}
+
+bool Outbox::settled(StreamId id, Ticket end) const {
+  const Stream* own = find(id);
+  if (!own || own->unfinished == 0) return true;
+  if (!own->queue.empty() && own->queue.front().ticket < end) return false;
+  for (Sequence at = window_.begin(); at != window_.end(); ++at) {
+    const Fragment& fragment = window_[at];
+    if (fragment.stream == own && fragment.ticket < end && fragment.state != Fragment::State::kApplied) return false;
+  }
+  return !requests_.awaits(*own, 0, end);
+}
+
+}  // namespace halyard

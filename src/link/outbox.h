@@ -1,0 +1,57 @@
+// Cuts operations into fragments as the window allows, keeps each stream's fences, and knows what is unfinished.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/function_ref.h"
+#include "link/operation.h"
+#include "link/requests.h"
+#include "link/send_window.h"
+
+namespace halyard {
+
+class Outbox {
+ public:
+  // Larger payloads are bulk: they wait for a path with no backlog, and for their turn in the stream.
+  static constexpr size_t kSmallPayload = 4 * kKiB;
+
+  // Offered each new fragment while its payload is still the caller's, so that sending does not wait for the copy.
+  using Offer = FunctionRef<void(Fragment&)>;
+
+  Outbox(SendWindow& window, Requests& requests, BlockPool& blocks)
+      : window_(window), requests_(requests), blocks_(blocks) {}
+
+  // Admits as much of the operation as the window has room for, and queues the rest.
+  Ticket issue(StreamId id, Operation& operation, Offer offer);
+  // Admits queued operations, a fragment from each stream in turn.
+  void refill(Offer offer);
+
+  Ticket next_ticket() const { return next_ticket_; }
+  bool has_queue() const { return queued_ != 0; }
+  const std::vector<std::unique_ptr<Stream>>& streams() const { return streams_; }
+  Stream* find(StreamId id) const;
+
+  bool admitted(StreamId id, Ticket ticket) const;
+  // Whether a request has had its reply.
+  bool answered(StreamId id, Ticket ticket) const;
+  // Whether every operation of the stream before `end` is complete.
+  bool settled(StreamId id, Ticket end) const;
+
+ private:
+  enum class Step { kNoRoom, kMore, kDone };
+
+  Stream& stream(StreamId id);
+  Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
+  void keep_payload(Fragment& fragment, bool copy);
+
+  SendWindow& window_;
+  Requests& requests_;
+  BlockPool& blocks_;
+  std::vector<std::unique_ptr<Stream>> streams_;
+  size_t turn_ = 0;
+  size_t queued_ = 0;
+  Ticket next_ticket_ = 0;
+};
+
+}  // namespace halyard

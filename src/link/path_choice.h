@@ -1,0 +1,55 @@
+// Which of a link's paths are up, which are doing badly, and so which to use.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "link/surroundings.h"
+
+namespace halyard {
+
+class PathChoice {
+ public:
+  // Both ends give a path the same `order` and prefer the lowest. Traffic both ways then shares one connection, and
+  // TCP's own acknowledgements ride on it too.
+  void add(PathId path, uint32_t order) { paths_[path] = {true, order, kNever}; }
+  void remove(PathId path) { paths_[path] = {}; }
+  bool up(PathId path) const { return paths_[path].up; }
+
+  // A suspect path is late while another is not. It is used only when all are suspect.
+  void suspect(PathId path, Time now) { paths_[path].suspect_since = std::min(paths_[path].suspect_since, now); }
+  void clear(PathId path) { paths_[path].suspect_since = kNever; }
+  Time suspect_since(PathId path) const { return paths_[path].suspect_since; }
+  bool is_suspect(PathId path) const { return suspect_since(path) != kNever; }
+
+  // The best path with no backlog. If `must`, one with a backlog will do.
+  std::optional<PathId> pick(const Carrier& carrier, bool must) const {
+    const auto first = best([](PathId) { return true; });
+    if (!first || carrier.ready(*first)) return first;
+    const auto other = best([&](PathId path) { return is_suspect(path) == is_suspect(*first) && carrier.ready(path); });
+    return other || !must ? other : first;
+  }
+
+ private:
+  struct Entry {
+    bool up = false;
+    uint32_t order = 0;
+    Time suspect_since = kNever;
+  };
+
+  template <typename Allowed>
+  std::optional<PathId> best(const Allowed& allowed) const {
+    std::optional<PathId> found;
+    for (PathId path = 0; path < kMaxPaths; ++path) {
+      if (!up(path) || !allowed(path)) continue;
+      if (!found ||
+          std::pair(is_suspect(path), paths_[path].order) < std::pair(is_suspect(*found), paths_[*found].order))
+        found = path;
+    }
+    return found;
+  }
+
+  std::array<Entry, kMaxPaths> paths_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,160 @@
+#include "link/receiver.h"
+
+#include <utility>
+
+namespace halyard {
+
+void Receiver::receive(const Header& header, ByteView payload) {
+  if (!ledger_.fence_passed(header) || find(header.sequence)) {
+    begin(header);
+    return take(header.sequence, 0, payload);
+  }
+  if (!is_wanted(header)) return;
+  if (std::byte* place = destination(header)) target_.store(place, std::exchange(payload, {}));
+  apply(header, payload);
+  record(header);
+}
+
+void Receiver::begin(const Header& header) {
+  if (const Arrival* open = find(header.sequence)) {
+    if (open->header().length != header.length) throw MalformedFrame{"differs from its earlier copy"};
+    ack_now_ = true;
+    return;
+  }
+  if (!is_wanted(header)) return;
+  std::byte* place = destination(header);
+  if (place && ledger_.fence_passed(header)) {
+    arriving_.emplace_back(header, place, Block());
+    return;
+  }
+  // The sender's window covers whatever is buffered here, so a fence can never keep out the fragment that it waits for.
+  if (buffered_bytes_ + header.length > kWindowBytes) throw MalformedFrame{"overfills the window"};
+  arriving_.emplace_back(header, nullptr, commons_.blocks.take(header.length));
+  buffered_bytes_ += header.length;
+}
+
+void Receiver::take(Sequence sequence, size_t offset, ByteView piece) {
+  Arrival* arrival = find(sequence);
+  if (!arrival) return;
+  arrival->take(offset, piece, target_);
+  if (arrival->complete()) complete(*arrival);
+}
+
+ByteSpan Receiver::landing(Sequence sequence, size_t offset, size_t available) {
+  Arrival* arrival = find(sequence);
+  return arrival ? arrival->landing(offset, available) : ByteSpan();
+}
+
+void Receiver::landed(Sequence sequence, size_t count) {
+  Arrival& arrival = *find(sequence);
+  arrival.landed(count);
+  if (arrival.complete()) complete(arrival);
+}
+
+// Duplicates are turned away here, before a byte of them is written.
+bool Receiver::is_wanted(const Header& header) {
+  if (ledger_.has_arrived(header.sequence)) {
+    commons_.counters.duplicates.add();
+    ack_now_ = true;
+    return false;
+  }
+  return header.kind != FrameKind::kMessage || target_.has_room_for_message();  // if not, it will be sent again
+}
+
+// Checks every address in the header, so that applying it cannot fail. Gives the payload's place, if it has just one.
+std::byte* Receiver::destination(const Header& header) {
+  const auto locate = [&](uint64_t address, uint64_t bytes) {
+    std::byte* place = target_.locate(address, bytes);
+    if (!place) throw MalformedFrame{"lies outside every region"};
+    return place;
+  };
+  switch (header.kind) {
+    case FrameKind::kWrite:
+      if (header.width != 0 && reinterpret_cast<uintptr_t>(locate(header.word, header.width)) & (header.width - 1))
+        throw MalformedFrame{"updates a misaligned word"};
+      return header.length != 0 ? locate(header.address, header.length) : nullptr;
+    case FrameKind::kScatter:
+      locate(header.address, scatter_extent(header));
+      return nullptr;
+    case FrameKind::kGet:
+      locate(header.address, header.operand);
+      return nullptr;
+    case FrameKind::kReply:
+      if (header.behind != 0 || header.length == 0) throw MalformedFrame{"is a fenced or empty reply"};
+      return requests_.claim(header);
+    default:
+      return nullptr;
+  }
+}
+
+Arrival* Receiver::find(Sequence sequence) {
+  for (Arrival& arrival : arriving_)
+    if (arrival.header().sequence == sequence) return &arrival;
+  return nullptr;
+}
+
+void Receiver::complete(Arrival& arrival) {
+  std::swap(arrival, arriving_.back());
+  Arrival whole = std::move(arriving_.back());
+  arriving_.pop_back();
+
+  const Header header = whole.header();
+  if (ledger_.fence_passed(header)) {
+    buffered_bytes_ -= whole.buffered().size();
+    apply(header, whole.buffered());
+  } else {
+    parked_.emplace(header.sequence - header.behind - first_, std::move(whole));
+    commons_.counters.parked.add();
+  }
+  record(header);
+}
+
+// `payload` is empty if it is already in its place.
+void Receiver::apply(const Header& header, ByteView payload) {
+  switch (header.kind) {
+    case FrameKind::kWrite:
+      if (!payload.empty()) target_.store(target_.locate(header.address, payload.size()), payload);
+      if (header.width != 0) {
+        const uint64_t old = target_.update(target_.locate(header.word, header.width), header);
+        if (header.flags & Header::kFetch) replies_.reply_word(header.token, old, header.width);
+      }
+      break;
+    case FrameKind::kScatter: {
+      std::byte* first = target_.locate(header.address, scatter_extent(header));
+      for (size_t block = 0; block < payload.size() / header.operand; ++block)
+        target_.store(first + block * header.extra, payload.subspan(block * header.operand, header.operand));
+      break;
+    }
+    case FrameKind::kGet:
+      replies_.reply(header.token, {target_.locate(header.address, header.operand), header.operand});
+      break;
+    case FrameKind::kReply:
+      requests_.close(header.token);
+      break;
+    case FrameKind::kMessage:
+      target_.deliver(header.operand, payload);
+      break;
+    default:
+      break;
+  }
+  commons_.counters.fragments_received.add();
+  commons_.counters.bytes_received.add(header.length);
+}
+
+void Receiver::record(const Header& header) {
+  ++unacked_fragments_;
+  unacked_bytes_ += header.length;
+  // A fragment that fills a gap may be what a quiet has been kept waiting for.
+  ack_now_ |= (header.flags & Header::kAckNow) || (ledger_.has_gap() && header.sequence == ledger_.next());
+
+  ledger_.mark_arrived(header.sequence);
+  while (ledger_.advance()) {
+    while (!parked_.empty() && ledger_.fence_passed(parked_.begin()->second.header())) {
+      const auto released = parked_.extract(parked_.begin());
+      buffered_bytes_ -= released.mapped().buffered().size();
+      apply(released.mapped().header(), released.mapped().buffered());
+    }
+  }
+}
+
+}  // namespace halyard

@@ -1,0 +1,67 @@
+// Applies each of the peer's fragments exactly once, as soon as it is whole and its fence has been passed.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "link/arrival.h"
+#include "link/operation.h"
+#include "link/receive_ledger.h"
+#include "link/requests.h"
+
+namespace halyard {
+
+class Receiver {
+ public:
+  // Where the replies to the peer's requests go.
+  class Replies {
+   public:
+    virtual void reply(uint32_t token, ByteView payload) = 0;
+    virtual void reply_word(uint32_t token, uint64_t value, size_t width) = 0;
+
+   protected:
+    ~Replies() = default;
+  };
+
+  Receiver(Sequence first, Target& target, Requests& requests, Replies& replies, Commons& commons)
+      : ledger_(first), first_(first), target_(target), requests_(requests), replies_(replies), commons_(commons) {}
+
+  // A fragment that came in one piece.
+  void receive(const Header& header, ByteView payload);
+
+  // One that comes in pieces. Each piece looks its arrival up afresh, since another copy may have completed meanwhile.
+  void begin(const Header& header);
+  void take(Sequence sequence, size_t offset, ByteView piece);
+  ByteSpan landing(Sequence sequence, size_t offset, size_t available);
+  void landed(Sequence sequence, size_t count);
+
+  const ReceiveLedger& ledger() const { return ledger_; }
+  bool owes_ack() const { return unacked_fragments_ != 0; }
+  bool owes_ack_now() const {
+    return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
+  }
+  void acked() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false; }
+
+ private:
+  bool is_wanted(const Header& header);
+  std::byte* destination(const Header& header);
+  Arrival* find(Sequence sequence);
+  void complete(Arrival& arrival);
+  void apply(const Header& header, ByteView payload);
+  void record(const Header& header);
+
+  ReceiveLedger ledger_;
+  Sequence first_;
+  Target& target_;
+  Requests& requests_;
+  Replies& replies_;
+  Commons& commons_;
+  std::vector<Arrival> arriving_;
+  std::multimap<uint64_t, Arrival> parked_;  // by the fragment that each waits for, counted from first_
+  size_t buffered_bytes_ = 0;
+  size_t unacked_fragments_ = 0;
+  size_t unacked_bytes_ = 0;
+  bool ack_now_ = false;
+};
+
+}  // namespace halyard

@@ -1,0 +1,173 @@
+#include "link/recovery.h"
+
+namespace halyard {
+namespace {
+
+// While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
+constexpr Duration kCalmPatience = 12ms;
+constexpr Duration kLeastPatience = 100us;
+constexpr Duration kFirstEchoGuess = 1ms;
+constexpr Duration kLongestBackoff = 200ms;
+constexpr Duration kMemoryOfLoss = 5s;
+// By now even a held acknowledgement should have come.
+constexpr Duration kAckOverdue = 2 * kAckDelay;
+
+constexpr size_t kBytesPerHedgedByte = 16;
+constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more likely dead than the network full
+
+}  // namespace
+
+void Recovery::on_path_up(PathId path, bool reliable) { vigils_[path] = {.reliable = reliable}; }
+
+void Recovery::on_path_down(PathId path) {
+  resend(path, kNever, false, {});
+  vigils_[path] = {};
+}
+
+void Recovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
+  Vigil& vigil = vigils_[fragment.path];
+  vigil.asked = fragment.header.flags & Header::kAckNow;
+  if (vigil.strikes == 0) schedule(vigil, now + patience(vigil, now));
+  if (first_time)
+    hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
+}
+
+void Recovery::hurry(Time now, Probe probe) {
+  awaited_end_ = window_.end();
+  for (PathId path = 0; path < kMaxPaths; ++path) {
+    Vigil& vigil = vigils_[path];
+    if (window_.sent_on(path) == 0) continue;
+    if (!std::exchange(vigil.asked, true)) probe(path);
+    if (vigil.strikes == 0) schedule(vigil, now + patience(vigil, now));
+  }
+}
+
+void Recovery::on_echo(PathId path, Time asked, Time now) {
+  const Duration sample = now - asked;
+  const bool first = echo_time_ == Duration::zero();
+  echo_deviation_ = first ? sample / 4 : (3 * echo_deviation_ + std::chrono::abs(sample - echo_time_)) / 4;
+  echo_time_ = first ? sample : (7 * echo_time_ + sample) / 8;
+
+  Vigil& vigil = vigils_[path];
+  if (std::exchange(vigil.strikes, 0) > 0) read_receipt(path, now);
+  choice_.clear(path);
+  if (window_.sent_on(path) > 0) {
+    // An unreliable path may reorder too, so the probe proves nothing about what left only just before it.
+    resend(path, vigil.reliable ? asked : std::min(asked, now - patience(vigil, now)), false, now);
+    schedule(vigil, now + patience(vigil, now));
+  }
+
+  for (PathId other = 0; other < kMaxPaths; ++other) {
+    if (vigils_[other].strikes < 2 || vigils_[other].first_strike >= asked) continue;
+    choice_.suspect(other, now);
+    resend(other, asked, true, now);
+  }
+}
+
+void Recovery::on_timer(Time now, Probe probe) {
+  due_ = kNever;
+  for (PathId path = 0; path < kMaxPaths; ++path) {
+    if (vigils_[path].check_at <= now) check(path, now, probe);
+    due_ = std::min(due_, vigils_[path].check_at);
+  }
+}
+
+bool Recovery::all_stuck(Time since) const {
+  for (PathId path = 0; path < kMaxPaths; ++path) {
+    const Vigil& vigil = vigils_[path];
+    if (choice_.up(path) && !(vigil.strikes > 0 && vigil.first_strike <= since && vigil.receipt.in_flight))
+      return false;
+  }
+  return true;
+}
+
+Duration Recovery::patience(const Vigil& vigil, Time now) const {
+  if (!vigil.reliable)
+    return echo_time_ == Duration::zero()
+               ? kFirstEchoGuess
+               : std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, kLongestBackoff);
+  const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
+  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
+  return std::max(kCalmPatience, 2 * round_trip);
+}
+
+void Recovery::check(PathId path, Time now, Probe probe) {
+  Vigil& vigil = vigils_[path];
+  vigil.check_at = kNever;
+  if (choice_.is_suspect(path)) return strike(path, now, probe);  // until it echoes, or is closed
+  if (window_.sent_on(path) == 0) {
+    vigil.strikes = 0;
+    return;
+  }
+
+  const Time oldest = oldest_sent(path, {});
+  if (oldest > vigil.first_strike) vigil.strikes = 0;
+  const Time overdue = oldest + kAckOverdue + 2 * vigil.receipt.round_trip;
+  const Time doubtful = awaited() ? oldest : oldest_sent(path, vigil.delivered_before);
+  const Time late = doubtful == kNever ? overdue : std::min(overdue, doubtful + patience(vigil, now));
+  if (now < late) return schedule(vigil, late);
+
+  const bool moving = read_receipt(path, now);
+  if (vigil.reliable && vigil.receipt.delivered) {
+    vigil.delivered_before = now;
+    if (!awaited() && now < overdue) return schedule(vigil, overdue);
+  }
+  if (moving && vigil.reliable) vigil.strikes = 0;
+  strike(path, now, probe);
+}
+
+void Recovery::strike(PathId path, Time now, Probe probe) {
+  Vigil& vigil = vigils_[path];
+  if (++vigil.strikes == 1) vigil.first_strike = now;
+  const bool scout = vigil.strikes >= 2 && window_.sent_on(path) > 0;
+  for (PathId each = 0; each < kMaxPaths; ++each) {
+    if (each != path && !(scout && choice_.up(each))) continue;
+    probe(each);
+    Vigil& scouted = vigils_[each];
+    if (each == path || vigil.strikes < 4) continue;
+    // The scouts are not coming back either.
+    if (scouted.strikes == 0) scouted.first_strike = now;
+    scouted.strikes = std::max(scouted.strikes, 1);
+    read_receipt(each, now);
+  }
+  const int doublings = std::clamp(vigil.strikes - 2, 0, 12);
+  schedule(vigil, now + std::min(patience(vigil, now) * (1 << doublings), kLongestBackoff));
+}
+
+// True if bytes have arrived since the last look.
+bool Recovery::read_receipt(PathId path, Time now) {
+  const Receipt before = std::exchange(vigils_[path].receipt, carrier_.receipt(path));
+  const Receipt& after = vigils_[path].receipt;
+  if (after.repairs > before.repairs) commons_.lossy_until = now + kMemoryOfLoss;
+  return after.progress != before.progress;
+}
+
+Time Recovery::oldest_sent(PathId path, Time not_before) const {
+  Time oldest = kNever;
+  for (Sequence at = window_.begin(); at != window_.end(); ++at) {
+    const Fragment& fragment = window_[at];
+    if (fragment.state == Fragment::State::kSent && fragment.path == path && fragment.sent >= not_before)
+      oldest = std::min(oldest, fragment.sent);
+  }
+  return oldest;
+}
+
+void Recovery::resend(PathId path, Time sent_before, bool hedge, Time now) {
+  for (Sequence at = window_.begin(); at != window_.end() && window_.sent_on(path) > 0; ++at) {
+    Fragment& fragment = window_[at];
+    if (fragment.state != Fragment::State::kSent || fragment.path != path || fragment.sent >= sent_before) continue;
+    if (hedge) {
+      if (fragment.header.length > hedge_budget_ && now - vigils_[path].first_strike < kHedgeRegardless) return;
+      hedge_budget_ -= std::min<size_t>(hedge_budget_, fragment.header.length);
+      commons_.counters.hedges.add();
+    }
+    window_.mark_due(fragment);
+  }
+}
+
+void Recovery::schedule(Vigil& vigil, Time when) {
+  vigil.check_at = std::min(vigil.check_at, when);
+  due_ = std::min(due_, when);
+}
+
+}  // namespace halyard

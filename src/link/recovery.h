@@ -1,0 +1,76 @@
+// Finds out what became of a late fragment, spending as few bytes as it can. In order:
+//
+// 1. Ask the path. If the kernel says that everything was delivered, the peer is only busy.
+// 2. Probe the same path. The probe is a later packet, which makes TCP notice a lost one without waiting for its timer.
+//    Its echo also proves that any earlier fragment which is still missing was dropped.
+// 3. Probe the other paths. If one of them answers first, the peer is awake and this path is at fault. Only then is the
+//    fragment hedged: copied onto the other path, within a budget.
+#pragma once
+
+#include <array>
+
+#include "base/function_ref.h"
+#include "link/path_choice.h"
+#include "link/send_window.h"
+
+namespace halyard {
+
+// The longest that a receiver holds an acknowledgement in the hope of a ride.
+constexpr Duration kAckDelay = 25ms;
+
+class Recovery {
+ public:
+  using Probe = FunctionRef<void(PathId)>;
+
+  Recovery(SendWindow& window, PathChoice& choice, Carrier& carrier, Commons& commons)
+      : window_(window), choice_(choice), carrier_(carrier), commons_(commons), awaited_end_(window.end()) {}
+
+  // A path that is not `reliable` can lose a frame and stay up.
+  void on_path_up(PathId path, bool reliable);
+  void on_path_down(PathId path);
+  void on_sent(const Fragment& fragment, bool first_time, Time now);
+  // A probe that left on `path` at `asked` has been answered, and the window knows what the answer said.
+  void on_echo(PathId path, Time asked, Time now);
+  // Someone is waiting for what has been sent so far.
+  void hurry(Time now, Probe probe);
+
+  bool awaited() const { return window_.holds(awaited_end_ - 1); }
+
+  Time due() const { return due_; }
+  void on_timer(Time now, Probe probe);
+
+  // Whether every path has had bytes stuck in the network since before `since`.
+  bool all_stuck(Time since) const;
+
+ private:
+  struct Vigil {
+    bool reliable = true;
+    Time check_at = kNever;
+    Time delivered_before{};  // what was sent before this has reached the far machine
+    bool asked = true;        // the last frame sent draws an acknowledgement at once
+    int strikes = 0;          // probes in a row with no echo and no progress
+    Time first_strike{};
+    Receipt receipt;
+  };
+
+  Duration patience(const Vigil& vigil, Time now) const;
+  void check(PathId path, Time now, Probe probe);
+  void strike(PathId path, Time now, Probe probe);
+  bool read_receipt(PathId path, Time now);
+  Time oldest_sent(PathId path, Time not_before) const;
+  void resend(PathId path, Time sent_before, bool hedge, Time now);
+  void schedule(Vigil& vigil, Time when);
+
+  SendWindow& window_;
+  PathChoice& choice_;
+  Carrier& carrier_;
+  Commons& commons_;
+  std::array<Vigil, kMaxPaths> vigils_;
+  Time due_ = kNever;
+  Sequence awaited_end_;  // someone waits for the fragments before this
+  Duration echo_time_{};  // smoothed, as TCP smooths its round trip
+  Duration echo_deviation_{};
+  size_t hedge_budget_ = kMaxPayload;
+};
+
+}  // namespace halyard

@@ -1,0 +1,74 @@
+// The fragments that have a sequence number and are not yet known to have been applied.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "base/time.h"
+#include "link/operation.h"
+#include "link/surroundings.h"
+
+namespace halyard {
+
+struct Fragment {
+  enum class State : uint8_t {
+    kDue,      // to be sent, for the first time or again
+    kSent,     // on `path`, at `sent`
+    kArrived,  // but parked behind a fence
+    kApplied,
+  };
+
+  Header header;
+  State state = State::kApplied;
+  PathId path = 0;
+  bool ever_sent = false;
+  Time sent;
+  Ticket ticket = 0;
+  Stream* stream = nullptr;
+
+  const std::byte* source = nullptr;  // the caller's memory or `copy`; null if the payload is in `tiny`
+  Block copy;
+  std::array<std::byte, 16> tiny;
+
+  ByteView payload() const { return {source ? source : tiny.data(), header.length}; }
+};
+
+class SendWindow {
+ public:
+  explicit SendWindow(Sequence first) : begin_(first), end_(first) {}
+
+  Sequence begin() const { return begin_; }
+  Sequence end() const { return end_; }
+  bool empty() const { return begin_ == end_; }
+  bool holds(Sequence sequence) const { return sequence - begin_ < end_ - begin_; }
+  Fragment& operator[](Sequence sequence) { return ring_[sequence & (ring_.size() - 1)]; }
+  const Fragment& operator[](Sequence sequence) const { return ring_[sequence & (ring_.size() - 1)]; }
+
+  // Large fragments leave some room free, so that a small put can pass a long one.
+  bool has_room(size_t length, bool small) const {
+    return end_ - begin_ < kWindowFragments && bytes_ + length <= (small ? kWindowBytes : kWindowBytes / 4 * 3);
+  }
+  // Numbers the fragment, and counts it against its stream. It is due.
+  Fragment& push(const Header& header, Stream& stream, Ticket ticket);
+
+  size_t due() const { return due_; }
+  size_t sent_on(PathId path) const { return sent_on_[path]; }
+  void mark_sent(Fragment& fragment, PathId path, Time now);
+  void mark_due(Fragment& fragment);
+
+  // Everything before `ack` has been applied. `arrived` has a bit for each fragment from there on.
+  void acknowledge(Sequence ack, ByteView arrived = {});
+
+ private:
+  void change(Fragment& fragment, Fragment::State state);
+  void finish(Fragment& fragment);
+
+  std::vector<Fragment> ring_;  // a power of two, grown on demand
+  Sequence begin_;
+  Sequence end_;
+  size_t bytes_ = 0;
+  size_t due_ = 0;
+  std::array<size_t, kMaxPaths> sent_on_{};
+};
+
+}  // namespace halyard

@@ -1,0 +1,53 @@
+// What a link needs from outside. The agent supplies sockets and a heap; the simulator supplies its own.
+#pragma once
+
+#include <cstdint>
+
+#include "base/counters.h"
+#include "base/receipt.h"
+#include "link/block_pool.h"
+#include "wire/frame.h"
+
+namespace halyard {
+
+using PathId = uint8_t;
+constexpr PathId kMaxPaths = 8;
+
+// The paths to one peer. None of these calls back into the link.
+class Carrier {
+ public:
+  // False while the path has a backlog, and so should be given nothing large.
+  virtual bool ready(PathId path) const = 0;
+  // Takes the whole frame, and keeps no reference to the payload: its source may be freed at any time after this.
+  virtual void send(PathId path, const Header& header, ByteView payload) = 0;
+  virtual Receipt receipt(PathId path) = 0;
+
+ protected:
+  ~Carrier() = default;
+};
+
+// Where one peer's fragments land.
+class Target {
+ public:
+  // Null unless the whole range may be addressed by a peer.
+  virtual std::byte* locate(uint64_t address, uint64_t bytes) = 0;
+  virtual void store(std::byte* to, ByteView from) = 0;
+  // Applies the header's update to `word`, after all earlier stores, and returns the old value.
+  virtual uint64_t update(std::byte* word, const Header& header) = 0;
+  virtual bool has_room_for_message() const = 0;
+  virtual void deliver(uint64_t tag, ByteView body) = 0;
+
+ protected:
+  ~Target() = default;
+};
+
+// What all of a process's links share.
+struct Commons {
+  explicit Commons(Counters& process_counters) : counters(process_counters) {}
+
+  Counters& counters;
+  BlockPool blocks;
+  Time lossy_until{};  // some path has lost something lately, so lateness on any of them probably means loss
+};
+
+}  // namespace halyard
