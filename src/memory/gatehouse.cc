@@ -1,0 +1,107 @@
+#include "memory/gatehouse.h"
+
+#include <fcntl.h>
+#include <linux/membarrier.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+#include <vector>
+
+#include "base/text.h"
+
+namespace halyard {
+namespace {
+
+constexpr Duration kTimeToFinishWriting = 10ms;
+constexpr int kTimeToDieMs = 20;
+
+// When the process started, in clock ticks since boot; 0 if it is gone or /proc will not say.
+uint64_t birth_of(pid_t pid) {
+  constexpr size_t kStartTimeField = 20;  // counted from the parenthesis that ends the command's name
+  const Fd file(open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
+  char text[1024];
+  const ssize_t length = read(file.get(), text, sizeof text - 1);
+  if (length <= 0) return 0;
+  text[length] = '\0';
+  const std::string_view line(text);
+  const auto fields = split(line.substr(line.rfind(')')), ' ');
+  return fields.size() > kStartTimeField ? std::strtoull(fields[kStartTimeField].data(), nullptr, 10) : 0;
+}
+
+// True once the process can never run user code again.
+bool stop_for_good(pid_t pid, uint64_t birth) {
+  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!process) return errno == ESRCH;
+  pollfd exited{process.get(), POLLIN, 0};
+  const uint64_t present_birth = birth_of(pid);
+  if (birth == 0 || present_birth == 0) return poll(&exited, 1, 0) == 1;
+  if (present_birth != birth) return true;
+  if (syscall(SYS_pidfd_send_signal, process.get(), SIGKILL, nullptr, 0) != 0) return errno == ESRCH;
+  // A large process takes long to be gone. But once every core has been through the kernel, each of its threads has
+  // met the signal, or will before it next returns to user code.
+  return poll(&exited, 1, kTimeToDieMs) == 1 || syscall(SYS_membarrier, MEMBARRIER_CMD_GLOBAL, 0, 0) == 0;
+}
+
+}  // namespace
+
+std::optional<uint32_t> Gatehouse::admit(Identity writer, pid_t pid) {
+  const std::lock_guard guard(lock_);
+  const auto barred = barred_.find(writer.rank);
+  if (everyone_barred_ || (barred != barred_.end() && writer.incarnation <= barred->second)) return std::nullopt;
+  if (const auto known = writers_.find(writer); known != writers_.end()) return known->second.gate;
+  if (gates_used_ == Segment::kGates)
+    fail(HALYARD_NO_RESOURCES, "more than {} processes have mapped this heap", Segment::kGates);
+  writers_[writer] = {gates_used_, pid, birth_of(pid)};
+  return gates_used_++;
+}
+
+void Gatehouse::shut_out(Identity writer) {
+  std::vector<Writer> doomed;
+  {
+    const std::lock_guard guard(lock_);
+    barred_[writer.rank] = std::max(barred_[writer.rank], writer.incarnation);
+    for (auto at = writers_.lower_bound({writer.rank, 0}); at != writers_.upper_bound(writer); at = writers_.erase(at))
+      doomed.push_back(at->second);
+  }
+  for (const Writer& each : doomed) {
+    own_.gate(each.gate).close();
+    if (!empties_by(each, now() + kTimeToFinishWriting) && !stop_for_good(each.pid, each.birth)) withdraw();
+  }
+}
+
+void Gatehouse::shut_out_everyone() {
+  std::map<Identity, Writer> everyone;
+  {
+    const std::lock_guard guard(lock_);
+    everyone_barred_ = true;
+    everyone.swap(writers_);
+  }
+  for (const auto& [identity, writer] : everyone) own_.gate(writer.gate).close();
+  const Time deadline = now() + 10 * kTimeToFinishWriting;
+  for (const auto& [identity, writer] : everyone)
+    if (!empties_by(writer, deadline)) withdraw();
+}
+
+bool Gatehouse::empties_by(const Writer& writer, Time deadline) const {
+  while (own_.gate(writer.gate).occupied()) {
+    if (now() >= deadline) return false;
+    std::this_thread::sleep_for(200us);
+  }
+  return true;
+}
+
+// The last resort. It cuts off the living writers too, so a process that is not out cannot go on after it.
+void Gatehouse::withdraw() {
+  const std::lock_guard guard(lock_);
+  if (!std::exchange(withdrawn_, true)) own_.withdraw(file_);
+  if (everyone_barred_) return;
+  for (const auto& [identity, writer] : writers_) own_.gate(writer.gate).close();
+  fail(HALYARD_NO_RESOURCES, "a failed process is stuck in the middle of a write to this heap, and cannot be killed");
+}
+
+}  // namespace halyard

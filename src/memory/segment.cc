@@ -1,0 +1,43 @@
+#include "memory/segment.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/error.h"
+
+namespace halyard {
+namespace {
+
+void* map_zeros(void* place, size_t bytes) {
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (place ? MAP_FIXED : 0);
+  return mmap(place, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
+}
+
+}  // namespace
+
+Fd Segment::make_file(size_t heap_bytes) {
+  return make_memory_file("halyard-heap", kControlBytes + kArenaBytes + round_up(heap_bytes, getpagesize()));
+}
+
+Segment::Segment(const Fd& file) : mapping_(file, Mapping::Access::kReadWrite, kAlignment) {
+  if (mapping_.size() < kControlBytes + kArenaBytes) fail(HALYARD_MISMATCH, "a peer's heap has another layout");
+  regions_[Address::kArena] = contents().first(kArenaBytes);
+  regions_[Address::kHeap] = contents().subspan(kArenaBytes);
+  madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);  // a core dump would fill in every hole
+}
+
+void Segment::abandon() { map_zeros(contents().data(), contents().size()); }
+
+void Segment::withdraw(const Fd& file) {
+  auto* copy = static_cast<std::byte*>(map_zeros(nullptr, contents().size()));
+  if (copy == MAP_FAILED) fail_errno("copy the heap");
+  for (off_t from = kControlBytes, to = 0; (from = lseek(file.get(), from, SEEK_DATA)) >= 0; from = to) {
+    to = lseek(file.get(), from, SEEK_HOLE);
+    std::copy(mapping_.data() + from, mapping_.data() + to, copy + (from - kControlBytes));
+  }
+  if (mremap(copy, contents().size(), contents().size(), MREMAP_MAYMOVE | MREMAP_FIXED, contents().data()) ==
+      MAP_FAILED)
+    fail_errno("move the heap");
+}
+
+}  // namespace halyard

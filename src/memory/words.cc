@@ -1,0 +1,49 @@
+#include "memory/words.h"
+
+#include <cstring>
+
+namespace halyard {
+namespace {
+
+// Stores one Word and steps past it. It releases, so that a waiter on a plain put also sees what was fenced before it.
+template <typename Word>
+void step(std::byte*& to, ByteView& from) {
+  Word value;
+  std::memcpy(&value, from.data(), sizeof value);
+  __atomic_store_n(reinterpret_cast<Word*>(to), value, __ATOMIC_RELEASE);
+  to += sizeof value;
+  from = from.subspan(sizeof value);
+}
+
+template <typename Word>
+void step_if_misaligned(std::byte*& to, ByteView& from) {
+  if (reinterpret_cast<uintptr_t>(to) & sizeof(Word) && from.size() >= sizeof(Word)) step<Word>(to, from);
+}
+
+void store_aligned_words(std::byte*& to, ByteView& from) {
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+  // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
+  constexpr size_t kWorthStarting = 256;
+  if (from.size() >= kWorthStarting) {
+    const std::byte* source = from.data();
+    size_t words = from.size() / 8;
+    asm volatile("rep movsq" : "+D"(to), "+S"(source), "+c"(words) : : "memory");
+    from = from.last(from.size() % 8);
+  }
+#endif
+  while (from.size() >= 8) step<uint64_t>(to, from);
+}
+
+}  // namespace
+
+void store_whole_words(std::byte* to, ByteView from) {
+  step_if_misaligned<uint8_t>(to, from);
+  step_if_misaligned<uint16_t>(to, from);
+  step_if_misaligned<uint32_t>(to, from);
+  store_aligned_words(to, from);
+  if (from.size() >= 4) step<uint32_t>(to, from);
+  if (from.size() >= 2) step<uint16_t>(to, from);
+  if (!from.empty()) step<uint8_t>(to, from);
+}
+
+}  // namespace halyard
