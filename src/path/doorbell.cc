@@ -1,0 +1,28 @@
+#include "path/doorbell.h"
+
+#include "base/error.h"
+#include "path/sockets.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+
+}  // namespace
+
+Doorbell::Doorbell(uint64_t token) : socket_(Fd::checked(socket(AF_UNIX, kType, 0), "open a socket")) {
+  const LocalName name(token, "bell");
+  if (bind(socket_.get(), name.address(), name.size()) != 0) fail_errno("name the doorbell");
+}
+
+void Doorbell::silence() const { recv(socket_.get(), nullptr, 0, 0); }
+
+void Doorbell::ring(uint64_t token) const {
+  const LocalName name(token, "bell");
+  if (sendto(socket_.get(), nullptr, 0, 0, name.address(), name.size()) == 0 || !would_block()) return;
+  // Either that bell is ringing already, or our socket's allowance is used up by rings that others have yet to hear.
+  const Fd fresh = Fd::checked(socket(AF_UNIX, kType, 0), "open a socket");
+  sendto(fresh.get(), nullptr, 0, 0, name.address(), name.size());
+}
+
+}  // namespace halyard

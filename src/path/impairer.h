@@ -1,0 +1,49 @@
+// HALYARD_IMPAIR: a layer on a path's sending side that drops, duplicates, delays and so reorders whole frames.
+#pragma once
+
+#include <xxhash.h>
+
+#include <map>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/settings.h"
+
+namespace halyard {
+
+class Impairer {
+ public:
+  // `salt` makes each path's luck its own.
+  Impairer(const Impairment& impairment, uint64_t salt)
+      : impairment_(impairment), state_(impairment.seed * 0x9e3779b97f4a7c15 + salt) {}
+
+  // False if the path is to be reset.
+  bool take(ByteView head, ByteView body, Time now) {
+    if (draw() < impairment_.reset) return false;
+    for (int copies = draw() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
+      if (draw() < impairment_.drop) continue;
+      Bytes frame;
+      frame.reserve(head.size() + body.size());
+      for (const ByteView part : {head, body}) frame.insert(frame.end(), part.begin(), part.end());
+      held_.emplace(now + impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * draw()),
+                    std::move(frame));
+    }
+    return true;
+  }
+
+  Time due() const { return held_.empty() ? kNever : held_.begin()->first; }
+  std::optional<Bytes> release(Time now) {
+    if (due() > now) return std::nullopt;
+    return std::move(held_.extract(held_.begin()).mapped());
+  }
+
+ private:
+  // Uniform in [0, 1).
+  double draw() { return static_cast<double>(XXH3_64bits(&++state_, sizeof state_) >> 11) * 0x1p-53; }
+
+  Impairment impairment_;
+  uint64_t state_;
+  std::multimap<Time, Bytes> held_;
+};
+
+}  // namespace halyard

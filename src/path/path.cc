@@ -1,0 +1,102 @@
+#include "path/path.h"
+
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+
+#include <array>
+
+#include "path/sockets.h"
+
+namespace halyard {
+namespace {
+
+constexpr size_t kWorthCopying = 4 * kKiB;
+constexpr size_t kFullBatch = 32 * kKiB;
+constexpr size_t kWorthKeeping = 256 * kKiB;
+
+iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
+
+}  // namespace
+
+Path::Path(Fd socket, bool tcp, const Impairment& impairment, uint64_t salt) : socket_(std::move(socket)), tcp_(tcp) {
+  if (impairment.any()) impairer_ = std::make_unique<Impairer>(impairment, salt);
+  const int room = 1 * kMiB;  // TCP sizes its own buffers
+  if (!tcp_) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+}
+
+void Path::send(ByteView head, ByteView body) {
+  if (broken_) return;
+  if (!impairer_) return write(head, body);
+  const Time present = now();
+  if (impairer_->take(head, body, present)) return on_timer(present);
+  const linger abortive{1, 0};
+  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
+  broken_ = true;
+}
+
+void Path::on_timer(Time now) {
+  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) write({}, *frame);
+}
+
+void Path::write(ByteView head, ByteView body) {
+  if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) return push(head, body);
+  pending_.insert(pending_.end(), head.begin(), head.end());
+  pending_.insert(pending_.end(), body.begin(), body.end());
+}
+
+void Path::flush() {
+  if (sent_ < pending_.size()) push({}, {});
+}
+
+// Gives the socket what is pending and then this frame, and keeps what it does not take.
+void Path::push(ByteView head, ByteView body) {
+  std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(body)};
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t result = head.empty() && body.empty()
+                             ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
+                             : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  broken_ |= result < 0 && !would_block();
+
+  size_t taken = std::max<ssize_t>(result, 0);
+  const auto take_from = [&](size_t size) {
+    return std::min(size, std::exchange(taken, taken - std::min(size, taken)));
+  };
+  sent_ += take_from(parts[0].iov_len);
+  if (sent_ >= pending_.size() / 2) pending_.erase(pending_.begin(), pending_.begin() + std::exchange(sent_, 0));
+  if (pending_.empty() && pending_.capacity() > kWorthKeeping) pending_.shrink_to_fit();
+  for (const ByteView bytes : {head, body})
+    pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
+  blocked_ = !pending_.empty();
+}
+
+size_t Path::receive(ByteSpan first, ByteSpan second) {
+  std::array parts{part(first), part(second)};
+  msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t result =
+      second.empty() ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0);
+  broken_ |= result == 0 || (result < 0 && !would_block());
+  return std::max<ssize_t>(result, 0);
+}
+
+size_t Path::readable() const {
+  int count = 0;
+  ioctl(socket_.get(), FIONREAD, &count);
+  return count;
+}
+
+Receipt Path::receipt() const {
+  if (!tcp_) return {.delivered = pending_.empty()};
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
+          .in_flight = info.tcpi_unacked != 0,
+          .progress = info.tcpi_bytes_acked,
+          // A duplicate that the far end reports was a retransmit for nothing.
+          .repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups),
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt)};
+}
+
+}  // namespace halyard

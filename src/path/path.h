@@ -1,0 +1,52 @@
+// One proven connection, TCP or local, as a carrier of frames. It does not know what they mean.
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/handles.h"
+#include "base/receipt.h"
+#include "path/impairer.h"
+
+namespace halyard {
+
+class Path {
+ public:
+  Path(Fd socket, bool tcp, const Impairment& impairment, uint64_t salt);
+
+  const Fd& socket() const { return socket_; }
+  // A broken path swallows what it is given, until its owner closes it.
+  bool broken() const { return broken_; }
+  // The socket is full, and the path holds bytes for it.
+  bool blocked() const { return blocked_; }
+  // The path holds bytes that a flush would send.
+  bool dirty() const { return !blocked_ && sent_ < pending_.size(); }
+
+  // A small frame waits for the next flush; a large one goes at once. Whatever the socket does not take is copied.
+  void send(ByteView head, ByteView body);
+  void flush();
+  // Releases the frames that impairment has held back.
+  void on_timer(Time now);
+  Time due() const { return impairer_ ? impairer_->due() : kNever; }
+
+  // Fills `first` and then `second`. Returns 0 if there is nothing to read, or the path has broken.
+  size_t receive(ByteSpan first, ByteSpan second = {});
+  // How many bytes a read is sure to get.
+  size_t readable() const;
+
+  Receipt receipt() const;
+
+ private:
+  void write(ByteView head, ByteView body);
+  void push(ByteView head, ByteView body);
+
+  Fd socket_;
+  bool tcp_;
+  bool broken_ = false;
+  bool blocked_ = false;
+  Bytes pending_;
+  size_t sent_ = 0;  // of pending_
+  std::unique_ptr<Impairer> impairer_;
+};
+
+}  // namespace halyard

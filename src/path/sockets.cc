@@ -1,0 +1,123 @@
+#include "path/sockets.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.h"
+#include "path/interfaces.h"
+#include "path/secret.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kTcpRtoMinUs = 45;  // Linux 6.15, newer than the C library's headers
+constexpr int kTcpDelackMaxUs = 46;
+constexpr int kShortRtoUs = 5000;
+constexpr int kSilentCallerSeconds = 5;
+
+void set_option(const Fd& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+// Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
+void tune(const Fd& socket, const Settings& settings) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (const char* cc = getenv("X_CC")) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
+  if (!settings.short_rto) return;
+  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
+  set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
+}
+
+Fd open_stream(int family) {
+  return Fd::checked(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
+}
+
+// The layout of a message that carries one descriptor.
+struct Envelope {
+  Envelope(void* data, size_t size) : part{data, size} {}
+
+  iovec part;
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
+  msghdr message{nullptr, 0, &part, 1, control, sizeof control, 0};
+};
+
+}  // namespace
+
+LocalName::LocalName(uint64_t token, std::string_view use) {
+  const char* end = fmt::format_to(address_.sun_path + 1, "halyard-{:016x}-{}", token, use);
+  size_ = end - reinterpret_cast<const char*>(&address_);
+}
+
+Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) {
+  card.pid = getpid();
+  card.token = random_word();
+  std::copy_n(addresses.begin(), std::min(addresses.size(), card.addresses.size()), card.addresses.begin());
+
+  BoundSocket stream = bind_socket(SOCK_STREAM, addresses, settings.ports);
+  tcp = std::move(stream.socket);
+  card.stream_port = stream.port;
+  tune(tcp, settings);
+  set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT,
+             kSilentCallerSeconds);  // a caller that says nothing costs no descriptor
+
+  BoundSocket datagram = bind_socket(SOCK_DGRAM, addresses, settings.ports);
+  datagrams = std::move(datagram.socket);
+  card.datagram_port = datagram.port;
+
+  local = open_stream(AF_UNIX);
+  const LocalName name(card.token, "calls");
+  if (bind(local.get(), name.address(), name.size()) != 0 || listen(local.get(), SOMAXCONN) != 0)
+    fail_errno("listen for processes on this host");
+}
+
+Fd dial_tcp(Ipv4 to, uint16_t port, const Settings& settings) {
+  Fd socket = open_stream(AF_INET);
+  tune(socket, settings);
+  const sockaddr_in address = socket_address(to, port);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 || errno == EINPROGRESS)
+    return socket;
+  if (errno == EADDRNOTAVAIL)
+    fail(HALYARD_NO_RESOURCES, "this machine has no free port to dial from; widen net.ipv4.ip_local_port_range");
+  return {};
+}
+
+Fd dial_local(uint64_t token) {
+  Fd socket = open_stream(AF_UNIX);
+  const LocalName name(token, "calls");
+  return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
+}
+
+bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
+  Envelope envelope(const_cast<std::byte*>(bytes.data()), bytes.size());
+  cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
+  *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
+  const int descriptor = passed.get();
+  std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  return sendmsg(socket.get(), &envelope.message, MSG_NOSIGNAL) == static_cast<ssize_t>(bytes.size());
+}
+
+ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed) {
+  Envelope envelope(bytes.data(), bytes.size());
+  const ssize_t count = recvmsg(socket.get(), &envelope.message, MSG_CMSG_CLOEXEC);
+  const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&envelope.message) : nullptr;
+  if (header && header->cmsg_type == SCM_RIGHTS && header->cmsg_len >= CMSG_LEN(sizeof(int))) {
+    int descriptor = -1;
+    std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+    passed = Fd(descriptor);
+  }
+  return count;
+}
+
+pid_t peer_pid(const Fd& socket) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &credentials, &size);
+  return credentials.pid;
+}
+
+bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+}  // namespace halyard

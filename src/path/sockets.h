@@ -1,0 +1,51 @@
+// The kinds of socket that paths are made of.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <string_view>
+
+#include "base/card.h"
+#include "base/handles.h"
+#include "base/settings.h"
+
+namespace halyard {
+
+// A name in the abstract namespace, which leaves no file behind.
+class LocalName {
+ public:
+  LocalName(uint64_t token, std::string_view use);
+  const sockaddr* address() const { return reinterpret_cast<const sockaddr*>(&address_); }
+  socklen_t size() const { return size_; }
+
+ private:
+  sockaddr_un address_{AF_UNIX, {}};
+  socklen_t size_;
+};
+
+// Where a process takes calls. It exists before the process knows its job, since its card names it.
+struct Listeners {
+  Listeners(const Settings& settings, std::span<const Ipv4> addresses);
+
+  Card card;
+  Fd tcp;
+  Fd local;
+  Fd datagrams;
+};
+
+// Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
+// throws.
+Fd dial_tcp(Ipv4 to, uint16_t port, const Settings& settings);
+Fd dial_local(uint64_t token);
+
+// Sends a few bytes and a descriptor in one message. False if it did not all go.
+bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
+// The result of recv. `passed` is set if a descriptor came.
+ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed);
+pid_t peer_pid(const Fd& socket);
+
+// Whether a failed socket call only needs trying later.
+bool would_block();
+
+}  // namespace halyard

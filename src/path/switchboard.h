@@ -1,0 +1,82 @@
+// Calls that are not yet proven, in both directions. Strangers get no further than this.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/counters.h"
+#include "path/handshake.h"
+#include "path/poller.h"
+#include "path/sockets.h"
+
+namespace halyard {
+
+class Switchboard final : private Poller::Handler {
+ public:
+  class Client {
+   public:
+    // A path is proven. The hello says which end dialled. The socket is still watched by the poller.
+    virtual void on_path(const Hello& hello, Fd& socket, bool tcp) = 0;
+    // A proven process on this host asks for our heap. Returns its gate, or nothing to refuse.
+    virtual std::optional<uint32_t> on_attach(Identity writer, pid_t pid) = 0;
+    virtual void on_granted(Identity owner, const Fd& heap, uint32_t gate) = 0;
+    virtual void on_dial_failed(const Hello& hello) = 0;
+    // Asked to close something, so that a caller can be accepted.
+    virtual void on_out_of_descriptors() = 0;
+
+   protected:
+    ~Client() = default;
+  };
+
+  struct Setup {
+    const Secret& secret;
+    JobId job;
+    Identity self;
+    const Fd& heap;
+    size_t max_calls;  // in each direction
+  };
+
+  Switchboard(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters, Client& client);
+
+  bool can_dial() const { return dialled_ < setup_.max_calls; }
+  // The client hears how it ends, unless it is hung up.
+  void dial(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
+  void hang_up(Rank rank);
+
+  Time due() const { return due_; }
+  void on_timer(Time now);
+
+ private:
+  struct Call {
+    Fd socket;
+    bool tcp;
+    bool dialled;
+    Time began;
+    Handshake handshake;
+    bool hello_sent = false;
+  };
+  using Calls = std::map<int, Call>;
+  enum class Outcome { kPending, kDone, kFailed };
+
+  void on_ready(int descriptor, uint32_t events) override;
+  void accept_from(const Fd& listener);
+  bool make_room_for_caller();
+  void listen(bool on);
+  void add(Call call);
+  void advance(Calls::iterator at);
+  Outcome shake_hands(Call& call);
+  Outcome conclude(Call& call);
+  Calls::iterator end(Calls::iterator at, Outcome outcome);
+
+  Setup setup_;
+  Listeners& listeners_;
+  Poller& poller_;
+  Counters& counters_;
+  Client& client_;
+  Calls calls_;
+  size_t dialled_ = 0;
+  bool listening_ = false;
+  Time due_ = kNever;
+};
+
+}  // namespace halyard
