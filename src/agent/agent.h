@@ -7,6 +7,9 @@
 #include <span>
 #include <vector>
 
+#include "agent/context.h"
+#include "agent/neighbour.h"
+#include "agent/waiter.h"
 #include "agent/watch.h"
 #include "base/function_ref.h"
 #include "bootstrap/bootstrap.h"
@@ -15,9 +18,6 @@
 #include "memory/address.h"
 
 namespace halyard {
-
-class Context;
-class Regions;
 
 struct Signal {
   Address word;
@@ -36,32 +36,23 @@ struct Atomic {
 // Whether a call is done with the caller's buffer when it returns, or only at the next quiet.
 enum class Buffer { kReleased, kLent };
 
-// What a wait depends on: it throws if the wait must end. It is called when the wait starts and whenever there is news,
-// but not at all while the job has had no verdict, join or notice.
-using Concern = FunctionRef<void()>;
-
-// What this process knows of a rank.
-struct Standing {
-  Incarnation incarnation = 0;     // the newest heard of
-  bool alive = true;               // of that incarnation
-  std::optional<Verdict> failure;  // the latest, until it is forgiven
-};
-
-class Agent {
+class Agent final : private Watch::Listener, private Loop::Work {
  public:
   // Joins the job.
   Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap);
   ~Agent();
 
-  Identity self() const;
-  Rank size() const;
-  HostIndex host_of(Rank rank) const;
-  const Settings& settings() const;
-  Counters& counters();
-  // ByteSpan region(uint32_t); void add(ByteSpan); Address address_of(const void*, size_t), which throws.
-  Regions& regions();
+  Identity self() const { return self_; }
+  Rank size() const { return job_.size(); }
+  HostIndex host_of(Rank rank) const { return roster_.card(rank).host; }
+  const Settings& settings() const { return settings_; }
+  Bootstrap& bootstrap() { return *bootstrap_; }
+  Counters& counters() { return counters_; }
+  Regions& regions() { return regions_; }
+  // Null if the rank is not on this host, or the address is not in its heap.
+  std::byte* pointer_to(Rank rank, Address address);
 
-  Context& default_context();
+  Context& default_context() { return default_context_; }
   Context& create_context();
   void destroy_context(Context& context);  // quiets it first
 
@@ -100,21 +91,85 @@ class Agent {
   void discard_messages(FunctionRef<bool(Identity from, uint64_t tag)> stale);
 
   // Rises after each verdict, join and notice, and on being put out. It takes no lock.
-  uint64_t news() const;
+  uint64_t news() const { return roster_.news(); }
   // Every verdict that has been heard, forgiven or not, earliest first.
-  std::vector<Verdict> verdicts() const;
-  Standing standing(Rank rank) const;
+  std::vector<Verdict> verdicts() const { return roster_.verdicts(); }
+  Standing standing(Rank rank) const { return roster_.standing(rank); }
   // Throws if this process is out, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
-  void check(FunctionRef<bool(Rank)> chosen) const;
-  std::optional<Verdict> out() const;
+  void check(FunctionRef<bool(Rank)> chosen) const { roster_.check(chosen); }
+  std::optional<Verdict> out() const { return roster_.out(); }
   // Lets calls reach `replacement`, unless it too has failed by now. Contexts forget what they lost to that rank.
   void forgive(Identity replacement);
   void proclaim(uint64_t topic, uint64_t round);
-  std::optional<Notice> notice(uint64_t topic) const;
+  std::optional<Notice> notice(uint64_t topic) const { return roster_.notice(topic); }
 
   // After the final barrier. Others hear HALYARD_CAUSE_LEFT, which tells them that everyone has reached that barrier.
   void leave();
-  void abort(int exit_status);
+  void abort(int exit_status) { bootstrap_->abort(exit_status); }
+
+ private:
+  // What the fast path reads about a rank, with no lock. It changes only under the loop's.
+  struct Peer {
+    std::atomic<Neighbour*> neighbour{nullptr};
+    std::atomic<bool> nearby{false};  // its heap is to be stored into directly
+    std::atomic<bool> barred{false};  // its failure is unforgiven, or this process has stopped
+    std::atomic<bool> framed{false};  // frames to it may be in flight, which a direct store must not overtake
+  };
+  enum class Until { kAccepted, kAdmitted, kAnswered };
+
+  // agent.cc
+  Time turn(std::span<const epoll_event> events) override;
+  bool is_nearby(const Card& card) const;
+  void on_granted(Identity owner, const Fd& heap, uint32_t gate);
+  void reach(std::span<const Rank> ranks, bool heaps_only);
+
+  // transfers.cc
+  Neighbour* route(Context& context, Rank rank, bool shareable);
+  Neighbour* route_slowly(Context& context, Rank rank);
+  template <typename Access>
+  void visit(Neighbour& neighbour, const Access& access);
+  void send(Context& context, Rank rank, Operation operation, Until until);
+  void issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream, const Operation& operation,
+             Until until);
+
+  // completion.cc
+  void settle(FunctionRef<bool(StreamId, Rank)> chosen);
+  bool await(FunctionRef<bool()> done_under_lock, Time deadline = kNever);
+  std::optional<Met> look(std::span<const halyard_condition> conditions);
+
+  // failure.cc
+  void on_verdict(const Verdict& verdict) override;
+  void on_joined(Rank rank, const Card& card) override;
+  void on_out(const Verdict& reason) override;
+  void on_notice(const Notice& notice) override;
+  void cut_off(Rank rank);
+  void stop(const Error& reason);
+  void wake_everyone();
+  [[noreturn]] void await_failure_of(Identity neighbour);
+
+  Settings settings_;
+  std::unique_ptr<Bootstrap> bootstrap_;
+  Counters counters_;
+  Fd heap_;
+  Segment segment_;
+  Regions regions_;
+  Gatehouse gatehouse_;
+  Listeners listeners_;
+  Job job_;
+  Identity self_;
+  Roster roster_;
+  std::vector<Peer> peers_;
+  Neighbour own_;
+  Context default_context_;
+  std::atomic<uint64_t> turns_{0};  // rises whenever what the lock guards may have changed for a waiter
+
+  Loop loop_;  // its lock guards the next four
+  Mailbox mailbox_;
+  std::vector<std::unique_ptr<Context>> contexts_;      // by stream, after the default one; null where destroyed
+  std::vector<std::unique_ptr<Neighbour>> neighbours_;  // kept to the end, since a thread may still be inside one
+  std::optional<Network> network_;
+  std::optional<Waiter> waiter_;
+  std::optional<Watch> watch_;
 };
 
 }  // namespace halyard

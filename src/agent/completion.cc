@@ -1,0 +1,146 @@
+// Contexts, quiet, and waiting for words.
+#include "agent/agent.h"
+
+namespace halyard {
+
+Context& Agent::create_context() {
+  const std::lock_guard guard(loop_.lock());
+  auto free = std::find(contexts_.begin(), contexts_.end(), nullptr);
+  if (free == contexts_.end()) free = contexts_.emplace(free);
+  *free = std::make_unique<Context>(kFirstContextStream + 1 + (free - contexts_.begin()), size());
+  return **free;
+}
+
+void Agent::destroy_context(Context& context) {
+  const auto destroy = [&] {
+    const std::lock_guard guard(loop_.lock());
+    contexts_[context.stream() - kFirstContextStream - 1].reset();
+  };
+  try {
+    quiet(context);
+  } catch (const Error&) {
+    destroy();
+    throw;
+  }
+  destroy();
+}
+
+void Agent::fence(Context& context) { context.fence(); }
+
+void Agent::quiet(Context& context) {
+  if (context.has_sent_frames()) settle([&](StreamId stream, Rank) { return stream == context.stream(); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (news() != 0) {
+    const std::lock_guard guard(loop_.lock());
+    check([&](Rank rank) {
+      return context.touched(rank) || std::count(context.lost.begin(), context.lost.end(), rank) != 0;
+    });
+  }
+  context.untouch_all();
+}
+
+void Agent::quiet(Context& context, FunctionRef<bool(Rank)> chosen) {
+  if (context.has_sent_frames())
+    settle([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  check(chosen);
+}
+
+void Agent::drain(FunctionRef<bool(Rank)> chosen) {
+  settle([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  check([](Rank) { return false; });
+}
+
+// Waits until what the chosen streams have issued so far is complete, or its peer is cut off. Operations that other
+// threads issue meanwhile do not hold it up.
+void Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
+  struct Mark {
+    Identity peer;
+    StreamId stream;
+    Ticket end;
+  };
+  std::vector<Mark> marks;
+  {
+    const std::lock_guard guard(loop_.lock());
+    const Time present = now();
+    network_->for_each_active([&](Connection& connection) {
+      const Outbox& outbox = connection.link().outbox();
+      for (const auto& stream : outbox.streams()) {
+        if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
+        marks.push_back({connection.peer(), stream->id, outbox.next_ticket()});
+        connection.hurry(stream->id, present);
+        network_->used(connection);
+      }
+    });
+    if (marks.empty()) return;
+    loop_.attend(present, network_->due());
+  }
+  const auto settled = [&](const Mark& mark) {
+    const Connection* connection = network_->find(mark.peer.rank);
+    return !connection || connection->peer() != mark.peer || connection->link().outbox().settled(mark.stream, mark.end);
+  };
+  await([&] {
+    while (!marks.empty() && settled(marks.back())) marks.pop_back();
+    return marks.empty();
+  });
+}
+
+// Tries `done_under_lock` after each turn. False at the deadline.
+bool Agent::await(FunctionRef<bool()> done_under_lock, Time deadline) {
+  std::optional<uint64_t> tried;
+  const auto done = [&] {
+    if (const uint64_t turns = turns_.load(); std::exchange(tried, turns) == turns) return false;
+    const std::lock_guard guard(loop_.lock());
+    return done_under_lock();
+  };
+  return waiter_->wait(
+      {}, done, [] {}, deadline);
+}
+
+void Agent::wait_for(FunctionRef<bool()> done, Concern concern, Time deadline) {
+  std::optional<uint64_t> tried;
+  const auto done_after_turn = [&] {
+    const uint64_t turns = turns_.load();
+    return std::exchange(tried, turns) != turns && done();
+  };
+  if (!waiter_->wait({}, done_after_turn, concern, deadline))
+    fail(HALYARD_TIMED_OUT, "the other ranks did not answer in time");
+}
+
+inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> conditions) {
+  const auto first_met = [&]() -> std::optional<Met> {
+    for (size_t index = 0; index < conditions.size(); ++index)
+      if (const uint64_t seen = load_word(conditions[index].word, conditions[index].type);
+          satisfies(seen, conditions[index]))
+        return Met{index, seen};
+    return std::nullopt;
+  };
+  const uint64_t landings = network_->landings().load();
+  const std::optional<Met> met = first_met();
+  if (!met || (landings % 2 == 0 && network_->landings().load() == landings)) return met;
+  const std::lock_guard guard(loop_.lock());  // the word may have been half written, but between reads none is
+  return first_met();
+}
+
+Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concern concern, Time deadline) {
+  Interest interest{Interest::Kind::kAnyWrite};
+  if (conditions.size() == 1)
+    interest = {Interest::Kind::kWord, regions_.address_of(conditions[0].word, width_of(conditions[0].type)),
+                conditions[0]};
+  std::optional<Met> met;
+  if (!waiter_->wait(
+          interest, [&] { return (met = look(conditions)).has_value(); }, concern, deadline))
+    fail(HALYARD_TIMED_OUT, "the wait timed out");
+  return *met;
+}
+
+std::optional<Agent::Met> Agent::test_any(std::span<const halyard_condition> conditions, Concern concern) {
+  if (network_->holds_batch()) loop_.flush();
+  if (news() != 0) concern();
+  if (const std::optional<Met> met = look(conditions)) return met;
+  waiter_->between_tests();
+  return look(conditions);
+}
+
+}  // namespace halyard

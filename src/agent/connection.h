@@ -1,0 +1,98 @@
+// One incarnation of one peer, reached by frames: its link, its paths, and when to dial another.
+#pragma once
+
+#include "agent/batching.h"
+#include "agent/mailbox.h"
+#include "agent/path_set.h"
+#include "base/card.h"
+#include "memory/regions.h"
+#include "path/handshake.h"
+
+namespace halyard {
+
+class Connection final : private Poller::Handler, private Target {
+ public:
+  enum class Dialled { kStarted, kRefused, kPostponed };
+
+  // The network that it is part of.
+  class Owner {
+   public:
+    virtual Dialled dial(const Connection& connection, uint16_t ordinal) = 0;
+    virtual void needs_service(Connection& connection) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  struct Shared {
+    Owner& owner;
+    Quay& quay;
+    Commons& commons;
+    const Regions& regions;
+    Mailbox& mailbox;
+    const Impairment& impairment;
+    Rank self;
+    const Time& turn_began;
+  };
+
+  // It keeps `wanted_paths` open while it is in use.
+  Connection(const Shared& shared, Rank rank, const Card& card, size_t wanted_paths);
+
+  Identity peer() const { return {rank_, card_.incarnation}; }
+  const Card& card() const { return card_; }
+  const Link& link() const { return link_; }
+  size_t path_count() const { return paths_.count(); }
+
+  Ticket issue(StreamId stream, const Operation& operation, Time now);
+  void hurry(StreamId stream, Time now);
+  // Dials although there is nothing to send yet.
+  void open() { opening_ = true; }
+
+  void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
+  void on_dial_failed(Time now);
+  void close_paths();
+  // Closes paths that have long been suspect, and spare ones that have long been idle.
+  void prune(Time now);
+
+  bool holds_batch() const { return held_since_ != kNever; }
+  void service(Time now);
+  Time due() const;
+
+  Time last_heard() const { return paths_.last_heard(); }
+  Time last_used() const { return std::max(last_issued_, last_heard()); }
+  // Since when the peer has owed an answer and given none; kNever if it owes none.
+  Time silent_since() const { return link_.in_flight() ? std::max(owed_since_, last_heard()) : kNever; }
+
+ private:
+  void on_ready(int descriptor, uint32_t events) override;
+  std::byte* locate(uint64_t address, uint64_t bytes) override {
+    return shared_.regions.locate(Address(address), bytes);
+  }
+  void store(std::byte* to, ByteView from) override;
+  uint64_t update(std::byte* word, const Header& header) override;
+  bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
+  void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
+
+  bool wants_path(Time now) const;
+  void dial(Time now);
+
+  const Shared& shared_;
+  Rank rank_;
+  Card card_;
+  size_t wanted_paths_;
+  PathSet paths_;
+  Link link_;
+  Batching batching_;
+  Time held_since_ = kNever;
+  Time last_issued_{};
+  Time owed_since_{};
+
+  bool opening_ = false;
+  bool wants_path_ = false;
+  size_t dialling_ = 0;
+  uint16_t dials_ = 0;
+  int setbacks_ = 0;  // dials since the last that succeeded
+  Time dial_at_{};
+};
+
+}  // namespace halyard

@@ -1,0 +1,142 @@
+#include "agent/loop.h"
+
+#include <sys/timerfd.h>
+
+#include "base/error.h"
+
+namespace halyard {
+namespace {
+
+constexpr Duration kLease = 1ms;
+
+void control(const Fd& epoll, int operation, const Fd& descriptor, uint32_t events) {
+  epoll_event event{events, {}};
+  if (epoll_ctl(epoll.get(), operation, descriptor.get(), &event) != 0) fail_errno("set up the event loop");
+}
+
+}  // namespace
+
+Loop::Loop(Work& work, uint64_t token)
+    : work_(work),
+      token_(token),
+      doorbell_(token),
+      background_epoll_(Fd::checked(epoll_create1(EPOLL_CLOEXEC), "create an event loop")),
+      alarm_(Fd::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")) {
+  poller_.watch(doorbell_.descriptor(), EPOLLIN, *this);
+  control(background_epoll_, EPOLL_CTL_ADD, alarm_, EPOLLIN | EPOLLET);
+  control(background_epoll_, EPOLL_CTL_ADD, poller_.descriptor(), 0);
+}
+
+Loop::~Loop() { stop(); }
+
+void Loop::start() {
+  const std::lock_guard guard(lock_);
+  hand_over();
+  background_ = start_thread("halyard-agent", [this] { run_in_background(); });
+}
+
+void Loop::stop() {
+  {
+    const std::lock_guard guard(lock_);
+    stopping_ = true;
+    set_alarm(now());
+  }
+  background_ = {};
+}
+
+void Loop::attend(Time now, Time due) {
+  const bool sooner = due < due_.load();
+  if (sooner) due_ = due;
+  if (!driven_)
+    take_lease(now);
+  else if (sooner)
+    doorbell_.ring(token_);
+}
+
+void Loop::flush() {
+  const std::lock_guard guard(lock_);
+  const Time due = work_.turn({});
+  attend(now(), due);
+  due_ = due;
+}
+
+void Loop::on_ready(int /*descriptor*/, uint32_t /*events*/) { doorbell_.silence(); }
+
+void Loop::run_in_background() {
+  for (Poller::Events storage;;) {
+    if (epoll_wait(background_epoll_.get(), storage.data(), 2, -1) <= 0) continue;
+    const std::lock_guard guard(lock_);
+    if (stopping_) return;
+    const bool rang = alarm_at_.load() <= now();
+    if (rang) alarm_at_ = kNever;
+    if (driven_ || (!listening_ && !rang)) continue;
+    due_ = work_.turn(poller_.collect(storage, {}));
+    hand_over();
+  }
+}
+
+// Sending does not renew a lease, or a program that only sent would never receive.
+void Loop::take_lease(Time now) {
+  if (left_at_ != kNever) returns_soon_ = now - std::exchange(left_at_, kNever) < kLease;
+  listen(false);
+  if (alarm_at_.load() > now + kLease) set_alarm(now + kLease);
+}
+
+void Loop::hand_over() {
+  listen(true);
+  if (alarm_at_.load() != due_.load()) set_alarm(due_);
+}
+
+void Loop::listen(bool on) {
+  if (std::exchange(listening_, on) != on)
+    control(background_epoll_, EPOLL_CTL_MOD, poller_.descriptor(), on ? uint32_t{EPOLLIN} : 0);
+}
+
+void Loop::set_alarm(Time when) {
+  alarm_at_ = when;
+  const itimerspec setting{{},
+                           when == kNever ? timespec{} : to_timespec(std::max<Duration>(when.time_since_epoch(), 1ns))};
+  timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+Loop::Drive::Drive(Loop& loop) : loop_(loop) {
+  const std::lock_guard guard(loop.lock_);
+  if (std::exchange(loop.driven_, true)) return;
+  driving_ = true;
+  if (loop.left_at_ != kNever) loop.returns_soon_ = now() - std::exchange(loop.left_at_, kNever) < kLease;
+  loop.listen(false);
+}
+
+Loop::Drive::~Drive() {
+  if (!driving_) return;
+  const std::lock_guard guard(loop_.lock_);
+  const Time present = now();
+  loop_.driven_ = false;
+  loop_.left_at_ = present;
+  const Time alarm = loop_.alarm_at_;
+  if (!loop_.returns_soon_)
+    loop_.hand_over();
+  else if (alarm < present + kLease / 2 || alarm > present + kLease)
+    loop_.set_alarm(present + kLease);
+}
+
+bool Loop::Drive::poll(Time now) {
+  if (collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
+  const bool work = !collected_.empty() || loop_.due_.load() <= now;
+  const bool alarm_near = loop_.alarm_at_.load() < now + kLease / 4;
+  if (!work && !alarm_near) return false;
+  const std::lock_guard guard(loop_.lock_);
+  if (alarm_near) loop_.set_alarm(kNever);
+  if (work) loop_.due_ = loop_.work_.turn(std::exchange(collected_, {}));
+  return work;
+}
+
+void Loop::Drive::sleep(Time deadline) {
+  if (loop_.alarm_at_.load() != kNever) {
+    const std::lock_guard guard(loop_.lock_);
+    loop_.set_alarm(kNever);
+  }
+  collected_ = loop_.poller_.collect(storage_, std::min(deadline, loop_.due_.load()));
+}
+
+}  // namespace halyard

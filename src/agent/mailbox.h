@@ -1,0 +1,46 @@
+// Messages that have arrived and have not been taken.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/function_ref.h"
+#include "base/ids.h"
+
+namespace halyard {
+
+class Mailbox {
+ public:
+  bool has_room() const { return bytes_ < kMaxBytes; }
+
+  void add(Identity from, uint64_t tag, ByteView body) {
+    messages_.emplace(Key{from, tag}, Bytes(body.begin(), body.end()));
+    bytes_ += kOverhead + body.size();
+  }
+
+  // The oldest with that sender and tag.
+  std::optional<Bytes> take(Identity from, uint64_t tag) {
+    const auto oldest = messages_.lower_bound({from, tag});
+    if (oldest == messages_.end() || oldest->first != Key{from, tag}) return std::nullopt;
+    bytes_ -= kOverhead + oldest->second.size();
+    return std::move(messages_.extract(oldest).mapped());
+  }
+
+  void discard(FunctionRef<bool(Identity, uint64_t)> stale) {
+    for (auto at = messages_.begin(); at != messages_.end();) {
+      const auto [from, tag] = (at++)->first;
+      if (stale(from, tag)) take(from, tag);
+    }
+  }
+
+ private:
+  using Key = std::pair<Identity, uint64_t>;
+  static constexpr size_t kMaxBytes = 64 * kMiB;
+  static constexpr size_t kOverhead = 128;
+
+  std::multimap<Key, Bytes> messages_;
+  size_t bytes_ = 0;
+};
+
+}  // namespace halyard

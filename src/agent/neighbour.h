@@ -1,0 +1,60 @@
+// A process whose memory this one stores into directly: another on the same host, or itself.
+#pragma once
+
+#include <optional>
+
+#include "base/card.h"
+#include "memory/segment.h"
+#include "memory/words.h"
+#include "path/doorbell.h"
+
+namespace halyard {
+
+class Neighbour {
+ public:
+  Neighbour(Identity identity, const Fd& heap, uint32_t gate, uint64_t token)
+      : identity_(identity),
+        mapped_(std::in_place, heap),
+        sleepers_(mapped_->sleepers()),
+        gate_(mapped_->gate(gate)),
+        token_(token) {}
+  // This process itself, where registered regions can be reached too.
+  Neighbour(const Segment& own, const Regions& regions, uint64_t token)
+      : own_regions_(&regions), sleepers_(own.sleepers()), gate_(own_gate_), token_(token) {}
+
+  Identity identity() const { return identity_; }
+  Gate& gate() const { return gate_; }
+  Sleepers& sleepers() const { return sleepers_; }
+
+  std::byte* locate(Address address, uint64_t bytes) const {
+    return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
+  }
+
+  // Wakes the sleepers whose words may now hold what they wait for; and, if asked, those who wait for the agent.
+  void wake(const Doorbell& doorbell, bool agent_too) const {
+    if (!sleepers_.any()) return;
+    const bool ring = sleepers_.wake([&](const Interest& interest) {
+      if (interest.kind != Interest::Kind::kWord) return agent_too || interest.kind == Interest::Kind::kAnyWrite;
+      const std::byte* word = locate(interest.address, width_of(interest.condition.type));
+      return word && satisfies(load_word(word, interest.condition.type), interest.condition);
+    });
+    if (ring) doorbell.ring(token_);
+  }
+
+  // It has failed. Closing our own gate tells any thread that is still inside that what it read is worthless.
+  void abandon() {
+    gate_.close();
+    mapped_->abandon();
+  }
+
+ private:
+  Gate own_gate_;
+  Identity identity_;
+  std::optional<Segment> mapped_;
+  const Regions* own_regions_ = nullptr;
+  Sleepers& sleepers_;
+  Gate& gate_;
+  uint64_t token_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,226 @@
+#include "agent/network.h"
+
+#include <sys/resource.h>
+
+namespace halyard {
+namespace {
+
+constexpr Duration kReviewPeriod = 100ms;
+constexpr Duration kEngagePeriod = 1s;
+constexpr Duration kActiveAfterUse = 2500ms;
+constexpr Duration kShortageTooLong = 1s;
+constexpr size_t kFewConnections = 32;
+
+// Paths may have half of the process's descriptors, and unproven calls an eighth in each direction.
+size_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur, 16, 16384);
+}
+
+}  // namespace
+
+Network::Network(Setup setup)
+    : setup_(std::move(setup)),
+      host_(setup_.job.cards[setup_.self.rank].host),
+      max_paths_(descriptor_limit() / 2),
+      commons_(setup_.counters),
+      quay_{setup_.poller, setup_.counters},
+      shared_{*this,      quay_, commons_, setup_.regions, setup_.mailbox, setup_.settings.impairment, setup_.self.rank,
+              turn_began_},
+      switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
+                   setup_.listeners, setup_.poller, setup_.counters, *this),
+      entries_(setup_.job.size()) {}
+
+bool Network::is_local(const Card& card) const { return setup_.settings.use_shm && card.host == host_; }
+
+Connection& Network::connection(Rank rank, Time patient_until) {
+  std::unique_ptr<Entry>& entry = entries_[rank];
+  if (!entry) {
+    const Card card = setup_.roster.card(rank);
+    if (!is_local(card) && !setup_.settings.use_tcp)
+      fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
+    entry = std::make_unique<Entry>(shared_, rank, card,
+                                    is_local(card) ? 1 : std::max(setup_.settings.tcp_paths, card.address_count()));
+    entry->patient_until = now() + setup_.settings.first_contact_timeout;
+  }
+  entry->patient_until = std::max(entry->patient_until, patient_until);
+  return entry->connection;
+}
+
+Network::Entry& Network::activate(Connection& connection) {
+  Entry& entry = *entries_[connection.peer().rank];
+  if (!std::exchange(entry.active, true)) {
+    active_.push_back(&entry);
+    review_at_ = std::min(review_at_, now() + kReviewPeriod);
+  }
+  last_traffic_.store(std::max(last_traffic(), connection.last_used()), std::memory_order_relaxed);
+  return entry;
+}
+
+void Network::used(Connection& connection) {
+  activate(connection);
+  due_ = std::min(due_, connection.due());
+  if (!connection.holds_batch()) return;
+  needs_service(connection);
+  holds_batch_.store(true, std::memory_order_relaxed);
+}
+
+void Network::needs_service(Connection& connection) {
+  Entry& entry = activate(connection);
+  if (!std::exchange(entry.queued, true)) queued_.push_back(&entry);
+}
+
+void Network::drop(Rank rank) {
+  switchboard_.hang_up(rank);
+  attaching_.erase(rank);
+  if (!entries_[rank]) return;
+  std::erase(active_, entries_[rank].get());
+  std::erase(queued_, entries_[rank].get());
+  entries_[rank].reset();
+}
+
+void Network::turn(std::span<const epoll_event> events) {
+  turn_began_ = now();
+  setup_.poller.dispatch(events);
+  const Time present = events.empty() ? turn_began_ : now();
+  if (switchboard_.due() <= present) switchboard_.on_timer(present);
+  if (review_at_ <= present) review(present);
+
+  // With few connections it is cheaper to find the next timer exactly than to be woken by one that has been cancelled.
+  const bool rescan = due_ <= present || active_.size() <= kFewConnections;
+  if (due_ <= present)
+    for_each_active([&](Connection& each) {
+      if (each.due() <= present) needs_service(each);
+    });
+  for (size_t index = 0; index < queued_.size(); ++index) {  // serving one may close another's paths, and so queue it
+    Entry& entry = *queued_[index];
+    entry.queued = false;
+    entry.connection.service(present);
+    due_ = std::min(due_, entry.connection.due());
+  }
+  queued_.clear();
+  holds_batch_.store(false, std::memory_order_relaxed);
+  if (!rescan) return;
+  due_ = kNever;
+  for_each_active([&](Connection& each) { due_ = std::min(due_, each.due()); });
+}
+
+void Network::review(Time now) {
+  for (Entry* entry : active_) {
+    report(*entry, now);
+    const size_t paths = entry->connection.path_count();
+    entry->connection.prune(now);
+    if (entry->connection.path_count() != paths) needs_service(entry->connection);
+  }
+  std::erase_if(active_, [&](Entry* entry) {
+    const Connection& connection = entry->connection;
+    entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
+                    now - connection.last_used() < kActiveAfterUse;
+    return !entry->active;
+  });
+  review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
+}
+
+void Network::report(Entry& entry, Time now) {
+  const Connection& connection = entry.connection;
+  const bool ever_heard = connection.last_heard() != Time();
+  if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
+    setup_.watch.heard(connection.peer(), connection.last_heard());
+  if (now - entry.engaged_at >= kEngagePeriod) {
+    setup_.watch.engage(connection.peer(), false, entry.patient_until);
+    entry.engaged_at = now;
+  }
+  const Duration timeout = setup_.settings.failure_timeout;
+  const Time since = std::max(connection.silent_since(), ever_heard ? Time() : entry.patient_until - timeout);
+  if (timeout != Duration::zero() && since < now - timeout / 2) setup_.watch.stalled(connection.peer(), since);
+}
+
+Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal) {
+  // A spare path is a luxury, for when descriptors are plentiful.
+  const bool first = connection.path_count() == 0;
+  const bool room =
+      quay_.open_paths < (first ? max_paths_ : max_paths_ / 2) || (first && close_least_used(&connection, false));
+  if (!room || !switchboard_.can_dial()) return Connection::Dialled::kPostponed;
+
+  // Different pairs start on different interfaces, and each further path takes the next.
+  Fd socket = open_socket(connection.card(), setup_.self.rank + connection.peer().rank + ordinal);
+  if (!socket) return Connection::Dialled::kRefused;
+  switchboard_.dial(std::move(socket), !is_local(connection.card()), connection.peer(), Purpose::kFrames, ordinal);
+  return Connection::Dialled::kStarted;
+}
+
+void Network::attach(Identity owner) {
+  if (attaching(owner.rank) || !switchboard_.can_dial()) return;
+  Fd socket = open_socket(setup_.roster.card(owner.rank), 0);
+  if (!socket) return;
+  switchboard_.dial(std::move(socket), false, owner, Purpose::kAttach, 0);
+  attaching_.insert(owner.rank);
+}
+
+Fd Network::open_socket(const Card& card, size_t address) {
+  try {
+    Fd socket = is_local(card)
+                    ? dial_local(card.token)
+                    : dial_tcp(card.addresses[address % card.address_count()], card.stream_port, setup_.settings);
+    short_since_ = kNever;
+    return socket;
+  } catch (const Error&) {
+    short_since_ = std::min(short_since_, now());
+    if (!close_least_used(nullptr, false) && now() - short_since_ > kShortageTooLong) throw;
+    return {};
+  }
+}
+
+void Network::on_out_of_descriptors() {
+  if (close_least_used(nullptr, true)) return;
+  short_since_ = std::min(short_since_, now());
+  if (now() - short_since_ > kShortageTooLong)
+    fail(HALYARD_NO_RESOURCES, "there is no descriptor left for a peer's call; raise the limit with ulimit -n");
+}
+
+// The link stays, so nothing is lost: whichever end next has something to send dials again.
+bool Network::close_least_used(const Connection* except, bool even_if_busy) {
+  const auto worth = [](const Connection& each) { return std::pair(each.link().unfinished(), each.last_used()); };
+  Connection* least = nullptr;
+  for (const auto& entry : entries_) {
+    if (!entry || &entry->connection == except || entry->connection.path_count() == 0) continue;
+    if (!least || worth(entry->connection) < worth(*least)) least = &entry->connection;
+  }
+  if (!least || (least->link().unfinished() && !even_if_busy)) return false;
+  least->close_paths();
+  needs_service(*least);
+  due_ = {};
+  return true;
+}
+
+void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
+  const Identity peer = hello.from == setup_.self ? hello.to : hello.from;
+  if (peer.rank == setup_.self.rank || !setup_.roster.is_current(peer)) return setup_.counters.rejected.add();
+  short_since_ = kNever;
+  Connection& joined = connection(peer.rank);
+  if (quay_.open_paths >= max_paths_) close_least_used(&joined, true);
+  joined.on_path(hello, std::move(socket), tcp, turn_began_);
+  needs_service(joined);
+}
+
+std::optional<uint32_t> Network::on_attach(Identity writer, pid_t pid) {
+  short_since_ = kNever;
+  return setup_.roster.is_current(writer) ? setup_.gatehouse.admit(writer, pid) : std::nullopt;
+}
+
+void Network::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
+  attaching_.erase(owner.rank);
+  if (gate < Segment::kGates) setup_.granted(owner, heap, gate);
+}
+
+void Network::on_dial_failed(const Hello& hello) {
+  if (hello.purpose == Purpose::kAttach) {
+    attaching_.erase(hello.to.rank);
+  } else if (Connection* failed = find(hello.to.rank)) {
+    failed->on_dial_failed(now());
+    needs_service(*failed);
+  }
+}
+
+}  // namespace halyard

@@ -1,0 +1,111 @@
+// Every connection of this process: their timers, their share of its descriptors, and what the watch must hear of them.
+// The loop's lock guards all of it.
+#pragma once
+
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "agent/connection.h"
+#include "agent/roster.h"
+#include "memory/gatehouse.h"
+#include "path/switchboard.h"
+
+namespace halyard {
+
+class Network final : private Connection::Owner, private Switchboard::Client {
+ public:
+  // A heap on this host has been handed over.
+  using Granted = std::function<void(Identity owner, const Fd& heap, uint32_t gate)>;
+
+  struct Setup {
+    const Settings& settings;
+    const Job& job;
+    Identity self;
+    Listeners& listeners;
+    const Fd& heap;
+    const Regions& regions;
+    const Roster& roster;
+    Gatehouse& gatehouse;
+    Mailbox& mailbox;
+    Watch& watch;
+    Poller& poller;
+    Counters& counters;
+    Granted granted;
+  };
+
+  explicit Network(Setup setup);
+
+  Connection* find(Rank rank) const { return entries_[rank] ? &entries_[rank]->connection : nullptr; }
+  // With the rank's living incarnation. Until `patient_until`, a peer that has never answered is not reported.
+  Connection& connection(Rank rank, Time patient_until = {});
+  // To be called after each use of a connection from outside a turn.
+  void used(Connection& connection);
+  void drop(Rank rank);
+
+  // Those that have been used lately, which include all with anything unfinished.
+  template <typename Visit>
+  void for_each_active(const Visit& visit) {
+    for (size_t index = 0; index < active_.size(); ++index) visit(active_[index]->connection);
+  }
+
+  // Asks a process on this host for its heap, unless that is under way.
+  void attach(Identity owner);
+  bool attaching(Rank rank) const { return attaching_.contains(rank); }
+
+  void turn(std::span<const epoll_event> events);
+  Time due() const { return std::min({due_, review_at_, switchboard_.due()}); }
+
+  // These need no lock.
+  bool holds_batch() const { return holds_batch_.load(std::memory_order_relaxed); }
+  Time last_traffic() const { return last_traffic_.load(std::memory_order_relaxed); }
+  const std::atomic<uint64_t>& landings() const { return quay_.landings; }
+
+ private:
+  struct Entry {
+    Entry(const Connection::Shared& shared, Rank rank, const Card& card, size_t paths)
+        : connection(shared, rank, card, paths) {}
+
+    Connection connection;
+    bool active = false;
+    bool queued = false;  // for service at the end of the turn
+    Time patient_until{};
+    Time engaged_at{};
+  };
+
+  Connection::Dialled dial(const Connection& connection, uint16_t ordinal) override;
+  void needs_service(Connection& connection) override;
+  void on_path(const Hello& hello, Fd& socket, bool tcp) override;
+  std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
+  void on_granted(Identity owner, const Fd& heap, uint32_t gate) override;
+  void on_dial_failed(const Hello& hello) override;
+  void on_out_of_descriptors() override;
+
+  bool is_local(const Card& card) const;
+  Entry& activate(Connection& connection);
+  Fd open_socket(const Card& card, size_t address);
+  bool close_least_used(const Connection* except, bool even_if_busy);
+  void review(Time now);
+  void report(Entry& entry, Time now);
+
+  Setup setup_;
+  HostIndex host_;
+  size_t max_paths_;
+  Time turn_began_{};
+  Commons commons_;
+  Quay quay_;
+  Connection::Shared shared_;
+  Switchboard switchboard_;
+
+  std::vector<std::unique_ptr<Entry>> entries_;  // by rank
+  std::vector<Entry*> active_;
+  std::vector<Entry*> queued_;
+  std::set<Rank> attaching_;
+  Time due_ = kNever;  // no active connection is due sooner
+  Time review_at_ = kNever;
+  Time short_since_ = kNever;  // of descriptors
+  std::atomic<bool> holds_batch_{false};
+  std::atomic<Time> last_traffic_{};
+};
+
+}  // namespace halyard

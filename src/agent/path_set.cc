@@ -1,0 +1,113 @@
+#include "agent/path_set.h"
+
+namespace halyard {
+namespace {
+
+// The first read takes little, in case what follows the header is a strip that can go straight to its place.
+constexpr size_t kFirstRead = 2 * kKiB;
+constexpr size_t kWorthLanding = 8 * kKiB;
+constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
+
+}  // namespace
+
+PathSet::~PathSet() {
+  for (PathId path = 0; path < kMaxPaths; ++path)
+    if (has(path)) release(path);
+}
+
+void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now) {
+  const auto idleness = [](const std::optional<Slot>& slot) { return slot ? slot->last_used : Time::min(); };
+  const auto slot = std::min_element(slots_.begin(), slots_.end(),
+                                     [&](const auto& a, const auto& b) { return idleness(a) < idleness(b); });
+  const auto id = static_cast<PathId>(slot - slots_.begin());
+  if (has(id)) close(id, link);
+
+  quay_.poller.watch(path.socket(), EPOLLIN, handler_);
+  slot->emplace(Slot{std::move(path), order, now});
+  ++count_;
+  ++quay_.open_paths;
+  quay_.counters.paths_opened.add();
+  last_heard_ = now;
+  link.on_path_up(id, order, reliable);
+}
+
+void PathSet::close(PathId path, Link& link) {
+  release(path);
+  link.on_path_down(path);
+}
+
+void PathSet::release(PathId path) {
+  quay_.poller.forget(slots_[path]->path.socket());
+  slots_[path].reset();
+  --count_;
+  --quay_.open_paths;
+  quay_.counters.paths_closed.add();
+}
+
+void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
+  for (PathId path = 0; path < kMaxPaths; ++path) {
+    if (!has(path) || slots_[path]->path.socket().get() != descriptor) continue;
+    if (events & EPOLLOUT) slots_[path]->path.flush();
+    try {
+      if (events & ~EPOLLOUT) read(path, link, now);
+    } catch (const MalformedFrame&) {
+      quay_.counters.rejected.add();
+      close(path, link);
+    }
+    return;
+  }
+}
+
+void PathSet::read(PathId id, Link& link, Time now) {
+  Path& path = slots_[id]->path;
+  size_t appetite = kFirstRead;
+  for (int reads = 0; reads < kReadsAtOnce; ++reads) {
+    const ByteSpan place =
+        link.payload_to_come(id) >= kWorthLanding ? (++quay_.landings, link.landing(id, path.readable())) : ByteSpan();
+    const ByteSpan scratch(quay_.scratch.get(), place.empty() ? appetite : kFirstRead);
+    const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);
+    if (quay_.landings.load(std::memory_order_relaxed) % 2) ++quay_.landings;
+    if (count == 0) return;
+
+    last_heard_ = slots_[id]->last_used = now;
+    const size_t landed = std::min(count, place.size());
+    if (landed != 0) link.on_landed(id, landed);
+    link.on_bytes(id, scratch.first(count - landed), now);
+    if (count < place.size() + scratch.size()) return;
+    appetite = Quay::kScratchBytes;
+  }
+}
+
+void PathSet::send(PathId path, const Header& header, ByteView payload) {
+  slots_[path]->path.send(bytes_of(header), payload);
+}
+
+bool PathSet::dirty() const {
+  return std::any_of(slots_.begin(), slots_.end(), [](const auto& slot) { return slot && slot->path.dirty(); });
+}
+
+bool PathSet::flush(Link& link, Time now) {
+  bool closed = false;
+  for (PathId id = 0; id < kMaxPaths; ++id) {
+    if (!has(id)) continue;
+    Slot& slot = *slots_[id];
+    slot.path.on_timer(now);
+    if (slot.path.dirty()) slot.path.flush();
+    if (slot.path.broken()) {
+      close(id, link);
+      closed = true;
+    } else if (std::exchange(slot.awaits_room, slot.path.blocked()) != slot.path.blocked()) {
+      quay_.poller.watch(slot.path.socket(), slot.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
+    }
+  }
+  return closed;
+}
+
+Time PathSet::due() const {
+  Time due = kNever;
+  for (const auto& slot : slots_)
+    if (slot) due = std::min(due, slot->path.due());
+  return due;
+}
+
+}  // namespace halyard

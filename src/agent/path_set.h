@@ -1,0 +1,70 @@
+// The open paths to one peer: it carries a link's frames out, and reads the peer's in.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+
+#include "link/link.h"
+#include "path/path.h"
+#include "path/poller.h"
+
+namespace halyard {
+
+// What all of a process's path sets share.
+struct Quay {
+  Poller& poller;
+  Counters& counters;
+  size_t open_paths = 0;
+  // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
+  std::atomic<uint64_t> landings{0};
+  std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
+
+  static constexpr size_t kScratchBytes = 64 * kKiB;
+};
+
+class PathSet final : public Carrier {
+ public:
+  PathSet(Quay& quay, Poller::Handler& handler) : quay_(quay), handler_(handler) {}
+  PathSet(const PathSet&) = delete;
+  ~PathSet();
+
+  size_t count() const { return count_; }
+  bool has(PathId path) const { return slots_[path].has_value(); }
+  uint32_t order(PathId path) const { return slots_[path]->order; }
+  Time last_used(PathId path) const { return slots_[path]->last_used; }
+  Time last_heard() const { return last_heard_; }
+
+  // If every slot is taken, the path that has been idle longest makes way.
+  void add(Path path, uint32_t order, Link& link, bool reliable, Time now);
+  void close(PathId path, Link& link);
+  void on_ready(int descriptor, uint32_t events, Link& link, Time now);
+
+  bool dirty() const;
+  // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
+  bool flush(Link& link, Time now);
+  Time due() const;
+
+  bool ready(PathId path) const override { return !slots_[path]->path.blocked(); }
+  void send(PathId path, const Header& header, ByteView payload) override;
+  Receipt receipt(PathId path) override { return slots_[path]->path.receipt(); }
+
+ private:
+  struct Slot {
+    Path path;
+    uint32_t order;
+    Time last_used;
+    bool awaits_room = false;
+  };
+
+  void read(PathId path, Link& link, Time now);
+  void release(PathId path);
+
+  Quay& quay_;
+  Poller::Handler& handler_;
+  std::array<std::optional<Slot>, kMaxPaths> slots_;
+  size_t count_ = 0;
+  Time last_heard_{};
+};
+
+}  // namespace halyard

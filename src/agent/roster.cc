@@ -1,0 +1,111 @@
+#include "agent/roster.h"
+
+#include <algorithm>
+
+namespace halyard {
+
+Card Roster::card(Rank rank) const {
+  if (news() == 0) return first_cards_[rank];
+  const std::lock_guard guard(lock_);
+  const auto changed = changes_.find(rank);
+  return changed == changes_.end() ? first_cards_[rank] : changed->second.card;
+}
+
+Standing Roster::standing(Rank rank) const {
+  const std::lock_guard guard(lock_);
+  return standing_locked(rank);
+}
+
+Standing Roster::standing_locked(Rank rank) const {
+  const auto changed = changes_.find(rank);
+  if (changed == changes_.end()) return {first_cards_[rank].incarnation};
+  const auto& [card, latest] = changed->second;
+  if (!latest) return {card.incarnation};
+  const bool unforgiven = std::count(unforgiven_.begin(), unforgiven_.end(), *latest) != 0;
+  return {std::max(card.incarnation, latest->process.incarnation), card.incarnation > latest->process.incarnation,
+          unforgiven ? latest : std::nullopt};
+}
+
+bool Roster::is_current(Identity process) const {
+  if (process.rank < 0 || static_cast<size_t>(process.rank) >= first_cards_.size()) return false;
+  const std::lock_guard guard(lock_);
+  const Standing known = standing_locked(process.rank);
+  return !stopped_ && known.alive && known.incarnation == process.incarnation;
+}
+
+std::vector<Verdict> Roster::verdicts() const {
+  const std::lock_guard guard(lock_);
+  return verdicts_;
+}
+
+std::optional<Verdict> Roster::out() const {
+  const std::lock_guard guard(lock_);
+  return stopped_ ? std::optional(stopped_->verdict()) : std::nullopt;
+}
+
+std::optional<Notice> Roster::notice(uint64_t topic) const {
+  const std::lock_guard guard(lock_);
+  const auto found = notices_.find(topic);
+  return found == notices_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void Roster::check(FunctionRef<bool(Rank)> chosen) const {
+  if (news() == 0) return;
+  const std::lock_guard guard(lock_);
+  if (stopped_) throw Error(*stopped_);
+  for (const Verdict& verdict : unforgiven_)
+    if (chosen(verdict.process.rank)) throw Error(verdict);
+}
+
+void Roster::check(Identity process) const {
+  if (is_current(process)) return;
+  const std::lock_guard guard(lock_);
+  if (stopped_) throw Error(*stopped_);
+  for (const Verdict& verdict : verdicts_)
+    if (verdict.process.rank == process.rank && verdict.process >= process) throw Error(verdict);
+  throw Error(Verdict{process, HALYARD_CAUSE_NONE});
+}
+
+void Roster::record(const Verdict& verdict) {
+  const std::lock_guard guard(lock_);
+  std::optional<Verdict>& latest = change(verdict.process.rank).latest;
+  verdicts_.push_back(verdict);
+  if (!latest || latest->process < verdict.process) {
+    latest = verdict;
+    unforgiven_.push_back(verdict);
+  }
+  ++news_;
+}
+
+void Roster::record(Rank rank, const Card& replacement) {
+  const std::lock_guard guard(lock_);
+  change(rank).card = replacement;
+  ++news_;
+}
+
+void Roster::record(const Notice& notice) {
+  const std::lock_guard guard(lock_);
+  Notice& known = notices_.try_emplace(notice.topic, notice).first->second;
+  if (notice.round > known.round) known = notice;
+  ++news_;
+}
+
+void Roster::stop(const Error& reason) {
+  const std::lock_guard guard(lock_);
+  if (!stopped_) stopped_ = reason;
+  ++news_;
+}
+
+bool Roster::forgive(Identity replacement) {
+  const std::lock_guard guard(lock_);
+  const Standing known = standing_locked(replacement.rank);
+  if (stopped_ || !known.alive || known.incarnation != replacement.incarnation) return false;
+  std::erase_if(unforgiven_, [&](const Verdict& verdict) { return verdict.process.rank == replacement.rank; });
+  return true;
+}
+
+Roster::Change& Roster::change(Rank rank) {
+  return changes_.try_emplace(rank, Change{first_cards_[rank]}).first->second;
+}
+
+}  // namespace halyard

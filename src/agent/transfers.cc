@@ -1,0 +1,216 @@
+// Puts, gets and atomics. Each is either done at once in a neighbour's memory, or handed to a link.
+#include <cstring>
+
+#include "agent/agent.h"
+
+namespace halyard {
+namespace {
+
+// A stream that has queued this many operations makes its caller wait.
+constexpr size_t kMaxQueued = 256;
+
+static_assert(int{HALYARD_SIGNAL_SET} == HALYARD_ATOMIC_SET && int{HALYARD_SIGNAL_ADD} == HALYARD_ATOMIC_ADD &&
+              HALYARD_ATOMIC_READ == Header::kLastOp);
+
+Header write_header(Address target, const Signal* signal) {
+  if (!signal) return {.kind = FrameKind::kWrite, .address = target.bits()};
+  return {.kind = FrameKind::kWrite,
+          .op = static_cast<uint8_t>(signal->op),
+          .width = 8,
+          .address = target.bits(),
+          .word = signal->word.bits(),
+          .operand = signal->value};
+}
+
+std::byte* place(const Neighbour& neighbour, Address address, size_t bytes) {
+  std::byte* found = neighbour.locate(address, bytes);
+  if (!found)
+    fail(HALYARD_MISMATCH, "a peer's heap is smaller than this one; give every rank the same HALYARD_HEAP_SIZE");
+  return found;
+}
+
+void raise(std::byte* word, const Signal* signal) {
+  if (signal) update_word(word, 8, static_cast<halyard_atomic_op>(signal->op), signal->value, 0);
+}
+
+size_t remote_extent(const halyard_strides& strides) {
+  return (strides.count[0] - 1) * strides.remote_stride[0] + (strides.count[1] - 1) * strides.remote_stride[1] +
+         strides.block_bytes;
+}
+
+}  // namespace
+
+// The neighbour to store into, or null if the operation must go as frames.
+inline Neighbour* Agent::route(Context& context, Rank rank, bool shareable) {
+  context.touch(rank);
+  const Peer& peer = peers_[rank];
+  Neighbour* neighbour = peer.neighbour.load(std::memory_order_acquire);  // pairs with the store in on_granted
+  // If either flag is being set just now, the gate or the program's own ordering covers for it.
+  const bool usual = peer.nearby.load(std::memory_order_relaxed) && shareable;
+  if (usual && neighbour && !peer.barred.load(std::memory_order_relaxed) &&
+      !peer.framed.load(std::memory_order_relaxed)) [[likely]]
+    return neighbour;
+  return usual || rank == self_.rank ? route_slowly(context, rank) : nullptr;
+}
+
+Neighbour* Agent::route_slowly(Context& context, Rank rank) {
+  if (rank == self_.rank) return check([](Rank) { return false; }), &own_;
+  Peer& peer = peers_[rank];
+  check([&](Rank failed) { return failed == rank; });
+  if (!peer.neighbour) reach({&rank, 1}, true);
+
+  std::unique_lock lock(loop_.lock());
+  const Connection* connection = network_->find(rank);
+  const Stream* stream = connection ? connection->link().outbox().find(context.stream()) : nullptr;
+  if (!connection || !connection->link().unfinished()) peer.framed = false;
+  if (stream && stream->unfinished != 0 && stream->oldest_epoch != context.epoch()) {  // frames from before a fence
+    lock.unlock();
+    settle([&](StreamId each, Rank with) { return each == context.stream() && with == rank; });
+    lock.lock();
+  }
+  check([&](Rank failed) { return failed == rank; });
+  return peer.nearby ? peer.neighbour.load() : nullptr;
+}
+
+// `access` must not throw.
+template <typename Access>
+void Agent::visit(Neighbour& neighbour, const Access& access) {
+  if (neighbour.gate().enter()) access();
+  if (!neighbour.gate().leave()) await_failure_of(neighbour.identity());
+}
+
+void Agent::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
+  Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()));
+  if (!neighbour) {
+    const bool copy = buffer == Buffer::kReleased;
+    return send(context, rank, {.header = write_header(target, signal), .source = source, .copy = copy},
+                copy ? Until::kAdmitted : Until::kAccepted);
+  }
+  std::byte* to = place(*neighbour, target, source.size());
+  std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
+  visit(*neighbour, [&] {
+    store_whole_words(to, source);
+    raise(word, signal);
+  });
+  neighbour->wake(loop_.doorbell(), false);
+  counters_.direct_writes.add();
+  counters_.direct_bytes.add(source.size());
+}
+
+void Agent::put_strided(Context& context, Rank rank, Address target, const std::byte* source,
+                        const halyard_strides& strides, const Signal* signal) {
+  const size_t block = strides.block_bytes;
+  if (block == 0 || strides.count[0] == 0 || strides.count[1] == 0)
+    return put(context, rank, {}, {}, signal, Buffer::kReleased);
+  const auto local = [&](size_t i, size_t j) {
+    return ByteView(source + i * strides.local_stride[0] + j * strides.local_stride[1], block);
+  };
+  const auto remote = [&](size_t i, size_t j) { return i * strides.remote_stride[0] + j * strides.remote_stride[1]; };
+
+  if (Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()))) {
+    std::byte* to = place(*neighbour, target, remote_extent(strides));
+    std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
+    visit(*neighbour, [&] {
+      for (size_t j = 0; j < strides.count[1]; ++j)
+        for (size_t i = 0; i < strides.count[0]; ++i) store_whole_words(to + remote(i, j), local(i, j));
+      raise(word, signal);
+    });
+    neighbour->wake(loop_.doorbell(), false);
+    counters_.direct_writes.add();
+    return counters_.direct_bytes.add(block * strides.count[0] * strides.count[1]);
+  }
+
+  // Small blocks are packed into scatters, a row at a time. A block that fills one goes as a plain write.
+  const size_t batch = std::max<size_t>(1, 64 * kKiB / block);
+  Bytes packed;
+  for (size_t j = 0; j < strides.count[1]; ++j) {
+    for (size_t first = 0; first < strides.count[0]; first += batch) {
+      const size_t end = std::min(first + batch, strides.count[0]);
+      Operation operation{
+          .header = write_header(target + remote(first, j), nullptr), .source = local(first, j), .copy = true};
+      if (end - first > 1) {
+        packed.resize((end - first) * block);
+        for (size_t i = first; i < end; ++i) std::memcpy(&packed[(i - first) * block], local(i, j).data(), block);
+        operation.header = {.kind = FrameKind::kScatter,
+                            .address = operation.header.address,
+                            .operand = block,
+                            .extra = strides.remote_stride[0]};
+        operation.source = packed;
+      }
+      send(context, rank, operation, Until::kAdmitted);
+    }
+  }
+  if (signal) send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted);
+}
+
+void Agent::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) {
+  if (Neighbour* neighbour = route(context, rank, target.shareable())) {
+    const ByteView from(place(*neighbour, target, destination.size()), destination.size());
+    return visit(*neighbour, [&] { store_whole_words(destination.data(), from); });
+  }
+  if (destination.empty()) return check([&](Rank failed) { return failed == rank; });
+  const bool one_request = destination.size() <= kMaxPayload;
+  const bool blocking = buffer == Buffer::kReleased;
+  for (size_t done = 0; done < destination.size(); done += kMaxPayload) {
+    const ByteSpan part = destination.subspan(done, std::min<size_t>(kMaxPayload, destination.size() - done));
+    send(context, rank,
+         {.header = {.kind = FrameKind::kGet, .address = (target + done).bits(), .operand = part.size()},
+          .destination = part},
+         blocking && one_request ? Until::kAnswered : Until::kAccepted);
+  }
+  if (blocking && !one_request) quiet(context, [&](Rank each) { return each == rank; });
+}
+
+void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
+  if (Neighbour* neighbour = route(context, rank, atomic.word.shareable())) {
+    std::byte* word = place(*neighbour, atomic.word, atomic.width);
+    uint64_t old = 0;
+    visit(*neighbour, [&] { old = update_word(word, atomic.width, atomic.op, atomic.operand, atomic.expected); });
+    if (fetched) std::memcpy(fetched, &old, atomic.width);
+    if (atomic.op != HALYARD_ATOMIC_READ) neighbour->wake(loop_.doorbell(), false);
+    return counters_.direct_writes.add();
+  }
+  const Header header{.kind = FrameKind::kWrite,
+                      .flags = fetched ? Header::kFetch : uint8_t{0},
+                      .op = static_cast<uint8_t>(atomic.op),
+                      .width = static_cast<uint8_t>(atomic.width),
+                      .word = atomic.word.bits(),
+                      .operand = atomic.operand,
+                      .extra = atomic.expected};
+  send(context, rank, {.header = header, .destination = {static_cast<std::byte*>(fetched), fetched ? atomic.width : 0}},
+       fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kAccepted);
+}
+
+void Agent::send(Context& context, Rank rank, Operation operation, Until until) {
+  std::unique_lock lock(loop_.lock());
+  Peer& peer = peers_[rank];
+  if (peer.barred.load(std::memory_order_relaxed)) check([&](Rank failed) { return failed == rank; });
+  peer.framed.store(true, std::memory_order_relaxed);
+  context.note_frames();
+  operation.epoch = context.epoch();
+  issue(lock, network_->connection(rank), context.stream(), operation, until);
+}
+
+void Agent::issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream,
+                  const Operation& operation, Until until) {
+  const Time present = now();
+  const Ticket ticket = connection.issue(stream, operation, present);
+  network_->used(connection);
+  loop_.attend(present, network_->due());
+
+  const Outbox& outbox = connection.link().outbox();
+  if (until != Until::kAnswered) {
+    if (outbox.admitted(stream, ticket) ||
+        (until == Until::kAccepted && outbox.find(stream)->queue.size() <= kMaxQueued))
+      return;
+    counters_.window_stalls.add();
+  }
+  const Identity peer = connection.peer();
+  lock.unlock();
+  await([&] {
+    roster_.check(peer);  // and so the connection is still there
+    return until == Until::kAnswered ? outbox.answered(stream, ticket) : outbox.admitted(stream, ticket);
+  });
+}
+
+}  // namespace halyard

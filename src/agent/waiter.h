@@ -1,0 +1,38 @@
+// How a thread waits: it spins, then yields, then sleeps; and while frames are flowing it runs the loop as it does so.
+#pragma once
+
+#include "agent/loop.h"
+#include "agent/network.h"
+#include "agent/roster.h"
+#include "base/function_ref.h"
+#include "memory/sleepers.h"
+
+namespace halyard {
+
+// What a wait depends on: it throws if the wait must end. It is called when the wait starts and whenever there is news,
+// but not at all while the job has had no verdict, join or notice.
+using Concern = FunctionRef<void()>;
+
+class Waiter {
+ public:
+  Waiter(Loop& loop, const Network& network, const Roster& roster, Sleepers& sleepers, Counters& counters)
+      : loop_(loop), network_(network), roster_(roster), sleepers_(sleepers), counters_(counters) {}
+
+  // False at the deadline. Once `done` has returned true it is not called again.
+  bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Time deadline);
+  // Does the little that a program which polls is owed between its polls.
+  void between_tests();
+
+ private:
+  class Wait;
+
+  bool frames_are_flowing(Time now) const;
+
+  Loop& loop_;
+  const Network& network_;
+  const Roster& roster_;
+  Sleepers& sleepers_;
+  Counters& counters_;
+};
+
+}  // namespace halyard
