@@ -24,6 +24,8 @@ class Error : public std::runtime_error {
  public:
   Error(halyard_status status, const std::string& message) : std::runtime_error(message), status_(status) {}
   explicit Error(const Verdict& verdict);  // peer failed
+  Error(const Verdict& verdict, const std::string& message)
+      : std::runtime_error(message), status_(HALYARD_PEER_FAILED), verdict_(verdict) {}
 
   halyard_status status() const { return status_; }
   const Verdict& verdict() const { return verdict_; }

@@ -1,0 +1,53 @@
+// The library's own remotely writable memory. Each process allocates by itself, and tells its partners the addresses.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "halyard/wait.h"
+#include "memory/address.h"
+#include "memory/allocator.h"
+
+namespace halyard {
+
+// A count that partners add to with signals, and that its owner waits on.
+class alignas(kCacheLine) Tally {
+ public:
+  halyard_condition reaching(uint64_t count) const { return {&word_, count, HALYARD_GE, HALYARD_WORD_U64}; }
+  // Only while nothing can land. The message that gives a partner the address orders this before its next signal.
+  void reset() { std::atomic_ref(word_).store(0, std::memory_order_relaxed); }
+
+ private:
+  uint64_t word_;
+};
+
+class Arena {
+  struct Release {
+    Arena* arena;
+    void operator()(std::byte* block) const { arena->release(block, true); }
+  };
+
+ public:
+  // It starts on a page, and is zero. Let go of it only when nothing more can land in it.
+  using Block = std::unique_ptr<std::byte, Release>;
+
+  explicit Arena(ByteSpan region) : region_(region), allocator_(region.size()) {}
+
+  Block allocate(size_t bytes);
+  // For a block that a late write may still reach: frees its pages, but never hands its addresses out again.
+  void abandon(Block block) { release(block.release(), false); }
+
+  size_t capacity() const { return region_.size(); }
+  Address address_of(const void* memory) const { return {Address::kArena, offset_of(memory)}; }
+
+ private:
+  size_t offset_of(const void* memory) const { return static_cast<const std::byte*>(memory) - region_.data(); }
+  void release(std::byte* block, bool reusable);
+
+  const ByteSpan region_;
+  std::mutex mutex_;
+  Allocator allocator_;
+};
+
+}  // namespace halyard

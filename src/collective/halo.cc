@@ -1,0 +1,174 @@
+#include "collective/halo.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "collective/digest.h"
+#include "collective/edges.h"
+#include "collective/operations.h"
+
+namespace halyard {
+
+Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
+  std::unique_ptr<Halo> halo;
+  const auto make = [&] { halo = std::make_unique<Halo>(group, edges); };
+  std::optional<Group::Use> use;  // until the object is listed, so that no recovery overlooks it
+  if (group.alone()) {
+    make();
+  } else {
+    use.emplace(group);
+    const std::exception_ptr trouble = trouble_in(make);
+    Rank culprit = trouble ? group.agent().self().rank : kNoRank;
+    const ByteSpan note = writable_bytes_of(culprit);
+    allreduce(group, {Call::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
+    share_blame(trouble, culprit, "halyard_halo_create");
+    halo->open_first();
+  }
+  const std::lock_guard lock(group.halos().mutex);
+  return *group.halos().living.emplace_back(std::move(halo));
+}
+
+void Halo::destroy(Halo& halo) {
+  Group& group = halo.group_;
+  Group::Halos& halos = group.halos();
+  std::unique_lock lock(halos.mutex);
+  const auto place = std::ranges::find(halos.living, &halo, &std::unique_ptr<Halo>::get);
+  const uint64_t ordinal = std::distance(halos.living.begin(), place);
+  const std::unique_ptr<Halo> owned = std::move(*place);
+  halos.living.erase(place);
+  lock.unlock();
+
+  try {
+    if (group.alone()) return;
+    group.agent().quiet(group.context());
+    group.agree({Call::kHaloDestroy, {ordinal}});
+  } catch (...) {
+    halo.retire();
+    throw;
+  }
+}
+
+Halo::Halo(Group& group, std::span<const halyard_edge> edges) : group_(group), edges_(edges.begin(), edges.end()) {
+  check_edges(edges, group.members(), group.arena().capacity() / 2);
+  size_t total = sizeof(Alternating<Tally>);
+  for (const halyard_edge& edge : edges)
+    total += 2 * (round_up(edge.send_bytes, kCacheLine) + round_up(edge.receive_bytes, kCacheLine));
+  block_ = group.arena().allocate(total);
+
+  std::byte* next = block_.get() + sizeof(Alternating<Tally>);
+  const auto carve = [&](size_t bytes) { return std::exchange(next, next + round_up(bytes, kCacheLine)); };
+  for (const halyard_edge& edge : edges) {
+    sends_.push_back({boxes_.size(), group.members().rank_of(edge.member), {}});
+    boxes_.push_back(
+        {{carve(edge.send_bytes), carve(edge.send_bytes)}, {carve(edge.receive_bytes), carve(edge.receive_bytes)}});
+  }
+  const Agent& agent = group.agent();
+  std::ranges::sort(sends_, {}, [&](const Send& send) {
+    return std::tuple(agent.host_of(send.rank) == agent.host_of(agent.self().rank), send.rank,
+                      edges_[send.edge].send_tag);
+  });
+}
+
+void Halo::open(Meeting& meeting) {
+  for (Tally& tally : arrivals()) tally.reset();
+  step_ = 0;
+  started_ = false;
+  match_edges(edges_, group_.members(), meeting);
+
+  const Rank self = group_.agent().self().rank;
+  std::vector<Rank> neighbours;
+  for (const Send& send : sends_)
+    if (send.rank != self && (neighbours.empty() || neighbours.back() != send.rank)) neighbours.push_back(send.rank);
+  group_.agent().connect(neighbours);
+
+  // Landings are told in the order of their receive tags, and so are heard in the order of the send tags.
+  std::vector<size_t> receiving(edges_.size());
+  std::iota(receiving.begin(), receiving.end(), 0);
+  std::ranges::sort(receiving, {}, [&](size_t edge) { return edges_[edge].receive_tag; });
+  std::vector<Landing> own;
+  for (const size_t edge : receiving) {
+    const Rank rank = group_.members().rank_of(edges_[edge].member);
+    if (rank == self)
+      own.push_back(landing(edge));
+    else
+      meeting.tell(rank, landing(edge));
+  }
+  auto next_own = own.begin();
+  for (Send& send : sends_) send.landing = send.rank == self ? *next_own++ : meeting.hear<Landing>(send.rank);
+}
+
+void Halo::open_first() {
+  const Health& health = group_.health();
+  try {
+    group_.collectively([&](Concern concern) {
+      const Roster roster = health.roster().value_or(Roster());
+      const uint64_t subject = digest({health.id(), health.round(), Call::kHaloCreate});
+      Meeting meeting(group_.agent(), group_.members(), roster, subject, concern);
+      open(meeting);
+      meeting.sync();
+    });
+  } catch (...) {
+    if (health.trouble()) retire();  // a neighbour for whom the call ended well may be sending already
+    throw;
+  }
+}
+
+void Halo::retire() {
+  const std::lock_guard lock(group_.halos().mutex);
+  group_.halos().retired.push_back(std::move(block_));
+}
+
+std::byte* Halo::outbox(size_t edge) const {
+  if (started_) refuse("the next outbox is not free until halyard_halo_wait has returned");
+  return boxes(edge).out[step_ % 2];
+}
+
+void Halo::start() {
+  const Group::Use use(group_);
+  if (started_) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
+  started_ = true;
+  const size_t set = step_ % 2;
+  try {
+    for (const auto& [edge, rank, landing] : sends_) {
+      const Signal signal{landing.arrivals[set], 1, HALYARD_SIGNAL_ADD};
+      const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
+      group_.agent().put(group_.context(), rank, landing.inbox[set], strip, &signal, Buffer::kLent);
+    }
+  } catch (...) {
+    if (!group_.health().trouble()) group_.health().call_to_recover();  // or the rest would wait for ever
+    throw;
+  }
+}
+
+void Halo::wait() {
+  const Group::Use use(group_);
+  if (!started_) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
+  const halyard_condition complete = arrivals()[step_ % 2].reaching((step_ / 2 + 1) * edges_.size());
+  group_.agent().wait_any({&complete, 1}, group_.concern());
+  started_ = false;
+  ++step_;
+}
+
+const std::byte* Halo::inbox(size_t edge) const {
+  if (started_ || step_ == 0) refuse("an inbox may be read only from halyard_halo_wait until the next start");
+  return boxes(edge).in[(step_ - 1) % 2];
+}
+
+Halo::Landing Halo::landing(size_t edge) const {
+  const Arena& arena = group_.arena();
+  return {{arena.address_of(boxes_[edge].in[0]), arena.address_of(boxes_[edge].in[1])},
+          {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])}};
+}
+
+const Halo::Boxes& Halo::boxes(size_t edge) const {
+  if (edge >= boxes_.size())
+    fail(HALYARD_INVALID_ARGUMENT, "there is no edge {}: the halo object has {}", edge, boxes_.size());
+  return boxes_[edge];
+}
+
+void Halo::refuse(const char* message) const {
+  group_.check();  // if a failure is what upset the order, that is the news
+  throw Error(HALYARD_INVALID_ARGUMENT, message);
+}
+
+}  // namespace halyard

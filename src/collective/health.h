@@ -1,0 +1,66 @@
+// Whether a group is sound: its members are the processes that last met, and none of them has begun to recover it.
+// The agent forgives a rank once for the whole process, but each group stays broken until it has itself recovered.
+#pragma once
+
+#include <atomic>
+#include <mutex>
+
+#include "collective/roster.h"
+
+namespace halyard {
+
+class Health {
+ public:
+  // It starts broken, as a group that a replacement makes alone does.
+  Health(Agent& agent, const Members& members, uint64_t id) : agent_(agent), members_(members), id_(id) {}
+
+  const Members& members() const { return members_; }
+  // The same at every member. It is also the topic of the notices that call them to recover.
+  uint64_t id() const { return id_; }
+
+  // What has broken the group. It costs two loads while there is no news.
+  std::optional<Verdict> trouble() const { return agent_.news() == sound_at_ ? std::nullopt : examine(); }
+  void check() const {
+    if (const std::optional<Verdict> verdict = trouble()) report(*verdict);
+  }
+  // For one wait. It throws even if a whole recovery has come and gone while the waiter slept.
+  auto concern() const {
+    return [this, suspensions = suspensions_.load()] {
+      check();
+      if (suspensions_ != suspensions) report({agent_.self(), HALYARD_CAUSE_RECOVERING});
+    };
+  }
+
+  // Who last met. There is nothing in a replacement that has not yet recovered the group.
+  std::optional<Roster> roster() const;
+  // The latest round of recovery that is over for this process.
+  uint64_t round() const;
+
+  // Breaks the group at every member, and returns the round in which they are to recover it.
+  uint64_t call_to_recover();
+  // Keeps it broken here until `restore`.
+  void suspend();
+  void close_round(uint64_t round);
+  void restore(const Roster& roster, uint64_t round);
+
+ private:
+  static constexpr uint64_t kNotSound = UINT64_MAX;
+
+  std::optional<Verdict> examine() const;
+  [[noreturn]] void report(const Verdict& verdict) const;
+
+  Agent& agent_;
+  const Members& members_;
+  const uint64_t id_;
+
+  // Sequentially consistent, so that a call which Group::Use has counted either sees a suspension or is seen by it.
+  mutable std::atomic<uint64_t> sound_at_{kNotSound};  // the agent's news when all was last well
+  std::atomic<uint64_t> suspensions_{0};
+
+  mutable std::mutex mutex_;
+  std::optional<Roster> roster_;
+  uint64_t round_ = 0;
+  bool suspended_ = false;
+};
+
+}  // namespace halyard

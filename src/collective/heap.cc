@@ -1,0 +1,96 @@
+#include "collective/heap.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "collective/digest.h"
+#include "memory/regions.h"
+
+namespace halyard {
+namespace {
+
+constexpr size_t kMaxAlignment = 2 * kMiB;  // the heap's own
+
+bool overlap(ByteView a, ByteView b) {
+  const auto distance = [](ByteView from, ByteView to) {
+    return reinterpret_cast<uintptr_t>(to.data()) - reinterpret_cast<uintptr_t>(from.data());
+  };
+  return distance(a, b) < a.size() || distance(b, a) < b.size();
+}
+
+}  // namespace
+
+Heap::Heap(Group& world)
+    : world_(world), region_(world.agent().regions().region(Address::kHeap)), allocator_(region_.size()) {}
+
+std::byte* Heap::allocate(size_t bytes, size_t alignment) {
+  if (alignment == 0) alignment = kCacheLine;
+  if (!std::has_single_bit(alignment) || alignment > kMaxAlignment)
+    fail(HALYARD_INVALID_ARGUMENT, "the alignment is {}, but must be 0 or a power of two up to 2 MiB", alignment);
+
+  std::unique_lock lock(mutex_);
+  const std::optional<size_t> offset = allocator_.find(bytes, alignment);
+  lock.unlock();
+  // No peer can leave the call, and write here, until this rank has joined in.
+  if (offset) wipe(region_.subspan(*offset, bytes));
+  agree({Call::kAlloc, {bytes, alignment, region_.size()}});
+
+  lock.lock();
+  if (!offset)
+    fail(HALYARD_HEAP_FULL, "the heap of {} bytes has no room for {} more, its largest gap being {}; raise {}",
+         region_.size(), bytes, allocator_.largest_gap(), "HALYARD_HEAP_SIZE");
+  allocator_.take(*offset, bytes);
+  return region_.data() + *offset;
+}
+
+void Heap::free(const void* memory) {
+  const size_t bytes = size_of(memory);
+  const size_t offset = offset_of(memory);
+  Agent& agent = world_.agent();
+  if (!world_.alone()) agent.quiet(agent.default_context());
+  agree({Call::kFree, {offset}});
+
+  wipe(region_.subspan(offset, bytes));
+  const std::lock_guard lock(mutex_);
+  allocator_.release(offset);
+}
+
+size_t Heap::size_of(const void* memory) const {
+  const std::lock_guard lock(mutex_);
+  const auto block = allocator_.blocks().find(offset_of(memory));
+  if (block == allocator_.blocks().end())
+    fail(HALYARD_INVALID_ARGUMENT, "{} did not come from halyard_alloc, or has been freed", memory);
+  return block->second;
+}
+
+void Heap::add_region(ByteSpan memory) {
+  Regions& regions = world_.agent().regions();
+  for (uint32_t index = 0; index < regions.count(); ++index)
+    if (overlap(memory, regions.region(index)))
+      fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
+           fmt::ptr(memory.data()));
+  const Call call{Call::kRegister, {memory.size()}};
+  agree(call);
+  regions.add(memory);
+  agree(call);  // nobody writes to it before everyone has added it
+}
+
+uint64_t Heap::layout() const {
+  const std::lock_guard lock(mutex_);
+  uint64_t layout = 0;
+  for (const auto& [offset, bytes] : allocator_.blocks()) layout = digest({layout, offset, bytes});
+  const Regions& regions = world_.agent().regions();
+  for (uint32_t index = 0; index < regions.count(); ++index) layout = digest({layout, regions.region(index).size()});
+  return layout;
+}
+
+size_t Heap::offset_of(const void* memory) const {
+  return reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(region_.data());
+}
+
+void Heap::agree(const Call& call) {
+  if (!world_.alone()) world_.agree(call);
+}
+
+}  // namespace halyard

@@ -1,0 +1,69 @@
+#include "collective/meeting.h"
+
+#include <algorithm>
+
+#include "collective/digest.h"
+#include "collective/grace.h"
+
+namespace halyard {
+
+Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern)
+    : agent_(agent),
+      roster_(roster),
+      concern_(concern),
+      tag_(digest({subject, roster.digest()})),
+      parent_(members.parent()),
+      children_(members.children()) {
+  concern_();
+  std::vector<Rank> partners = children_;
+  if (parent_) partners.push_back(*parent_);
+  agent_.connect(partners);
+}
+
+Meeting::~Meeting() {
+  // After one that ended well nothing is left over, and its tag may already be in use again.
+  if (std::uncaught_exceptions() > exceptions_)
+    agent_.discard_messages([&](Identity, uint64_t tag) { return tag == tag_; });
+}
+
+void Meeting::sync() { sum({}); }
+
+void Meeting::sum(std::span<uint64_t> values) {
+  fold(values, [](uint64_t a, uint64_t b) { return a + b; });
+}
+
+void Meeting::maximum(std::span<uint64_t> values) {
+  fold(values, [](uint64_t a, uint64_t b) { return std::max(a, b); });
+}
+
+void Meeting::fold(std::span<uint64_t> values, uint64_t (*combine)(uint64_t, uint64_t)) {
+  const ByteSpan body = std::as_writable_bytes(values);
+  std::vector<uint64_t> theirs(values.size());
+  for (const Rank child : children_) {
+    receive(child, std::as_writable_bytes(std::span(theirs)), concern_, kNever);
+    std::ranges::transform(values, theirs, values.begin(), combine);
+  }
+  if (parent_) {
+    const Rank parent = *parent_;
+    send(parent, body);
+    wait_with_grace([&](Concern concern, Time deadline) { receive(parent, body, concern, deadline); }, concern_);
+  }
+  for (const Rank child : children_) despite_failure([&] { send(child, body); });
+}
+
+void Meeting::send(Rank rank, ByteView body) { agent_.send_message(roster_.identity(rank), tag_, body); }
+
+void Meeting::receive(Rank rank, ByteSpan body, Concern concern, Time deadline) {
+  const Identity from = roster_.identity(rank);
+  const auto arrived = [&] {
+    const std::optional<Bytes> message = agent_.take_message(from, tag_);
+    if (!message) return false;
+    if (message->size() != body.size())
+      fail(HALYARD_MISMATCH, "rank {} is out of step: a group's members must make its calls in the same order", rank);
+    std::ranges::copy(*message, body.begin());
+    return true;
+  };
+  if (!arrived()) agent_.wait_for(arrived, concern, deadline);
+}
+
+}  // namespace halyard

@@ -1,0 +1,48 @@
+// A conversation among a group's members, by message, for setting up and recovering. It needs no shared addresses.
+//
+// Its tag names the subject and the roster, so what was said at an earlier attempt, or by or to an earlier
+// incarnation, is never mistaken for part of this one. Everyone must say and hear things in the same order.
+#pragma once
+
+#include "collective/roster.h"
+
+namespace halyard {
+
+class Meeting {
+ public:
+  // `concern` must throw when the roster fails. The references outlive the meeting. It opens the tree's paths.
+  Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern);
+  Meeting(const Meeting&) = delete;
+  ~Meeting();
+
+  template <typename T>
+  void tell(Rank rank, const T& value) {
+    send(rank, bytes_of(value));
+  }
+  template <typename T>
+  T hear(Rank rank) {
+    T value;
+    receive(rank, writable_bytes_of(value), concern_, kNever);
+    return value;
+  }
+
+  // Each returns once every member has called it, with the same result everywhere.
+  void sync();
+  void sum(std::span<uint64_t> values);
+  void maximum(std::span<uint64_t> values);
+
+ private:
+  void fold(std::span<uint64_t> values, uint64_t (*combine)(uint64_t, uint64_t));
+  void send(Rank rank, ByteView body);
+  void receive(Rank rank, ByteSpan body, Concern concern, Time deadline);
+
+  Agent& agent_;
+  const Roster& roster_;
+  const Concern concern_;
+  const uint64_t tag_;
+  const std::optional<Rank> parent_;
+  const std::vector<Rank> children_;
+  const int exceptions_ = std::uncaught_exceptions();
+};
+
+}  // namespace halyard

@@ -1,0 +1,40 @@
+// Who is in a group. It never changes, and groups with the same list share one.
+#pragma once
+
+#include <vector>
+
+#include "agent/agent.h"
+#include "collective/tree.h"
+
+namespace halyard {
+
+class Members {
+ public:
+  // Throws unless the ranks are distinct ranks of the job, this process's among them.
+  Members(const Agent& agent, std::vector<Rank> ranks);
+
+  Member size() const { return static_cast<Member>(ranks_.size()); }
+  Member self() const { return self_; }
+  Rank rank_of(Member member) const { return ranks_[member]; }
+  bool contains(Rank rank) const { return included_[rank]; }
+  bool covers(const Members& others) const;
+  uint64_t digest() const { return digest_; }
+  // Each member's.
+  std::vector<HostIndex> hosts(const Agent& agent) const;
+
+  const Tree& tree() const { return tree_; }
+  std::optional<Rank> parent() const;
+  std::vector<Rank> children() const;
+
+  // Throws unless `member` is one. `role` is what the user's call names it.
+  void require(Member member, const char* role) const;
+
+ private:
+  std::vector<Rank> ranks_;
+  std::vector<bool> included_;  // by rank
+  Member self_;
+  uint64_t digest_;
+  Tree tree_;
+};
+
+}  // namespace halyard

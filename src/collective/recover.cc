@@ -1,0 +1,142 @@
+// An attempt is named by a round and a roster, and succeeds only if every member makes the same one.
+//
+// A member takes the first round that it has not finished, or a higher one if it hears of it. A failure changes the
+// roster and not the round, so hundreds of failures cost one notice. Those who finished a round that the rest did not
+// will go on to the next, and draw the rest after them.
+#include "collective/recover.h"
+
+#include <algorithm>
+
+#include "collective/digest.h"
+#include "collective/halo.h"
+
+namespace halyard {
+namespace {
+
+uint64_t topic_of_refusals(const Health& health) { return digest({health.id(), Call::kFinalize}); }
+
+class Recovery {
+ public:
+  Recovery(Groups& groups, Group& group, uint64_t layout)
+      : groups_(groups), group_(group), agent_(group.agent()), health_(group.health()), layout_(layout) {}
+
+  void run();
+
+ private:
+  struct Superseded {};  // by a higher round
+
+  void await_replacements();
+  void attempt();
+  void check_attempt() const;
+  void compare_set_ups(Meeting& meeting);
+
+  Groups& groups_;
+  Group& group_;
+  Agent& agent_;
+  Health& health_;
+  const uint64_t layout_;
+  Roster roster_;
+  uint64_t round_ = 0;
+  bool reset_ = false;
+};
+
+void Recovery::run() {
+  health_.suspend();
+  health_.call_to_recover();
+  group_.settle();
+  const std::lock_guard lock(group_.halos().mutex);
+  await_replacements();
+  agent_.drain([&](Rank rank) { return group_.members().contains(rank); });
+
+  while (!reset_) {
+    try {
+      attempt();
+    } catch (const Superseded&) {
+      // If all but the last word was said, some member has finished and begun again. Then so can this one.
+    } catch (...) {
+      // The messages of an attempt can be said only once. A failure gives the next one a new name by itself.
+      if (!roster_.failure(agent_, group_.members())) health_.close_round(round_);
+      throw;
+    }
+  }
+
+  // Once forgiven, a rank's calls reach its replacement. Another group's call must not do that with old addresses.
+  groups_.settle();
+  for (const Identity replacement : roster_.replacements())
+    if (replacement != agent_.self()) agent_.forgive(replacement);
+  group_.halos().retired.clear();
+  health_.restore(roster_, round_);
+}
+
+void Recovery::await_replacements() {
+  const Members& members = group_.members();
+  const size_t known = agent_.verdicts().size();
+  const auto no_new_failure = [&] {
+    if (const std::optional<Verdict> reason = agent_.out()) throw Error(*reason);
+    const std::vector<Verdict> verdicts = agent_.verdicts();
+    for (const Verdict& verdict : std::span(verdicts).subspan(known))
+      if (members.contains(verdict.process.rank)) throw Error(verdict);
+  };
+  roster_ = Roster::await(agent_, members, no_new_failure);
+}
+
+void Recovery::attempt() {
+  round_ = health_.call_to_recover();
+  const auto concern = [this] { check_attempt(); };
+  Meeting meeting(agent_, group_.members(), roster_, digest({health_.id(), round_}), concern);
+  compare_set_ups(meeting);
+  // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
+  group_.wiring().open(meeting);
+  for (const auto& halo : group_.halos().living) halo->open(meeting);
+  reset_ = true;
+  meeting.sync();
+}
+
+void Recovery::check_attempt() const {
+  roster_.check(agent_, group_.members());
+  const std::optional<Notice> refusal = agent_.notice(topic_of_refusals(health_));
+  if (refusal && refusal->author == roster_.identity(refusal->author.rank))
+    fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has called halyard_finalize",
+         refusal->author.rank);
+  if (const std::optional<Notice> notice = agent_.notice(health_.id()); notice && notice->round > round_)
+    throw Superseded();
+}
+
+void Recovery::compare_set_ups(Meeting& meeting) {
+  // The greatest complement is the complement of the least.
+  const uint64_t halos = group_.halos().living.size();
+  std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.alone()};
+  meeting.maximum(values);
+  const auto [most_layout, least_layout, most_halos, least_halos, any_new] = values;
+
+  // Otherwise another thread may be allocating, and be further on at some members than at others.
+  const bool heap_is_still = any_new || &group_ == &groups_.world();
+  if (heap_is_still && most_layout != ~least_layout)
+    fail(HALYARD_MISMATCH,
+         "the members' symmetric memory differs: a replacement must first repeat every halyard_alloc, halyard_free and "
+         "halyard_register, and a failure during one of those cannot be recovered from");
+  if (most_halos != ~least_halos)
+    fail(HALYARD_MISMATCH, "the members have from {} to {} halo objects in the group, and this one has {}",
+         ~least_halos, most_halos, halos);
+}
+
+}  // namespace
+
+void recover(Groups& groups, Group& group, uint64_t layout) {
+  const std::unique_lock only(group.recovery(), std::try_to_lock);
+  if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
+  Recovery(groups, group, layout).run();
+}
+
+void decline_to_recover(Agent& agent, const Health& health) {
+  if (!health.trouble()) return;
+  const std::optional<Roster> roster = Roster::living(agent, health.members());
+  if (!roster) return;
+  // A refusal lapses if its author is replaced, so each change of roster gets one of a higher round.
+  uint64_t round = 1;
+  for (const Identity replacement : roster->replacements()) round += replacement.incarnation;
+  const std::optional<Notice> refusal = agent.notice(topic_of_refusals(health));
+  if (!refusal || refusal->round < round) agent.proclaim(topic_of_refusals(health), round);
+}
+
+}  // namespace halyard

@@ -1,0 +1,15 @@
+// Bringing a group back after a failure.
+#pragma once
+
+#include "collective/groups.h"
+
+namespace halyard {
+
+// `layout` is Heap::layout.
+void recover(Groups& groups, Group& group, uint64_t layout);
+
+// For a process that is finalizing, to call whenever there is news. If the group is broken, it tells the members that
+// this one will never join them in recovering it.
+void decline_to_recover(Agent& agent, const Health& health);
+
+}  // namespace halyard

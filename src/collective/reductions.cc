@@ -1,0 +1,49 @@
+// The reductions that halyard_allreduce knows.
+#include <algorithm>
+#include <type_traits>
+
+#include "collective/operations.h"
+
+namespace halyard {
+namespace {
+
+template <typename T>
+T add(T a, T b) {
+  if constexpr (std::is_integral_v<T>)
+    return static_cast<T>(static_cast<std::make_unsigned_t<T>>(a) + static_cast<std::make_unsigned_t<T>>(b));  // wraps
+  else
+    return a + b;
+}
+
+template <typename T>
+T least(T a, T b) {
+  return std::min(a, b);
+}
+
+template <typename T>
+T most(T a, T b) {
+  return std::max(a, b);
+}
+
+template <typename T, T (*kOperation)(T, T)>
+void combine(void* into, const void* from, size_t count, void* /*argument*/) {
+  T* const sums = static_cast<T*>(into);
+  std::transform(sums, sums + count, static_cast<const T*>(from), sums, [](T a, T b) { return kOperation(a, b); });
+}
+
+template <typename T>
+constexpr std::array<Reduction, 3> kOf{
+    {{sizeof(T), combine<T, add<T>>}, {sizeof(T), combine<T, least<T>>}, {sizeof(T), combine<T, most<T>>}}};
+
+// By halyard_datatype, then by halyard_reduction.
+constexpr std::array kTable{kOf<int32_t>, kOf<uint32_t>, kOf<int64_t>, kOf<uint64_t>, kOf<float>, kOf<double>};
+
+}  // namespace
+
+Reduction built_in_reduction(unsigned type, unsigned kind) {
+  if (type >= kTable.size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_datatype", type);
+  if (kind >= kTable[type].size()) fail(HALYARD_INVALID_ARGUMENT, "{} is not a halyard_reduction", kind);
+  return kTable[type][kind];
+}
+
+}  // namespace halyard

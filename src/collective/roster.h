@@ -1,0 +1,34 @@
+// Which incarnation each member of a group is. Its size follows the number of replacements, not that of members.
+#pragma once
+
+#include <vector>
+
+#include "collective/members.h"
+
+namespace halyard {
+
+class Roster {
+ public:
+  // The processes that started with the job.
+  Roster() = default;
+  // The members' living incarnations, as far as this process knows, unless one of them has none.
+  static std::optional<Roster> living(const Agent& agent, const Members& members);
+  // Waits until they all have one, and throws HALYARD_TIMED_OUT at the start-up deadline.
+  static Roster await(Agent& agent, const Members& members, Concern concern);
+  // The earliest failure of a member that has not been replaced.
+  static std::optional<Verdict> vacancy(const Agent& agent, const Members& members);
+
+  Identity identity(Rank rank) const;
+  std::span<const Identity> replacements() const { return replacements_; }
+  Roster restricted_to(const Members& members) const;
+  uint64_t digest() const;
+
+  // Why this process is out, or else the earliest verdict on a member's listed incarnation, forgiven or not.
+  std::optional<Verdict> failure(const Agent& agent, const Members& members) const;
+  void check(const Agent& agent, const Members& members) const;
+
+ private:
+  std::vector<Identity> replacements_;  // sorted
+};
+
+}  // namespace halyard

@@ -1,0 +1,48 @@
+#include "collective/tree.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace halyard {
+namespace {
+
+// Deals out `count` items in runs that are as even as can be. `start(i)` is where item i begins in the order.
+template <typename Start>
+void deal(size_t count, const Start& start, std::vector<Tree::Branch>& branches) {
+  const size_t runs = std::min(count, Tree::kFanOut);
+  for (size_t run = 0; run < runs; ++run)
+    branches.push_back({start(count * run / runs), start(count * (run + 1) / runs)});
+}
+
+}  // namespace
+
+Tree::Tree(std::span<const HostIndex> hosts, Member self) : order_(hosts.size()), own_{0, hosts.size()} {
+  std::iota(order_.begin(), order_.end(), 0);
+  std::ranges::sort(order_, {}, [&](Member member) { return std::pair(hosts[member], member); });
+
+  for (children_ = split(own_, hosts); top(own_) != self; children_ = split(own_, hosts)) {
+    parent_ = top(own_);
+    own_ = *std::ranges::find_if(children_, [&](Branch child) { return holds(child, self); });
+  }
+}
+
+bool Tree::holds(Branch branch, Member member) const {
+  const auto run = order().subspan(branch.begin, branch.size());
+  return std::ranges::find(run, member) != run.end();
+}
+
+std::vector<Tree::Branch> Tree::split(Branch branch, std::span<const HostIndex> hosts) const {
+  std::vector<size_t> host_ends;
+  for (size_t at = branch.begin + 1; at <= branch.end; ++at)
+    if (at == branch.end || hosts[order_[at]] != hosts[order_[at - 1]]) host_ends.push_back(at);
+
+  const size_t first = branch.begin + 1;
+  const auto member_start = [&](size_t member) { return first + member; };
+  const auto host_start = [&](size_t host) { return host_ends[host]; };
+  std::vector<Branch> children;
+  deal(host_ends.front() - first, member_start, children);
+  deal(host_ends.size() - 1, host_start, children);
+  return children;
+}
+
+}  // namespace halyard

@@ -1,0 +1,49 @@
+// The one tree that all of a group's collective calls use, so that each member has a few partners and keeps them.
+// Each host's members hang below one of them, and only those leaders talk across the network.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace halyard {
+
+using Member = int;  // a position in a group
+
+class Tree {
+ public:
+  // The most children on a member's own host, and the most on other hosts.
+  static constexpr size_t kFanOut = 8;
+
+  // A subtree: a run of `order()`, which begins with its top.
+  struct Branch {
+    size_t begin = 0;
+    size_t end = 0;
+
+    size_t size() const { return end - begin; }
+  };
+
+  // `hosts` has each member's host. The tree is the same for everyone, and this is `self`'s view of it.
+  Tree(std::span<const HostIndex> hosts, Member self);
+
+  std::span<const Member> order() const { return order_; }
+  std::optional<Member> parent() const { return parent_; }
+  Branch own() const { return own_; }
+  // Those on this host come first.
+  std::span<const Branch> children() const { return children_; }
+
+  Member top(Branch branch) const { return order_[branch.begin]; }
+  bool holds(Branch branch, Member member) const;
+
+ private:
+  std::vector<Branch> split(Branch branch, std::span<const HostIndex> hosts) const;
+
+  std::vector<Member> order_;
+  std::optional<Member> parent_;
+  Branch own_;
+  std::vector<Branch> children_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,76 @@
+#include "collective/wiring.h"
+
+#include <algorithm>
+
+#include "collective/grace.h"
+
+namespace halyard {
+
+Wiring::Wiring(Agent& agent, Arena& arena, const Members& members)
+    : agent_(agent),
+      arena_(arena),
+      block_(arena.allocate(sizeof(Tallies) + (members.tree().children().size() + 1) * sizeof(Lane::Dock))),
+      context_(agent.create_context()) {
+  auto* dock = reinterpret_cast<Lane::Dock*>(block_.get() + sizeof(Tallies));
+  if (const std::optional<Rank> parent = members.parent()) parent_.emplace(agent, context_, *parent, *dock++);
+  for (const Rank child : members.children()) children_.emplace_back(agent, context_, child, *dock++);
+}
+
+void Wiring::open(Meeting& meeting) {
+  rounds_ = 0;
+  tallies().from_children.reset();
+  tallies().from_parent.reset();
+  if (parent_) parent_->offer(meeting, arena_, tallies().from_parent);
+  for (Lane& child : children_) child.offer(meeting, arena_, tallies().from_children);
+  for (Lane& child : children_) child.accept(meeting);
+  if (parent_) parent_->accept(meeting);
+}
+
+void Wiring::agree(const Call& call, Concern concern) {
+  const auto nothing = [](ByteSpan, ByteView) {};
+  agree(call, {}, {}, nothing, concern);
+}
+
+void Wiring::agree(const Call& call, ByteView payload, ByteSpan result, Fold fold, Concern concern) {
+  Letter mine;
+  mine.ballot = Ballot(agent_.self().rank, call);
+  const ByteSpan folded = std::span(mine.payload).first(payload.size());
+  std::ranges::copy(payload, folded.begin());
+  ++rounds_;
+
+  if (!children_.empty()) {
+    const halyard_condition arrived = tallies().from_children.reaching(rounds_ * children_.size());
+    agent_.wait_any({&arrived, 1}, concern);
+  }
+  for (const Lane& child : children_) {
+    mine.ballot.add(child.letter().ballot);
+    if (mine.ballot.unanimous() && !payload.empty())
+      fold(folded, std::span(child.letter().payload).first(folded.size()));
+  }
+
+  const Letter* decision = &mine;
+  if (parent_) {
+    parent_->post(mine, payload.size());
+    const halyard_condition answered = tallies().from_parent.reaching(rounds_);
+    wait_with_grace([&](Concern about, Time deadline) { agent_.wait_any({&answered, 1}, about, deadline); }, concern);
+    decision = &parent_->letter();
+  }
+  // Those on other hosts first, since their letters have the furthest to go.
+  for (auto child = children_.rbegin(); child != children_.rend(); ++child)
+    despite_failure([&] { child->post(*decision, payload.size()); });
+
+  decision->ballot.require_unanimous();
+  std::copy_n(decision->payload.begin(), result.size(), result.begin());
+}
+
+void Wiring::flush(Concern concern) {
+  if (parent_) parent_->flush(concern);
+  for (Lane& child : children_) child.flush(concern);
+}
+
+void Wiring::close(bool flushed) {
+  despite_failure([&] { agent_.destroy_context(context_); });
+  if (!flushed) arena_.abandon(std::move(block_));
+}
+
+}  // namespace halyard

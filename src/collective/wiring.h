@@ -1,0 +1,52 @@
+// A member's lanes to its parent and children, and the round up and down the tree that every collective call starts
+// with. That round is also what makes it safe to reuse a letter's place: a child writes again only after its parent's
+// answer, and a parent only after its child's next letter.
+#pragma once
+
+#include "collective/lane.h"
+
+namespace halyard {
+
+class Wiring {
+ public:
+  Wiring(Agent& agent, Arena& arena, const Members& members);
+
+  // What the group's own puts travel on.
+  Context& context() const { return context_; }
+
+  // Starts afresh, and swaps addresses with the partners. Nothing may be on its way here.
+  void open(Meeting& meeting);
+
+  // Returns once every member has entered. If their calls differ, it throws at every member.
+  void agree(const Call& call, Concern concern);
+  // The same, and unless it throws, `result` is the fold of everyone's `payload`, which must fit in a letter.
+  using Fold = FunctionRef<void(ByteSpan into, ByteView from)>;
+  void agree(const Call& call, ByteView payload, ByteSpan result, Fold fold, Concern concern);
+
+  Lane* parent() { return parent_ ? &*parent_ : nullptr; }
+  // In the order of Tree::children.
+  std::span<Lane> children() { return children_; }
+
+  void flush(Concern concern);
+  // Only destruction may follow. Unless it has been `flushed`, a partner's write may still be on its way.
+  void close(bool flushed);
+
+ private:
+  // The block starts with these, and goes on with a dock for each lane.
+  struct Tallies {
+    Tally from_children;  // one will do, since none of them can be a round ahead
+    Tally from_parent;
+  };
+
+  Tallies& tallies() { return *reinterpret_cast<Tallies*>(block_.get()); }
+
+  Agent& agent_;
+  Arena& arena_;
+  Arena::Block block_;
+  Context& context_;
+  std::optional<Lane> parent_;
+  std::vector<Lane> children_;
+  uint64_t rounds_ = 0;
+};
+
+}  // namespace halyard

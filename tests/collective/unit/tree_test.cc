@@ -1,0 +1,64 @@
+#include "collective/tree.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <random>
+#include <set>
+
+#include "hosts.h"
+
+namespace halyard {
+namespace {
+
+// Checks that the members' views make one tree, with one edge into each host, and returns its depth.
+int depth_of(const std::vector<HostIndex>& hosts) {
+  const auto size = static_cast<Member>(hosts.size());
+  std::vector<std::optional<Member>> parents(size);
+  std::vector<std::optional<Member>> claimed_by(size);
+  size_t crossings = 0;
+  for (Member member = 0; member < size; ++member) {
+    const Tree tree(hosts, member);
+    parents[member] = tree.parent();
+    EXPECT_EQ(tree.top(tree.own()), member);
+    EXPECT_LE(tree.children().size(), 2 * Tree::kFanOut);
+    size_t next = tree.own().begin + 1;
+    for (const Tree::Branch child : tree.children()) {
+      EXPECT_EQ(std::exchange(next, child.end), child.begin);
+      EXPECT_FALSE(std::exchange(claimed_by[tree.top(child)], member));
+      crossings += hosts[tree.top(child)] != hosts[member];
+    }
+    EXPECT_EQ(next, tree.own().end);
+  }
+  EXPECT_EQ(parents, claimed_by);
+  EXPECT_EQ(std::ranges::count(parents, std::optional<Member>()), 1);
+  EXPECT_EQ(crossings, std::set(hosts.begin(), hosts.end()).size() - 1);
+
+  int deepest = 0;
+  for (std::optional<Member> above : parents) {
+    int depth = 0;
+    for (; above && depth <= size; above = parents[*above]) ++depth;
+    deepest = std::max(deepest, depth);
+  }
+  return deepest;
+}
+
+TEST(Tree, IsShallow) {
+  EXPECT_EQ(depth_of(spread_over(1, 1)), 0);
+  EXPECT_EQ(depth_of(spread_over(9, 1)), 1);
+  EXPECT_EQ(depth_of(spread_over(216, 1)), 3);
+  EXPECT_EQ(depth_of(spread_over(600, 150)), 4);
+}
+
+TEST(Tree, KeepsAHostTogetherHoweverItsMembersAreListed) {
+  std::mt19937 random(1);
+  for (size_t members = 1; members < 100; ++members) {
+    std::vector<HostIndex> hosts(members);
+    const size_t spread = 1 + random() % members;
+    for (HostIndex& host : hosts) host = 7 * (random() % spread);
+    EXPECT_LE(depth_of(hosts), 4);
+  }
+}
+
+}  // namespace
+}  // namespace halyard
