@@ -1,6 +1,7 @@
 // Where exceptions become statuses.
 #pragma once
 
+#include <span>
 #include <system_error>
 
 #include "base/error.h"
@@ -24,6 +25,13 @@ template <typename T>
 T& required(T* pointer, const char* name) {
   if (!pointer) fail(HALYARD_INVALID_ARGUMENT, "{} must not be NULL", name);
   return *pointer;
+}
+
+// An array argument, which may be NULL when it is empty.
+template <typename T>
+std::span<T> items(T* first, size_t count, const char* name) {
+  if (count > 0) required(first, name);
+  return {first, count};
 }
 
 }  // namespace halyard

@@ -1,0 +1,43 @@
+// The library's one global: this process's part in its job, from halyard_init to halyard_finalize.
+#pragma once
+
+#include <atomic>
+
+#include "agent/agent.h"
+#include "collective/groups.h"
+#include "collective/heap.h"
+
+namespace halyard {
+
+class Process {
+ public:
+  Process(Settings settings, std::unique_ptr<Bootstrap> bootstrap);
+
+  Agent& agent() { return agent_; }
+  Groups& groups() { return groups_; }
+  Heap& heap() { return heap_; }
+  // `group(handle).concern()` is what a wait on that group depends on.
+  Group& group(halyard_group handle) { return handle ? *reinterpret_cast<Group*>(handle) : groups_.world(); }
+
+  void leave();
+
+ private:
+  const Bootstrap& bootstrap_;  // the agent owns it
+  Agent agent_;
+  Groups groups_;
+  Heap heap_;
+};
+
+// It is never destroyed at exit, when the program's other threads may still be inside a call.
+extern std::atomic<Process*> running_process;
+
+[[noreturn]] void fail_not_started();
+
+inline Process& process() {
+  Process* const running = running_process.load(std::memory_order_acquire);  // pairs with halyard_init's store
+  if (!running) [[unlikely]]
+    fail_not_started();
+  return *running;
+}
+
+}  // namespace halyard

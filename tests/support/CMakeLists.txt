@@ -1,0 +1,3 @@
+# Link this into a GoogleTest program, and run that with halyard_job_test: every rank then runs every test.
+add_library(halyard_job_main STATIC job_main.cc)
+target_link_libraries(halyard_job_main PUBLIC halyard GTest::gmock)
