@@ -1,0 +1,64 @@
+#include "api/boundary.h"
+#include "api/checks.h"
+#include "api/process.h"
+#include "base/text.h"
+#include "halyard/memory.h"
+
+using namespace halyard;
+
+halyard_status halyard_abort(int exit_status) {
+  return guarded([&] { process().agent().abort(exit_status); });
+}
+
+halyard_status halyard_rank(int* rank) {
+  return guarded([&] { required(rank, "rank") = process().agent().self().rank; });
+}
+
+halyard_status halyard_size(int* ranks) {
+  return guarded([&] { required(ranks, "ranks") = process().agent().size(); });
+}
+
+halyard_status halyard_incarnation(uint32_t* incarnation) {
+  return guarded([&] { required(incarnation, "incarnation") = process().agent().self().incarnation; });
+}
+
+halyard_status halyard_host_of(int rank, int* host) {
+  return guarded([&] {
+    const Agent& agent = process().agent();
+    required(host, "host") = static_cast<int>(agent.host_of(checked_rank(agent, rank)));
+  });
+}
+
+halyard_status halyard_connect(const int* ranks, size_t count) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    const auto chosen = checked_ranks(agent, ranks, count);
+    agent.check([&](Rank rank) { return contains(chosen, rank); });
+    agent.connect(chosen);
+  });
+}
+
+halyard_status halyard_counter(const char* name, uint64_t* value) {
+  return guarded([&] {
+    const Counters& counters = process().agent().counters();
+    const std::string_view wanted = &required(name, "name");
+    std::vector<std::string_view> names;
+    for (const CounterInfo& counter : kCounterTable) {
+      if (counter.name == wanted) return void(required(value, "value") = (counters.*counter.field).get());
+      names.push_back(counter.name);
+    }
+    fail(HALYARD_INVALID_ARGUMENT, "there is no counter '{}'{}", wanted, suggestion(wanted, names));
+  });
+}
+
+halyard_status halyard_is_symmetric(const void* memory, size_t bytes) {
+  return guarded([&] { process().agent().regions().address_of(memory, bytes); });
+}
+
+halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    void*& result = required(pointer, "pointer");
+    result = agent.pointer_to(checked_rank(agent, rank), agent.regions().address_of(memory, 1));
+  });
+}

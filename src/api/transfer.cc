@@ -1,0 +1,201 @@
+#include "api/boundary.h"
+#include "api/checks.h"
+#include "api/process.h"
+
+using namespace halyard;
+
+namespace {
+
+Context& context_of(Agent& agent, halyard_context handle) {
+  return handle ? *reinterpret_cast<Context*>(handle) : agent.default_context();
+}
+
+// With no bytes, neither pointer matters.
+Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
+  if (bytes == 0) return {};
+  required(static_cast<const std::byte*>(local), "the local buffer");
+  return agent.regions().address_of(target, bytes);
+}
+
+bool overlaps(const void* data, size_t bytes, const uint64_t* word) {
+  return bytes != 0 && reinterpret_cast<uintptr_t>(word) + 7 - reinterpret_cast<uintptr_t>(data) < bytes + 7;
+}
+
+[[noreturn]] void fail_overlap(const void* word) {
+  fail(HALYARD_INVALID_ARGUMENT, "the signal word at {} lies inside the data that it signals", word);
+}
+
+Signal checked_signal(Agent& agent, const uint64_t* word, uint64_t value, const halyard_signal_op& op) {
+  return {checked_word(agent, word, 8), value, checked_choice(op, HALYARD_SIGNAL_ADD, "a signal operation")};
+}
+
+// From the start of the first remote block to the end of the last.
+size_t remote_extent(const halyard_strides& strides) {
+  if (strides.block_bytes == 0 || strides.count[0] == 0 || strides.count[1] == 0) return 0;
+  size_t extent = strides.block_bytes;
+  for (const int axis : {0, 1}) {
+    size_t length = 0;
+    if (__builtin_mul_overflow(strides.count[axis] - 1, strides.remote_stride[axis], &length) ||
+        __builtin_add_overflow(extent, length, &extent))
+      fail(HALYARD_INVALID_ARGUMENT, "the strides reach past the end of memory");
+  }
+  return extent;
+}
+
+template <typename Visit>
+void for_each_block(const halyard_strides& strides, const Visit& visit) {
+  for (size_t j = 0; j < strides.count[1]; ++j)
+    for (size_t i = 0; i < strides.count[0]; ++i)
+      visit(i * strides.local_stride[0] + j * strides.local_stride[1],
+            i * strides.remote_stride[0] + j * strides.remote_stride[1]);
+}
+
+halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank, Buffer buffer) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    agent.put(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, source, bytes),
+              {static_cast<const std::byte*>(source), bytes}, nullptr, buffer);
+  });
+}
+
+[[gnu::always_inline]] inline halyard_status put_signal(halyard_context context, void* target, const void* source,
+                                                        size_t bytes, uint64_t* word, uint64_t value,
+                                                        const halyard_signal_op& op, int rank, Buffer buffer) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    const Signal signal = checked_signal(agent, word, value, op);
+    if (overlaps(target, bytes, word)) fail_overlap(word);
+    agent.put(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, source, bytes),
+              {static_cast<const std::byte*>(source), bytes}, &signal, buffer);
+  });
+}
+
+halyard_status get(halyard_context context, void* destination, const void* target, size_t bytes, int rank,
+                   Buffer buffer) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    agent.get(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, destination, bytes),
+              {static_cast<std::byte*>(destination), bytes}, buffer);
+  });
+}
+
+halyard_status atomic(halyard_context context, const halyard_atomic_op& op, void* word, size_t width, uint64_t operand,
+                      uint64_t expected, void* fetched, int rank, Buffer buffer) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    if (width != 4 && width != 8) fail(HALYARD_INVALID_ARGUMENT, "an atomic word has 4 or 8 bytes, not {}", width);
+    const Atomic request{checked_choice(op, HALYARD_ATOMIC_READ, "an atomic operation"),
+                         checked_word(agent, word, width), width, operand, expected};
+    agent.atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);
+  });
+}
+
+}  // namespace
+
+halyard_status halyard_context_create(halyard_context* context) {
+  return guarded([&] {
+    halyard_context& result = required(context, "context");
+    result = reinterpret_cast<halyard_context>(&process().agent().create_context());
+  });
+}
+
+halyard_status halyard_context_destroy(halyard_context context) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    if (!context) fail(HALYARD_INVALID_ARGUMENT, "the default context cannot be destroyed");
+    agent.destroy_context(context_of(agent, context));
+  });
+}
+
+halyard_status halyard_put(halyard_context context, void* target, const void* source, size_t bytes, int rank) {
+  return put(context, target, source, bytes, rank, Buffer::kReleased);
+}
+
+halyard_status halyard_put_nbi(halyard_context context, void* target, const void* source, size_t bytes, int rank) {
+  return put(context, target, source, bytes, rank, Buffer::kLent);
+}
+
+halyard_status halyard_put_signal(halyard_context context, void* target, const void* source, size_t bytes,
+                                  uint64_t* signal, uint64_t value, halyard_signal_op op, int rank) {
+  return put_signal(context, target, source, bytes, signal, value, op, rank, Buffer::kReleased);
+}
+
+halyard_status halyard_put_signal_nbi(halyard_context context, void* target, const void* source, size_t bytes,
+                                      uint64_t* signal, uint64_t value, halyard_signal_op op, int rank) {
+  return put_signal(context, target, source, bytes, signal, value, op, rank, Buffer::kLent);
+}
+
+halyard_status halyard_put_strided(halyard_context context, void* target, const void* source,
+                                   const halyard_strides* strides, uint64_t* signal, uint64_t value,
+                                   halyard_signal_op op, int rank) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    const size_t extent = remote_extent(required(strides, "strides"));
+    const Address address = checked_target(agent, target, source, extent);
+    const Signal checked = signal ? checked_signal(agent, signal, value, op) : Signal();
+    if (signal && overlaps(target, extent, signal)) {  // it may yet lie between the blocks
+      for_each_block(*strides, [&](size_t, size_t remote) {
+        if (overlaps(static_cast<std::byte*>(target) + remote, strides->block_bytes, signal)) fail_overlap(signal);
+      });
+    }
+    agent.put_strided(context_of(agent, context), checked_rank(agent, rank), address,
+                      static_cast<const std::byte*>(source), *strides, signal ? &checked : nullptr);
+  });
+}
+
+halyard_status halyard_get(halyard_context context, void* destination, const void* target, size_t bytes, int rank) {
+  return get(context, destination, target, bytes, rank, Buffer::kReleased);
+}
+
+halyard_status halyard_get_nbi(halyard_context context, void* destination, const void* target, size_t bytes, int rank) {
+  return get(context, destination, target, bytes, rank, Buffer::kLent);
+}
+
+halyard_status halyard_get_strided(halyard_context context, void* destination, const void* target,
+                                   const halyard_strides* strides, int rank) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    Context& stream = context_of(agent, context);
+    const size_t extent = remote_extent(required(strides, "strides"));
+    const Address address = checked_target(agent, target, destination, extent);
+    checked_rank(agent, rank);
+    if (extent == 0) return;
+    for_each_block(*strides, [&](size_t local, size_t remote) {
+      agent.get(stream, rank, address + remote, {static_cast<std::byte*>(destination) + local, strides->block_bytes},
+                Buffer::kLent);
+    });
+    agent.quiet(stream, [&](Rank each) { return each == rank; });
+  });
+}
+
+halyard_status halyard_atomic(halyard_context context, halyard_atomic_op op, void* word, size_t width, uint64_t operand,
+                              uint64_t expected, void* fetched, int rank) {
+  return atomic(context, op, word, width, operand, expected, fetched, rank, Buffer::kReleased);
+}
+
+halyard_status halyard_atomic_nbi(halyard_context context, halyard_atomic_op op, void* word, size_t width,
+                                  uint64_t operand, uint64_t expected, void* fetched, int rank) {
+  return atomic(context, op, word, width, operand, expected, fetched, rank, Buffer::kLent);
+}
+
+halyard_status halyard_fence(halyard_context context) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    agent.fence(context_of(agent, context));
+  });
+}
+
+halyard_status halyard_quiet(halyard_context context) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    agent.quiet(context_of(agent, context));
+  });
+}
+
+halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, size_t count) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    const auto chosen = checked_ranks(agent, ranks, count);
+    agent.quiet(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
+  });
+}
