@@ -1,0 +1,32 @@
+// The calls of halyard/memory.h that make and unmake symmetric memory.
+#include "api/boundary.h"
+#include "api/process.h"
+#include "halyard/memory.h"
+
+using namespace halyard;
+
+halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory) {
+  return guarded([&] {
+    Heap& heap = process().heap();
+    void*& result = required(memory, "memory");
+    result = heap.allocate(bytes, alignment);
+  });
+}
+
+halyard_status halyard_free(void* memory) {
+  return guarded([&] {
+    Heap& heap = process().heap();
+    if (memory) heap.free(memory);
+  });
+}
+
+halyard_status halyard_allocation_size(const void* memory, size_t* bytes) {
+  return guarded([&] { required(bytes, "bytes") = process().heap().size_of(memory); });
+}
+
+halyard_status halyard_register(void* memory, size_t bytes) {
+  return guarded([&] {
+    Heap& heap = process().heap();
+    heap.add_region(items(static_cast<std::byte*>(memory), bytes, "memory"));
+  });
+}

@@ -1,0 +1,67 @@
+#include "api/process.h"
+
+#include <cstring>
+#include <mutex>
+
+#include "api/boundary.h"
+#include "collective/farewell.h"
+
+namespace halyard {
+namespace {
+
+std::mutex lifetime;
+std::atomic<bool> finalized{false};
+
+// A program that was built against an older header has a shorter struct.
+halyard_init_options complete(const halyard_init_options& given) {
+  if (given.size < sizeof(given.size) || given.size > 4 * kKiB)
+    fail(HALYARD_INVALID_ARGUMENT, "set the options' size to sizeof(halyard_init_options)");
+  halyard_init_options options{};
+  std::memcpy(&options, &given, std::min(given.size, sizeof(options)));
+  options.size = sizeof(options);
+  return options;
+}
+
+}  // namespace
+
+std::atomic<Process*> running_process{nullptr};
+
+void fail_not_started() {
+  fail(HALYARD_NOT_STARTED, "{}", finalized ? "halyard_finalize has been called" : "call halyard_init first");
+}
+
+Process::Process(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
+    : bootstrap_(*bootstrap),
+      agent_(std::move(settings), std::move(bootstrap)),
+      groups_(agent_),
+      heap_(groups_.world()) {}
+
+void Process::leave() { bid_farewell(groups_, bootstrap_.replaces_ranks() || agent_.self().incarnation > 0); }
+
+}  // namespace halyard
+
+using namespace halyard;
+
+halyard_status halyard_init(const halyard_init_options* given) {
+  return guarded([&] {
+    const std::lock_guard lock(lifetime);
+    if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
+    if (finalized) fail(HALYARD_NOT_STARTED, "a process cannot join a job again after halyard_finalize");
+
+    const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
+    Settings settings = Settings::from_environment();
+    if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
+    std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
+    running_process.store(new Process(std::move(settings), std::move(bootstrap)), std::memory_order_release);
+  });
+}
+
+halyard_status halyard_finalize() {
+  return guarded([] {
+    const std::lock_guard lock(lifetime);
+    const std::unique_ptr<Process> leaving(&process());
+    finalized = true;
+    running_process = nullptr;
+    leaving->leave();
+  });
+}
