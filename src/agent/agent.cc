@@ -12,7 +12,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
       listeners_(settings_, bootstrap_->addresses()),
       job_(bootstrap_->exchange(listeners_.card, now() + settings_.startup_timeout)),
       self_{job_.rank, 0},
-      roster_(job_.cards),
+      bulletin_(job_.cards),
       peers_(job_.size()),
       own_(segment_, regions_, listeners_.card.token),
       default_context_(kFirstContextStream, job_.size()),
@@ -31,11 +31,11 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
   {
     const std::lock_guard guard(loop_.lock());
     self_.incarnation = card.incarnation;
-    if (job_.replacement) roster_.record(self_.rank, card);
+    if (job_.replacement) bulletin_.record(self_.rank, card);
     network_.emplace(Network::Setup{
-        settings_, job_, self_, listeners_, heap_, regions_, roster_, gatehouse_, mailbox_, *watch_, loop_.poller(),
+        settings_, job_, self_, listeners_, heap_, regions_, bulletin_, gatehouse_, mailbox_, *watch_, loop_.poller(),
         counters_, [this](Identity owner, const Fd& heap, uint32_t gate) { on_granted(owner, heap, gate); }});
-    waiter_.emplace(loop_, *network_, roster_, segment_.sleepers(), counters_);
+    waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_);
   }
   loop_.start();
   bootstrap_->report_joined(self_.rank, card);
@@ -70,7 +70,7 @@ Time Agent::turn(std::span<const epoll_event> events) {
 }
 
 void Agent::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
-  neighbours_.push_back(std::make_unique<Neighbour>(owner, heap, gate, roster_.card(owner.rank).token));
+  neighbours_.push_back(std::make_unique<Neighbour>(owner, heap, gate, bulletin_.card(owner.rank).token));
   peers_[owner.rank].neighbour = neighbours_.back().get();
 }
 
@@ -82,12 +82,12 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
   std::vector<Identity> missing;
   for (const Rank rank : ranks) {
     if (rank == self_.rank) continue;
-    missing.push_back({rank, roster_.standing(rank).incarnation});
+    missing.push_back({rank, bulletin_.standing(rank).incarnation});
     if (!heaps_only) watch_->engage(missing.back(), true, deadline);
   }
   const auto by_heap = [&](Identity peer) { return heaps_only || peers_[peer.rank].nearby; };
   const auto reached = [&](Identity peer) {
-    roster_.check(peer);
+    bulletin_.check(peer);
     if (by_heap(peer)) return peers_[peer.rank].neighbour != nullptr;
     const Connection* connection = network_->find(peer.rank);
     return connection && connection->path_count() != 0;
@@ -125,14 +125,14 @@ std::byte* Agent::pointer_to(Rank rank, Address address) {
   Neighbour* neighbour = peers_[rank].neighbour;
   if (!neighbour) return nullptr;  // it has just failed
   if (neighbour->sleepers().expose() && neighbour->sleepers().wake([](const Interest&) { return true; }))
-    loop_.doorbell().ring(roster_.card(rank).token);
+    loop_.doorbell().ring(bulletin_.card(rank).token);
   return neighbour->locate(address, 0);
 }
 
 void Agent::send_message(Identity to, uint64_t tag, ByteView body) {
   HALYARD_ASSERT(body.size() <= kMaxMessageBytes && to.rank != self_.rank);
   std::unique_lock lock(loop_.lock());
-  roster_.check(to);
+  bulletin_.check(to);
   issue(lock, network_->connection(to.rank, now() + settings_.startup_timeout), kMessageStream,
         {.header = {.kind = FrameKind::kMessage, .operand = tag}, .source = body, .copy = true, .ordered = true},
         Until::kAdmitted);

@@ -44,7 +44,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   Identity self() const { return self_; }
   Rank size() const { return job_.size(); }
-  HostIndex host_of(Rank rank) const { return roster_.card(rank).host; }
+  HostIndex host_of(Rank rank) const { return bulletin_.card(rank).host; }
   const Settings& settings() const { return settings_; }
   Bootstrap& bootstrap() { return *bootstrap_; }
   Counters& counters() { return counters_; }
@@ -91,17 +91,17 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void discard_messages(FunctionRef<bool(Identity from, uint64_t tag)> stale);
 
   // Rises after each verdict, join and notice, and on being put out. It takes no lock.
-  uint64_t news() const { return roster_.news(); }
+  uint64_t news() const { return bulletin_.news(); }
   // Every verdict that has been heard, forgiven or not, earliest first.
-  std::vector<Verdict> verdicts() const { return roster_.verdicts(); }
-  Standing standing(Rank rank) const { return roster_.standing(rank); }
+  std::vector<Verdict> verdicts() const { return bulletin_.verdicts(); }
+  Standing standing(Rank rank) const { return bulletin_.standing(rank); }
   // Throws if this process is out, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
-  void check(FunctionRef<bool(Rank)> chosen) const { roster_.check(chosen); }
-  std::optional<Verdict> out() const { return roster_.out(); }
+  void check(FunctionRef<bool(Rank)> chosen) const { bulletin_.check(chosen); }
+  std::optional<Verdict> out() const { return bulletin_.out(); }
   // Lets calls reach `replacement`, unless it too has failed by now. Contexts forget what they lost to that rank.
   void forgive(Identity replacement);
   void proclaim(uint64_t topic, uint64_t round);
-  std::optional<Notice> notice(uint64_t topic) const { return roster_.notice(topic); }
+  std::optional<Notice> notice(uint64_t topic) const { return bulletin_.notice(topic); }
 
   // After the final barrier. Others hear HALYARD_CAUSE_LEFT, which tells them that everyone has reached that barrier.
   void leave();
@@ -157,7 +157,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Listeners listeners_;
   Job job_;
   Identity self_;
-  Roster roster_;
+  Bulletin bulletin_;
   std::vector<Peer> peers_;
   Neighbour own_;
   Context default_context_;

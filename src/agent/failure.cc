@@ -15,9 +15,9 @@ void Agent::on_verdict(const Verdict& verdict) {
     return stop(error);
   }
   const std::lock_guard guard(loop_.lock());
-  if (roster_.standing(rank).incarnation <= verdict.process.incarnation) cut_off(rank);
-  roster_.record(verdict);
-  if (roster_.standing(rank).failure) peers_[rank].barred = true;
+  if (bulletin_.standing(rank).incarnation <= verdict.process.incarnation) cut_off(rank);
+  bulletin_.record(verdict);
+  if (bulletin_.standing(rank).failure) peers_[rank].barred = true;
   counters_.verdicts.add();
   wake_everyone();
 }
@@ -26,8 +26,8 @@ void Agent::on_joined(Rank rank, const Card& card) {
   bootstrap_->report_joined(rank, card);
   const std::lock_guard guard(loop_.lock());
   if (rank == job_.rank) return;
-  if (roster_.card(rank) != card) cut_off(rank);
-  roster_.record(rank, card);
+  if (bulletin_.card(rank) != card) cut_off(rank);
+  bulletin_.record(rank, card);
   peers_[rank].nearby = is_nearby(card);
   wake_everyone();
 }
@@ -40,7 +40,7 @@ void Agent::on_out(const Verdict& reason) {
 }
 
 void Agent::on_notice(const Notice& notice) {
-  roster_.record(notice);
+  bulletin_.record(notice);
   wake_everyone();
 }
 
@@ -52,7 +52,7 @@ void Agent::proclaim(uint64_t topic, uint64_t round) {
 
 void Agent::forgive(Identity replacement) {
   const std::lock_guard guard(loop_.lock());
-  if (!roster_.standing(replacement.rank).failure || !roster_.forgive(replacement)) return;
+  if (!bulletin_.standing(replacement.rank).failure || !bulletin_.forgive(replacement)) return;
   const auto forget = [&](Context& context) {
     context.untouch(replacement.rank);
     std::erase(context.lost, replacement.rank);
@@ -83,7 +83,7 @@ void Agent::stop(const Error& reason) {
     peers_[rank].barred = true;
     if (rank != job_.rank) cut_off(rank);
   }
-  roster_.stop(reason);
+  bulletin_.stop(reason);
   wake_everyone();
 }
 
@@ -94,7 +94,7 @@ void Agent::wake_everyone() {
 
 // The neighbour's gate is closed to us: either it has failed or we have, and the verdict is on its way.
 void Agent::await_failure_of(Identity neighbour) {
-  for (;;) await([&] { return roster_.check(neighbour), false; });
+  for (;;) await([&] { return bulletin_.check(neighbour), false; });
 }
 
 }  // namespace halyard

@@ -37,7 +37,7 @@ bool Network::is_local(const Card& card) const { return setup_.settings.use_shm 
 Connection& Network::connection(Rank rank, Time patient_until) {
   std::unique_ptr<Entry>& entry = entries_[rank];
   if (!entry) {
-    const Card card = setup_.roster.card(rank);
+    const Card card = setup_.bulletin.card(rank);
     if (!is_local(card) && !setup_.settings.use_tcp)
       fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
     entry = std::make_unique<Entry>(shared_, rank, card,
@@ -152,7 +152,7 @@ Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal
 
 void Network::attach(Identity owner) {
   if (attaching(owner.rank) || !switchboard_.can_dial()) return;
-  Fd socket = open_socket(setup_.roster.card(owner.rank), 0);
+  Fd socket = open_socket(setup_.bulletin.card(owner.rank), 0);
   if (!socket) return;
   switchboard_.dial(std::move(socket), false, owner, Purpose::kAttach, 0);
   attaching_.insert(owner.rank);
@@ -196,7 +196,7 @@ bool Network::close_least_used(const Connection* except, bool even_if_busy) {
 
 void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
   const Identity peer = hello.from == setup_.self ? hello.to : hello.from;
-  if (peer.rank == setup_.self.rank || !setup_.roster.is_current(peer)) return setup_.counters.rejected.add();
+  if (peer.rank == setup_.self.rank || !setup_.bulletin.is_current(peer)) return setup_.counters.rejected.add();
   short_since_ = kNever;
   Connection& joined = connection(peer.rank);
   if (quay_.open_paths >= max_paths_) close_least_used(&joined, true);
@@ -206,7 +206,7 @@ void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
 
 std::optional<uint32_t> Network::on_attach(Identity writer, pid_t pid) {
   short_since_ = kNever;
-  return setup_.roster.is_current(writer) ? setup_.gatehouse.admit(writer, pid) : std::nullopt;
+  return setup_.bulletin.is_current(writer) ? setup_.gatehouse.admit(writer, pid) : std::nullopt;
 }
 
 void Network::on_granted(Identity owner, const Fd& heap, uint32_t gate) {

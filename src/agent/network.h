@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "agent/bulletin.h"
 #include "agent/connection.h"
-#include "agent/roster.h"
 #include "memory/gatehouse.h"
 #include "path/switchboard.h"
 
@@ -25,7 +25,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
     Listeners& listeners;
     const Fd& heap;
     const Regions& regions;
-    const Roster& roster;
+    const Bulletin& bulletin;
     Gatehouse& gatehouse;
     Mailbox& mailbox;
     Watch& watch;

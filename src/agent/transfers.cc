@@ -208,7 +208,7 @@ void Agent::issue(std::unique_lock<std::mutex>& lock, Connection& connection, St
   const Identity peer = connection.peer();
   lock.unlock();
   await([&] {
-    roster_.check(peer);  // and so the connection is still there
+    bulletin_.check(peer);  // and so the connection is still there
     return until == Until::kAnswered ? outbox.answered(stream, ticket) : outbox.admitted(stream, ticket);
   });
 }

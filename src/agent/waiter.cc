@@ -71,7 +71,7 @@ class Waiter::Wait {
   bool driving() const { return drive_ && *drive_; }
 
   bool over() {
-    if (const uint64_t news = waiter_.roster_.news(); std::exchange(news_, news) != news) concern_();
+    if (const uint64_t news = waiter_.bulletin_.news(); std::exchange(news_, news) != news) concern_();
     return done_();
   }
 
@@ -104,7 +104,7 @@ class Waiter::Wait {
 
 bool Waiter::wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Time deadline) {
   if (network_.holds_batch()) loop_.flush();
-  const uint64_t news = roster_.news();
+  const uint64_t news = bulletin_.news();
   if (news != 0) concern();
   return done() || Wait(*this, interest, done, concern, news).run(deadline);
 }

@@ -1,9 +1,9 @@
 // How a thread waits: it spins, then yields, then sleeps; and while frames are flowing it runs the loop as it does so.
 #pragma once
 
+#include "agent/bulletin.h"
 #include "agent/loop.h"
 #include "agent/network.h"
-#include "agent/roster.h"
 #include "base/function_ref.h"
 #include "memory/sleepers.h"
 
@@ -15,8 +15,8 @@ using Concern = FunctionRef<void()>;
 
 class Waiter {
  public:
-  Waiter(Loop& loop, const Network& network, const Roster& roster, Sleepers& sleepers, Counters& counters)
-      : loop_(loop), network_(network), roster_(roster), sleepers_(sleepers), counters_(counters) {}
+  Waiter(Loop& loop, const Network& network, const Bulletin& bulletin, Sleepers& sleepers, Counters& counters)
+      : loop_(loop), network_(network), bulletin_(bulletin), sleepers_(sleepers), counters_(counters) {}
 
   // False at the deadline. Once `done` has returned true it is not called again.
   bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Time deadline);
@@ -30,7 +30,7 @@ class Waiter {
 
   Loop& loop_;
   const Network& network_;
-  const Roster& roster_;
+  const Bulletin& bulletin_;
   Sleepers& sleepers_;
   Counters& counters_;
 };

@@ -24,25 +24,29 @@ class Request {
     if (options_.ranks) checked_ranks(process_.agent(), options_.ranks, options_.rank_count);
   }
 
-  // Throws if what it depends on has failed.
-  void operator()() const {
-    if (!options_.ranks) return process_.group(options_.group).check();
-    process_.agent().check([&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); });
+  // Throws if what the wait depends on has failed.
+  auto concern() const {
+    return [this, on_group = process_.group(options_.group).concern()] {
+      if (!options_.ranks) return on_group();
+      process_.agent().check([&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); });
+    };
   }
 
   Agent::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return process_.agent().wait_any(conditions_, *this, deadline());
+    return process_.agent().wait_any(conditions_, concern(), deadline());
   }
   void wait_all() const {
     const Time limit = deadline();
-    for (const halyard_condition& condition : conditions_) process_.agent().wait_any({&condition, 1}, *this, limit);
+    const auto whole_wait = concern();
+    for (const halyard_condition& condition : conditions_)
+      process_.agent().wait_any({&condition, 1}, whole_wait, limit);
   }
 
-  std::optional<Agent::Met> test_any() const { return process_.agent().test_any(conditions_, *this); }
+  std::optional<Agent::Met> test_any() const { return process_.agent().test_any(conditions_, concern()); }
   bool test_all() const {
     return std::all_of(conditions_.begin(), conditions_.end(), [&](const halyard_condition& condition) {
-      return process_.agent().test_any({&condition, 1}, *this).has_value();
+      return process_.agent().test_any({&condition, 1}, concern()).has_value();
     });
   }
 

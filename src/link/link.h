@@ -5,10 +5,10 @@
 #include <array>
 #include <optional>
 
+#include "link/loss_recovery.h"
 #include "link/outbox.h"
 #include "link/path_choice.h"
 #include "link/receiver.h"
-#include "link/recovery.h"
 
 namespace halyard {
 
@@ -43,7 +43,7 @@ class Link final : private Receiver::Replies {
   bool unfinished() const { return in_flight() || !requests_.empty(); }
   const Outbox& outbox() const { return outbox_; }
   const PathChoice& paths() const { return choice_; }
-  const Recovery& recovery() const { return recovery_; }
+  const LossRecovery& recovery() const { return recovery_; }
 
  private:
   // How far one path has got through its present frame.
@@ -74,7 +74,7 @@ class Link final : private Receiver::Replies {
   Requests requests_;
   Outbox outbox_;
   PathChoice choice_;
-  Recovery recovery_;
+  LossRecovery recovery_;
   Receiver receiver_;
   std::array<Inlet, kMaxPaths> inlets_;
   PathId last_heard_ = 0;

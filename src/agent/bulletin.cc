@@ -1,22 +1,22 @@
-#include "agent/roster.h"
+#include "agent/bulletin.h"
 
 #include <algorithm>
 
 namespace halyard {
 
-Card Roster::card(Rank rank) const {
+Card Bulletin::card(Rank rank) const {
   if (news() == 0) return first_cards_[rank];
   const std::lock_guard guard(lock_);
   const auto changed = changes_.find(rank);
   return changed == changes_.end() ? first_cards_[rank] : changed->second.card;
 }
 
-Standing Roster::standing(Rank rank) const {
+Standing Bulletin::standing(Rank rank) const {
   const std::lock_guard guard(lock_);
   return standing_locked(rank);
 }
 
-Standing Roster::standing_locked(Rank rank) const {
+Standing Bulletin::standing_locked(Rank rank) const {
   const auto changed = changes_.find(rank);
   if (changed == changes_.end()) return {first_cards_[rank].incarnation};
   const auto& [card, latest] = changed->second;
@@ -26,30 +26,30 @@ Standing Roster::standing_locked(Rank rank) const {
           unforgiven ? latest : std::nullopt};
 }
 
-bool Roster::is_current(Identity process) const {
+bool Bulletin::is_current(Identity process) const {
   if (process.rank < 0 || static_cast<size_t>(process.rank) >= first_cards_.size()) return false;
   const std::lock_guard guard(lock_);
   const Standing known = standing_locked(process.rank);
   return !stopped_ && known.alive && known.incarnation == process.incarnation;
 }
 
-std::vector<Verdict> Roster::verdicts() const {
+std::vector<Verdict> Bulletin::verdicts() const {
   const std::lock_guard guard(lock_);
   return verdicts_;
 }
 
-std::optional<Verdict> Roster::out() const {
+std::optional<Verdict> Bulletin::out() const {
   const std::lock_guard guard(lock_);
   return stopped_ ? std::optional(stopped_->verdict()) : std::nullopt;
 }
 
-std::optional<Notice> Roster::notice(uint64_t topic) const {
+std::optional<Notice> Bulletin::notice(uint64_t topic) const {
   const std::lock_guard guard(lock_);
   const auto found = notices_.find(topic);
   return found == notices_.end() ? std::nullopt : std::optional(found->second);
 }
 
-void Roster::check(FunctionRef<bool(Rank)> chosen) const {
+void Bulletin::check(FunctionRef<bool(Rank)> chosen) const {
   if (news() == 0) return;
   const std::lock_guard guard(lock_);
   if (stopped_) throw Error(*stopped_);
@@ -57,7 +57,7 @@ void Roster::check(FunctionRef<bool(Rank)> chosen) const {
     if (chosen(verdict.process.rank)) throw Error(verdict);
 }
 
-void Roster::check(Identity process) const {
+void Bulletin::check(Identity process) const {
   if (is_current(process)) return;
   const std::lock_guard guard(lock_);
   if (stopped_) throw Error(*stopped_);
@@ -66,7 +66,7 @@ void Roster::check(Identity process) const {
   throw Error(Verdict{process, HALYARD_CAUSE_NONE});
 }
 
-void Roster::record(const Verdict& verdict) {
+void Bulletin::record(const Verdict& verdict) {
   const std::lock_guard guard(lock_);
   std::optional<Verdict>& latest = change(verdict.process.rank).latest;
   verdicts_.push_back(verdict);
@@ -77,26 +77,26 @@ void Roster::record(const Verdict& verdict) {
   ++news_;
 }
 
-void Roster::record(Rank rank, const Card& replacement) {
+void Bulletin::record(Rank rank, const Card& replacement) {
   const std::lock_guard guard(lock_);
   change(rank).card = replacement;
   ++news_;
 }
 
-void Roster::record(const Notice& notice) {
+void Bulletin::record(const Notice& notice) {
   const std::lock_guard guard(lock_);
   Notice& known = notices_.try_emplace(notice.topic, notice).first->second;
   if (notice.round > known.round) known = notice;
   ++news_;
 }
 
-void Roster::stop(const Error& reason) {
+void Bulletin::stop(const Error& reason) {
   const std::lock_guard guard(lock_);
   if (!stopped_) stopped_ = reason;
   ++news_;
 }
 
-bool Roster::forgive(Identity replacement) {
+bool Bulletin::forgive(Identity replacement) {
   const std::lock_guard guard(lock_);
   const Standing known = standing_locked(replacement.rank);
   if (stopped_ || !known.alive || known.incarnation != replacement.incarnation) return false;
@@ -104,7 +104,7 @@ bool Roster::forgive(Identity replacement) {
   return true;
 }
 
-Roster::Change& Roster::change(Rank rank) {
+Bulletin::Change& Bulletin::change(Rank rank) {
   return changes_.try_emplace(rank, Change{first_cards_[rank]}).first->second;
 }
 

@@ -18,11 +18,11 @@ namespace halyard {
 // The longest that a receiver holds an acknowledgement in the hope of a ride.
 constexpr Duration kAckDelay = 25ms;
 
-class Recovery {
+class LossRecovery {
  public:
   using Probe = FunctionRef<void(PathId)>;
 
-  Recovery(SendWindow& window, PathChoice& choice, Carrier& carrier, Commons& commons)
+  LossRecovery(SendWindow& window, PathChoice& choice, Carrier& carrier, Commons& commons)
       : window_(window), choice_(choice), carrier_(carrier), commons_(commons), awaited_end_(window.end()) {}
 
   // A path that is not `reliable` can lose a frame and stay up.

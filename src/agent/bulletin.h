@@ -20,9 +20,9 @@ struct Standing {
   std::optional<Verdict> failure;  // the latest, until it is forgiven
 };
 
-class Roster {
+class Bulletin {
  public:
-  explicit Roster(std::span<const Card> first_cards) : first_cards_(first_cards) {}
+  explicit Bulletin(std::span<const Card> first_cards) : first_cards_(first_cards) {}
 
   // Rises after each change. It is zero in a job where nothing has happened, which lets most calls skip the rest.
   uint64_t news() const { return news_.load(); }

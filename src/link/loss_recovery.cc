@@ -1,4 +1,4 @@
-#include "link/recovery.h"
+#include "link/loss_recovery.h"
 
 namespace halyard {
 namespace {
@@ -17,14 +17,14 @@ constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more
 
 }  // namespace
 
-void Recovery::on_path_up(PathId path, bool reliable) { vigils_[path] = {.reliable = reliable}; }
+void LossRecovery::on_path_up(PathId path, bool reliable) { vigils_[path] = {.reliable = reliable}; }
 
-void Recovery::on_path_down(PathId path) {
+void LossRecovery::on_path_down(PathId path) {
   resend(path, kNever, false, {});
   vigils_[path] = {};
 }
 
-void Recovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
+void LossRecovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
   Vigil& vigil = vigils_[fragment.path];
   vigil.asked = fragment.header.flags & Header::kAckNow;
   if (vigil.strikes == 0) schedule(vigil, now + patience(vigil, now));
@@ -32,7 +32,7 @@ void Recovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
     hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
 }
 
-void Recovery::hurry(Time now, Probe probe) {
+void LossRecovery::hurry(Time now, Probe probe) {
   awaited_end_ = window_.end();
   for (PathId path = 0; path < kMaxPaths; ++path) {
     Vigil& vigil = vigils_[path];
@@ -42,7 +42,7 @@ void Recovery::hurry(Time now, Probe probe) {
   }
 }
 
-void Recovery::on_echo(PathId path, Time asked, Time now) {
+void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   const Duration sample = now - asked;
   const bool first = echo_time_ == Duration::zero();
   echo_deviation_ = first ? sample / 4 : (3 * echo_deviation_ + std::chrono::abs(sample - echo_time_)) / 4;
@@ -64,7 +64,7 @@ void Recovery::on_echo(PathId path, Time asked, Time now) {
   }
 }
 
-void Recovery::on_timer(Time now, Probe probe) {
+void LossRecovery::on_timer(Time now, Probe probe) {
   due_ = kNever;
   for (PathId path = 0; path < kMaxPaths; ++path) {
     if (vigils_[path].check_at <= now) check(path, now, probe);
@@ -72,7 +72,7 @@ void Recovery::on_timer(Time now, Probe probe) {
   }
 }
 
-bool Recovery::all_stuck(Time since) const {
+bool LossRecovery::all_stuck(Time since) const {
   for (PathId path = 0; path < kMaxPaths; ++path) {
     const Vigil& vigil = vigils_[path];
     if (choice_.up(path) && !(vigil.strikes > 0 && vigil.first_strike <= since && vigil.receipt.in_flight))
@@ -81,7 +81,7 @@ bool Recovery::all_stuck(Time since) const {
   return true;
 }
 
-Duration Recovery::patience(const Vigil& vigil, Time now) const {
+Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
   if (!vigil.reliable)
     return echo_time_ == Duration::zero()
                ? kFirstEchoGuess
@@ -91,7 +91,7 @@ Duration Recovery::patience(const Vigil& vigil, Time now) const {
   return std::max(kCalmPatience, 2 * round_trip);
 }
 
-void Recovery::check(PathId path, Time now, Probe probe) {
+void LossRecovery::check(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   vigil.check_at = kNever;
   if (choice_.is_suspect(path)) return strike(path, now, probe);  // until it echoes, or is closed
@@ -116,7 +116,7 @@ void Recovery::check(PathId path, Time now, Probe probe) {
   strike(path, now, probe);
 }
 
-void Recovery::strike(PathId path, Time now, Probe probe) {
+void LossRecovery::strike(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   if (++vigil.strikes == 1) vigil.first_strike = now;
   const bool scout = vigil.strikes >= 2 && window_.sent_on(path) > 0;
@@ -135,14 +135,14 @@ void Recovery::strike(PathId path, Time now, Probe probe) {
 }
 
 // True if bytes have arrived since the last look.
-bool Recovery::read_receipt(PathId path, Time now) {
+bool LossRecovery::read_receipt(PathId path, Time now) {
   const Receipt before = std::exchange(vigils_[path].receipt, carrier_.receipt(path));
   const Receipt& after = vigils_[path].receipt;
   if (after.repairs > before.repairs) commons_.lossy_until = now + kMemoryOfLoss;
   return after.progress != before.progress;
 }
 
-Time Recovery::oldest_sent(PathId path, Time not_before) const {
+Time LossRecovery::oldest_sent(PathId path, Time not_before) const {
   Time oldest = kNever;
   for (Sequence at = window_.begin(); at != window_.end(); ++at) {
     const Fragment& fragment = window_[at];
@@ -152,7 +152,7 @@ Time Recovery::oldest_sent(PathId path, Time not_before) const {
   return oldest;
 }
 
-void Recovery::resend(PathId path, Time sent_before, bool hedge, Time now) {
+void LossRecovery::resend(PathId path, Time sent_before, bool hedge, Time now) {
   for (Sequence at = window_.begin(); at != window_.end() && window_.sent_on(path) > 0; ++at) {
     Fragment& fragment = window_[at];
     if (fragment.state != Fragment::State::kSent || fragment.path != path || fragment.sent >= sent_before) continue;
@@ -165,7 +165,7 @@ void Recovery::resend(PathId path, Time sent_before, bool hedge, Time now) {
   }
 }
 
-void Recovery::schedule(Vigil& vigil, Time when) {
+void LossRecovery::schedule(Vigil& vigil, Time when) {
   vigil.check_at = std::min(vigil.check_at, when);
   due_ = std::min(due_, when);
 }
