@@ -7,18 +7,13 @@
 namespace halyard {
 namespace {
 
-long knob(const char* name, long fallback) {
-  const char* v = getenv(name);
-  return v ? atol(v) : fallback;
-}
-
 constexpr Duration kTrafficMemory = 50ms;
-const int kLooksBetweenClocks = knob("X_LOOKS", 32);
-const Duration kSpin = 1us * knob("X_SPIN", 4);
-const Duration kSharedCore = 1us * knob("X_SHARED", 3);  // a yield that takes this long has let someone else run
-const Duration kStayAwake = 1us * knob("X_AWAKE", 2000);
-const Duration kStayAwakeBriefly = 1us * knob("X_BRIEF", 0);
-const Duration kLongAbsence = 1us * knob("X_ABSENCE", 1000);
+constexpr int kLooksBetweenClocks = 32;
+constexpr Duration kSpin = 4us;
+constexpr Duration kSharedCore = 3us;  // a yield that takes this long has let someone else run
+constexpr Duration kStayAwake = 2000us;
+constexpr Duration kStayAwakeBriefly = 0us;
+constexpr Duration kLongAbsence = 1000us;
 
 // What a thread's recent waits say about its next.
 struct Habit {

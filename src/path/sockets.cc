@@ -25,7 +25,6 @@ void set_option(const Fd& socket, int level, int name, int value) {
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
 void tune(const Fd& socket, const Settings& settings) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (const char* cc = getenv("X_CC")) setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   if (!settings.short_rto) return;
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
   set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
