@@ -8,10 +8,16 @@ add_library(halyard_launch STATIC ${launch_sources})
 target_include_directories(halyard_launch PUBLIC halyard)
 target_link_libraries(halyard_launch PUBLIC halyard_rooms PRIVATE PkgConfig::hwloc)
 
+# So is all of `halyard check` but its command line.
+file(GLOB check_sources CONFIGURE_DEPENDS halyard/check/*.cc)
+list(FILTER check_sources EXCLUDE REGEX "/command\\.cc$")
+add_library(halyard_check STATIC ${check_sources})
+target_link_libraries(halyard_check PUBLIC halyard halyard_launch nlohmann_json::nlohmann_json)
+
 file(GLOB_RECURSE command_sources CONFIGURE_DEPENDS halyard/*.cc)
-list(REMOVE_ITEM command_sources ${launch_sources})
+list(REMOVE_ITEM command_sources ${launch_sources} ${check_sources})
 add_executable(halyard_command ${command_sources})
 set_target_properties(halyard_command PROPERTIES OUTPUT_NAME halyard)
-target_link_libraries(halyard_command PRIVATE halyard halyard_launch CLI11::CLI11 nlohmann_json::nlohmann_json)
+target_link_libraries(halyard_command PRIVATE halyard halyard_launch halyard_check CLI11::CLI11 nlohmann_json::nlohmann_json)
 
 install(TARGETS halyard_command)

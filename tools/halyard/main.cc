@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
+  halyard::add_check_command(app, exit_status);
   halyard::add_info_command(app);
 
   try {

@@ -1,0 +1,2 @@
+halyard_unit_tests(check)
+target_link_libraries(check_test PRIVATE halyard_check)

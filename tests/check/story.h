@@ -1,0 +1,114 @@
+// A small run in which all went well, for the tests to doctor.
+//
+// Ranks 0 to 5 run on a host each, in two groups of three. Rank 1 is paused from second 10 to second 20. Ranks 0 and 2
+// are told at 12.2, and run again with its replacement at 12.6. The other group never stops.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+
+#include "check/judge.h"
+
+namespace halyard::check {
+
+class Story : public testing::Test {
+ protected:
+  using Kind = Event::Kind;
+  static constexpr uint64_t kFirstEpoch = 1'000'000;
+  static constexpr uint64_t kSecondEpoch = 12'500'000;
+  static constexpr Process kVictim{1, 0, 1};
+  static constexpr size_t kReplacement = 6;
+
+  Story() {
+    for (int rank = 0; rank < 6; ++rank) begin({rank, 0, rank}, 0.5).events.push_back(resumed(1, kFirstEpoch));
+    begin({1, 1, 1}, 12.3).events.push_back({.kind = Kind::kRecovering, .time = 12.4});
+    records.faults.push_back({.kind = Fault::Kind::kPause, .name = "pause", .at = 10, .until = 20, .process = kVictim});
+    for (const int rank : {0, 2}) {
+      add(rank, told(12.2, kVictim));
+      add(rank, {.kind = Kind::kRecovering, .time = 12.25});
+      add(rank, {.kind = Kind::kFenced, .time = 12.45, .process = kVictim});
+    }
+    for (const size_t index : {size_t{0}, size_t{2}, kReplacement}) add(index, resumed(12.6, kSecondEpoch));
+    for (const size_t index : {0, 2, 3, 4, 5, 6}) add(index, ended(30, Event::Ending::kFinished));
+
+    for (uint64_t number = 0; number < 4; ++number) send(0, 2, number, 2.0 + number);
+    end_round(0, 6, 0);
+    end_round(2, 6, 4 * kPooled);
+    for (uint64_t number = 0; number < 28; ++number) send(3, 4, number, 1.5 + number);
+    for (uint64_t number = 0; number < 28; ++number) send(5, 5, number, 1.5 + number);
+  }
+
+  static Event told(UnixTime time, Process named, std::string cause = "silent") {
+    return {.kind = Kind::kTold, .time = time, .process = named, .call = "wait", .cause = std::move(cause)};
+  }
+  static Event resumed(UnixTime time, uint64_t epoch) { return {.kind = Kind::kResumed, .time = time, .epoch = epoch}; }
+  static Event ended(UnixTime time, Event::Ending how) { return {.kind = Kind::kEnded, .time = time, .ending = how}; }
+
+  void add(size_t life, const Event& event) {
+    std::vector<Event>& events = records.lives[life].events;
+    events.insert(std::ranges::upper_bound(events, event.time, {}, &Event::time), event);
+  }
+  Event& event(size_t life, Kind kind) { return *std::ranges::find(records.lives[life].events, kind, &Event::kind); }
+  void drop(size_t life, Kind kind) {
+    std::erase_if(records.lives[life].events, [&](const Event& event) { return event.kind == kind; });
+  }
+  // Puts off everything from the answer on, in a survivor's life.
+  void delay_answer(size_t life, double seconds) {
+    for (Event& event : records.lives[life].events)
+      if (event.time > 12) event.time += seconds;
+  }
+  std::vector<Entry>& traffic(size_t life) { return *records.lives[life].traffic; }
+  Fault& fault() { return records.faults.front(); }
+
+  // The promises that the judge finds broken, once each.
+  std::vector<std::string> findings() const {
+    const Judgement judgement = judge(records, terms);
+    std::vector<std::string> found;
+    for (const Violation& violation : judgement.violations) found.push_back(violation.promise);
+    if (!judgement.false_failures.empty()) found.emplace_back("false failure");
+    std::ranges::sort(found);
+    found.erase(std::unique(found.begin(), found.end()), found.end());
+    return found;
+  }
+
+  Records records;
+  Terms terms;
+
+ private:
+  static constexpr uint64_t kPooled = 11;
+
+  Life& begin(Process process, UnixTime time) {
+    const Range group = process.rank < 3 ? Range{0, 2} : Range{3, 5};
+    return records.lives.emplace_back(
+        Life{process,
+             {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
+              {.kind = Kind::kJoined, .time = time, .process = process, .group = group, .group_hosts = group}},
+             std::vector<Entry>{}});
+  }
+
+  void send(uint32_t sender, uint32_t receiver, uint64_t number, UnixTime time) {
+    Entry entry{.time = time,
+                .epoch = kFirstEpoch,
+                .number = number,
+                .bytes = 1000,
+                .digest = 77 + number,
+                .signalled = 5,
+                .pooled = kPooled,
+                .sender = sender,
+                .receiver = receiver,
+                .puts = 10,
+                .ordering = static_cast<Ordering>(number % 4)};
+    traffic(sender).push_back(entry);
+    entry.kind = Entry::Kind::kSeen;
+    entry.expected = 5;
+    traffic(receiver).push_back(entry);
+  }
+
+  void end_round(uint32_t rank, UnixTime time, uint64_t pool) {
+    traffic(rank).push_back(
+        {.time = time, .epoch = kFirstEpoch, .signalled = pool, .receiver = rank, .kind = Entry::Kind::kRound});
+  }
+};
+
+}  // namespace halyard::check

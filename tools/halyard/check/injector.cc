@@ -1,0 +1,127 @@
+#include "check/injector.h"
+
+#include <fmt/core.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/settings.h"
+#include "base/time.h"
+
+namespace halyard::check {
+namespace {
+
+void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
+
+}  // namespace
+
+std::filesystem::path fault_file(const std::filesystem::path& records, int host) {
+  return records / fmt::format("injected-by-{}.faults", host);
+}
+
+Injector::Injector(const Workload& workload, Block ranks, std::vector<Step> schedule)
+    : workload_(workload), schedule_(std::move(schedule)), faults_(fault_file(workload.records, workload.host)) {
+  std::erase_if(schedule_, [&](const Step& step) { return !ranks.holds(step.rank); });
+  for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
+    pages_.emplace(rank, StatusPage::path_of(workload.records, rank));
+  thread_ = start_thread("injector", [this] { run(); });
+}
+
+Injector::~Injector() {
+  const std::lock_guard lock(mutex_);
+  over_ = true;
+  ended_.notify_one();
+}
+
+LaunchHooks Injector::hooks() {
+  return {.on_start =
+              [this](Rank rank, pid_t pid) {
+                const std::lock_guard lock(mutex_);
+                children_[rank] = pid;
+              },
+          .on_exit =
+              [this](Rank rank, pid_t pid, int) {
+                const std::lock_guard lock(mutex_);
+                if (children_[rank] == pid) children_.erase(rank);
+              }};
+}
+
+void Injector::run() {
+  const std::optional<UnixTime> origin = await_origin();
+  if (!origin) return;
+  const UnixTime began = unix_now();
+  for (const Step& step : schedule_) {
+    if (*origin + step.at < began - 1) continue;  // this host is a replacement
+    if (!sleep_until(*origin + step.at)) break;
+    carry_out(step);
+  }
+  // Every call that may rightly take long has the start-up deadline.
+  const double patience = 1.5 * in_seconds(Settings::from_environment().startup_timeout);
+  if (sleep_until(*origin + workload_.seconds + patience)) end_hung_job();
+  while (!paused_.empty()) wake_first();
+}
+
+std::optional<UnixTime> Injector::await_origin() {
+  while (sleep_until(unix_now() + 0.02)) {
+    for (const auto& [rank, page] : pages_)
+      if (page->origin > 0) return page->origin;
+  }
+  return std::nullopt;
+}
+
+bool Injector::sleep_until(UnixTime time) {
+  for (;;) {
+    const bool wakes = !paused_.empty() && paused_.begin()->first < time;
+    const std::chrono::duration<double> span((wakes ? paused_.begin()->first : time) - unix_now());
+    if (std::unique_lock lock(mutex_); ended_.wait_for(lock, span, [&] { return over_; })) return false;
+    if (!wakes) return true;
+    wake_first();
+  }
+}
+
+// A step is left out if its rank is not at work just then, since the record could not say whom it hit.
+void Injector::carry_out(const Step& step) {
+  const StatusPage& page = pages_.at(step.rank);
+  const std::lock_guard lock(mutex_);
+  const auto child = children_.find(step.rank);
+  if (child == children_.end() || child->second != page->pid) return;
+  if (step.action == Step::Action::kOrder) {
+    page->order_until = unix_now() + step.seconds;
+    page->order = step.order;
+    return;
+  }
+
+  Fd process(static_cast<int>(syscall(SYS_pidfd_open, child->second, 0)));
+  if (!process) return;
+  const UnixTime at = unix_now();
+  Fault fault{.kind = step.action == Step::Action::kKill ? Fault::Kind::kKill : Fault::Kind::kPause,
+              .name = std::string(step.name),
+              .at = at,
+              .until = at + step.seconds,
+              .process = Process{step.rank, page->incarnation, workload_.host}};
+  send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
+  if (fault.kind == Fault::Kind::kKill)
+    faults_.append(fault);
+  else
+    paused_.emplace(at + step.seconds, Paused{std::move(process), std::move(fault)});
+}
+
+void Injector::wake_first() {
+  const auto first = paused_.extract(paused_.begin());
+  Paused& paused = first.mapped();
+  send_signal(paused.process, SIGCONT);
+  paused.fault.until = unix_now();
+  faults_.append(paused.fault);
+}
+
+void Injector::end_hung_job() {
+  std::map<Call, std::vector<int>> stuck;
+  for (const auto& [rank, page] : pages_) stuck[page->call].push_back(rank);
+  for (const auto& [call, ranks] : stuck)
+    fmt::print(stderr, "halyard: the job hangs; {} here, from rank {} on, are in the call '{}'\n", ranks.size(),
+               ranks.front(), name_of(call));
+  kill(getpid(), SIGTERM);
+}
+
+}  // namespace halyard::check

@@ -1,0 +1,23 @@
+#include "check/judge.h"
+
+#include <fmt/core.h>
+
+namespace halyard::check {
+
+Judgement judge(const Records& records, const Terms& terms) {
+  Judgement judgement;
+  if (records.lives.empty()) judgement.violations.push_back({"Records", "no process left a record"});
+  judge_data(records, judgement);
+  if (terms.faults_known) {
+    judge_answers(records, terms, judgement);
+    judge_failures(records, terms, judgement);
+  }
+  return judgement;
+}
+
+std::string describe(const Process& process) {
+  if (process.incarnation < 0) return fmt::format("rank {} (still starting, on host {})", process.rank, process.host);
+  return fmt::format("rank {} (incarnation {}, on host {})", process.rank, process.incarnation, process.host);
+}
+
+}  // namespace halyard::check

@@ -1,0 +1,55 @@
+// Holds records against the contract in docs/semantics.md. It knows the records and the promises, and nothing of how
+// the library or even the workers go about things.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "check/record.h"
+
+namespace halyard::check {
+
+struct Violation {
+  std::string promise;
+  std::string text;
+};
+
+// How the job answered one fault. Times count from the fault's start.
+struct Answer {
+  Fault fault;
+  int answered = 0;                  // processes that had to be told, and were
+  double slowest = 0;                // leaving out those that were computing or paused themselves
+  std::map<std::string, int> calls;  // which calls told them
+  std::optional<double> replaced;    // when the last replacement had joined
+  std::optional<double> running_again;
+};
+
+struct Judgement {
+  uint64_t puts = 0;    // that their receivers read
+  uint64_t strips = 0;  // those of exactly 64 KiB
+  uint64_t bytes = 0;
+  uint64_t matched_batches = 0;  // with both ends on record
+  std::vector<Violation> violations;
+  std::vector<std::string> false_failures;
+  std::vector<Answer> answers;
+};
+
+struct Terms {
+  // Without the faults there is no saying whether an answer was due, or true.
+  bool faults_known = true;
+  // How far clocks, and the faults' times, may be out. It never lengthens the 3 s.
+  double skew = 0;
+};
+
+// The records may be those of some hosts only, and may lack their traffic.
+Judgement judge(const Records& records, const Terms& terms);
+
+// Its parts, each in a file of that name.
+void judge_data(const Records& records, Judgement& judgement);
+void judge_answers(const Records& records, const Terms& terms, Judgement& judgement);
+void judge_failures(const Records& records, const Terms& terms, Judgement& judgement);
+
+std::string describe(const Process& process);
+
+}  // namespace halyard::check

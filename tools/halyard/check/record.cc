@@ -1,0 +1,167 @@
+#include "check/record.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <chrono>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/error.h"
+
+namespace halyard::check {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+NLOHMANN_JSON_SERIALIZE_ENUM(Event::Kind, {{Event::Kind::kStarted, "started"},
+                                           {Event::Kind::kJoined, "joined"},
+                                           {Event::Kind::kResumed, "resumed"},
+                                           {Event::Kind::kComputed, "computed"},
+                                           {Event::Kind::kTold, "told"},
+                                           {Event::Kind::kRecovering, "recovering"},
+                                           {Event::Kind::kFenced, "fenced"},
+                                           {Event::Kind::kEnded, "ended"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
+                                             {Event::Ending::kFinished, "finished"},
+                                             {Event::Ending::kOut, "out"},
+                                             {Event::Ending::kGaveUp, "gave up"},
+                                             {Event::Ending::kError, "error"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind,
+                             {{Fault::Kind::kKill, "kill"}, {Fault::Kind::kPause, "pause"}, {Fault::Kind::kCut, "cut"}})
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, group, group_hosts, epoch, call,
+                                                cause, message, passed, changed, ending, counters)
+
+namespace {
+
+std::string line_of(const Event& event) {
+  const json blank = Event{};
+  const json full = event;
+  json brief{{"kind", event.kind}};
+  for (const auto& [key, value] : full.items())
+    if (value != blank[key]) brief[key] = value;
+  return brief.dump(-1, ' ', false, json::error_handler_t::replace) + '\n';
+}
+
+std::string line_of(const Fault& fault) {
+  json line{{"kind", fault.kind}, {"name", fault.name}, {"at", fault.at}, {"until", fault.until}};
+  if (fault.process) line["process"] = *fault.process;  // the injector hits nothing larger
+  return line.dump() + '\n';
+}
+
+// People write these by hand, so nothing is guessed.
+Fault parse_fault(const json& line) {
+  Fault fault;
+  fault.kind = line.at("kind");
+  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause or cut");
+  fault.name = line.value("name", line["kind"].get<std::string>());
+  fault.at = line.at("at");
+  fault.until = fault.kind == Fault::Kind::kKill ? line.value("until", fault.at) : line.at("until").get<UnixTime>();
+  if (line.contains("process"))
+    fault.process = line["process"].get<Process>();
+  else
+    line.at("hosts").get_to(fault.hosts);
+  fault.others = line.value("others", fault.others);
+  fault.others_may_fail = line.value("others_may_fail", true);
+  std::ranges::sort(fault.hosts);
+  std::ranges::sort(fault.others);
+  return fault;
+}
+
+template <typename Parse>
+void for_each_line(const fs::path& path, Parse parse) {
+  std::ifstream file(path);
+  if (!file) fail_errno("read " + path.string());
+  std::string line;
+  for (int number = 1; std::getline(file, line); ++number) {
+    try {
+      if (!line.empty()) parse(line);
+    } catch (const std::exception& error) {
+      if (file.eof() && path.extension() == ".events") return;
+      fail(HALYARD_INVALID_ARGUMENT, "{}, line {}: {}", path.string(), number, error.what());
+    }
+  }
+}
+
+std::vector<Entry> load_traffic(const fs::path& path) {
+  std::vector<Entry> entries(fs::file_size(path) / sizeof(Entry));
+  std::ifstream file(path, std::ios::binary);
+  if (!file.read(reinterpret_cast<char*>(entries.data()), entries.size() * sizeof(Entry)))
+    fail_errno("read " + path.string());
+  return entries;
+}
+
+Life load_life(fs::path path) {
+  Life life;
+  for_each_line(path, [&](const std::string& line) {
+    const Event& event = life.events.emplace_back(json::parse(line).get<Event>());
+    if (event.kind == Event::Kind::kStarted || event.kind == Event::Kind::kJoined) life.process = event.process;
+  });
+  if (fs::exists(path.replace_extension(".traffic"))) life.traffic = load_traffic(path);
+  return life;
+}
+
+}  // namespace
+
+UnixTime unix_now() {
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+const Event* Life::first(Event::Kind kind, UnixTime from) const {
+  const auto found = std::ranges::find_if(events, [&](const Event& e) { return e.kind == kind && e.time >= from; });
+  return found == events.end() ? nullptr : &*found;
+}
+
+Records load_records(const std::vector<fs::path>& places) {
+  std::set<fs::path> files;
+  for (const fs::path& place : places) {
+    if (!fs::is_directory(place)) {
+      files.insert(fs::canonical(place));
+      continue;
+    }
+    for (const auto& entry : fs::recursive_directory_iterator(place)) files.insert(fs::canonical(entry));
+  }
+
+  Records records;
+  std::set<std::string> fault_lines;  // hosts keep copies of each other's
+  for (const fs::path& path : files) {
+    if (path.extension() == ".events") {
+      if (Life life = load_life(path); !life.events.empty()) records.lives.push_back(std::move(life));
+    } else if (path.extension() == ".faults") {
+      for_each_line(path, [&](const std::string& line) {
+        if (fault_lines.insert(line).second) records.faults.push_back(parse_fault(json::parse(line)));
+      });
+    }
+  }
+  std::ranges::sort(records.faults, {}, &Fault::at);
+  return records;
+}
+
+Log::Log(const fs::path& path)
+    : file_(Fd::checked(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), "create a record")) {}
+
+void Log::append(const Entry& entry) { write(bytes_of(entry)); }
+
+void Log::append(const Event& event) {
+  const std::string line = line_of(event);
+  write(std::as_bytes(std::span(line)));
+}
+
+void Log::append(const Fault& fault) {
+  const std::string line = line_of(fault);
+  write(std::as_bytes(std::span(line)));
+}
+
+void Log::write(ByteView item) {
+  while (!item.empty()) {
+    const ssize_t written = ::write(file_.get(), item.data(), item.size());
+    if (written < 0) fail_errno("append to a record");
+    item = item.subspan(written);
+  }
+}
+
+}  // namespace halyard::check

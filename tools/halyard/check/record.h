@@ -1,0 +1,154 @@
+// What a checked run leaves on disk. The workers and the injector write it, and the judge reads nothing else.
+//
+// Each process appends to two files with one write() for each item, so being killed loses nothing:
+//   RANK-START.events    a few JSON lines: its life, and every failure that it was told of
+//   RANK-START.traffic   fixed-size entries: what it issued and what it saw
+// Faults are JSON lines in any file named *.faults.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json_fwd.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/handles.h"
+
+namespace halyard::check {
+
+// Seconds since 1970: the one clock that separate machines share.
+using UnixTime = double;
+UnixTime unix_now();
+
+// How a batch of puts is ordered, and so which promise a wrong byte in it breaks.
+enum class Ordering : uint8_t {
+  kSignalled,  // each put has a signal word of its own
+  kCounted,    // every put adds to one word
+  kFenced,     // decoys, a fence, the data, a fence, a flag
+  kRelayed,    // puts to a third rank, a quiet, a flag; the receiver then gets them from there
+};
+
+struct Entry {
+  enum class Kind : uint8_t {
+    kIssued,   // a batch that this process is about to send
+    kSeen,     // a batch as this process read it
+    kFetched,  // a fetching atomic added `pooled` to a word that only this channel uses, and found `signalled` there
+    kRound,    // after a round: the pool held `signalled`, and `stale` counts writes by processes that were out
+  };
+
+  UnixTime time = 0;
+  uint64_t epoch = 0;  // names the stretch between two recoveries of one group
+  uint64_t number = 0;
+  uint64_t bytes = 0;
+  uint64_t digest = 0;
+  uint64_t signalled = 0;  // the sum of the batch's signal updates, or of its signal words
+  uint64_t expected = 0;   // seen only: what that sum should be
+  uint64_t pooled = 0;     // what the batch adds to the pool, a word that all of the receiver's senders share
+  uint32_t sender = 0;
+  uint32_t receiver = 0;
+  uint32_t wrong = 0;  // seen only: bytes that differ from the batch's pattern
+  uint32_t stale = 0;  // seen only: bytes written into the batch before, after that had been read and wiped
+  uint32_t puts = 0;
+  Kind kind = Kind::kIssued;
+  Ordering ordering = Ordering::kSignalled;
+  uint16_t strips = 0;  // how many of the puts are of 64 KiB
+};
+static_assert(sizeof(Entry) == 88);
+
+// One incarnation of a rank, and where it ran.
+struct Process {
+  int rank = -1;
+  int64_t incarnation = -1;  // unknown until it has joined
+  int host = -1;
+
+  auto operator<=>(const Process&) const = default;
+};
+
+// The ranks of a group are consecutive, and so are their hosts.
+struct Range {
+  int first = 0;
+  int last = -1;
+
+  bool contains(int index) const { return first <= index && index <= last; }
+  int size() const { return last - first + 1; }
+};
+
+struct Event {
+  enum class Kind {
+    kStarted,     // `process`, which is this one
+    kJoined,      // `process`, `group`, `group_hosts`
+    kResumed,     // the group is running, in `epoch`
+    kComputed,    // it made no call from `began` on; `passed` lists the call after that, if it succeeded
+    kTold,        // `call` returned peer-failed with `process`, `cause` and `message`
+    kRecovering,  // it is entering recover
+    kFenced,      // since being told of `process`, has its memory `changed`, and which calls to it have `passed`?
+    kEnded,       // `ending`, `message`, and some of the library's `counters`
+  };
+  enum class Ending { kNone, kFinished, kOut, kGaveUp, kError };
+
+  Kind kind = Kind::kStarted;
+  UnixTime time = 0;
+  UnixTime began = 0;
+  Process process;
+  Range group;
+  Range group_hosts;
+  uint64_t epoch = 0;
+  std::string call;
+  std::string cause;
+  std::string message;
+  std::vector<std::string> passed;
+  bool changed = false;
+  Ending ending = Ending::kNone;
+  std::vector<std::pair<std::string, uint64_t>> counters;
+};
+
+// The cause in a kTold event that names no failure: the rank only waits for this one to recover too.
+inline constexpr std::string_view kRecoveringCause = "recovering";
+
+struct Fault {
+  enum class Kind { kKill, kPause, kCut };
+
+  Kind kind = Kind::kKill;
+  std::string name;  // what the report counts it as
+  UnixTime at = 0;
+  UnixTime until = 0;
+  std::optional<Process> process;  // it hit one process...
+  std::vector<int> hosts;          // ...or these whole hosts
+  std::vector<int> others;         // if not empty, a cut parts `hosts` from these only
+  bool others_may_fail = true;     // false if `hosts` alone are to blame
+};
+
+// Everything that one process recorded.
+struct Life {
+  Process process;
+  std::vector<Event> events;
+  std::optional<std::vector<Entry>> traffic;  // unless that file was not gathered
+
+  const Event* first(Event::Kind kind, UnixTime from = 0) const;
+};
+
+struct Records {
+  std::vector<Life> lives;
+  std::vector<Fault> faults;
+};
+
+// Reads every record under these files and folders. An item that was cut short by a crash is left out.
+Records load_records(const std::vector<std::filesystem::path>& places);
+
+// A file that is only appended to.
+class Log {
+ public:
+  explicit Log(const std::filesystem::path& path);
+
+  void append(const Entry& entry);
+  void append(const Event& event);
+  void append(const Fault& fault);
+
+ private:
+  void write(ByteView item);
+
+  Fd file_;
+};
+
+}  // namespace halyard::check

@@ -1,0 +1,102 @@
+#include "check/schedule.h"
+
+#include <algorithm>
+
+#include "check/batch.h"
+
+namespace halyard::check {
+namespace {
+
+using enum Step::Action;
+
+struct Script {
+  std::string_view name;
+  double seconds;   // until the job should be calm again
+  int least_ranks;  // the rest must still be a majority
+  bool by_default;
+  // Ranks 0, 1 and 2 stand for three members of one group, of which 1 comes just before 0.
+  std::vector<Step> steps;
+};
+
+const std::vector<Script>& scripts() {
+  static const std::vector<Script> table = {
+      {"kill", 1, 1, true, {{0, kKill, 0}}},
+      {"pause-1.5s", 2.5, 1, true, {{0, kPause, 0, 1.5}}},
+      {"pause-2.2s", 3.5, 3, true, {{0, kPause, 0, 2.2}}},
+      {"pause-10s", 10.5, 3, true, {{0, kPause, 0, 10}}},
+      {"pause-mid-copy", 4.5, 3, true, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 3.5}}},
+      {"pause-full-window", 4.5, 3, true, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
+      // A rank that computes holds the recovery open, so the second fault surely falls inside it.
+      {"kill-in-recovery",
+       2.5,
+       3,
+       true,
+       {{0, kOrder, 2, 1.5, Order::kCompute}, {0.3, kKill, 0, 0, Order::kNone, "kill"}, {0.8, kKill, 1}}},
+      {"pause-in-recovery",
+       5,
+       5,
+       true,
+       {{0, kOrder, 2, 4, Order::kCompute}, {0.3, kKill, 0, 0, Order::kNone, "kill"}, {0.8, kPause, 1, 3.5}}},
+      {"quick-restart", 4.5, 2, true, {{0, kOrder, 1, 3.6, Order::kCompute}, {0.3, kKill, 0}}},
+      {"compute-60s", 61, 1, false, {{0, kOrder, 0, 60, Order::kCompute}}},
+  };
+  return table;
+}
+
+int cast_size(const Script& script) { return std::ranges::max(script.steps, {}, &Step::rank).rank + 1; }
+
+void stage(const Script& script, double at, Range group, Dice& dice, std::vector<Step>& schedule) {
+  const int size = group.size();
+  const auto victim = static_cast<int>(dice.below(size));
+  const int third = size < 3 ? 0 : victim + static_cast<int>(dice.between(1, size - 2));
+  const int cast[] = {victim, victim + size - 1, third};
+  for (Step step : script.steps) {
+    step.at += at;
+    step.rank = group.first + cast[step.rank] % size;
+    if (step.name.empty()) step.name = script.name;
+    schedule.push_back(step);
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> fault_kinds() {
+  std::vector<std::string> names;
+  for (const Script& script : scripts()) names.emplace_back(script.name);
+  return names;
+}
+
+std::vector<std::string> default_fault_kinds() {
+  std::vector<std::string> names;
+  for (const Script& script : scripts())
+    if (script.by_default) names.emplace_back(script.name);
+  return names;
+}
+
+std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<const std::string> kinds) {
+  constexpr double kCalm = 0.5;  // at either end of the run
+  std::vector<const Script*> deck;
+  for (const Script& script : scripts()) {
+    const bool possible = ranks >= script.least_ranks && ranks / workload.groups >= cast_size(script);
+    if (possible) deck.insert(deck.end(), std::ranges::count(kinds, script.name), &script);
+  }
+
+  Dice dice{workload.seed};
+  std::vector<Step> schedule;
+  double at = kCalm;
+  for (bool dealt = true; dealt;) {
+    dealt = false;
+    for (size_t left = deck.size(); left > 0; --left) {
+      std::swap(deck[left - 1], deck[dice.below(left)]);
+      const Script& script = *deck[left - 1];
+      const double start = at + 0.2 * dice.fraction();
+      if (start + script.seconds + kCalm > workload.seconds) continue;
+      stage(script, start, workload.group_of(static_cast<int>(dice.below(ranks)), ranks), dice, schedule);
+      at = start + script.seconds;
+      dealt = true;
+    }
+  }
+  return schedule;
+}
+
+}  // namespace halyard::check

@@ -1,0 +1,33 @@
+// The faults that `halyard check` injects by itself. Every host draws the same schedule from the seed, and carries out
+// the steps that concern its own ranks.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "check/status_page.h"
+#include "check/workload.h"
+
+namespace halyard::check {
+
+struct Step {
+  enum class Action { kOrder, kKill, kPause };
+
+  double at = 0;  // seconds after the job's origin
+  Action action = Action::kOrder;
+  int rank = 0;
+  double seconds = 0;  // how long the order or the pause lasts
+  Order order = Order::kNone;
+  std::string_view name;  // what the fault is counted as
+};
+
+// The names that --faults takes, and those that it means by default.
+std::vector<std::string> fault_kinds();
+std::vector<std::string> default_fault_kinds();
+
+// Deals `kinds` like cards, again and again, for as long as one fits in the run. Sorted by time.
+std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<const std::string> kinds);
+
+}  // namespace halyard::check

@@ -1,0 +1,45 @@
+// A worker's pen. Every library call goes through it, so that no failure goes unrecorded.
+#pragma once
+
+#include <stdexcept>
+
+#include "check/record.h"
+#include "check/status_page.h"
+#include "halyard.h"
+
+namespace halyard::check {
+
+// Thrown once it has been recorded.
+struct PeerFailed {
+  Process named;
+  halyard_cause cause;
+};
+
+class Witness {
+ public:
+  Witness(const std::filesystem::path& records, int rank);
+
+  void note(Event event);
+  void note(Entry entry);
+  const StatusPage& page() const { return page_; }
+
+  // Runs `body`, which makes one library call. Throws PeerFailed, or std::runtime_error for any other failure.
+  template <typename Body>
+  void call(Call call, Body body) {
+    page_->call.store(call, std::memory_order_relaxed);
+    const halyard_status status = body();
+    page_->call.store(Call::none, std::memory_order_relaxed);
+    if (status != HALYARD_OK) report(call);
+  }
+
+ private:
+  Witness(const std::filesystem::path& stem, const std::filesystem::path& page);
+
+  [[noreturn]] void report(Call call);
+
+  Log events_;
+  Log traffic_;
+  StatusPage page_;
+};
+
+}  // namespace halyard::check

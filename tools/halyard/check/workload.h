@@ -1,0 +1,37 @@
+// What the workers of a checked run are to do. Every host must be given the same, but for `records` and `host`.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "check/record.h"
+
+namespace halyard::check {
+
+struct Workload {
+  uint64_t seed = 1;
+  double seconds = 30;
+  int groups = 1;
+  double rate = 200;              // batches a second from each rank; 0 for as many as it can
+  double round = 0.5;             // seconds between two of a group's collective calls
+  size_t batch_bytes = 4 * kMiB;  // the most that one batch, and so one put, may carry
+  bool recover = true;
+  bool share_faults = false;  // at the end, tell every host what the others' injectors did
+  std::filesystem::path records;
+  int host = 0;
+
+  Range group_of(int rank, int ranks) const {
+    const auto first = [&](int64_t group) { return static_cast<int>(group * ranks / groups); };
+    const int64_t group = ((rank + 1LL) * groups - 1) / ranks;
+    return {first(group), first(group + 1) - 1};
+  }
+
+  // The run ends early once this file exists on any of a group's hosts.
+  std::filesystem::path stop_file() const { return records / "stop"; }
+};
+
+// The body of each rank. Returns its exit status.
+int run_worker(const Workload& workload, int rank);
+
+}  // namespace halyard::check
