@@ -36,6 +36,9 @@ HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 HALYARD_API halyard_status halyard_halo_wait(halyard_halo halo);
 /* The strip that the latest wait received along `edge`. It may be read until the next start. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
+/* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
+ * not cover them. */
+HALYARD_API halyard_status halyard_halo_quiet(halyard_halo halo);
 
 /* Proposes a place on a 3-D grid for each member, such that neighbours share a host where they can. Zeros in `shape`
  * are filled in. members[x + shape[0] * (y + shape[1] * z)] is set to the member at (x, y, z), and has room for the

@@ -42,6 +42,10 @@ halyard_status halyard_halo_wait(halyard_halo halo) {
   return guarded([&] { object(halo).wait(); });
 }
 
+halyard_status halyard_halo_quiet(halyard_halo halo) {
+  return guarded([&] { object(halo).quiet(); });
+}
+
 halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip) {
   return guarded([&] { required(strip, "strip") = object(halo).inbox(edge); });
 }

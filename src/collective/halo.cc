@@ -149,6 +149,11 @@ void Halo::wait() {
   ++step_;
 }
 
+void Halo::quiet() {
+  const Group::Use use(group_);
+  group_.agent().quiet(group_.context());
+}
+
 const std::byte* Halo::inbox(size_t edge) const {
   if (started_ || step_ == 0) refuse("an inbox may be read only from halyard_halo_wait until the next start");
   return boxes(edge).in[(step_ - 1) % 2];

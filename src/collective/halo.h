@@ -25,6 +25,7 @@ class Halo {
   std::byte* outbox(size_t edge) const;
   void start();
   void wait();
+  void quiet();
   const std::byte* inbox(size_t edge) const;
 
  private:
