@@ -1,0 +1,108 @@
+#include "bench/exchange.h"
+
+#include <algorithm>
+
+#include "bench/strip.h"
+#include "bench/worker.h"
+
+namespace halyard::bench {
+namespace {
+
+// The last word of a strip carries the step at which its sender will stop. That way a timed run ends everywhere at
+// once, and no collective call disturbs what is being measured.
+constexpr size_t kTrailer = sizeof(uint64_t);
+
+void shuffle(std::span<int> members, uint64_t seed) {
+  for (size_t left = members.size(); left > 1; --left) std::swap(members[left - 1], members[mix(seed, left) % left]);
+}
+
+}  // namespace
+
+Exchange::Exchange(const HaloOptions& options) : options_(options), rank_(my_rank()), shape_(options.grid) {
+  std::vector<int> members(job_size());
+  must(halyard_grid_propose(HALYARD_WORLD, shape_.data(), members.data()));
+  if (options.shuffle) shuffle(members, options.seed);
+
+  const int place = std::ranges::find(members, rank_) - members.begin();
+  const std::array<int, 3> strides{1, shape_[0], shape_[0] * shape_[1]};
+  for (int edge = 0; edge < kEdges; ++edge) {
+    const int side = shape_[edge / 2], stride = strides[edge / 2], here = place / stride % side;
+    const int there = (here + (edge % 2 ? 1 : side - 1)) % side;
+    const int neighbour = members[place + (there - here) * stride];
+    edges_[edge] = {neighbour, edge, edge ^ 1, strip_bytes(rank_, edge), strip_bytes(neighbour, edge ^ 1)};
+  }
+  must(halyard_halo_create(HALYARD_WORLD, edges_.data(), edges_.size(), &halo_));
+}
+
+void Exchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
+  epoch_ = epoch;
+  step_ = first;
+  end_ = end;
+}
+
+Duration Exchange::step() {
+  for (int edge = 0; edge < kEdges; ++edge) write_strip(edge);
+
+  Time began = now();
+  must(halyard_halo_start(halo_));
+  if (options_.compute > Duration::zero()) {
+    const Time started = now();
+    compute_for(compute_time());
+    began += now() - started;
+  }
+  must(halyard_halo_wait(halo_));
+  if (options_.quiet) must(halyard_halo_quiet(halo_));
+  const Duration took = now() - began;
+
+  for (int edge = 0; edge < kEdges; ++edge) check_strip(edge);
+  ++step_;
+  return took;
+}
+
+int Exchange::edges_leaving_host() const {
+  return std::ranges::count_if(edges_, [&](const auto& edge) { return host_of(edge.member) != host_of(rank_); });
+}
+
+size_t Exchange::strip_bytes(int sender, int edge) const {
+  if (!options_.uneven) return options_.bytes;
+  return std::max(kTrailer, options_.bytes / 2 + mix(options_.seed, sender, edge) % options_.bytes) | 1;
+}
+
+Duration Exchange::compute_time() const {
+  if (!options_.uneven) return options_.compute;
+  return Duration(mix(options_.seed, step_, rank_) % (2 * options_.compute.count()));
+}
+
+void Exchange::write_strip(int edge) {
+  void* outbox = nullptr;
+  must(halyard_halo_outbox(halo_, edge, &outbox));
+  const std::span body(static_cast<std::byte*>(outbox), edges_[edge].send_bytes - kTrailer);
+  const uint64_t seed = mix(epoch_, step_, rank_ * kEdges + edge);
+  (options_.stamp ? stamp : fill)(body, seed);
+  store_word(body.data() + body.size(), seed ^ end_);
+}
+
+void Exchange::check_strip(int edge) {
+  const void* inbox = nullptr;
+  must(halyard_halo_inbox(halo_, edge, &inbox));
+  const std::span body(static_cast<const std::byte*>(inbox), edges_[edge].receive_bytes - kTrailer);
+  const uint64_t seed = mix(epoch_, step_, edges_[edge].member * kEdges + (edge ^ 1));
+  uint64_t wrong = (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);
+
+  const uint64_t their_end = seed ^ load_word(body.data() + body.size());
+  if (their_end != end_) {
+    const bool possible = their_end == kNoEnd || (their_end > step_ && their_end <= step_ + diameter());
+    if (possible && options_.seconds > 0)
+      end_ = std::min(end_, their_end);
+    else
+      wrong += kTrailer;
+  }
+
+  // Said at once, since this rank may not live to the end.
+  if (wrong && !wrong_bytes_)
+    say(fmt::format("{} rank {} read {} wrong bytes from rank {} at step {}", kWrongMark, rank_, wrong,
+                    edges_[edge].member, step_));
+  wrong_bytes_ += wrong;
+}
+
+}  // namespace halyard::bench

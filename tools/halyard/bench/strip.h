@@ -1,0 +1,35 @@
+// What the benchmarks send: bytes that do not compress, and that the receiver can check from a seed alone.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+
+namespace halyard::bench {
+
+// A well-stirred function of its arguments, the same on every rank.
+constexpr uint64_t mix(uint64_t x) {
+  x = (x + 0x9e3779b97f4a7c15) * 0xd6e8feb86659fd93;
+  x = (x ^ x >> 32) * 0xd6e8feb86659fd93;
+  return x ^ x >> 32;
+}
+constexpr uint64_t mix(uint64_t first, uint64_t second, auto... rest) { return mix(mix(first) ^ second, rest...); }
+
+// A strip may start at any address.
+inline void store_word(std::byte* at, uint64_t word) { std::memcpy(at, &word, sizeof word); }
+inline uint64_t load_word(const std::byte* at) {
+  uint64_t word = 0;
+  std::memcpy(&word, at, sizeof word);
+  return word;
+}
+
+void fill(std::span<std::byte> strip, uint64_t seed);
+// How many bytes differ from what `fill` writes.
+uint64_t count_wrong(std::span<const std::byte> strip, uint64_t seed);
+
+// The same for one word in each 4 KiB, which leaves only the cost of moving the strip.
+void stamp(std::span<std::byte> strip, uint64_t seed);
+uint64_t count_wrong_stamps(std::span<const std::byte> strip, uint64_t seed);
+
+}  // namespace halyard::bench
