@@ -1,0 +1,88 @@
+// One direction of a simulated path.
+#pragma once
+
+#include <map>
+
+#include "base/receipt.h"
+#include "link/dice.h"
+#include "wire/frame.h"
+
+namespace halyard::sim {
+
+struct Nature {
+  Duration latency = 20us;
+  size_t capacity = 1 * kMiB;  // with more than this unread, the path has a backlog
+  // A path with any of these is unreliable, as an impaired one is.
+  Duration jitter{};
+  double drop = 0;
+  double duplicate = 0;
+
+  bool reliable() const { return jitter == Duration::zero() && drop == 0 && duplicate == 0; }
+};
+
+class Pipe {
+ public:
+  Nature nature;
+  Time stalled_until{};  // kNever for a black hole
+
+  void send(const Header& header, ByteView payload, Time now, Dice& dice) {
+    for (int copies = dice.chance(nature.duplicate) ? 2 : 1; copies > 0; --copies) {
+      if (dice.chance(nature.drop)) continue;
+      Bytes frame;
+      frame.reserve(sizeof header + payload.size());
+      for (const ByteView part : {bytes_of(header), payload}) frame.insert(frame.end(), part.begin(), part.end());
+      unread_ += frame.size();
+      travelling_.emplace(now + nature.latency + dice.up_to(nature.jitter), std::move(frame));
+    }
+  }
+
+  // When there will next be something to read.
+  Time due() const {
+    if (unread_ == 0) return kNever;
+    return std::max(stalled_until, offset_ < front_.size() ? Time() : travelling_.begin()->first);
+  }
+
+  // Up to `most` bytes of what has arrived, whatever frames they belong to.
+  Bytes read(size_t most, Time now) {
+    Bytes bytes;
+    while (bytes.size() < most && due() <= now) {
+      if (offset_ == front_.size()) {
+        front_ = std::move(travelling_.extract(travelling_.begin()).mapped());
+        offset_ = 0;
+      }
+      const size_t count = std::min(most - bytes.size(), front_.size() - offset_);
+      bytes.insert(bytes.end(), front_.begin() + offset_, front_.begin() + offset_ + count);
+      offset_ += count;
+      unread_ -= count;
+      progress_ += count;
+    }
+    return bytes;
+  }
+
+  // Frames that have not begun to be read are lost.
+  void lose_frames() {
+    travelling_.clear();
+    unread_ = front_.size() - offset_;
+  }
+
+  size_t unread() const { return unread_; }
+  bool blocked() const { return unread_ > nature.capacity; }
+
+  Receipt receipt(Time now) const {
+    const bool in_flight =
+        unread_ != 0 && (now < stalled_until || (!travelling_.empty() && now < travelling_.rbegin()->first));
+    return {.delivered = !in_flight && !blocked(),
+            .in_flight = in_flight,
+            .progress = progress_,
+            .round_trip = 2 * nature.latency};
+  }
+
+ private:
+  std::multimap<Time, Bytes> travelling_;
+  Bytes front_;
+  size_t offset_ = 0;
+  size_t unread_ = 0;
+  uint64_t progress_ = 0;
+};
+
+}  // namespace halyard::sim

@@ -1,0 +1,130 @@
+#include "link/simulation.h"
+
+#include "link/program.h"
+
+namespace halyard::sim {
+namespace {
+
+constexpr Duration kDialPeriod = 20ms;
+constexpr Duration kTimeToFinish = 120s;
+
+class Simulation {
+ public:
+  explicit Simulation(uint64_t seed) : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}} {
+    world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
+    world_.landing_chance = dice_.one_of({0.0, 0.5, 1.0});
+    for (size_t paths = dice_.below(4); paths > 0; --paths) dial();
+  }
+
+  void run(Tally& tally) {
+    const Duration between_faults = dice_.one_of<Duration>({100us, 2ms, 30ms});
+    for (size_t faults = dice_.one_of({0, 3, 20, 100}); faults > 0 && !finished(); --faults) {
+      run_until(world_.now + dice_.up_to(between_faults));
+      strike();
+    }
+    calm();
+    run_until(world_.now + kTimeToFinish);
+    if (!finished()) throw Violation("Progress: the programs did not finish, although the faults had stopped");
+
+    // Whatever is still held up in a path now arrives, long after its buffer was last used.
+    for_each_pipe([](Pipe& pipe) { pipe.stalled_until = {}; });
+    world_.run_for(2s);
+    world_.judge.check_untouched();
+    for (const int side : {0, 1}) add_to(tally, world_.side(side).counters());
+  }
+
+ private:
+  // Most runs cross the point where sequence numbers wrap, or change sign.
+  static Sequence first_sequence(uint64_t seed) {
+    Dice dice(~seed);
+    const auto edge = dice.one_of<Sequence>({0, 0, Sequence{1} << 63, Sequence{1} << 32});
+    return edge - dice.below(dice.one_of({1, 10, 200}));
+  }
+
+  static void add_to(Tally& tally, const Counters& counters) {
+    tally.fragments += counters.fragments_received.get();
+    tally.retransmits += counters.retransmits.get();
+    tally.hedges += counters.hedges.get();
+    tally.duplicates += counters.duplicates.get();
+    tally.parked += counters.parked.get();
+  }
+
+  template <typename Visit>
+  void for_each_pipe(const Visit& visit) {
+    for (PathId path = 0; path < kMaxPaths; ++path)
+      for (const int from : {0, 1})
+        if (world_.exists(path)) visit(world_.pipe(path, from));
+  }
+
+  bool finished() { return programs_[0].finished() && programs_[1].finished(); }
+
+  void run_until(Time end) {
+    Time wake = kNever;
+    const auto next_wake = [&] { return std::min(programs_[0].due(), programs_[1].due()); };
+    const auto advance = [&] {
+      for (Program& program : programs_) program.advance();
+      return finished() || next_wake() < wake;
+    };
+    while (advance(), !finished() && world_.now < end) {
+      if (dial_at_ <= world_.now) {
+        if (wants_path(0) || wants_path(1)) dial();
+        dial_at_ = world_.now + kDialPeriod;
+      }
+      wake = std::min({end, dial_at_, next_wake()});
+      world_.run(advance, wake);
+    }
+  }
+
+  // The agent's rule: it dials only when its link has something in flight, and no path that works.
+  bool wants_path(int side) {
+    const Link& link = world_.side(side).link();
+    return link.in_flight() && link.recovery().all_stuck(world_.now - 2 * kDialPeriod);
+  }
+
+  void dial() {
+    Nature nature{.latency = dice_.one_of<Duration>({2us, 50us, 2ms}),
+                  .capacity = dice_.one_of<size_t>({2 * kKiB, 100 * kKiB, 8 * kMiB})};
+    if (impaired_) {
+      nature.jitter = dice_.one_of<Duration>({1ns, 100us, 5ms});
+      nature.drop = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
+      nature.duplicate = dice_.one_of({0.0, 0.01, 0.3});
+    }
+    world_.open(nature, dice_.below(100));
+  }
+
+  void strike() {
+    const int side = static_cast<int>(dice_.below(2));
+    const Duration span = dice_.up_to(dice_.one_of<Duration>({200us, 20ms, 500ms}));
+    if (dice_.chance(0.15)) return dial();
+    if (dice_.chance(0.1)) return void(world_.side(side).paused_until = world_.now + span);
+    if (dice_.chance(0.1)) return void(world_.side(side).mailbox_full ^= true);
+
+    PathId path = dice_.below(kMaxPaths);
+    for (int tries = 0; tries < 8 && !world_.exists(path); ++tries) path = dice_.below(kMaxPaths);
+    if (!world_.exists(path)) return;
+    if (dice_.chance(0.3)) return world_.reset(path, side, span);
+    const Time until = dice_.chance(0.25) ? kNever : world_.now + span;
+    world_.pipe(path, side).stalled_until = until;
+    if (dice_.chance(0.5)) world_.pipe(path, 1 - side).stalled_until = until;
+  }
+
+  // Black holes stay: the links must find their way round them.
+  void calm() {
+    calm_ = true;
+    for_each_pipe([](Pipe& pipe) { pipe.nature.drop = 0; });
+    for (const int side : {0, 1}) world_.side(side).mailbox_full = false;
+  }
+
+  World world_;
+  Dice& dice_ = world_.dice;
+  std::array<Program, 2> programs_;
+  bool impaired_ = dice_.chance(0.6);
+  bool calm_ = false;
+  Time dial_at_{};
+};
+
+}  // namespace
+
+void simulate(uint64_t seed, Tally& tally) { Simulation(seed).run(tally); }
+
+}  // namespace halyard::sim

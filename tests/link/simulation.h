@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace halyard::sim {
+
+// What a run has been through, so that a test can tell that the faults do bite.
+struct Tally {
+  uint64_t fragments = 0;
+  uint64_t retransmits = 0;
+  uint64_t hedges = 0;
+  uint64_t duplicates = 0;
+  uint64_t parked = 0;
+};
+
+// Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.
+// Throws a Violation.
+void simulate(uint64_t seed, Tally& tally);
+
+}  // namespace halyard::sim

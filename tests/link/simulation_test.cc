@@ -1,0 +1,53 @@
+// SEEDS=FIRST-LAST runs those seeds instead of the usual few. SEEDS=N replays one.
+#include "link/simulation.h"
+
+#include <gtest/gtest.h>
+
+#include <cinttypes>
+
+#include "link/judge.h"
+
+namespace halyard::sim {
+namespace {
+
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr uint64_t kUsualSeeds = 150;
+#else
+constexpr uint64_t kUsualSeeds = 1500;
+#endif
+
+TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) {
+  uint64_t first = 1;
+  uint64_t last = kUsualSeeds;
+  const char* chosen = getenv("SEEDS");
+  if (chosen && sscanf(chosen, "%" SCNu64 "-%" SCNu64, &first, &last) == 1) last = first;
+
+  Tally tally;
+  uint64_t failures = 0;
+  for (uint64_t seed = first; seed <= last; ++seed) {
+    try {
+      simulate(seed, tally);
+    } catch (const Violation& violation) {
+      if (++failures <= 10) ADD_FAILURE() << "SEEDS=" << seed << ": " << violation.what();
+    }
+  }
+  std::cout << failures << " of " << last - first + 1 << " seeds failed; " << tally.fragments << " fragments, "
+            << tally.retransmits << " retransmits, " << tally.hedges << " hedges, " << tally.duplicates
+            << " duplicates, " << tally.parked << " parked\n";
+  if (chosen) return;
+  for (const uint64_t count : {tally.retransmits, tally.hedges, tally.duplicates, tally.parked}) EXPECT_GT(count, 0U);
+}
+
+TEST(Simulation, ReplaysFromItsSeed) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Tally once;
+    Tally again;
+    simulate(seed, once);
+    simulate(seed, again);
+    EXPECT_EQ(std::tie(once.fragments, once.retransmits, once.duplicates, once.parked),
+              std::tie(again.fragments, again.retransmits, again.duplicates, again.parked));
+  }
+}
+
+}  // namespace
+}  // namespace halyard::sim

@@ -1,0 +1,164 @@
+#include "link/world.h"
+
+namespace halyard::sim {
+namespace {
+
+// The window's worth, once more for duplicates, and as much again for copies and acknowledgements.
+constexpr size_t kMaxBacklog = 4 * kWindowBytes;
+constexpr Duration kTimeOfAStep = 1us;
+
+}  // namespace
+
+Process::Process(World& world, int side, Sequence first)
+    : world_(world), side_(side), link_(*this, *this, commons_, first) {}
+
+Record& Process::issue(StreamId stream, Epoch epoch, const Intent& intent, Record* after) {
+  Record& record = world_.judge.add(intent);
+  record.from = side_;
+  record.stream = stream;
+  record.epoch = epoch;
+  record.after = after;
+  record.ticket = link_.issue(stream, world_.judge.prepare(record), world_.now);
+  incomplete_[stream].push_back(&record);
+  return record;
+}
+
+bool Process::admitted(Record& record) {
+  if (!link_.outbox().admitted(record.stream, record.ticket)) return false;
+  if (!record.blocking) return true;
+  copied_bytes_ += record.source.size();
+  if (copied_bytes_ > world_.side(1 - side_).counters().bytes_received.get() + kWindowBytes)
+    throw Violation("Memory: the link holds copies of more than a window");
+  Judge::release_source(record);
+  return true;
+}
+
+bool Process::answered(Record& record) {
+  if (!link_.outbox().answered(record.stream, record.ticket)) return false;
+  world_.judge.complete(record);
+  return true;
+}
+
+Ticket Process::begin_quiet(StreamId stream) {
+  link_.hurry(stream, world_.now);
+  service();
+  return link_.outbox().next_ticket();
+}
+
+bool Process::settled(StreamId stream, Ticket end) {
+  if (!link_.outbox().settled(stream, end)) return false;
+  for (auto& records = incomplete_[stream]; !records.empty() && records.front()->ticket < end; records.pop_front())
+    world_.judge.complete(*records.front());
+  return true;
+}
+
+void Process::read(PathId path, size_t most, bool landing) {
+  const Bytes arrived = world_.pipe(path, 1 - side_).read(most, world_.now);
+  ByteView rest = arrived;
+  try {
+    if (const ByteSpan place = landing ? link_.landing(path, rest.size()) : ByteSpan(); !place.empty()) {
+      if (place.size() > std::min(rest.size(), link_.payload_to_come(path))) throw Violation("a landing is too long");
+      world_.judge.store(place.data(), rest.first(place.size()));
+      link_.on_landed(path, place.size());
+      rest = rest.subspan(place.size());
+    }
+    link_.on_bytes(path, rest, world_.now);
+  } catch (const MalformedFrame& frame) {
+    throw Violation(std::string("a frame from a correct peer ") + frame.what);
+  }
+}
+
+void Process::service() { link_.service(world_.now); }
+
+bool Process::ready(PathId path) const { return !world_.pipe(path, side_).blocked(); }
+
+void Process::send(PathId path, const Header& header, ByteView payload) {
+  if (!link_.paths().up(path)) throw Violation("a frame was given to a path that is down");
+  Pipe& pipe = world_.pipe(path, side_);
+  pipe.send(header, payload, world_.now, world_.dice);
+  if (pipe.unread() > kMaxBacklog) throw Violation("Memory: a path's backlog keeps growing");
+}
+
+Receipt Process::receipt(PathId path) {
+  // TCP learns what has arrived from its own acknowledgements, which need the other direction.
+  if (world_.now < world_.pipe(path, 1 - side_).stalled_until) return {.in_flight = true};
+  return world_.pipe(path, side_).receipt(world_.now);
+}
+
+std::byte* Process::locate(uint64_t address, uint64_t bytes) { return world_.judge.locate(address, bytes); }
+void Process::store(std::byte* to, ByteView from) { world_.judge.store(to, from); }
+uint64_t Process::update(std::byte* word, const Header& header) { return world_.judge.update(word, header); }
+void Process::deliver(uint64_t tag, ByteView body) { world_.judge.deliver(tag, body); }
+
+PathId World::open(const Nature& nature, uint32_t order) {
+  const PathId path = (std::find(wires_.begin(), wires_.end(), std::nullopt) - wires_.begin()) % kMaxPaths;
+  for (const int index : {0, 1}) close(path, index);
+  wires_[path].emplace();
+  for (const int index : {0, 1}) {
+    pipe(path, index).nature = nature;
+    side(index).link().on_path_up(path, order, nature.reliable());
+    woken_[index] = true;
+  }
+  return path;
+}
+
+void World::reset(PathId path, int by, Duration unnoticed_for) {
+  Time& noticed = wires_[path]->closes_at[1 - by];
+  noticed = std::min(noticed, now + unnoticed_for);
+  close(path, by);
+}
+
+void World::close(PathId path, int index) {
+  if (!exists(path) || !std::exchange(wires_[path]->open[index], false)) return;
+  side(index).link().on_path_down(path);
+  woken_[index] = true;
+  pipe(path, 1 - index).stalled_until = kNever;
+  if (!wires_[path]->open[1 - index]) wires_[path].reset();
+}
+
+Time World::due(int index) {
+  Time due = woken_[index] ? now : side(index).link().due();
+  for (const auto& wire : wires_)
+    if (wire && wire->open[index]) due = std::min({due, wire->closes_at[index], wire->pipes[1 - index].due()});
+  return std::max(due, sides_[index].paused_until);
+}
+
+void World::step(int index) {
+  const uint64_t start = dice.below(kMaxPaths);
+  for (PathId count = 0; count < kMaxPaths; ++count) {
+    const PathId path = (start + count) % kMaxPaths;
+    if (!exists(path) || !wires_[path]->open[index]) continue;
+    if (wires_[path]->closes_at[index] <= now) {
+      close(path, index);
+    } else if (const Pipe& inward = pipe(path, 1 - index); inward.due() <= now) {
+      const bool was_blocked = inward.blocked();
+      // However short the reads are, a long backlog must not take for ever.
+      const size_t most = dice.chance(0.9) ? std::min(longest_read, inward.unread()) : inward.unread() / 4 + 1;
+      side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(landing_chance));
+      woken_[1 - index] |= was_blocked && !inward.blocked();
+    }
+  }
+  woken_[index] = false;
+  side(index).service();
+}
+
+bool World::run(FunctionRef<bool()> done, Time limit) {
+  while (!done()) {
+    const std::array due_at{std::max(now, due(0)), std::max(now, due(1))};
+    const int next = due_at[0] == due_at[1] ? static_cast<int>(dice.below(2)) : due_at[1] < due_at[0];
+    if (due_at[next] >= limit) {
+      now = std::max(now, limit);
+      return false;
+    }
+    now = due_at[next];
+    step(next);
+    now += kTimeOfAStep;
+  }
+  return true;
+}
+
+void World::run_for(Duration span) {
+  run([] { return false; }, now + span);
+}
+
+}  // namespace halyard::sim
