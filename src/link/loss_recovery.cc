@@ -27,7 +27,8 @@ void LossRecovery::on_path_down(PathId path) {
 void LossRecovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
   Vigil& vigil = vigils_[fragment.path];
   vigil.asked = fragment.header.flags & Header::kAckNow;
-  if (vigil.strikes == 0) schedule(vigil, now + patience(vigil, now));
+  // A path that is backing off has its timer; but one that was struck as a scout has none.
+  if (vigil.strikes == 0 || vigil.check_at == kNever) schedule(vigil, now + patience(vigil, now));
   if (first_time)
     hedge_budget_ = std::min(kWindowBytes, hedge_budget_ + fragment.header.length / kBytesPerHedgedByte + 1);
 }
