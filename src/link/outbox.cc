@@ -29,8 +29,9 @@ Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
   if (++own.since_quiet == own.before_quiet && own.before_quiet <= kFewOperations)
     operation.header.flags |= Header::kAckNow;
 
-  const bool may_pass = operation.epoch == own.epoch && !operation.ordered && operation.source.size() <= kSmallPayload;
-  Step step = own.queue.empty() || may_pass ? Step::kMore : Step::kNoRoom;
+  const bool may_go = own.queue.empty() || (operation.epoch == own.queue.front().epoch && !operation.ordered &&
+                                            operation.source.size() <= kSmallPayload);
+  Step step = may_go ? Step::kMore : Step::kNoRoom;
   while (step == Step::kMore) step = admit_fragment(own, operation, offer);
   if (step == Step::kNoRoom) {
     operation.header.flags |= Header::kAckNow;  // a quiet may begin while it is queued, and could not ask for it
