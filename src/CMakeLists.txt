@@ -6,6 +6,7 @@ file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_rooms})
 
 add_library(halyard_rooms STATIC ${inner_sources})
 target_include_directories(halyard_rooms PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(halyard_rooms SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})  # the library is loaded on demand
 target_compile_definitions(halyard_rooms PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
 target_link_libraries(halyard_rooms PUBLIC fmt::fmt-header-only PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 

@@ -18,6 +18,15 @@ function(halyard_job_test name)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "${job_ENV}" PROCESSORS ${job_RANKS} TIMEOUT 600)
 endfunction()
 
+# One test for each named class of a Python unittest file, which may import jobs.py.
+function(halyard_python_tests name file)
+  foreach(class ${ARGN})
+    add_test(NAME ${name}.${class} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v ${class})
+    set_tests_properties(${name}.${class} PROPERTIES PROCESSORS 4 TIMEOUT 600 ENVIRONMENT
+                         "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")
+  endforeach()
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   cmake_path(GET suite PARENT_PATH folder)

@@ -33,7 +33,7 @@ void Agent::on_joined(Rank rank, const Card& card) {
 }
 
 void Agent::on_out(const Verdict& reason) {
-  bootstrap_->report_out();
+  bootstrap_->report_out(reason);
   gatehouse_.shut_out_everyone();
   const std::lock_guard guard(loop_.lock());
   stop(Error(reason));

@@ -2,31 +2,71 @@
 
 #include <poll.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <cstdlib>
 
 #include "base/text.h"
 #include "bootstrap/sources.h"
-#include "path/interfaces.h"
 
 namespace halyard {
 namespace {
 
 // A job of one.
-class Alone final : public Bootstrap {
+class Alone final : public Allgather {
  public:
-  std::vector<Ipv4> addresses() override { return {loopback_address()}; }
+  Rank rank() const override { return 0; }
+  Rank size() const override { return 1; }
+  void gather(ByteView mine, ByteSpan all, Time /*deadline*/) override { std::ranges::copy(mine, all.begin()); }
+};
 
-  Job exchange(const Card& mine, Time /*deadline*/) override {
-    card_ = mine;
-    card_.host = card_.incarnation = 0;
-    return {.id = random_word(), .rank = 0, .secret = Secret(random_passphrase()), .cards = {&card_, 1}};
+// The caller's own, which keeps its own time.
+class Callback final : public Allgather {
+ public:
+  explicit Callback(const halyard_init_options& options) : options_(options) {
+    if (options.ranks < 1 || options.rank < 0 || options.rank >= options.ranks)
+      fail(HALYARD_INVALID_ARGUMENT, "halyard_init_options: rank {} is not one of {} ranks", options.rank,
+           options.ranks);
+  }
+
+  Rank rank() const override { return options_.rank; }
+  Rank size() const override { return options_.ranks; }
+  void gather(ByteView mine, ByteSpan all, Time /*deadline*/) override {
+    if (const int result = options_.allgather(mine.data(), all.data(), mine.size(), options_.allgather_argument))
+      fail(HALYARD_LAUNCH_FAILED, "the allgather callback returned {}", result);
   }
 
  private:
-  Card card_;
+  halyard_init_options options_;
 };
+
+// Under a launcher that we cannot talk to, N processes must not become N jobs of one.
+void refuse_other_launchers() {
+  struct Sign {
+    const char* variable;
+    std::string_view if_alone;  // its value when there is provably one process
+    std::string_view cure;
+  };
+  constexpr std::string_view kAnyCure = "use halyard run, a launcher with PMIx or PMI-1, or an allgather callback";
+  constexpr Sign kSigns[] = {
+      {"HALYARD_RANK", "", "HALYARD_LAUNCHER_FD must be passed on with it"},
+      {"PMI_PORT", "", "run mpiexec without -pmi-port"},
+      {"PMI_SIZE", "1", kAnyCure},
+      {"OMPI_COMM_WORLD_SIZE", "1", kAnyCure},
+      {"SLURM_STEP_NUM_TASKS", "1", "give srun --mpi=pmix or --mpi=pmi2"},
+      {"MV2_COMM_WORLD_SIZE", "1", kAnyCure},
+      {"FLUX_JOB_SIZE", "1", kAnyCure},
+      {"JSM_NAMESPACE_SIZE", "1", kAnyCure},
+      {"LOCAL_WORLD_SIZE", "", kAnyCure},
+      {"ALPS_APP_PE", "", kAnyCure},
+      {"PALS_RANKID", "", kAnyCure},
+  };
+  for (const Sign& sign : kSigns)
+    if (const char* value = std::getenv(sign.variable); value && value != sign.if_alone)
+      fail(HALYARD_LAUNCH_FAILED, "{} is set, so this process has a launcher, but Halyard cannot talk to it; {}",
+           sign.variable, sign.cure);
+}
 
 }  // namespace
 
@@ -39,10 +79,27 @@ bool await_socket(int socket, short events, Time deadline) {
   }
 }
 
-std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halyard_init_options* /*options*/) {
-  if (const char* control = std::getenv("HALYARD_LAUNCHER_FD"))
-    return open_launched(settings, static_cast<int>(parse_integer(control, 0, INT_MAX)));
-  return std::make_unique<Alone>();
+int launcher_variable(const char* name) {
+  const char* value = std::getenv(name);
+  try {
+    return static_cast<int>(parse_integer(value ? value : "", 0, INT_MAX));
+  } catch (const Error& error) {
+    fail(HALYARD_LAUNCH_FAILED, "{}, which the launcher should have set: {}", name, error.what());
+  }
+}
+
+void fail_overdue() {
+  fail(HALYARD_TIMED_OUT,
+       "some rank did not call halyard_init, or the launcher did not answer, within HALYARD_STARTUP_TIMEOUT");
+}
+
+std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halyard_init_options* options) {
+  if (options && options->allgather) return open_gathered(settings, std::make_shared<Callback>(*options));
+  if (std::getenv("HALYARD_LAUNCHER_FD")) return open_launched(settings, launcher_variable("HALYARD_LAUNCHER_FD"));
+  if (std::getenv("PMI_FD")) return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
+  if (std::getenv("PMIX_RANK")) return open_gathered(settings, pmix_session());
+  refuse_other_launchers();
+  return open_gathered(settings, std::make_shared<Alone>());
 }
 
 }  // namespace halyard

@@ -30,9 +30,16 @@ struct Job {
   Rank size() const { return static_cast<Rank>(cards.size()); }
 };
 
+// The cards' tokens are random, so everyone who has a new job's cards can work out an id for it, with no leader.
+JobId job_id_of(std::span<const Card> cards);
+
+constexpr std::string_view kSecretNeeded =
+    "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
+    "to it on every host";
+
 class Bootstrap {
  public:
-  // Chooses the caller's allgather, our launcher, PMIx, PMI-1 or a job of one. `options` may be null.
+  // Chooses the caller's allgather, our launcher, PMI-1, PMIx or a job of one. `options` may be null.
   static std::unique_ptr<Bootstrap> open(const Settings& settings, const halyard_init_options* options);
   virtual ~Bootstrap() = default;
 
@@ -46,7 +53,7 @@ class Bootstrap {
   // News for the launcher. These may be called from any thread, and never throw.
   virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
   virtual void report_verdict(const Verdict& /*verdict*/) {}
-  virtual void report_out() {}
+  virtual void report_out(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}
   virtual void abort(int /*exit_status*/) {}
 };

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -14,7 +16,7 @@ namespace {
 
 constexpr Duration kLauncherPatience = 1s;
 
-// The inherited descriptor stays open, so that the process can join another job after it has finalized.
+// The inherited descriptor stays open, so that a start-up that failed can be tried again.
 Fd borrow(int control) {
   int type = 0;
   socklen_t size = sizeof type;
@@ -27,6 +29,15 @@ Fd borrow(int control) {
   return Fd::checked(fcntl(control, F_DUPFD_CLOEXEC, 0), "keep the socket to the launcher");
 }
 
+// The launcher sees its own children exit, but needs help to see any further.
+Fd pidfd_if_wrapped(const Fd& control) {
+  ucred launcher{};
+  socklen_t size = sizeof launcher;
+  getsockopt(control.get(), SOL_SOCKET, SO_PEERCRED, &launcher, &size);
+  if (launcher.pid != 0 && launcher.pid == getppid()) return {};
+  return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
+}
+
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
@@ -36,12 +47,13 @@ class Launched final : public Bootstrap {
   std::vector<Ipv4> addresses() override { return addresses_; }
 
   Job exchange(const Card& mine, Time deadline) override {
-    insist({.kind = Report::Kind::kCard, .card = mine});
-    const Admission admission = await_admission(deadline);
-    Job job{.id = admission.job, .rank = admission.rank, .secret = secret_, .replacement = admission.replacement != 0};
+    const Fd self = pidfd_if_wrapped(control_);
+    insist({.kind = Report::Kind::kCard, .card = mine}, self ? &self : nullptr);
+    const Ticket ticket = await_ticket(deadline);
+    Job job{.id = ticket.job, .rank = ticket.rank, .secret = secret_, .replacement = ticket.replacement != 0};
     job.cards = {reinterpret_cast<const Card*>(table_.data()), table_.size() / sizeof(Card)};
-    if (admission.saw_exit) job.seen_exit = admission.seen_exit;
-    replaces_ranks_ = admission.replaces_ranks != 0;
+    if (ticket.saw_exit) job.seen_exit = ticket.seen_exit;
+    replaces_ranks_ = ticket.replaces_ranks != 0;
     return job;
   }
 
@@ -55,34 +67,35 @@ class Launched final : public Bootstrap {
     if (verdict.cause != HALYARD_CAUSE_LEFT) offer({.kind = Report::Kind::kVerdict, .verdict = verdict});
   }
 
-  void report_out() override { insist({.kind = Report::Kind::kOut}); }
+  void report_out(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
   void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
   void abort(int exit_status) override { insist({.kind = Report::Kind::kAbort, .exit_status = exit_status}); }
 
  private:
   bool offer(const Report& report) { return send_packet(control_, bytes_of(report)); }
 
-  void insist(const Report& report) {
+  void insist(const Report& report, const Fd* attachment = nullptr) {
+    if (attachment && send_packet(control_, bytes_of(report), attachment)) return;
     const Time deadline = now() + kLauncherPatience;
     while (!offer(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
   }
 
-  Admission await_admission(Time deadline) {
+  Ticket await_ticket(Time deadline) {
     if (!await_socket(control_.get(), POLLIN, deadline)) {
       insist({.kind = Report::Kind::kOverdue});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherPatience))
         fail(HALYARD_TIMED_OUT, "the launcher did not answer within HALYARD_STARTUP_TIMEOUT");
     }
-    Admission admission;
+    Ticket ticket;
     Fd table;
-    if (!receive_packet(control_, writable_bytes_of(admission), table))
+    if (!receive_packet(control_, writable_bytes_of(ticket), table))
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
-    admission.reason.back() = 0;
-    if (admission.status == HALYARD_PEER_FAILED) throw Error(admission.verdict);
-    if (admission.status != HALYARD_OK) throw Error(admission.status, admission.reason.data());
+    ticket.reason.back() = 0;
+    if (ticket.status == HALYARD_PEER_FAILED) throw Error(ticket.verdict);
+    if (ticket.status != HALYARD_OK) throw Error(ticket.status, ticket.reason.data());
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
-    return admission;
+    return ticket;
   }
 
   Secret secret_;

@@ -10,7 +10,31 @@ namespace halyard {
 // `control` is the descriptor that `halyard run` passed down.
 std::unique_ptr<Bootstrap> open_launched(const Settings& settings, int control);
 
+// All that is needed from any other launcher.
+class Allgather {
+ public:
+  virtual ~Allgather() = default;
+
+  virtual Rank rank() const = 0;
+  virtual Rank size() const = 0;
+  // `all` has room for every rank's `mine`, in order.
+  virtual void gather(ByteView mine, ByteSpan all, Time deadline) = 0;
+  virtual void abort(int /*exit_status*/) {}
+};
+
+std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather);
+
+// A launcher lets a process say goodbye once, and an MPI library in this process may need it after we have finalized.
+// So each of these is one session that lasts until the process exits.
+std::shared_ptr<Allgather> pmi_session(Time deadline);
+std::shared_ptr<Allgather> pmix_session();
+
 // Waits for poll's `events` on a launcher's socket. False if the deadline came first.
 bool await_socket(int socket, short events, Time deadline);
+
+// The value of a variable that a launcher must have set.
+int launcher_variable(const char* name);
+
+[[noreturn]] void fail_overdue();
 
 }  // namespace halyard

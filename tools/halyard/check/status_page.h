@@ -10,10 +10,11 @@
 
 namespace halyard::check {
 
-#define HALYARD_CHECKED_CALLS(X)                                                                                 \
-  X(none)                                                                                                        \
-  X(init) X(set_up) X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(barrier) X(recover) \
-      X(part) X(finalize)
+#define HALYARD_CHECKED_CALLS(X) \
+  X(none)                        \
+  X(init)                        \
+  X(set_up)                      \
+  X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(barrier) X(recover) X(part) X(finalize)
 
 enum class Call {
 #define HALYARD_NAME(name) name,

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 std::vector<cpu_set_t> share_cores(int ranks) {
   hwloc_topology_t topology = nullptr;
@@ -28,4 +28,4 @@ std::vector<cpu_set_t> share_cores(int ranks) {
   return cores;
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

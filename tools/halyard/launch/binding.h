@@ -4,9 +4,9 @@
 
 #include <vector>
 
-namespace halyard {
+namespace halyard::launcher {
 
 // Divides the cores that this process may use among `ranks`, so that consecutive ranks share caches and memory.
 std::vector<cpu_set_t> share_cores(int ranks);
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -8,7 +8,7 @@
 
 #include "launch/pipes.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 Guard::Guard(size_t slots)
     : shared_(make_memory_file("halyard-guard", slots * sizeof(pid_t)), Mapping::Access::kReadWrite) {
@@ -41,4 +41,4 @@ void Guard::stand(int lifeline) const {
   _exit(0);
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

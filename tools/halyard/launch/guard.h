@@ -8,7 +8,7 @@
 
 #include "base/handles.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 class Guard {
  public:
@@ -27,4 +27,4 @@ class Guard {
   pid_t pid_;
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -7,7 +7,9 @@
 
 #include "base/error.h"
 #include "base/settings.h"
+#include "bootstrap/bootstrap.h"
 #include "launch/launcher.h"
+#include "path/interfaces.h"
 #include "path/secret.h"
 
 namespace halyard {
@@ -25,12 +27,9 @@ void check_options(const JobOptions& options, const Settings& settings) {
   if (options.hosts == 1) return;
   if (options.rendezvous.empty())
     fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --host-index and --rendezvous ADDR:PORT");
-  if (settings.secret.empty())
-    fail(HALYARD_BAD_SETTING,
-         "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set "
-         "HALYARD_SECRET to it on every host");
+  if (settings.secret.empty()) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
   if (!settings.use_tcp) fail(HALYARD_BAD_SETTING, "HALYARD_PATHS: a job on several hosts needs tcp");
-  fail(HALYARD_LAUNCH_FAILED, "the rendezvous is not built yet");
+  if (!settings.interfaces.empty()) select_addresses(settings.interfaces);
 }
 
 // A standard descriptor that was closed would be taken by one of ours.
@@ -59,7 +58,7 @@ int launch(const JobOptions& options, const std::vector<std::string>& command, c
   check_options(options, settings);
   if (settings.secret.empty()) settings.secret = random_passphrase();
   fill_standard_descriptors();
-  return Launcher(options, settings, command, hooks).run();
+  return launcher::Launcher(options, settings, command, hooks).run();
 }
 
 }  // namespace halyard

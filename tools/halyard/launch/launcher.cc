@@ -2,91 +2,167 @@
 
 #include <sys/wait.h>
 
-#include "bootstrap/control.h"
+#include "path/interfaces.h"
 
-namespace halyard {
+namespace halyard::launcher {
+
+using rendezvous::Offer;
+using rendezvous::Topic;
 
 Launcher::Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
                    const LaunchHooks& hooks)
     : options_(options),
       settings_(settings),
       hooks_(hooks),
+      block_(options.block_of(options.host_index)),
       spawner_(options, settings, command),
-      guard_(options.ranks),
-      output_(loop_, hooks, [this] { end(128 + SIGPIPE, 0s); }),
-      signals_(loop_, [this](int signal) { on_signal(signal); }) {}
+      guard_(block_.count),
+      output_(loop_, hooks,
+              [this] {
+                end({.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
+                    Tell::kEveryHost);
+              }),
+      signals_(loop_, [this](int signal) { on_signal(signal); }),
+      pmi_(loop_, options, *this),
+      admissions_(options, settings.secret),
+      rendezvous_(loop_, options, settings, *this) {
+  if (block_.holds(0)) input_.emplace(loop_);
+}
 
 int Launcher::run() {
-  spawner_.set_variable("HALYARD_INTERFACES", "127.0.0.1");
-  for (Rank rank = 0; rank < options_.ranks; ++rank) start(rank);
-  while (!processes_.empty()) loop_.turn();
-  return exit_status_.value_or(0);
+  const std::optional<Ending>& ending = outcome_.first();
+  while (!processes_.empty() || !(all_started_ || ending)) loop_.turn();
+  // Waiting for the other hosts gives them all one exit status, and keeps a hub here until it is no longer needed.
+  if (!ending) rendezvous_.report_done();
+  while (!ending && !rendezvous_.finished()) loop_.turn();
+  rendezvous_.leave();
+  if (!ending) return 0;
+  if (ending->exit_status != 0) output_.say(ending->text);
+  return ending->exit_status;
+}
+
+void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
+  if (options_.hosts == 1 || settings_.interfaces.empty())
+    spawner_.set_variable("HALYARD_INTERFACES", address_text(address));
+  if (running) {
+    output_.say(fmt::format("joining the running job in place of host {}", options_.host_index));
+    admissions_.take_over(running->job, std::move(running->cards));
+    review_vacancies();
+  }
+  start_some(block_.first);
+}
+
+// A few at a time, so that output and signals are seen while thousands start.
+void Launcher::start_some(Rank first) {
+  constexpr Rank kBatch = 64;
+  const Rank end = std::min(first + kBatch, block_.end());
+  for (Rank rank = first; rank < end && !outcome_.first(); ++rank) start(rank);
+  all_started_ = end == block_.end();
+  if (!all_started_) starter_.set(0s, [this, end] { start_some(end); });
 }
 
 void Launcher::start(Rank rank) {
-  Spawned spawned = spawner_.spawn(rank, rank == 0 && !isatty(STDIN_FILENO) ? STDIN_FILENO : -1);
-  guard_.set(rank, spawned.pid);
+  Spawned spawned;
+  try {
+    spawned = spawner_.spawn(rank, rank == 0 && input_ ? input_->descriptor() : -1);
+  } catch (const Error& error) {
+    return end({.kind = Ending::Kind::kAbort, .rank = rank, .text = fmt::format("rank {}: {}", rank, error.what())},
+               Tell::kEveryHost);
+  }
+  guard_.set(rank - block_.first, spawned.pid);
+  children_[spawned.pid] = rank;
+  processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control),
+                         static_cast<RankProcess::Listener&>(*this));
   output_.open(rank, Stream::kOut, std::move(spawned.out));
   output_.open(rank, Stream::kError, std::move(spawned.error));
-  Process& process = processes_[spawned.pid];
-  process.rank = rank;
-  process.control = std::move(spawned.control);
-  process.interest.emplace(loop_, process.control.get(), [this, &process] { hear(process); });
+  pmi_.open(rank, std::move(spawned.pmi));
   if (hooks_.on_start) hooks_.on_start(rank, spawned.pid);
 }
 
-void Launcher::hear(Process& process) {
-  Report report;
-  Fd nothing;
-  if (!receive_packet(process.control, writable_bytes_of(report), nothing)) return process.interest.reset();
-  if (report.kind == Report::Kind::kAbort) end(report.exit_status, 1s);
-  if (report.kind != Report::Kind::kCard) return;
-  process.card = report.card;
-  process.card->host = process.card->incarnation = 0;
-  if (++waiting_ == options_.ranks) admit_all();
-}
-
-void Launcher::admit_all() {
-  waiting_ = 0;
-  std::vector<Card> cards(options_.ranks);
-  for (const auto& [pid, process] : processes_) cards[process.rank] = process.card.value_or(Card{});
-  Roster roster(std::move(cards));
-  for (const auto& [pid, process] : processes_)
-    send_packet(process.control, bytes_of(Admission{.rank = process.rank, .job = roster.job()}), &roster.table());
-}
-
-void Launcher::on_signal(int signal) {
-  if (signal == SIGCHLD) return reap();
-  if (signal != SIGINT && signal != SIGTERM && signal != SIGHUP && signal != SIGQUIT) return;
-  signal_all(signal);
-  end(128 + signal, 2s);
-}
-
-void Launcher::reap() {
-  int status = 0;
-  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | __WNOTHREAD)) > 0;) {
-    const auto process = processes_.extract(pid);
-    if (!process) continue;
-    const Rank rank = process.mapped().rank;
-    kill(-pid, SIGKILL);
-    guard_.set(rank, 0);
-    output_.close(rank);
-    if (hooks_.on_exit) hooks_.on_exit(rank, pid, status);
-    if (status == 0 || exit_status_) continue;
-    const int exit_status = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
-    output_.say(fmt::format("rank {} ended with status {}", rank, exit_status));
-    end(exit_status, settings_.grace);
+void Launcher::on_report(RankProcess& process, const Report& report) {
+  const Block job{0, options_.ranks};
+  switch (report.kind) {
+    case Report::Kind::kCard:
+      if (std::optional<Bytes> cards = admissions_.request(process.rank(), report.card, process.control()))
+        rendezvous_.contribute(Topic::kCards, std::move(*cards));
+      return review_waits();
+    case Report::Kind::kOverdue:
+      return admissions_.refuse_as_overdue(process.rank());
+    case Report::Kind::kJoined:
+      if (job.holds(report.rank)) admissions_.note_joined(report.rank, report.card);
+      return review_vacancies();
+    case Report::Kind::kVerdict:
+      if (job.holds(report.verdict.process.rank)) on_verdict(process, report.verdict);
+      return;
+    case Report::Kind::kOut:
+      return on_out(process, report.verdict);
+    case Report::Kind::kFinalized:
+      process.heard.reset();
+      admissions_.note_finalized(process.rank());
+      return review_vacancies();
+    case Report::Kind::kAbort:
+      return on_abort(process.rank(), report.exit_status);
   }
 }
 
-void Launcher::end(int exit_status, Duration grace) {
-  if (exit_status_) return;
-  exit_status_ = exit_status;
-  grace_.set(grace, [this] { signal_all(SIGKILL); });
+void Launcher::on_barrier_full(Bytes news) { rendezvous_.contribute(Topic::kPmi, std::move(news)); }
+
+void Launcher::on_gathered(Topic topic, ByteView bytes) {
+  if (topic == Topic::kPmi) return pmi_.release(bytes);
+  admissions_.admit(bytes);
+  review_vacancies();
+}
+
+// Nobody is left to wait for a rank that will never come.
+void Launcher::review_waits() {
+  for (const auto& [topic, waits] :
+       {std::pair(Topic::kCards, admissions_.anyone_waits()), std::pair(Topic::kPmi, pmi_.barrier_in_progress())}) {
+    const std::optional<Rank> absent = rendezvous_.absent(topic);
+    if (!waits || !absent || outcome_.first()) continue;
+    end({.firsthand = false,
+         .rank = *absent,
+         .text = fmt::format("rank {} exited while others waited for it", *absent)},
+        Tell::kEveryHost);
+  }
+  const std::optional<Ending>& ending = outcome_.first();
+  if (!ending || !admissions_.anyone_waits()) return;
+  admissions_.refuse(ending->rank == kNoRank ? Error(HALYARD_LAUNCH_FAILED, ending->text)
+                                             : Error(Verdict{{ending->rank, 0}, HALYARD_CAUSE_EXITED}));
+}
+
+std::optional<Offer> Launcher::offer_for(HostIndex host) {
+  const Roster* roster = admissions_.roster();
+  if (options_.restarts == 0 || outcome_.first() || admissions_.over() || !has_vacancy(host)) return std::nullopt;
+  return Offer{.job = roster->job(), .cards = {roster->cards().begin(), roster->cards().end()}};
+}
+
+void Launcher::on_signal(int signal) {
+  switch (signal) {
+    case SIGCHLD:
+      return reap();
+    case SIGPIPE:
+      return;
+    case SIGTSTP:
+      signal_all(SIGSTOP);
+      raise(SIGSTOP);
+      return signal_all(SIGCONT);
+    case SIGUSR1:
+    case SIGUSR2:
+      return signal_all(signal);
+    default:
+      return on_interrupt(signal);
+  }
+}
+
+// Only this thread's children, so that the caller's other threads can have their own.
+void Launcher::reap() {
+  int status = 0;
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | __WNOTHREAD)) > 0;)
+    if (const auto child = children_.extract(pid)) processes_.at(child.mapped()).exited(status);
 }
 
 void Launcher::signal_all(int signal) {
-  for (const auto& [pid, process] : processes_) kill(-pid, signal);
+  for (const auto& [rank, process] : processes_) process.signal(signal);
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -1,50 +1,87 @@
-// One host's launcher.
+// One host's launcher: it starts its ranks, replaces those that fail, and decides when and how the job ends here.
 #pragma once
 
-#include <map>
+#include <memory>
+#include <unordered_map>
 
+#include "launch/admissions.h"
 #include "launch/guard.h"
+#include "launch/input.h"
 #include "launch/output.h"
-#include "launch/roster.h"
+#include "launch/pmi_server.h"
+#include "launch/rank_process.h"
+#include "launch/rendezvous/rendezvous.h"
 #include "launch/signals.h"
 #include "launch/spawner.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
-class Launcher {
+class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, PmiServer::Listener {
  public:
   Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
            const LaunchHooks& hooks);
   int run();
 
  private:
-  struct Process {
-    Rank rank = kNoRank;
-    Fd control;
-    std::optional<Interest> interest;
-    std::optional<Card> card;
-  };
+  // A launcher that may be the one that is cut off keeps an ending to itself, so that it takes no healthy host with it.
+  enum class Tell { kEveryHost, kNobody };
 
+  // Starting, in launcher.cc.
+  void on_begin(Ipv4 address, std::optional<rendezvous::Offer> running) override;
+  void start_some(Rank first);
   void start(Rank rank);
-  void hear(Process& process);
-  void admit_all();
+  void on_report(RankProcess& process, const Report& report) override;
+  void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
+  void on_absence() override { review_waits(); }
+  void on_barrier_entered() override { review_waits(); }
+  void on_barrier_full(Bytes news) override;
+  void review_waits();
+  std::optional<rendezvous::Offer> offer_for(HostIndex host) override;
+  void on_remark(std::string_view text) override { output_.say(text); }
   void on_signal(int signal);
   void reap();
-  void end(int exit_status, Duration grace);
   void signal_all(int signal);
+
+  // Failing and ending, in launcher_faults.cc.
+  void on_verdict(RankProcess& reporter, const Verdict& verdict);
+  void on_out(RankProcess& process, const Verdict& reason);
+  void review_vacancies();
+  void on_hosts_lost() override;
+  bool has_vacancy(HostIndex host) const;
+  void on_member_exit(RankProcess& process) override;
+  void on_exit(RankProcess& process, int wait_status) override;
+  void on_abort(Rank rank, int exit_status) override;
+  void on_interrupt(int signal);
+  void on_ending(const Ending& ending) override;
+  void end(const Ending& ending, Tell tell);
+  void kill_after(Duration grace);
 
   const JobOptions& options_;
   const Settings& settings_;
   const LaunchHooks& hooks_;
+  Block block_;
   Spawner spawner_;
-  Guard guard_;
+  Guard guard_;  // forked before there is any thread
   Loop loop_;
   Output output_;
-  Signals signals_;
-  Timer grace_{loop_};
-  std::map<pid_t, Process> processes_;
-  Rank waiting_ = 0;
-  std::optional<int> exit_status_;
+  Signals signals_;  // gone before the output, so that Ctrl-C can end a wait for a reader
+  std::optional<Input> input_;
+  PmiServer pmi_;
+  Admissions admissions_;
+  rendezvous::Rendezvous rendezvous_;
+
+  std::map<Rank, RankProcess> processes_;
+  std::unordered_map<pid_t, Rank> children_;
+  bool all_started_ = false;
+  unsigned restarts_used_ = 0;
+  bool someone_cut_off_ = false;
+  bool interrupted_ = false;
+  Outcome outcome_;
+  Time kill_time_ = kNever;
+  Timer starter_{loop_};
+  Timer vacancy_timer_{loop_};
+  Timer explainer_{loop_};
+  Timer killer_{loop_};
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -4,7 +4,7 @@
 
 #include "base/error.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 Loop::Loop() : epoll_(Fd::checked(epoll_create1(EPOLL_CLOEXEC), "make an event loop")) {}
 
@@ -47,4 +47,4 @@ void Timer::set(Duration delay, Loop::Handler handler) {
   loop_.timers_.emplace(key_, std::move(handler));
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

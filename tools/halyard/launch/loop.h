@@ -11,7 +11,7 @@
 #include "base/handles.h"
 #include "base/time.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 class Loop {
  public:
@@ -66,4 +66,4 @@ class Timer {
   std::pair<Time, uint64_t> key_;
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -8,7 +8,7 @@
 
 #include "base/error.h"
 
-namespace halyard {
+namespace halyard::launcher {
 namespace {
 
 constexpr size_t kLongestLine = 4 * kMiB;  // a longer one goes out in pieces
@@ -112,7 +112,7 @@ size_t Output::read(Key key) {
   Source& source = sources_.at(key);
   char buffer[64 * kKiB];
   const ssize_t count = ::read(source.pipe.get(), buffer, sizeof buffer);
-  if (count == 0) finish(key);
+  if (count == 0 || (count < 0 && errno != EAGAIN)) finish(key);  // a terminal ends with an error
   if (count <= 0) return 0;
 
   const std::string_view fresh(buffer, count);
@@ -142,4 +142,4 @@ void Output::write(Key key, std::string_view text) {
   if (!text.ends_with('\n')) mid_line_[stream] = rank;
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

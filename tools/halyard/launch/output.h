@@ -9,7 +9,7 @@
 #include "launch/launch.h"
 #include "launch/loop.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 // Writes to this process's own streams, in order, on a thread that may block.
 class Writer {
@@ -68,4 +68,4 @@ class Output {
   std::map<Stream, Rank> mid_line_;  // whose line each stream has been left in the middle of
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

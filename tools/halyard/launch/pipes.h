@@ -8,18 +8,22 @@
 #include "base/error.h"
 #include "base/handles.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 struct Pipe {
   Fd read;
   Fd write;
 
+  Pipe(Fd read, Fd write) : read(std::move(read)), write(std::move(write)) {}
   explicit Pipe(int flags = 0) {
     int ends[2];
     if (pipe2(ends, O_CLOEXEC | flags) != 0) fail_errno("make a pipe");
     read = Fd(ends[0]);
     write = Fd(ends[1]);
   }
+
+  // One that looks like a terminal to the writer, and changes no byte. An ordinary one if there is none to be had.
+  static Pipe terminal();
 };
 
 struct SocketPair {
@@ -34,4 +38,4 @@ struct SocketPair {
   }
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -2,15 +2,15 @@
 
 #include <fcntl.h>
 #include <unistd.h>
-#include <xxhash.h>
 
-namespace halyard {
+#include "bootstrap/bootstrap.h"
 
-Roster::Roster(std::vector<Card> cards) : Roster(0, std::move(cards)) {
-  job_ = XXH3_64bits(cards_.data(), cards_.size() * sizeof(Card));
-}
+namespace halyard::launcher {
 
-Roster::Roster(JobId job, std::vector<Card> cards) : job_(job), cards_(std::move(cards)) {
+Roster::Roster(std::vector<Card> cards) : Roster(0, std::move(cards)) { job_ = job_id_of(cards_); }
+
+Roster::Roster(JobId job, std::vector<Card> cards)
+    : job_(job), cards_(std::move(cards)), vacant_since_(cards_.size(), kNever) {
   for (const Card& card : cards_) first_living_.push_back(card.incarnation);
 }
 
@@ -23,19 +23,34 @@ bool Roster::note_joined(Rank rank, const Card& card) {
   known = card;
   known.host = host;
   first_living_[rank] = std::max(first_living_[rank], card.incarnation);
+  if (!failed({rank, card.incarnation})) vacancies_.erase({std::exchange(vacant_since_[rank], kNever), rank});
+  claimants_.erase(rank);
   table_ = {};
   return true;
 }
 
-bool Roster::note_failed(Identity process) {
-  if (failed(process)) return false;
+void Roster::note_failed(Identity process, Time time) {
+  if (failed(process)) return;
   first_living_[process.rank] = process.incarnation + 1;
-  return true;
+  if (!vacant(process.rank)) vacancies_.insert({vacant_since_[process.rank] = time, process.rank});
+}
+
+void Roster::note_claimant(Rank rank, const Card& card) {
+  claimants_[rank] = card;
+  claimants_[rank].incarnation = cards_[rank].incarnation;
+  table_ = {};
+}
+
+std::optional<Roster::Vacancy> Roster::oldest_vacancy() const {
+  if (vacancies_.empty()) return std::nullopt;
+  return *vacancies_.begin();
 }
 
 const Fd& Roster::table() {
   if (table_) return table_;
-  const ByteView bytes = std::as_bytes(cards());
+  std::vector<Card> cards = cards_;
+  for (const auto& [rank, card] : claimants_) cards[rank] = card;
+  const ByteView bytes = std::as_bytes(std::span(cards));
   Fd file = make_memory_file("halyard-cards", bytes.size());
   if (write(file.get(), bytes.data(), bytes.size()) != static_cast<ssize_t>(bytes.size()))
     fail_errno("write the table of ranks");
@@ -44,4 +59,4 @@ const Fd& Roster::table() {
   return table_ = std::move(file);
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

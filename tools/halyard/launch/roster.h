@@ -1,31 +1,44 @@
 // What a launcher knows of the job's processes: each rank's latest card, and whether that process has failed.
 #pragma once
 
+#include <map>
+#include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "base/card.h"
 #include "base/error.h"
 #include "base/handles.h"
+#include "base/time.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 class Roster {
  public:
-  // A job that is just starting. Its id comes from the cards' random tokens, so every host works out the same one.
+  // A job that is just starting.
   explicit Roster(std::vector<Card> cards);
   Roster(JobId job, std::vector<Card> cards);
 
   JobId job() const { return job_; }
   std::span<const Card> cards() const { return cards_; }
-  bool holds(Rank rank) const { return rank >= 0 && static_cast<size_t>(rank) < cards_.size(); }
   bool failed(Identity process) const { return process.incarnation < first_living_[process.rank]; }
   // It has failed, and no replacement has joined.
-  bool vacant(Rank rank) const { return failed({rank, cards_[rank].incarnation}); }
+  bool vacant(Rank rank) const { return vacant_since_[rank] != kNever; }
 
-  // Each returns whether that was news.
+  struct Vacancy {
+    Time since;
+    Rank rank;
+    auto operator<=>(const Vacancy&) const = default;
+  };
+  std::optional<Vacancy> oldest_vacancy() const;
+
+  // Returns whether that was news.
   bool note_joined(Rank rank, const Card& card);
-  bool note_failed(Identity process);
+  void note_failed(Identity process, Time time);
+  // A replacement that has not yet joined takes its dead predecessor's place in the table, so that later ones find it.
+  // If every rank has exited, that is how they come together.
+  void note_claimant(Rank rank, const Card& card);
 
   // The cards in a sealed file, one copy for all the ranks that are handed it.
   const Fd& table();
@@ -34,7 +47,10 @@ class Roster {
   JobId job_;
   std::vector<Card> cards_;
   std::vector<Incarnation> first_living_;
+  std::vector<Time> vacant_since_;
+  std::set<Vacancy> vacancies_;
+  std::map<Rank, Card> claimants_;
   Fd table_;
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

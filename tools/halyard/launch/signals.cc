@@ -4,7 +4,7 @@
 #include <cerrno>
 #include <tuple>
 
-namespace halyard {
+namespace halyard::launcher {
 namespace {
 
 // A signal handler can be given nothing but globals.
@@ -50,4 +50,4 @@ void Signals::deliver() {
     if (signals & (1U << signal)) handler_(signal);
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

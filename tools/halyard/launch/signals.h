@@ -8,12 +8,11 @@
 #include "launch/loop.h"
 #include "launch/pipes.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 class Signals {
  public:
-  static constexpr std::array kCaught{SIGCHLD, SIGINT,  SIGTERM, SIGHUP,  SIGQUIT,
-                                      SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT, SIGPIPE};
+  static constexpr std::array kCaught{SIGCHLD, SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGPIPE};
 
   Signals(Loop& loop, std::function<void(int)> handler);
   ~Signals();
@@ -27,4 +26,4 @@ class Signals {
   std::array<struct sigaction, kCaught.size()> before_{};
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -11,13 +11,18 @@
 
 #include "base/text.h"
 #include "launch/binding.h"
+#include "launch/descriptors.h"
 #include "launch/pipes.h"
 
 // glibc's clone under its other name. The sanitizers intercept `clone` and `vfork`, and take both for a fork.
 extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
 
-namespace halyard {
+namespace halyard::launcher {
 namespace {
+
+// The C library flushes each line only to a terminal, so when a person is watching, each rank gets one. They are
+// scarce.
+constexpr Rank kMostTerminals = 256;
 
 // Everything that the child needs, worked out beforehand, since it borrows the launcher's memory until it execs.
 struct Plan {
@@ -33,12 +38,9 @@ struct Plan {
   int error = 0;  // set by the child if it cannot exec
 };
 
-// The launcher's ends are kept at or above this, so that a child can leave them behind without looking at each.
-constexpr int kFirstKeptDescriptor = 128;
-
 // Only raw system calls: the C library's and the sanitizers' state is the launcher's. All signals arrive blocked, and
 // stay so until the launcher's handlers are gone.
-[[gnu::no_sanitize("address", "thread", "undefined")]] int become_rank(void* argument) {
+__attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(void* argument) {
   Plan& plan = *static_cast<Plan*>(argument);
   if (syscall(SYS_close_range, plan.first_unwanted, ~0U, CLOSE_RANGE_UNSHARE) != 0 &&
       syscall(SYS_unshare, CLONE_FILES) != 0) {
@@ -116,10 +118,7 @@ rlimit raise_descriptor_limit(Rank ranks) {
   getrlimit(RLIMIT_NOFILE, &before);
   const rlimit raised{before.rlim_max, before.rlim_max};
   setrlimit(RLIMIT_NOFILE, &raised);
-  const rlim_t needed = kFirstKeptDescriptor + rlim_t{4} * ranks;
-  if (needed > raised.rlim_max)
-    fail(HALYARD_NO_RESOURCES, "the launcher needs {} descriptors for {} ranks, and may have {}; raise ulimit -Hn",
-         needed, ranks, raised.rlim_max);
+  require_descriptors(descriptors_for(ranks), fmt::format("start {} ranks", ranks));
   return before;
 }
 
@@ -131,6 +130,7 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
       program_(find_program(command_.at(0))),
       ranks_limit_(raise_descriptor_limit(block_.count)),
       nothing_(Fd::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
+  terminals_ = isatty(STDOUT_FILENO) && block_.count <= kMostTerminals;
   if (options.bind) cores_ = share_cores(block_.count);
   for (char** entry = environ; *entry; ++entry) {
     const std::string_view variable = *entry;
@@ -150,7 +150,7 @@ void Spawner::set_variable(std::string_view name, std::string_view value) {
 Spawned Spawner::spawn(Rank rank, int input) {
   const SocketPair control(SOCK_SEQPACKET);
   const SocketPair pmi(SOCK_STREAM);
-  const Pipe out;
+  const Pipe out = terminals_ ? Pipe::terminal() : Pipe();
   const Pipe error;
   set_variable("HALYARD_RANK", std::to_string(rank));
   set_variable("HALYARD_LAUNCHER_FD", std::to_string(control.theirs.get()));
@@ -164,7 +164,9 @@ Spawned Spawner::spawn(Rank rank, int input) {
             .environment = environment.data(),
             .standard = {input < 0 ? nothing_.get() : input, out.write.get(), error.write.get()},
             .inherited = {control.theirs.get(), pmi.theirs.get()},
-            .first_unwanted = std::max({kFirstKeptDescriptor, error.write.get() + 1, input + 1, nothing_.get() + 1}),
+            .first_unwanted = std::max({kFirstKeptDescriptor - 1, control.theirs.get(), pmi.theirs.get(),
+                                        out.write.get(), error.write.get(), input, nothing_.get()}) +
+                              1,
             .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
             .limit = &ranks_limit_,
             .launcher = getpid()};
@@ -174,4 +176,4 @@ Spawned Spawner::spawn(Rank rank, int input) {
   return spawned;
 }
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -11,7 +11,7 @@
 #include "base/settings.h"
 #include "launch/launch.h"
 
-namespace halyard {
+namespace halyard::launcher {
 
 // The launcher's ends of a new process.
 struct Spawned {
@@ -39,6 +39,7 @@ class Spawner {
   std::vector<cpu_set_t> cores_;  // for each rank of the block, if they are bound
   rlimit ranks_limit_{};
   Fd nothing_;
+  bool terminals_ = false;
 };
 
-}  // namespace halyard
+}  // namespace halyard::launcher

@@ -1,0 +1,117 @@
+// A job that is found by two allgathers: the first to learn which ranks share a host, and the second for the cards.
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <climits>
+#include <fstream>
+#include <map>
+
+#include "bootstrap/sources.h"
+#include "path/interfaces.h"
+
+namespace halyard {
+namespace {
+
+struct Introduction {
+  uint64_t host = 0;
+  // With no HALYARD_SECRET, rank 0 makes one, and the ranks of its host read it through /proc. It must not go through
+  // the launcher, which may be on another machine.
+  int32_t pid = 0;
+  int32_t secret_file = -1;
+};
+
+struct SignedCard {
+  Card card;
+  Proof proof;  // so that ranks with different secrets learn why they cannot connect
+};
+
+constexpr std::string_view kCardPurpose = "bootstrap: card";
+
+std::string first_line_of(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  return line;
+}
+
+// Ranks share a host if they can see each other's processes and local sockets.
+uint64_t identify_host() {
+  char name[HOST_NAME_MAX + 1]{};
+  gethostname(name, HOST_NAME_MAX);
+  std::string identity = name + first_line_of("/proc/sys/kernel/random/boot_id");
+  for (const char* space : {"/proc/self/ns/pid", "/proc/self/ns/net"})
+    if (struct stat facts{}; stat(space, &facts) == 0) identity += fmt::format(" {}", facts.st_ino);
+  return XXH3_64bits(identity.data(), identity.size());
+}
+
+Fd make_secret_file() {
+  const std::string passphrase = random_passphrase();
+  Fd file = make_memory_file("halyard-secret", passphrase.size());
+  if (write(file.get(), passphrase.data(), passphrase.size()) < 0) fail_errno("make the job's secret");
+  return file;
+}
+
+class Gathered final : public Bootstrap {
+ public:
+  Gathered(const Settings& settings, std::shared_ptr<Allgather> allgather)
+      : allgather_(std::move(allgather)), passphrase_(settings.secret) {
+    const bool makes_secret = passphrase_.empty() && allgather_->rank() == 0;
+    if (makes_secret) secret_file_ = make_secret_file();
+    const auto introductions =
+        gather(Introduction{identify_host(), getpid(), secret_file_.get()}, now() + settings.startup_timeout);
+
+    std::map<uint64_t, HostIndex> hosts;
+    for (const Introduction& each : introductions)
+      cards_.push_back({.host = hosts.try_emplace(each.host, hosts.size()).first->second});
+    const Introduction& first = introductions.front();
+    if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
+    if (passphrase_.empty() && first.secret_file >= 0)
+      passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
+    addresses_ = hosts.size() == 1 ? std::vector{loopback_address()} : select_addresses(settings.interfaces);
+  }
+
+  std::vector<Ipv4> addresses() override { return addresses_; }
+
+  Job exchange(const Card& mine, Time deadline) override {
+    const Secret secret(passphrase_);
+    const auto all = gather(SignedCard{mine, secret.prove(kCardPurpose, {bytes_of(mine)})}, deadline);
+    secret_file_ = {};
+    for (size_t rank = 0; rank < all.size(); ++rank) {
+      if (!secret.verify(all[rank].proof, kCardPurpose, {bytes_of(all[rank].card)}))
+        fail(HALYARD_BAD_SETTING, "ranks {} and {} have different secrets; set the same HALYARD_SECRET in every rank",
+             allgather_->rank(), rank);
+      const HostIndex host = cards_[rank].host;
+      cards_[rank] = all[rank].card;
+      cards_[rank].host = host;
+      cards_[rank].incarnation = 0;
+    }
+    return {.id = job_id_of(cards_), .rank = allgather_->rank(), .secret = secret, .cards = cards_};
+  }
+
+  void abort(int exit_status) override { allgather_->abort(exit_status); }
+
+ private:
+  template <typename T>
+  std::vector<T> gather(const T& mine, Time deadline) {
+    std::vector<T> all(allgather_->size());
+    allgather_->gather(bytes_of(mine), std::as_writable_bytes(std::span(all)), deadline);
+    return all;
+  }
+
+  std::shared_ptr<Allgather> allgather_;
+  std::string passphrase_;
+  Fd secret_file_;
+  std::vector<Ipv4> addresses_;
+  std::vector<Card> cards_;
+};
+
+}  // namespace
+
+JobId job_id_of(std::span<const Card> cards) { return XXH3_64bits(cards.data(), cards.size_bytes()); }
+
+std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather) {
+  return std::make_unique<Gathered>(settings, std::move(allgather));
+}
+
+}  // namespace halyard

@@ -1,0 +1,103 @@
+// A client of PMI-1, which MPICH's mpiexec and Slurm's --mpi=pmi2 serve on an inherited socket.
+#include <fcntl.h>
+#include <poll.h>
+#include <sodium.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "base/handles.h"
+#include "bootstrap/pmi_line.h"
+#include "bootstrap/sources.h"
+
+namespace halyard {
+namespace {
+
+std::string to_hex(ByteView bytes) {
+  std::string text(2 * bytes.size(), 0);
+  sodium_bin2hex(text.data(), text.size() + 1, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size());
+  return text;
+}
+
+bool from_hex(std::string_view text, ByteSpan bytes) {
+  return text.size() == 2 * bytes.size() && sodium_hex2bin(reinterpret_cast<unsigned char*>(bytes.data()), bytes.size(),
+                                                           text.data(), text.size(), nullptr, nullptr, nullptr) == 0;
+}
+
+class Pmi final : public Allgather {
+ public:
+  // An MPI library in this process may use the same socket, and close it, so this keeps a copy.
+  explicit Pmi(Time deadline)
+      : socket_(fcntl(launcher_variable("PMI_FD"), F_DUPFD_CLOEXEC, 0)),
+        rank_(launcher_variable("PMI_RANK")),
+        size_(launcher_variable("PMI_SIZE")) {
+    if (rank_ >= size_) fail(HALYARD_LAUNCH_FAILED, "PMI_RANK is {}, but PMI_SIZE is {}", rank_, size_);
+    ask("cmd=init pmi_version=1 pmi_subversion=1", "response_to_init", deadline);
+    store_ = ask("cmd=get_my_kvsname", "my_kvsname", deadline).field("kvsname");
+  }
+
+  ~Pmi() override {
+    if (getpid() != owner_ || !tell("cmd=finalize")) return;
+    await_socket(socket_.get(), POLLIN, now() + 1s);
+    char answer[64];  // left unread, it would turn our close into a reset
+    recv(socket_.get(), answer, sizeof answer, MSG_DONTWAIT);
+  }
+
+  Rank rank() const override { return rank_; }
+  Rank size() const override { return size_; }
+
+  void gather(ByteView mine, ByteSpan all, Time deadline) override {
+    const std::string place = fmt::format("kvsname={} key=halyard-{}-", store_, round_++);
+    ask(fmt::format("cmd=put {}{} value={}", place, rank_, to_hex(mine)), "put_result", deadline);
+    ask("cmd=barrier_in", "barrier_out", deadline);
+    for (Rank rank = 0; rank < size_; ++rank) {
+      const PmiLine answer = ask(fmt::format("cmd=get {}{}", place, rank), "get_result", deadline);
+      if (!from_hex(answer.field("value"), all.subspan(rank * mine.size(), mine.size())))
+        fail(HALYARD_LAUNCH_FAILED, "rank {} runs another version of Halyard", rank);
+    }
+  }
+
+  void abort(int exit_status) override { tell(fmt::format("cmd=abort exitcode={}", exit_status)); }
+
+ private:
+  bool tell(std::string line) {
+    line += '\n';
+    return send(socket_.get(), line.data(), line.size(), MSG_NOSIGNAL) == std::ssize(line);
+  }
+
+  PmiLine ask(const std::string& request, std::string_view expected, Time deadline) {
+    if (!tell(request)) fail(HALYARD_LAUNCH_FAILED, "PMI_FD does not lead to a launcher; a wrapper may have closed it");
+    PmiLine answer = hear(deadline);
+    const std::string_view result = answer.field("rc");
+    if (answer.field("cmd") != expected || !(result.empty() || result == "0"))
+      fail(HALYARD_LAUNCH_FAILED, "the launcher answered '{}' with '{}'", request, answer.text());
+    return answer;
+  }
+
+  PmiLine hear(Time deadline) {
+    while (true) {
+      if (std::optional<PmiLine> line = PmiLine::take(received_)) return *line;
+      if (!await_socket(socket_.get(), POLLIN, deadline)) fail_overdue();
+      char buffer[1024];
+      const ssize_t count = recv(socket_.get(), buffer, sizeof buffer, MSG_DONTWAIT);
+      if (count <= 0) fail(HALYARD_LAUNCH_FAILED, "the launcher hung up during start-up");
+      received_.append(buffer, count);
+    }
+  }
+
+  pid_t owner_ = getpid();  // a forked child must not say goodbye for it
+  Fd socket_;
+  Rank rank_;
+  Rank size_;
+  std::string store_;
+  std::string received_;
+  unsigned round_ = 0;
+};
+
+}  // namespace
+
+std::shared_ptr<Allgather> pmi_session(Time deadline) {
+  static const auto session = std::make_shared<Pmi>(deadline);
+  return session;
+}
+
+}  // namespace halyard

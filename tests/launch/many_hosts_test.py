@@ -1,0 +1,260 @@
+import os
+import resource
+import select
+import signal
+import socket
+import struct
+import threading
+import time
+import unittest
+
+from launching import MEMBER, LaunchTest, until
+
+
+class Relay:
+    """Stands between a launcher and the rendezvous, records what passes, and can break its connections."""
+
+    def __init__(self, test):
+        self._target = ("127.0.0.1", test.port)
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = "%s:%d" % self._listener.getsockname()
+        self.sent = []  # by the launcher, on each connection
+        self.received = b""
+        self.break_on = lambda answer: False
+        self._closing = False
+        thread = threading.Thread(target=self._run)
+        thread.start()
+        test.addCleanup(thread.join)
+        test.addCleanup(setattr, self, "_closing", True)
+
+    def _run(self):
+        with self._listener:
+            while not self._closing:
+                if select.select([self._listener], [], [], 0.05)[0]:
+                    try:
+                        with self._listener.accept()[0] as caller, socket.create_connection(self._target) as hub:
+                            self._carry(caller, hub)
+                    except OSError:
+                        pass  # the launcher will call again
+
+    def _carry(self, caller, hub):
+        self.sent.append(b"")
+        while not self._closing:
+            for source in select.select([caller, hub], [], [], 0.05)[0]:
+                data = source.recv(1 << 16)
+                if not data or (source is hub and self.break_on(data)):
+                    return
+                if source is caller:
+                    self.sent[-1] += data
+                else:
+                    self.received += data
+                (hub if source is caller else caller).sendall(data)
+
+
+class Meeting(LaunchTest):
+    def test_ranks_lie_in_blocks_that_need_not_be_even(self):
+        launchers = self.hosts(3, 8, "sh", "-c", f"{MEMBER} && {MEMBER}")
+        self.expect(launchers, 0)
+        for host, block in enumerate([(0, 1, 2), (3, 4, 5), (6, 7)]):
+            self.assertCountEqual(launchers[host].out.splitlines(),
+                                  [f"rank {rank} of 8 on host {host}, incarnation 0" for rank in block] * 2)
+
+    def test_the_rendezvous_may_be_a_name_and_host_0_may_come_last(self):
+        launchers = []
+        for index in 2, 1, 0:
+            launchers.append(self.host(index, 3, 3, MEMBER, rendezvous=f"localhost:{self.port}"))
+            time.sleep(0.8)
+        self.expect(launchers, 0)
+
+    def test_one_entry_of_a_list_is_enough(self):
+        taken = self.enterContext(socket.create_server(("127.0.0.1", 0)))  # and never answers
+        entries = f"127.0.0.1:{taken.getsockname()[1]},127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}"
+        self.expect(self.hosts(3, 4, MEMBER, rendezvous=entries), 0)
+
+    def test_jobs_can_follow_each_other_on_one_port(self):
+        def many_jobs(index):
+            for _ in range(5):
+                statuses.append(self.host(index, 3, 3, MEMBER, options=["--restarts", 1]).wait())
+        statuses = []
+        threads = [threading.Thread(target=many_jobs, args=[index]) for index in range(3)]
+        for action in threading.Thread.start, threading.Thread.join:
+            for thread in threads:
+                action(thread)
+        self.assertEqual(statuses, [0] * 15)
+
+    def test_hosts_that_never_turn_up_are_named(self):
+        launchers = [self.host(index, 5, 5, MEMBER, STARTUP_TIMEOUT="5s") for index in (0, 2, 3)]
+        self.expect(launchers, 1, "hosts 1 and 4 did not turn up")
+
+    def test_a_rendezvous_that_does_not_answer_is_named(self):
+        self.expect(self.host(1, 2, 2, MEMBER, STARTUP_TIMEOUT="500ms"), 1, f"answers at 127.0.0.1:{self.port}")
+
+    def test_launchers_that_do_not_fit_are_refused_and_do_no_harm(self):
+        first = self.host(0, 2, 2, MEMBER)
+        self.listening()
+        self.expect(self.host(1, 2, 3, MEMBER), 1, "host 0 was started with -n 2 --hosts 2, and this one with -n 3")
+        self.expect(self.host(0, 2, 2, MEMBER), 1, "also started with --host-index 0")
+        self.expect(self.host(1, 2, 2, MEMBER, SECRET="another"), 1, "does not have this host's HALYARD_SECRET")
+        self.expect([self.host(1, 2, 2, MEMBER), first], 0)
+
+    def test_a_connection_that_breaks_at_each_answer_is_made_again(self):
+        relay = Relay(self)
+        broken = set()
+
+        def once_for_each_kind(answer):
+            kinds = set()
+            while len(relay.sent[-1]) > 48 and len(answer) > 4:  # past the handshake
+                length, kind = struct.unpack_from("<IB", answer)
+                kinds.add(kind)
+                answer = answer[4 + length:]
+            fresh = kinds - broken
+            broken.update(sorted(fresh)[:1])
+            return bool(fresh)
+        relay.break_on = once_for_each_kind
+        first = self.host(0, 2, 4, MEMBER)
+        self.listening()
+        self.expect([first, self.host(1, 2, 4, MEMBER, rendezvous=relay.address)], 0)
+        self.assertGreaterEqual(len(relay.sent), 4)
+
+    def test_strangers_cannot_stop_a_job_and_the_secret_is_not_on_the_wire(self):
+        relay = Relay(self)
+        self.expect([self.host(0, 2, 2, MEMBER), self.host(1, 2, 2, MEMBER, rendezvous=relay.address)], 0)
+        recording = max(relay.sent, key=len)
+        self.assertNotIn(self.secret.encode(), recording + relay.received)
+
+        first = self.host(0, 2, 2, MEMBER, "steps", self.stop_file, before=["prlimit", "--nofile=512"])
+        self.listening()
+        limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+
+        def harass():
+            for count in range(min(2000, limit // 3)):
+                stranger = self.enterContext(socket.create_connection(("127.0.0.1", self.port)))
+                stranger.sendall({0: recording, 1: recording[:48], 2: os.urandom(500)}.get(count % 10, b""))
+        harass()
+        second = self.host(1, 2, 2, MEMBER, "steps", self.stop_file)
+        harass()
+        second.wait_for("is stepping")
+        self.stop_file.touch()
+        self.expect([first, second], 0)
+
+    def listening(self):
+        def answers():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.port)) == 0
+        until(answers, "the rendezvous")
+
+
+class Failing(LaunchTest):
+    def running(self, hosts, ranks, *arguments, **keywords):
+        launchers = self.hosts(hosts, ranks, MEMBER, *arguments, **keywords)
+        for launcher in launchers:
+            launcher.wait_for("is stepping", ranks // hosts)
+        return launchers
+
+    def test_every_host_names_the_first_failure(self):
+        launchers = self.running(3, 6, "stubborn", GRACE="1s")
+        launchers[1].signal_rank(3, signal.SIGKILL)
+        self.expect(launchers, 137, "rank 3 was killed by SIGKILL")
+
+    def test_a_rank_alone_on_its_host_is_known_to_have_exited_without_any_silence(self):
+        launchers = self.running(3, 3, "fragile", FAILURE_TIMEOUT="off", GRACE="1000s")
+        launchers[2].signal_rank(2, signal.SIGKILL)
+        for launcher in launchers[:2]:
+            launcher.wait_for(r"rank 2 \(incarnation 0\) exited")
+
+    def test_a_program_that_is_not_halyards_fails_everywhere_too(self):
+        script = "[ $HALYARD_RANK = 2 ] && exit 6; exec sleep 1000"
+        self.expect(self.hosts(3, 3, "sh", "-c", script, GRACE="0"), 6, "rank 2 exited with status 6")
+
+    def test_a_late_failure_reaches_hosts_that_have_finished(self):
+        self.expect(self.hosts(2, 2, "sh", "-c", f"{MEMBER}; sleep 0.$HALYARD_RANK; exit $HALYARD_RANK"), 1, "rank 1")
+
+    def test_a_rank_that_exits_before_it_joins_fails_the_start_up_everywhere(self):
+        launchers = self.hosts(2, 2, "sh", "-c", f"[ $HALYARD_RANK = 1 ] || exec {MEMBER}")
+        self.expect(launchers, 1, "rank 1 exited while others waited for it")
+
+    def test_a_host_lost_before_the_ranks_join_is_named(self):
+        for lost in 0, 2:
+            launchers = self.hosts(3, 3, "sh", "-c", "echo ready; exec sleep 1000", GRACE="0")
+            for launcher in launchers:
+                launcher.wait_for("ready")
+            launchers.pop(lost).process.kill()
+            self.expect(launchers, 1, f"lost host.* {lost}")
+
+    def test_the_job_ends_without_host_0(self):
+        first, *rest = self.running(3, 3, "stubborn", GRACE="0")
+        first.signal_all(signal.SIGSTOP)
+        self.expect(rest, 1, "rank 0 went silent")
+
+    def test_abort_reaches_every_host(self):
+        self.expect(self.hosts(3, 3, MEMBER, "abort", 42, options=["--restarts", 1]), 42, "rank 2 aborted")
+
+    def test_ctrl_c_on_one_host_ends_them_all(self):
+        launchers = self.running(3, 3, "stubborn", GRACE="1000s", options=["--restarts", 1])
+        launchers[1].process.send_signal(signal.SIGINT)
+        self.expect(launchers, 130, "host 1 was ended by SIGINT")
+
+
+class Replacing(LaunchTest):
+    def member(self, index, **settings):
+        return self.host(index, 4, 8, MEMBER, "steps", self.stop_file, options=["--restarts", 6], GRACE="0", **settings)
+
+    def running(self, **settings):
+        self.launchers = [self.member(index, **settings) for index in range(4)]
+        self.rounds = [0] * 4
+        self.steps_again()
+
+    def steps_again(self):
+        for index, launcher in enumerate(self.launchers):
+            self.rounds[index] += 1
+            launcher.wait_for("is stepping", 2 * self.rounds[index])
+
+    def replace(self, index, blow):
+        old = self.launchers[index]
+        old.signal_all(blow)
+        self.launchers[index] = self.member(index)
+        self.rounds[index] = 0
+        self.steps_again()
+        self.assertNotIn("incarnation 0", self.launchers[index].out)
+        return old
+
+    def finishes(self):
+        self.stop_file.touch()
+        self.expect(self.launchers, 0)
+
+    def test_every_host_can_be_replaced_in_turn(self):
+        self.running()
+        for index in range(4):
+            self.replace(index, signal.SIGKILL)
+        self.finishes()
+
+    def test_a_host_that_wakes_brings_its_ranks_back(self):
+        self.running()
+        self.launchers[0].signal_all(signal.SIGSTOP)
+        self.launchers[1].wait_for("peer failed")
+        self.launchers[0].signal_all(signal.SIGCONT)
+        self.steps_again()
+        self.finishes()
+
+    def test_a_host_that_wakes_after_it_was_replaced_stands_down(self):
+        self.running()
+        old = self.replace(2, signal.SIGSTOP)
+        old.signal_all(signal.SIGCONT)
+        self.expect(old, 1, "another launcher has taken over as host 2")
+        self.finishes()
+
+    def test_a_second_launcher_cannot_evict_a_healthy_host(self):
+        self.running()
+        self.expect(self.member(1, STARTUP_TIMEOUT="3s"), 1, "is not waiting for a new host 1")
+        self.finishes()
+        self.assertEqual([launcher.err for launcher in self.launchers], [""] * 4)
+
+    def test_the_job_gives_up_on_a_replacement_that_never_comes(self):
+        self.running(STARTUP_TIMEOUT="8s")
+        self.launchers.pop(0).process.kill()
+        self.expect(self.launchers, 1, "rank [01] failed, and no replacement joined within 8s")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,91 @@
+/* A rank for the launcher's tests. It joins the job, says who it is, does what its argument says, and leaves.
+ *
+ *   hello       nothing
+ *   steps FILE  steps, recovering from failures, until FILE exists
+ *   fragile     steps until a call fails, and exits with status 9
+ *   stubborn    steps until a call fails, and then never exits
+ *   abort N     the last rank aborts the job with status N, and the others never exit
+ *   desert      the last rank exits with status 0 and without finalizing
+ */
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#include "halyard.h"
+
+static int rank;
+static int ranks;
+
+static int failed(halyard_status status) {
+  if (status != HALYARD_OK) fprintf(stderr, "rank %d: %s\n", rank, halyard_last_error()->message);
+  return status != HALYARD_OK;
+}
+
+static void require(halyard_status status) {
+  if (failed(status)) exit(9);
+}
+
+static void join(void) {
+  int host = 0;
+  uint32_t incarnation = 0;
+  require(halyard_init(NULL));
+  require(halyard_rank(&rank));
+  require(halyard_size(&ranks));
+  require(halyard_host_of(rank, &host));
+  require(halyard_incarnation(&incarnation));
+  printf("rank %d of %d on host %d, incarnation %u\n", rank, ranks, host, incarnation);
+}
+
+/* Sums the ranks' numbers, and their wishes to stop. */
+static halyard_status step(const char* stop_file, int* stop) {
+  const int64_t mine[2] = {rank, stop_file && access(stop_file, F_OK) == 0};
+  int64_t sums[2] = {0, 0};
+  const halyard_status status = halyard_allreduce(HALYARD_WORLD, mine, sums, 2, HALYARD_INT64, HALYARD_SUM);
+  if (status != HALYARD_OK) return status;
+  if (sums[0] != (int64_t)ranks * (ranks - 1) / 2) abort();
+  *stop = sums[1] > 0;
+  usleep(2000);
+  return HALYARD_OK;
+}
+
+static void step_and_recover(const char* stop_file) {
+  for (int stop = 0, fresh = 1; !stop;) {
+    halyard_status status = step(stop_file, &stop);
+    if (status == HALYARD_OK && fresh) printf("rank %d is stepping\n", rank);
+    fresh = failed(status);
+    while (status == HALYARD_PEER_FAILED && failed(status = halyard_recover(HALYARD_WORLD))) usleep(100000);
+    require(status);
+  }
+}
+
+static void step_until_failure(void) {
+  int stop = 0;
+  require(step(NULL, &stop));
+  printf("rank %d is stepping\n", rank);
+  while (!failed(step(NULL, &stop))) continue;
+}
+
+int main(int argc, char** argv) {
+  const char* mode = argc > 1 ? argv[1] : "hello";
+  setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
+  join();
+  if (strcmp(mode, "steps") == 0) {
+    step_and_recover(argv[2]);
+  } else if (strcmp(mode, "fragile") == 0) {
+    step_until_failure();
+    return 9;
+  } else if (strcmp(mode, "stubborn") == 0) {
+    step_until_failure();
+    for (;;) pause();
+  } else if (strcmp(mode, "abort") == 0) {
+    if (rank < ranks - 1)
+      for (;;) pause();
+    require(halyard_abort(atoi(argv[2])));
+    return 5;
+  } else if (strcmp(mode, "desert") == 0 && rank == ranks - 1) {
+    return 0;
+  }
+  require(halyard_finalize());
+  return 0;
+}

@@ -1,0 +1,251 @@
+import fcntl
+import os
+import pty
+import re
+import select
+import signal
+import subprocess
+import termios
+import time
+import unittest
+
+from launching import HALYARD, MEMBER, PATIENCE, LaunchTest, until
+
+
+class Running(LaunchTest):
+    def test_each_rank_learns_its_place(self):
+        job = self.run_job(5, MEMBER)
+        self.expect(job, 0)
+        self.assertCountEqual(job.out.splitlines(), [f"rank {r} of 5 on host 0, incarnation 0" for r in range(5)])
+        self.assertEqual(job.err, "")
+
+    def test_a_script_can_run_one_program_after_another(self):
+        job = self.run_job(3, "sh", "-c", f"{MEMBER} && {MEMBER}", options=["--restarts", 1])
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("incarnation 0"), 6)
+
+    def test_arguments_arrive_unchanged(self):
+        job = self.run_job(1, "printf", "<%s>", "[a,b]", "", "--", "-n", "info")
+        self.expect(job, 0)
+        self.assertEqual(job.out, "<[a,b]><><--><-n><info>")
+
+    def test_lines_written_in_pieces_come_out_whole(self):
+        writer = ("import os\nline = os.environ['HALYARD_RANK'].encode() * 1000\n"
+                  "for n in range(1, 101):\n for _ in range(n): os.write(1, line)\n os.write(1, b'\\n')\n"
+                  "os.write(1, b'no newline')")
+        job = self.run_job(4, "python3", "-c", writer)
+        self.expect(job, 0)
+        expected = [str(rank) * 1000 * n for rank in range(4) for n in range(1, 101)] + ["no newline"] * 4
+        self.assertTrue(sorted(job.out.splitlines()) == sorted(expected))
+
+    def test_only_rank_0_reads_the_input(self):
+        job = self.run_job(3, "sh", "-c", 'echo "$HALYARD_RANK:$(cat)"', streams={"stdin": subprocess.PIPE})
+        job.process.communicate(b"hello")
+        self.assertCountEqual(job.out.split(), ["0:hello", "1:", "2:"])
+
+    def test_a_terminal_reaches_rank_0_and_its_ctrl_c_ends_the_job(self):
+        ours, theirs = pty.openpty()
+        streams = {"stdin": theirs, "stdout": theirs, "start_new_session": True,
+                   "preexec_fn": lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0)}
+        job = self.run_job(1, "sed", "s/ping/pong/", streams=streams)  # which flushes each line only to a terminal
+        os.write(ours, b"ping\n")
+        seen = b""
+        while b"pong" not in seen:
+            self.assertTrue(select.select([ours], [], [], PATIENCE)[0], job)
+            seen += os.read(ours, 100)
+        os.write(ours, b"\x03")
+        self.expect(job, 130, "SIGINT")
+        os.close(ours)
+        os.close(theirs)
+
+    def test_ranks_get_the_soft_limit_back_and_none_of_the_launchers_descriptors(self):
+        job = self.run_job(100, "sh", "-c", "echo limit $(ulimit -Sn); exec ls /proc/self/fd",
+                           before=["prlimit", "--nofile=64:"])
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("limit 64\n"), 100)
+        self.assertEqual(len(re.findall(r"(?m)^\d+$", job.out)), 100 * 6)  # three standard, two sockets, and ls's own
+
+    def test_bound_ranks_have_different_cores(self):
+        if len(os.sched_getaffinity(0)) < 2:
+            self.skipTest("one core")
+        job = self.run_job(2, "python3", "-c", "import os; print(*os.sched_getaffinity(0))", options=["--bind"])
+        self.expect(job, 0)
+        first, second = (set(line.split()) for line in job.out.splitlines())
+        self.assertFalse(first & second)
+
+    def test_a_job_on_one_host_listens_only_on_loopback(self):
+        job = self.run_job(2, MEMBER, "steps", self.stop_file, INTERFACES="0.0.0.0/0")
+        job.wait_for("is stepping", 2)
+        sockets = subprocess.check_output(["ss", "-Htulnp"], text=True).splitlines()
+        ours = [line for line in sockets for pid in [job.process.pid, *job.descendants()] if f"pid={pid}," in line]
+        self.assertEqual([line.split()[4].split(":")[0] for line in ours], ["127.0.0.1"] * 4)
+
+    def test_mistakes_are_caught_before_anything_starts(self):
+        touch = ["touch", self.stop_file]
+        self.expect(self.run_job(2, *touch, IMPAIRE="x"), 1, "did you mean HALYARD_IMPAIR")
+        self.expect(self.run_job(2, *touch, GRACE="soon"), 1, "HALYARD_GRACE")
+        self.expect(self.run_job(0, *touch), 1, "-n must be")
+        self.expect(self.run_job(500, *touch, before=["prlimit", "--nofile=1000"]), 1, "raise ulimit -Hn")
+        self.expect(self.run_job(2, "no-such-program"), 1, "cannot find no-such-program")
+        self.expect(self.host(2, 2, 2, *touch), 1, "--host-index must be")
+        self.expect(self.host(0, 3, 2, *touch), 1, "--hosts must be")
+        self.expect(self.host(0, 2, 2, *touch, rendezvous="nowhere"), 1, "not ADDR:PORT")
+        self.expect(self.host(0, 2, 2, *touch, SECRET=""), 1, "needs a secret: make one with")
+        self.expect(self.host(0, 2, 2, *touch, INTERFACES="nothing0"), 1, "no interface")
+        self.assertFalse(self.stop_file.exists())
+
+    def test_every_subcommand_has_an_example(self):
+        listing = subprocess.check_output([HALYARD, "--help"], text=True).split("Subcommands:")[1]
+        for name in re.findall(r"(?m)^  (\w+)", listing):
+            self.assertIn(f"halyard {name}", subprocess.check_output([HALYARD, name, "--help"], text=True)
+                          .partition("Example")[2])
+
+    def test_info_lists_the_settings_and_hides_the_secret(self):
+        info = self.start([HALYARD, "info"], SECRET=self.secret)
+        self.expect(info, 0)
+        for expected in "127.0.0.1", "HALYARD_GRACE  (default 10s)", "retransmits":
+            self.assertIn(expected, info.out)
+        self.assertNotIn(self.secret, info.out)
+
+
+class Ending(LaunchTest):
+    WITH_CHILDREN = ("sh", "-c", "sleep 1000 & echo ready; wait")
+
+    def test_the_first_failure_is_named_and_not_its_echoes(self):
+        job = self.run_job(8, MEMBER, "fragile")
+        job.wait_for("is stepping", 8)
+        job.signal_rank(5, signal.SIGKILL)
+        self.expect(job, 137, "rank 5 was killed by SIGKILL")
+        self.assertEqual(job.err.count("peer failed: rank 5"), 7, job)
+
+    def test_the_first_failure_is_named_even_if_its_echoes_are_reaped_first(self):
+        job = self.run_job(4, MEMBER, "fragile")
+        job.wait_for("is stepping", 4)
+        job.process.send_signal(signal.SIGSTOP)
+        job.signal_rank(3, signal.SIGKILL)
+        until(lambda: not any(job.pids_of(rank) for rank in range(4)), "the echoes")
+        job.process.send_signal(signal.SIGCONT)
+        self.expect(job, 137, "rank 3 was killed by SIGKILL")
+
+    def test_survivors_get_their_grace_and_then_even_the_paused_are_ended(self):
+        job = self.run_job(4, MEMBER, "stubborn", GRACE="2s")
+        job.wait_for("is stepping", 4)
+        paused = time.monotonic()
+        job.signal_rank(2, signal.SIGSTOP)
+        self.expect(job, 1, "rank 2 went silent")
+        self.assertGreater(time.monotonic() - paused, 3.5)
+
+    def test_a_rank_that_exits_before_it_joins_fails_the_start_up_of_the_rest(self):
+        for status, expected in (0, 1), (4, 4):
+            job = self.run_job(3, "sh", "-c", f"[ $HALYARD_RANK = 1 ] && exit {status}; exec {MEMBER}")
+            self.expect(job, expected, "rank 1 exited")
+            self.assertEqual(job.err.count("peer failed: rank 1"), 2, job)
+
+    def test_a_rank_that_never_joins_is_named(self):
+        job = self.run_job(3, "sh", "-c", f"[ $HALYARD_RANK = 2 ] && exec sleep 1000; exec {MEMBER}",
+                           STARTUP_TIMEOUT="3s", GRACE="0")
+        self.expect(job, 9)
+        self.assertIn("rank 2 did not call halyard_init", job.err)
+
+    def test_a_rank_that_deserts_is_blamed_for_what_follows(self):
+        self.expect(self.run_job(3, MEMBER, "desert"), 9, "rank 2 exited early")
+
+    def test_abort_sets_the_status(self):
+        for status, expected in (0, 0), (42, 42), (256, 1):
+            self.expect(self.run_job(3, MEMBER, "abort", status, GRACE="1000s"), expected)
+
+    def test_ctrl_c_is_passed_on(self):
+        job = self.run_job(3, "sh", "-c", "trap 'echo caught; exit' INT; sleep 1000 & echo ready; wait")
+        job.wait_for("ready", 3)
+        job.process.send_signal(signal.SIGINT)
+        self.expect(job, 130)
+        self.assertEqual(job.out.count("caught"), 3)
+
+    def test_ranks_that_ignore_a_signal_are_ended(self):
+        job = self.run_job(2, "sh", "-c", "trap '' TERM; echo ready; sleep 1000", GRACE="100ms")
+        job.wait_for("ready", 2)
+        job.process.terminate()
+        self.expect(job, 143)
+
+    def test_nothing_outlives_a_killed_launcher(self):
+        job = self.run_job(3, *self.WITH_CHILDREN)
+        job.wait_for("ready", 3)
+        for pid in job.pids_of(1):
+            os.kill(pid, signal.SIGSTOP)
+        job.process.kill()
+        self.expect(job, -signal.SIGKILL)
+
+    def test_nothing_outlives_its_rank(self):
+        self.expect(self.run_job(3, "sh", "-c", "sleep 1000 &"), 0)
+
+    def test_the_job_ends_when_its_reader_leaves(self):
+        job = self.run_job(2, "yes", streams={"stdout": subprocess.PIPE})
+        job.process.stdout.close()
+        self.expect(job, 141)
+
+    def test_a_reader_that_is_stuck_does_not_keep_a_failure_from_ending_the_job(self):
+        script = f"[ $HALYARD_RANK = 0 ] && exec yes; touch {self.stop_file}; sleep 1; exit 3"
+        job = self.run_job(2, "sh", "-c", script, streams={"stdout": subprocess.PIPE}, GRACE="0")
+        until(lambda: self.stop_file.exists() and not job.pids_of(0) and not job.pids_of(1), "the ranks to end")
+        self.assertLess(len(job.process.communicate()[0]), 10 << 20)
+        self.expect(job, 3, "rank 1 exited with status 3")
+
+
+class Restarting(LaunchTest):
+    def stepping(self, restarts, *wrapper):
+        job = self.run_job(4, *wrapper, MEMBER, "steps", self.stop_file, options=["--restarts", restarts], GRACE="0")
+        job.wait_for("is stepping", 4)
+        return job
+
+    def finishes(self, job):
+        self.stop_file.touch()
+        self.expect(job, 0)
+
+    def test_a_killed_rank_is_replaced_until_the_restarts_run_out(self):
+        job = self.stepping(2)
+        for incarnation in 1, 2:
+            job.signal_rank(1, signal.SIGKILL)
+            job.wait_for(f"rank 1 of 4 on host 0, incarnation {incarnation}")
+            job.wait_for("is stepping", 4 * (incarnation + 1))
+        job.signal_rank(3, signal.SIGKILL)
+        self.expect(job, 137, "rank 3 was killed by SIGKILL, and no restarts are left")
+
+    def test_a_paused_rank_is_killed_and_replaced(self):
+        job = self.stepping(1)
+        job.signal_rank(0, signal.SIGSTOP)
+        job.wait_for("is stepping", 8)
+        self.finishes(job)
+
+    def test_a_rank_inside_a_wrapper_is_replaced(self):
+        job = self.stepping(2, "sh", "-c", 'setsid "$@"; sleep 1000', "wrapper")
+        for round, blow in enumerate((signal.SIGKILL, signal.SIGSTOP)):
+            (member,) = (pid for pid in job.pids_of(2) if os.readlink(f"/proc/{pid}/exe") == os.path.realpath(MEMBER))
+            os.kill(member, blow)
+            job.wait_for("is stepping", 4 * (round + 2))
+            self.assertNotIn(member, job.pids_of(2))
+        job.process.terminate()
+        self.expect(job, 143)
+
+    def test_all_the_ranks_can_be_replaced_at_once(self):
+        job = self.stepping(4)
+        pids = [pid for rank in range(4) for pid in job.pids_of(rank)]
+        for blow in signal.SIGSTOP, signal.SIGKILL:
+            for pid in pids:
+                os.kill(pid, blow)
+        job.wait_for("is stepping", 8)
+        self.finishes(job)
+
+    def test_a_rank_that_fails_before_it_joins_starts_afresh(self):
+        script = f"[ $HALYARD_RANK = 1 ] && mkdir {self.stop_file} 2>/dev/null && exit 1; exec {MEMBER}"
+        job = self.run_job(3, "sh", "-c", script, options=["--restarts", 1])
+        self.expect(job, 0)
+        self.assertEqual(job.out.count("incarnation 0"), 3)
+
+    def test_a_rank_that_has_finalized_is_not_replaced(self):
+        job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])
+        self.expect(job, 7)
+        self.assertNotIn("replacing", job.err)
+
+
+if __name__ == "__main__":
+    unittest.main()

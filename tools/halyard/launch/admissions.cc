@@ -1,0 +1,129 @@
+#include "launch/admissions.h"
+
+#include <algorithm>
+
+#include "agent/watch_socket.h"
+#include "launch/wording.h"
+
+namespace halyard::launcher {
+namespace {
+
+void send_refusal(const Fd& control, const Error& error) {
+  Ticket refusal{.status = error.status(), .verdict = error.verdict()};
+  std::string_view(error.what()).copy(refusal.reason.data(), refusal.reason.size() - 1);
+  send_packet(control, bytes_of(refusal));
+}
+
+}  // namespace
+
+Admissions::Admissions(const JobOptions& options, std::string_view secret)
+    : options_(options), block_(options.block_of(options.host_index)), secret_(secret), places_(block_.count) {}
+
+void Admissions::take_over(JobId job, std::vector<Card> cards) {
+  Roster& roster = roster_.emplace(job, std::move(cards));
+  for (Rank rank = block_.first; rank < block_.end(); ++rank) {
+    place(rank).in_job = true;
+    roster.note_failed({rank, roster.cards()[rank].incarnation}, now());
+  }
+}
+
+std::optional<Bytes> Admissions::request(Rank rank, Card card, const Fd& control) {
+  card.host = options_.host_index;
+  card.incarnation = 0;
+  const bool predecessor_exited = !std::exchange(place(rank).card, card);
+  const Waiter waiter{&control, in_job(rank) && predecessor_exited && options_.restarts > 0};
+  if (waiter.replacement && roster_ && !gathering_) {
+    answer(*roster_, rank, waiter);
+    return std::nullopt;
+  }
+  waiting_[rank] = waiter;
+  if (!waiter.replacement) founders_.insert(rank);
+  if (gathering_ || std::ssize(founders_) < block_.count) return std::nullopt;
+
+  gathering_ = true;
+  founders_.clear();
+  Bytes cards;
+  for (Place& each : places_) {
+    each.in_job = true;
+    std::ranges::copy(bytes_of(each.card.value_or(Card{})), std::back_inserter(cards));
+  }
+  return cards;
+}
+
+void Admissions::admit(ByteView gathered) {
+  std::vector<Card> cards(options_.ranks);
+  if (gathered.size() != cards.size() * sizeof(Card))
+    return refuse(Error(HALYARD_LAUNCH_FAILED, "the hosts run different versions of Halyard"));
+  std::ranges::copy(gathered, std::as_writable_bytes(std::span(cards)).begin());
+  Roster& roster = roster_.emplace(std::move(cards));
+  gathering_ = over_ = false;
+  for (Rank rank = block_.first; rank < block_.end(); ++rank) settle_exit(rank);
+  for (const auto& [rank, waiter] : std::exchange(waiting_, {})) answer(roster, rank, waiter);
+}
+
+void Admissions::answer(Roster& roster, Rank rank, const Waiter& waiter) {
+  const Card& predecessor = roster.cards()[rank];
+  const Ticket ticket{.rank = rank,
+                      .job = roster.job(),
+                      .replaces_ranks = options_.restarts > 0,
+                      .replacement = waiter.replacement,
+                      .saw_exit = place(rank).exited.contains(predecessor.token),
+                      .seen_exit = predecessor.incarnation};
+  send_packet(*waiter.control, bytes_of(ticket), &roster.table());
+  const std::optional<Card>& card = place(rank).card;
+  if (ticket.saw_exit && card) roster.note_claimant(rank, *card);
+}
+
+void Admissions::refuse(const Error& error) {
+  founders_.clear();
+  for (const auto& [rank, waiter] : std::exchange(waiting_, {})) send_refusal(*waiter.control, error);
+}
+
+void Admissions::refuse_as_overdue(Rank rank) {
+  const auto waiter = waiting_.extract(rank);
+  if (!waiter) return;
+  founders_.erase(rank);
+  std::vector<uint32_t> late;
+  for (Rank other = block_.first; other < block_.end() && !gathering_; ++other)
+    if (!place(other).card) late.push_back(other);
+  const std::string who = late.empty() ? "some rank on another host" : name_some("rank", late, late.size());
+  send_refusal(*waiter.mapped().control,
+               Error(HALYARD_TIMED_OUT, who + " did not call halyard_init within HALYARD_STARTUP_TIMEOUT"));
+}
+
+bool Admissions::joined(Rank rank) const {
+  const std::optional<Card>& card = place(rank).card;
+  return roster_ && card && in_job(rank) && roster_->cards()[rank].token == card->token;
+}
+
+void Admissions::note_joined(Rank rank, const Card& card) {
+  // A replacement can be let in, and die, before it has said so itself.
+  if (roster_ && roster_->note_joined(rank, card) && block_.holds(rank)) settle_exit(rank);
+}
+
+void Admissions::note_verdict(Identity process) {
+  if (roster_) roster_->note_failed(process, now());
+}
+
+void Admissions::note_finalized(Rank rank) {
+  place(rank) = {};
+  over_ = true;
+}
+
+void Admissions::note_exit(Rank rank) {
+  waiting_.erase(rank);
+  founders_.erase(rank);
+  const std::optional<Card> card = std::exchange(place(rank).card, std::nullopt);
+  if (!card) return;
+  place(rank).exited.insert(card->token);
+  settle_exit(rank);
+}
+
+void Admissions::settle_exit(Rank rank) {
+  if (!roster_ || !place(rank).exited.contains(roster_->cards()[rank].token)) return;
+  const Identity process{rank, roster_->cards()[rank].incarnation};
+  roster_->note_failed(process, now());
+  announce_exit(secret_, roster_->job(), roster_->cards(), process);
+}
+
+}  // namespace halyard::launcher

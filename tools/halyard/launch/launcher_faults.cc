@@ -1,0 +1,168 @@
+// What the launcher does about a failure: replace the rank if it may, and otherwise end the job.
+#include "launch/launcher.h"
+#include "launch/wording.h"
+
+namespace halyard::launcher {
+namespace {
+
+constexpr Duration kAfterInterrupt = 3s;
+constexpr Duration kAfterAbort = 1s;
+constexpr Duration kBeforeExplaining = 1s;  // most jobs have ended by then, and the last line says why
+
+Ending hearsay(const Verdict& verdict, int exit_status = 1) {
+  const Rank rank = verdict.process.rank;
+  const std::string_view what = verdict.cause == HALYARD_CAUSE_EXITED ? "exited early" : describe(verdict.cause);
+  return {.firsthand = false, .rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, what)};
+}
+
+}  // namespace
+
+void Launcher::on_verdict(RankProcess& reporter, const Verdict& verdict) {
+  const Roster* roster = admissions_.roster();
+  if (!roster) return;
+  const Rank rank = verdict.process.rank;
+  const bool news = !roster->failed(verdict.process);
+  admissions_.note_verdict(verdict.process);
+  if (rank != reporter.rank() && !reporter.heard) reporter.heard = verdict;
+  if (!news) return;
+
+  // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
+  const bool exited = verdict.cause == HALYARD_CAUSE_EXITED;
+  if (const auto found = processes_.find(rank); found != processes_.end() && admissions_.joined(rank)) {
+    if (!exited) found->second.fault = describe(verdict.cause);
+    if (options_.restarts > 0) found->second.kill_soon();
+  }
+  if (options_.restarts == 0 && !exited) end(hearsay(verdict), Tell::kNobody);
+  rendezvous_.doubt(options_.host_of(rank));
+  on_hosts_lost();
+  review_vacancies();
+}
+
+void Launcher::on_out(RankProcess& process, const Verdict& reason) {
+  if (reason.cause == HALYARD_CAUSE_EXITED) return;  // of its own accord, so its exit status will tell
+  process.cut_off = reason.cause != HALYARD_CAUSE_PAUSED;
+  someone_cut_off_ |= process.cut_off;
+  if (process.fault.empty())
+    process.fault = reason.process.rank == process.rank() ? describe(reason.cause) : "lost touch with the job";
+  if (options_.restarts > 0) return process.kill_soon();
+  on_hosts_lost();
+  end({.rank = process.rank(), .text = fmt::format("rank {} {}", process.rank(), process.fault)}, Tell::kNobody);
+}
+
+// Every launcher keeps this deadline for itself, so it holds whichever hosts are lost or cut off.
+void Launcher::review_vacancies() {
+  const Roster* roster = admissions_.roster();
+  const auto oldest = roster && options_.restarts > 0 && !admissions_.over() ? roster->oldest_vacancy() : std::nullopt;
+  if (!oldest) return vacancy_timer_.cancel();
+  vacancy_timer_.set(oldest->since + settings_.startup_timeout - now(), [this, rank = oldest->rank] {
+    end({.rank = rank,
+         .text = fmt::format("rank {} failed, and no replacement joined within {:g}s (HALYARD_STARTUP_TIMEOUT)", rank,
+                             in_seconds(settings_.startup_timeout))},
+        Tell::kNobody);
+  });
+}
+
+// Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
+void Launcher::on_hosts_lost() {
+  const bool watched = admissions_.roster() != nullptr;
+  if (outcome_.first() || (watched && options_.restarts > 0)) return;
+  std::vector<HostIndex> lost = rendezvous_.hosts_lost();
+  std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_vacancy(host); });
+  if (lost.empty()) return;
+  end({.rank = options_.block_of(lost.front()).first, .text = "lost " + name_some("host", lost, lost.size())},
+      Tell::kNobody);
+}
+
+bool Launcher::has_vacancy(HostIndex host) const {
+  const Roster* roster = admissions_.roster();
+  const Block block = options_.block_of(host);
+  for (Rank rank = block.first; roster && rank < block.end(); ++rank)
+    if (roster->vacant(rank)) return true;
+  return false;
+}
+
+void Launcher::on_member_exit(RankProcess& process) {
+  admissions_.note_exit(process.rank());
+  if (options_.restarts > 0 && admissions_.in_job(process.rank())) process.kill_soon();  // its wrapper
+  review_vacancies();
+}
+
+void Launcher::on_exit(RankProcess& process, int wait_status) {
+  const Rank rank = process.rank();
+  const auto owner = processes_.extract(rank);
+  guard_.set(rank - block_.first, 0);
+  output_.close(rank);
+  const PmiServer::Use pmi = pmi_.close(rank);
+  if (hooks_.on_exit) hooks_.on_exit(rank, process.pid(), wait_status);
+
+  std::string account = process.fault;
+  if (account.empty() && wait_status != 0) account = describe_exit(wait_status);
+  if (account.empty() && (pmi == PmiServer::Use::kUnfinished || (options_.restarts > 0 && admissions_.in_job(rank))))
+    account = "exited without finalizing";
+  if (account.empty()) return rendezvous_.excuse(rank);
+
+  // MPI has no way to take a replacement.
+  const bool replaceable = pmi == PmiServer::Use::kNone && !admissions_.over() && !outcome_.first();
+  if (replaceable && restarts_used_ < options_.restarts) {
+    output_.say(fmt::format("rank {} {}; replacing it ({} of {})", rank, account, ++restarts_used_, options_.restarts));
+    return start(rank);
+  }
+  if (replaceable && options_.restarts > 0) account += ", and no restarts are left";
+  const int exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status);
+  const Tell tell = process.cut_off ? Tell::kNobody : Tell::kEveryHost;
+  if (process.heard && options_.restarts == 0) end(hearsay(*process.heard, exit_status), tell);
+  end({.rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, account)}, tell);
+}
+
+void Launcher::on_abort(Rank rank, int exit_status) {
+  // Only the low byte reaches the shell, and a failure must not look like success there.
+  const int visible = exit_status != 0 && exit_status % 256 == 0 ? 1 : exit_status & 255;
+  end({.kind = Ending::Kind::kAbort,
+       .rank = rank,
+       .exit_status = visible,
+       .text = fmt::format("rank {} aborted the job with status {}", rank, exit_status)},
+      Tell::kEveryHost);
+}
+
+// Ctrl-C means the whole job. The other signals mean this host, which under --restarts another can replace.
+void Launcher::on_interrupt(int signal) {
+  if (std::exchange(interrupted_, true)) return kill_after(0s);
+  signal_all(signal);
+  signal_all(SIGCONT);
+  const bool started = all_started_ || !processes_.empty();
+  const std::string who = options_.hosts > 1 ? fmt::format("host {}", options_.host_index) : "the job";
+  end({.kind = signal == SIGINT ? Ending::Kind::kInterrupt : Ending::Kind::kFailure,
+       .exit_status = 128 + signal,
+       .text = fmt::format("{} was ended by {}", who, signal_name(signal))},
+      started && (signal == SIGINT || options_.restarts == 0) ? Tell::kEveryHost : Tell::kNobody);
+}
+
+void Launcher::on_ending(const Ending& ending) {
+  if (ending.kind == Ending::Kind::kInterrupt && !std::exchange(interrupted_, true)) signal_all(SIGINT);
+  end(ending, Tell::kNobody);
+}
+
+void Launcher::end(const Ending& ending, Tell tell) {
+  if (!outcome_.consider(ending)) return;
+  if (tell == Tell::kEveryHost) rendezvous_.announce(ending);
+  rendezvous_.stop_redialling();
+  if (ending.kind == Ending::Kind::kFailure) kill_after(settings_.grace);
+  if (ending.kind == Ending::Kind::kInterrupt) kill_after(kAfterInterrupt);
+  if (ending.kind == Ending::Kind::kAbort) kill_after(kAfterAbort);
+  review_waits();
+}
+
+void Launcher::kill_after(Duration grace) {
+  if (now() + grace >= kill_time_) return;
+  kill_time_ = now() + grace;
+  killer_.set(grace, [this] {
+    for (auto& [rank, process] : processes_) process.kill();
+  });
+  if (grace <= kBeforeExplaining) return explainer_.cancel();
+  explainer_.set(kBeforeExplaining, [this, grace] {
+    if (const std::optional<Ending>& ending = outcome_.first(); ending && !processes_.empty())
+      output_.say(fmt::format("{}; the other ranks have {:g}s to exit", ending->text, in_seconds(grace)));
+  });
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,21 @@
+// Pieces of the launcher's messages.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+namespace halyard::launcher {
+
+// "host 3", "hosts 3 and 7", or "hosts 3, 7 and 20 more", where `first` are the first of `total`.
+std::string name_some(std::string_view noun, std::span<const uint32_t> first, size_t total);
+
+// Completes "rank 3 ...", as in "was killed by SIGSEGV".
+std::string describe_exit(int wait_status);
+
+// As a shell would give it: 128 and the number, for a signal.
+int exit_status_of(int wait_status);
+
+std::string signal_name(int signal);
+
+}  // namespace halyard::launcher
