@@ -1,0 +1,131 @@
+"""Faults that strike whole hosts. Each lasts past the 3 s, is undone, and is written down for the judge.
+
+A fault's time is read before it is applied, so any delay in applying it counts against the library.
+"""
+
+import signal
+import time
+
+from job import send_signal
+
+CUT_SECONDS = 3.3
+
+
+def _sleep_until(moment):
+    time.sleep(max(0, moment - time.time()))
+
+
+def _victims(job, dice):
+    """A few hosts of a large job, and one of a small one."""
+    return sorted(dice.sample(range(job.hosts), max(1, job.hosts // 10)))
+
+
+def _cut(job, name, hosts, others=(), outward=True, inward=True):
+    near, far = job.machines(hosts), job.machines(others)
+    matches = [job.network.between(near, far)] * outward + [job.network.between(far, near)] * inward
+    at = time.time()
+    job.network.drop(*matches)
+    time.sleep(CUT_SECONDS)
+    job.network.heal()
+    job.record_fault(name, "cut", at, time.time(), hosts, others)
+
+
+def silent_cut(job, dice):
+    _cut(job, "silent-cut", _victims(job, dice))
+
+
+def mute_host(job, dice):
+    _cut(job, "mute-host", _victims(job, dice), inward=False)
+
+
+def deaf_host(job, dice):
+    _cut(job, "deaf-host", _victims(job, dice), outward=False)
+
+
+def half_deaf_host(job, dice):
+    """It hears only half of the others, and must take none of them with it."""
+    host = dice.randrange(job.hosts)
+    # A neighbour is among the unheard, so that the cut comes between ranks that need each other.
+    neighbour = host ^ 1
+    rest = [other for other in range(job.hosts) if other not in (host, neighbour)]
+    unheard = [neighbour, *dice.sample(rest, job.hosts // 2 - 1)]
+    at = time.time()
+    job.network.drop(job.network.between(job.machines(unheard), job.machines([host])))
+    time.sleep(CUT_SECONDS)
+    job.network.heal()
+    job.record_fault("half-deaf-host", "cut", at, time.time(), [host], unheard, others_may_fail=False)
+
+
+def cut_between_two(job, dice):
+    """Neighbours, whose ranks exchange data. Sometimes it is cut one way only."""
+    host = dice.randrange(job.hosts)
+    _cut(job, "cut-between-two", [host], [host ^ 1], inward=dice.random() < 0.7)
+
+
+def even_split(job, dice):
+    hosts = dice.sample(range(job.hosts), job.hosts)
+    _cut(job, "even-split", hosts[:job.hosts // 2], hosts[job.hosts // 2:])
+
+
+def _isolate(job, machines):
+    job.network.drop(job.network.between(machines, None), job.network.between(None, machines))
+
+
+def _lose(job, dice, name, hosts):
+    """As when the power fails: not even a reset gets out. The new machine may be up before anyone has noticed."""
+    machines = job.machines(hosts)
+    pids = job.network.processes(machines)
+    at = time.time()
+    _isolate(job, machines)
+    send_signal(pids, signal.SIGSTOP)
+    send_signal(job.network.processes(machines), signal.SIGKILL)
+    job.record_fault(name, "kill", at, time.time(), hosts)
+    for host in hosts:
+        job.running[host][0].wait()
+    _sleep_until(at + dice.choice([0.5, CUT_SECONDS, CUT_SECONDS]))
+    job.network.heal()
+    for host in hosts:
+        job.start_host(host)
+    _sleep_until(at + CUT_SECONDS)
+
+
+def host_gone(job, dice):
+    _lose(job, dice, "host-gone", [host for host in _victims(job, dice) if host != 0] or [1])
+
+
+def host_0_gone(job, dice):
+    _lose(job, dice, "host-0-gone", [0])
+
+
+def pause_hosts(job, name, hosts, seconds, meanwhile=lambda at: None):
+    """Launchers and all, so nobody is there to kill the ranks, and they do wake."""
+    pids = job.network.processes(job.machines(hosts))
+    at = time.time()
+    send_signal(pids, signal.SIGSTOP)
+    meanwhile(at)
+    _sleep_until(at + seconds)
+    send_signal(pids, signal.SIGCONT)
+    job.record_fault(name, "pause", at, time.time(), hosts)
+    return at
+
+
+def host_pause(job, dice):
+    seconds = dice.choice([2.2, 4])
+    _sleep_until(pause_hosts(job, f"host-pause-{seconds}s", _victims(job, dice), seconds) + CUT_SECONDS)
+
+
+def held_frames(job, dice):
+    """A host's last frames wait in its sockets, and its kernel delivers them only after the verdict."""
+    hosts = _victims(job, dice)
+    job.network.drop(job.network.between(job.machines(hosts), None) + " meta l4proto tcp")
+    time.sleep(0.1)
+
+    def release(at):
+        _sleep_until(at + 2.7)
+        job.network.heal()
+
+    pause_hosts(job, "held-frames", hosts, 7, release)  # long enough for TCP, which has backed off, to try again
+
+
+SURVIVABLE = {fault.__name__.replace("_", "-"): fault for fault in (
+    silent_cut, mute_host, deaf_host, half_deaf_host, cut_between_two, host_gone, host_0_gone, host_pause, held_frames)}

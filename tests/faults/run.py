@@ -1,0 +1,59 @@
+#!/usr/bin/env python3
+"""Runs one scenario of the fault tests, and ends on its report as one line of JSON. See docs/testing.md."""
+
+import argparse
+import inspect
+import json
+import random
+import shutil
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+from job import Failed
+from network import enter_private_namespaces
+from scenarios import SCENARIOS
+
+DEFAULT_HALYARD = Path(__file__).resolve().parents[2] / "build/bin/halyard"
+
+
+@dataclass
+class Setting:
+    halyard: Path
+    seed: int
+    dice: random.Random
+    folder: Path  # for records and logs; kept if the scenario fails
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--halyard", type=Path, default=DEFAULT_HALYARD, help="the command to test")
+    scenarios = parser.add_subparsers(dest="scenario", required=True)
+    for name, function in SCENARIOS.items():
+        scenario = scenarios.add_parser(name, help=function.__doc__, description=function.__doc__)
+        scenario.add_argument("--seed", type=int, default=1)
+        for option in list(inspect.signature(function).parameters.values())[1:]:
+            scenario.add_argument("--" + option.name.replace("_", "-"), type=type(option.default),
+                                  default=option.default, help="default: %(default)s")
+    return vars(parser.parse_args())
+
+
+def main():
+    options = parse_arguments()
+    halyard, name, seed = (options.pop(key) for key in ("halyard", "scenario", "seed"))
+    if SCENARIOS[name].isolated:
+        enter_private_namespaces()
+    folder = Path(tempfile.mkdtemp(prefix=f"halyard-{name}-"))
+    try:
+        report = SCENARIOS[name](Setting(halyard.resolve(), seed, random.Random(seed), folder), **options)
+    except Failed as failure:
+        sys.exit(f"FAILED: {failure}\nThe records and logs are in {folder}")
+    shutil.rmtree(folder)
+    print(json.dumps(report))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,278 @@
+"""What is tested. Each scenario takes the Setting and options of its own, and returns a report or raises Failed."""
+
+import os
+import signal
+import subprocess
+import sys
+import time
+
+import host_faults
+import stranger as attacks
+from job import RENDEZVOUS_PORT, Job, Launchers, expect, expect_clean, report_of, send_signal
+from network import Network
+
+SCENARIOS = {}
+
+# Light enough that a dozen jobs can run side by side.
+PACED = {"rate": 40, "bytes": "2MiB"}
+
+
+def scenario(isolated=True):
+    def register(function):
+        function.isolated = isolated
+        SCENARIOS[function.__name__.replace("_", "-")] = function
+        return function
+    return register
+
+
+def _expect_answers(report):
+    """The judge has held the answers to the 3 s. This makes sure that the faults were what their names say."""
+    for answer in report["answers"]:
+        name = answer["fault"]
+        expect(answer["answered"] > 0 or "1.5s" in name, f"nobody had to answer {answer}")
+        expect("recover" in answer["calls"] or "in-recovery" not in name, f"it missed the recovery: {answer}")
+        if name == "quick-restart":
+            expect(answer["replaced_s"] < answer["running_again_s"], f"the restart was not quick: {answer}")
+    return report
+
+
+@scenario(isolated=False)
+def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair="", rate=40, groups=2, least_puts=1,
+             least_strips=0):
+    """`halyard check` by itself, with the kills and pauses that need no privilege."""
+    options = {"ranks": ranks, "seconds": seconds, "seed": setting.seed, "rate": rate, "groups": groups,
+               "records": setting.folder / "records", **({"faults": faults} if faults else {})}
+    # Root is run without its capabilities, and so can do no more to a process than any user can.
+    humble = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.getuid() == 0 else []
+    if humble and subprocess.run([*humble, setting.halyard, "--version"], capture_output=True).returncode != 0:
+        humble = []  # the build belongs to somebody else
+    run = subprocess.run([*humble, setting.halyard, "check", "--json", *(f"--{k}={v}" for k, v in options.items())],
+                         env={**os.environ, "HALYARD_PATHS": paths, "HALYARD_IMPAIR": impair}, text=True,
+                         capture_output=True)
+    (setting.folder / "log").write_text(run.stderr)
+    report = expect_clean(report_of(run.stderr + run.stdout))
+    expect(run.returncode == 0, f"it ended with status {run.returncode}:\n{run.stderr[-2000:]}")
+    expect(report["faults"] > 0 or faults == "none", "no fault was injected")
+    expect(report["counters"]["retransmits"] > 0 or "drop" not in impair, "nothing was dropped")
+    expect(report["puts"] >= least_puts and report["strips"] >= least_strips, f"too few puts: {report}")
+    return _expect_answers(report)
+
+
+@scenario(isolated=False)
+def doctored(setting):
+    """The records of a real run pass, and fail once one bit or one line of them is changed."""
+    one_host(setting, ranks=4, groups=1, seconds=3, faults="kill")
+    records = setting.folder / "records"
+
+    def status_with(path, content):
+        sound = path.read_bytes()
+        path.write_bytes(content(sound))
+        status = subprocess.run([setting.halyard, "check", "--judge", records], capture_output=True).returncode
+        path.write_bytes(sound)
+        return status
+
+    def flip_digests(entries):
+        size, digest = 88, 32
+        return bytes(byte ^ (at % size == digest) for at, byte in enumerate(entries))
+
+    traffic = max(records.glob("*.traffic"), key=lambda path: path.stat().st_size)
+    expect(status_with(traffic, lambda entries: entries + b"torn") == 0, "a torn last entry was held against the run")
+    expect(status_with(traffic, flip_digests) == 1, "wrong digests passed")
+    expect(status_with(next(records.glob("*.faults")), lambda _: b"") == 1, "failures without faults passed")
+    return {}
+
+
+@scenario()
+def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
+    """The command's own faults across hosts, each of which must also pass judgement by itself."""
+    options = {**PACED, "seconds": seconds, "groups": groups, "faults": faults}
+    job = Job(setting, Network(hosts), hosts, ranks, options)
+    if not faults:
+        del job.options["faults"]
+    report = job.start().finish(stop=False)
+    for _, log in job.running.values():
+        expect(report_of(log.read_text())["faults"] == report["faults"], f"{log} does not count every fault")
+    return _expect_answers(report)
+
+
+@scenario()
+def hosts(setting, kinds=",".join(host_faults.SURVIVABLE), rounds=1, hosts=8, ranks=16, groups=1, rate=40,
+          bytes="2MiB"):
+    """Cuts, lost hosts and paused hosts, with the job coming back after each."""
+    job = Job(setting, Network(hosts), hosts, ranks, {"rate": rate, "bytes": bytes, "groups": groups}).start()
+    deck = kinds.split(",") * rounds
+    setting.dice.shuffle(deck)
+    for kind in deck:
+        time.sleep(setting.dice.uniform(0.3, 0.8))
+        host_faults.SURVIVABLE[kind](job, setting.dice)
+        job.await_running()
+    time.sleep(1)
+    return _expect_answers(job.finish())
+
+
+@scenario()
+def even_split(setting, rounds=1, hosts=8, ranks=16):
+    """Neither half has a majority, so every rank must be told, and every host must end with an error."""
+    network = Network(hosts)
+    answers = []
+    for _ in range(rounds):
+        job = Job(setting, network, hosts, ranks, {**PACED, "groups": 1, "restarts": 0}).start()
+        time.sleep(setting.dice.uniform(0.3, 0.8))
+        host_faults.even_split(job, setting.dice)
+        report = job.finish(success=False)
+        expect(report["answers"][0]["answered"] == ranks, f"not every rank was told: {report['answers']}")
+        answers.append(report)
+    return {"puts": sum(report["puts"] for report in answers), "answers": [report["answers"][0] for report in answers]}
+
+
+def _repeat(seconds, gap, action):
+    deadline = time.time() + seconds
+    while time.time() < deadline:
+        action()
+        time.sleep(gap)
+
+
+def _busiest_path(network, machine):
+    before = network.connections(machine)
+    time.sleep(0.2)
+    sent = {path: count - before.get(path, 0) for path, count in network.connections(machine).items()
+            if str(RENDEZVOUS_PORT) not in path}
+    return max(sent, key=sent.get)
+
+
+def _spin_on_each(cores, each):
+    return [subprocess.Popen(["taskset", "-c", str(core), "sh", "-c", "while :; do :; done"])
+            for core in cores for _ in range(each)]
+
+
+def _saturate(network, machine, seconds):
+    """Eight TCP streams each way, for as long as it takes."""
+    sink = ("import socket, threading\n"
+            "def drain(c):\n    while c.recv(1 << 20): pass\n"
+            "s = socket.create_server(('', 6000))\n"
+            "while True: threading.Thread(target=drain, args=s.accept()[:1]).start()")
+    network.throttle(machine, 100)
+    pairs = [(machine, machine ^ 1), (machine ^ 1, machine)]
+    processes = [subprocess.Popen([*network.enter(target), sys.executable, "-c", sink]) for _, target in pairs]
+    time.sleep(1)
+    for source, target in pairs * 8:
+        flood = f"exec cat /dev/zero >/dev/tcp/{network.address(target)}/6000"
+        processes.append(subprocess.Popen([*network.enter(source), "bash", "-c", flood]))
+    time.sleep(seconds)
+    expect(all(process.poll() is None for process in processes), "a stream broke off")
+    expect(network.packets_over_limit(machine) > 0, "the link was never full")
+    send_signal([process.pid for process in reversed(processes)], signal.SIGKILL)
+
+
+@scenario()
+def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10):
+    """Trouble that is no failure. The judge is told of no fault but short pauses, so any verdict is a false one."""
+    network = Network(hosts, whole_packets=cause == "loss")
+    options = {"rate": rate, "bytes": "2MiB", "groups": 1}
+    if cause in ("pause-1.5s", "compute-60s"):
+        # Long rounds keep the others writing to a rank that computes, and to each other.
+        options |= {"faults": cause, "seconds": seconds, "round": 0.5 if cause == "pause-1.5s" else seconds}
+    job = Job(setting, network, hosts, ranks, options)
+    crowded = setting.dice.sample(sorted(os.sched_getaffinity(0)), min(cores, len(os.sched_getaffinity(0))))
+    if cause == "busy-cores":
+        job.prefix = ["taskset", "-c", ",".join(map(str, crowded))]
+    job.start()
+
+    def any_host():
+        return setting.dice.randrange(hosts)
+
+    if cause == "host-pause-1.5s":
+        _repeat(seconds, 1, lambda: host_faults.pause_hosts(job, cause, [any_host()], 1.5))
+    elif cause == "loss":
+        network.lose(5)
+        time.sleep(seconds)
+    elif cause == "dead-path":
+        _repeat(seconds, 2, lambda: network.black_hole(_busiest_path(network, any_host())))
+    elif cause == "saturated-link":
+        _saturate(network, any_host(), seconds)
+    elif cause == "busy-cores":
+        spinners = _spin_on_each(crowded, 8)
+        time.sleep(seconds)
+        send_signal([spinner.pid for spinner in spinners], signal.SIGKILL)
+    else:
+        expect("faults" in options, f"{cause} is not a cause")
+
+    report = job.finish(stop="faults" not in options)
+    expect(report["processes"] == ranks, f"ranks were replaced: {report}")
+    if cause == "compute-60s":
+        expect(any('"computed"' in path.read_text() for path in job.folder.rglob("*.events")), "nobody computed")
+    return {**report, "calm_seconds": seconds}
+
+
+@scenario()
+def lossy(setting, percent=1.0, seconds=30, hosts=8, ranks=64, rate=50):
+    """Real packet loss and real connection resets."""
+    network = Network(hosts, whole_packets=True)
+    job = Job(setting, network, hosts, ranks, {"rate": rate, "groups": 1}).start()
+    network.lose(percent)
+    resets = []
+    _repeat(seconds, 0.3, lambda: resets.append(network.reset_connections(setting.dice.randrange(hosts))))
+    report = job.finish()
+    expect(sum(resets) > 0 and report["counters"]["paths_closed"] > 0, "no connection was reset")
+    return {**report, "resets": sum(resets)}
+
+
+@scenario()
+def black_hole(setting, seconds=10, hosts=4, ranks=8):
+    """While the benchmark runs, its busiest TCP path goes dead. No step may take over 100 ms."""
+    network = Network(hosts)
+    job = Launchers(setting, network, hosts, ranks)
+    for host in range(hosts):
+        job.launch(host, "bench", "halo", "--json", "--rate", 200, "--steps", 200 * seconds)
+    time.sleep(seconds / 2)
+    network.black_hole(_busiest_path(network, setting.dice.randrange(hosts)))
+    job.await_exit(seconds + 60)
+    report = report_of(job.running[0][1].read_text())
+    expect(report["wrong"] == 0 and report["retransmits"] > 0, f"bytes were wrong, or the path was idle: {report}")
+    expect(report["max_us"] <= 100_000, f"a step took over 100 ms: {report}")
+    return report
+
+
+def _overhear_another_job(setting, network, hosts, ranks, environment):
+    """It has the same secret, the same ports, and real verdicts."""
+    heard = attacks.Eavesdropper(1)
+    options = {**PACED, "rate": 5, "groups": 1, "faults": "kill", "seconds": 3.5}
+    Job(setting, network, hosts, ranks, options, environment).start().finish(stop=False)
+    heard.stop()
+    return heard
+
+
+@scenario()
+def stranger(setting, crowd=2000, hosts=4, ranks=8):
+    """Garbage, replays, another job and a silent crowd, at the ranks' ports and at the rendezvous."""
+    network = Network(hosts + 1)
+    environment = {"HALYARD_SECRET": "used for two jobs", "HALYARD_PORTS": "9000-9015"}
+    other_job = _overhear_another_job(setting, network, hosts, ranks, environment)
+
+    this_job = attacks.Eavesdropper(1)
+    job = Job(setting, network, hosts, ranks, {**PACED, "groups": 1}, environment)
+    job.prefix = ["prlimit", "--nofile=1024:1024"]
+    job.start()
+    time.sleep(0.5)
+    this_job.stop()
+
+    impostor = Launchers(setting, network, hosts, ranks, {"HALYARD_STARTUP_TIMEOUT": "3s"})
+    impostor.machine_of[2] = hosts
+    impostor.launch(2, "check")
+
+    streams, datagram_ports = (attacks.open_ports(network, range(hosts), option) for option in ("-t", "-u"))
+    attacks.send_garbage(streams, datagram_ports, this_job, setting.dice)
+    for heard in (this_job, other_job):
+        attacks.replay_streams(heard, streams)
+        attacks.replay_datagrams(heard, datagram_ports)
+    impostor.await_exit(30, success=False)
+
+    # The crowd must not keep out a new host either, which needs the rendezvous and new paths to those ranks.
+    with attacks.silent_crowd([port for port in streams if port[0] == network.address(0)], crowd):
+        time.sleep(3)
+        host_faults.host_gone(job, setting.dice)
+        job.await_running()
+    time.sleep(1)
+    report = _expect_answers(job.finish())
+    expect(report["counters"]["rejected"] > 0, "the stranger never reached a rank")
+    return report
