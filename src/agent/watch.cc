@@ -149,8 +149,8 @@ class Watch::Running {
 
   void receive(Membership& membership) {
     size_t malformed = 0;
-    const size_t unproven =
-        socket_.receive([&](ByteView body) { malformed += !membership.handle_datagram(body, now()); });
+    const size_t unproven = socket_.receive(
+        [&](ByteView body, const Card& source) { malformed += !membership.handle_datagram(body, source, now()); });
     if (unproven + malformed > 0) counters_.rejected.add(unproven + malformed);
   }
 

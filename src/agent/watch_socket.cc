@@ -95,17 +95,19 @@ void WatchSocket::transmit(const Packet& packet) {
          reinterpret_cast<const sockaddr*>(&packet.address), sizeof packet.address);
 }
 
-size_t WatchSocket::receive(FunctionRef<void(ByteView)> handle) {
+size_t WatchSocket::receive(FunctionRef<void(ByteView, const Card&)> handle) {
   struct Buffer {
     Seal seal;
     std::array<std::byte, Datagram::kMaxBytes> body;
   };
   std::array<Buffer, kBatch> buffers;
+  std::array<sockaddr_in, kBatch> sources{};
   std::array<iovec, kBatch> vectors{};
   std::array<mmsghdr, kBatch> messages{};
   for (size_t index = 0; index < kBatch; ++index) {
     vectors[index] = {&buffers[index], sizeof(Buffer)};
-    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
+    messages[index].msg_hdr = {
+        .msg_name = &sources[index], .msg_namelen = sizeof(sockaddr_in), .msg_iov = &vectors[index], .msg_iovlen = 1};
   }
 
   size_t unproven = 0;
@@ -117,7 +119,7 @@ size_t WatchSocket::receive(FunctionRef<void(ByteView)> handle) {
       const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Seal)));
       if (!body.empty() && buffer.seal.mark == mark_ &&
           secret_.verify(buffer.seal.proof, kProofPurpose, {bytes_of(job_), body}))
-        handle(body);
+        handle(body, {.datagram_port = ntohs(sources[index].sin_port), .addresses = {sources[index].sin_addr.s_addr}});
       else
         ++unproven;
     }
@@ -126,13 +128,13 @@ size_t WatchSocket::receive(FunctionRef<void(ByteView)> handle) {
   return unproven;
 }
 
-void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited) noexcept {
+void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited,
+                   FunctionRef<bool(Rank)> failed) noexcept {
   try {
-    const View view(cards, exited.rank);
     WatchSocket socket(Fd::checked(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"), secret, job,
-                       view.host_of(exited.rank), {});
+                       cards[exited.rank].host, {});
     Datagram obituary{.header = {.kind = Datagram::Kind::kObituary}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
-    for (const Rank watcher : fixed_watchers(view, exited.rank)) {
+    for (const Rank watcher : watchers_to_tell(cards, exited.rank, failed)) {
       obituary.header.to = {watcher, cards[watcher].incarnation};
       for (int copy = 0; copy < kAnnouncements; ++copy) socket.send(cards[watcher], obituary.encode(), {});
     }

@@ -28,7 +28,7 @@ class WatchSocket {
   void send_delayed(Time now);
 
   // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.
-  size_t receive(FunctionRef<void(ByteView body)> handle);
+  size_t receive(FunctionRef<void(ByteView body, const Card& source)> handle);
 
  private:
   // Leads every datagram.
@@ -56,6 +56,8 @@ class WatchSocket {
 };
 
 // For a launcher: tells the watchers of a process that it saw exit, which makes a verdict at once. Best effort.
-void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited) noexcept;
+// Who those watchers are depends on which ranks have `failed`, as far as the launcher knows.
+void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited,
+                   FunctionRef<bool(Rank)> failed) noexcept;
 
 }  // namespace halyard

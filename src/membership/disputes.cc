@@ -9,7 +9,7 @@ constexpr size_t kMostDisputes = 1024;  // ten datagrams; a tenth of 1,000 hosts
 
 }  // namespace
 
-void Disputes::note(Rank complainant, Rank respondent, Duration made) {
+void Disputes::note(Rank complainant, Rank respondent, Grain made) {
   const bool are_hosts = view_.host_of(complainant) != view_.host_of(respondent);
   const uint32_t one = are_hosts ? view_.host_of(complainant) : complainant;
   const uint32_t other = are_hosts ? view_.host_of(respondent) : respondent;
@@ -46,17 +46,19 @@ Rank Disputes::loser(Rank one, Rank other, Time now) const {
 void Disputes::merge(const Datagram& datagram, Time now) {
   for (const Complaint& complaint : datagram.complaints)
     if (both_alive(complaint.complainant, complaint.respondent, now - timing_.suspect_after))
-      note(complaint.complainant, complaint.respondent, clock_.stamp_at(complaint.made, datagram.header.stamp));
+      note(complaint.complainant, complaint.respondent, clock_.grain_of(datagram.header.stamp) - complaint.made);
 }
 
 void Disputes::forget_old(Time now) {
-  std::erase_if(disputes_, [&](const auto& entry) { return now - clock_.local(entry.second.made) > timing_.recent; });
+  std::erase_if(disputes_,
+                [&](const auto& entry) { return now - clock_.start_of(entry.second.made) > timing_.recent; });
 }
 
 void Disputes::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
+  const Grain reference = clock_.grain_of(blank.header.stamp);
   for (const auto& [parties, dispute] : disputes_)
     with_room(datagrams, blank, sizeof(Complaint))
-        .complaints.push_back({dispute.complainant, dispute.respondent, clock_.age(dispute.made, blank.header.stamp)});
+        .complaints.push_back({dispute.complainant, dispute.respondent, age_at(reference, dispute.made)});
 }
 
 }  // namespace halyard

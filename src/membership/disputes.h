@@ -13,7 +13,7 @@ class Disputes {
   Disputes(const Timing& timing, const View& view, const JobClock& clock, const Roll& roll)
       : timing_(timing), view_(view), clock_(clock), roll_(roll) {}
 
-  void complain(Rank complainant, Rank respondent, Time now) { note(complainant, respondent, clock_.stamp(now)); }
+  void complain(Rank complainant, Rank respondent, Time now) { note(complainant, respondent, clock_.grain_of(now)); }
 
   // The one whose host is in dispute with more hosts, then the one whose host has fewer living ranks, then the one on
   // the later host. On one host, the one in dispute with more ranks there, then the later rank.
@@ -35,10 +35,10 @@ class Disputes {
   struct Dispute {
     Rank complainant;
     Rank respondent;
-    Duration made;
+    Grain made;
   };
 
-  void note(Rank complainant, Rank respondent, Duration made);
+  void note(Rank complainant, Rank respondent, Grain made);
   bool both_alive(Rank one, Rank other, Time since) const;
   int count(bool among_hosts, uint32_t party, Time now) const;
 

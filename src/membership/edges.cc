@@ -49,15 +49,19 @@ void Edges::rewire(Time now, Time patient_until) {
   }
 }
 
-void Edges::prune(Time now) {
+std::vector<Identity> Edges::prune(Time now) {
+  std::vector<Identity> failed;
   std::erase_if(edges_, [&](const auto& entry) {
     const Edge& edge = entry.second;
     const bool needed = edge.watched(now) || edge.gossips(now) || now - edge.stall_reported < timing_.round_trip;
-    return !needed || !view_.living(edge.peer);
+    if (view_.living(edge.peer)) return !needed;
+    failed.push_back(edge.peer);
+    return true;
   });
-  if (std::exchange(pruned_log_size_, view_.log_size()) == view_.log_size()) return;
+  if (std::exchange(pruned_log_size_, view_.log_size()) == view_.log_size()) return failed;
   for (Rank rank = 0; rank < view_.size(); ++rank)
     if (!view_.living(rank)) framed_[rank] = false;
+  return failed;
 }
 
 void Edges::reach_out(Time now) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "membership/feed.h"
-#include "membership/job_clock.h"
 
 namespace halyard {
 
@@ -36,7 +35,7 @@ struct Edge {
   std::optional<Suspicion> suspicion;
 
   // From the peer's newest datagram.
-  Duration stamp = JobClock::kUnknown;
+  Duration stamp = -1ns;
   uint64_t digest = 0;
   uint8_t depth = 0;
   bool owed_answer = false;
@@ -73,8 +72,8 @@ class Edges {
 
   // Makes the fixed edges match the view. Those that are new count silence from `patient_until`, until first heard.
   void rewire(Time now, Time patient_until);
-  // Drops the edges to the failed, and those with no reason left.
-  void prune(Time now);
+  // Drops the edges that have no reason left, and those to the failed, whom it returns.
+  std::vector<Identity> prune(Time now);
   // Asks a few more hosts to gossip, engaged ones first, because the fixed watchers no longer lead to a majority.
   void reach_out(Time now);
 

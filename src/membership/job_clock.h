@@ -4,18 +4,21 @@
 // behind the foremost, never push it ahead.
 #pragma once
 
-#include <optional>
-
 #include "wire/datagram.h"
 
 namespace halyard {
+
+using Grain = int64_t;
+
+constexpr Grain kNoWord = -kOldest;  // as old as can be said, even when the job has only just begun
+
+inline Age age_at(Grain reference, Grain then) { return std::clamp<Grain>(reference - then, 0, kOldest); }
 
 class JobClock {
  public:
   JobClock(Time now, Duration grain) : origin_(now), grain_(grain) {}
 
   Duration stamp(Time local) const { return local - origin_; }
-  Time local(Duration stamp) const { return origin_ + stamp; }
 
   // Returns how far the clock jumped.
   Duration catch_up(Duration received, Time now) {
@@ -24,16 +27,10 @@ class JobClock {
     return jump;
   }
 
-  // Ages are rounded on a grid that everyone shares, so that rounding does not add up along a chain of retellings.
-  Age age(Duration then, Duration reference) const {
-    if (then < Duration::zero()) return kUnknownAge;
-    return std::clamp<int64_t>(reference / grain_ - then / grain_, 0, kUnknownAge);
-  }
-  Duration stamp_at(Age age, Duration reference) const {
-    return age == kUnknownAge ? kUnknown : (reference / grain_ - age) * grain_;
-  }
-
-  static constexpr Duration kUnknown = Duration::min() / 4;
+  // Hearsay is rounded down on a grid that everyone shares, so that rounding does not add up as it is retold.
+  Grain grain_of(Duration stamp) const { return stamp / grain_; }
+  Grain grain_of(Time local) const { return grain_of(stamp(local)); }
+  Time start_of(Grain grain) const { return origin_ + grain * grain_; }
 
  private:
   Time origin_;

@@ -90,7 +90,10 @@ void Membership::finish_starting() {
   } else {
     // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.
     const auto answered = [](const auto& entry) { return !entry.second.fixed || entry.second.ever_heard(); };
-    if (view_.digest() == 0 && !std::ranges::all_of(edges_, answered)) return;
+    if (std::ranges::all_of(edges_, answered))
+      patient_until_ = std::min(patient_until_, awake_at_ + timing_.linger);
+    else if (view_.digest() == 0)
+      return;
   }
   phase_ = Phase::kRunning;
   claim_.reset();

@@ -30,7 +30,8 @@ void Judge::suspect(Time now) {
 
   const bool majority = roll_.alarmed(now) && roll_.majority_since(now - timing_.recent);
   majority_since_ = majority ? std::min(majority_since_, now) : kNever;
-  if (missed_abroad > abroad / 2 && !roll_.majority_since(now - timing_.suspect_after)) edges_.reach_out(now);
+  const bool cut_off = abroad == 0 ? roll_.listened(now) >= timing_.steady : missed_abroad > abroad / 2;
+  if (cut_off && !roll_.majority_since(now - timing_.suspect_after)) edges_.reach_out(now);
 }
 
 void Judge::pursue(Edge& edge, Time since, Time now) {
@@ -102,7 +103,7 @@ std::optional<Identity> Judge::stranded(Duration span, Time now) const {
     return view_.living(rank) && roll_.host_alive(view_.host_of(rank)) < now - span;
   };
   for (const auto& [rank, edge] : edges_)
-    if (missed(rank)) return edge.peer;
+    if (edge.ever_heard() && missed(rank)) return edge.peer;
   for (Rank rank = 0; rank < view_.size(); ++rank)
     if (missed(rank)) return view_.holder(rank);
   return std::nullopt;

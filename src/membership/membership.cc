@@ -11,6 +11,10 @@ namespace {
 constexpr int kFormedDepth = 6;
 constexpr int kMostDepth = UINT8_MAX;
 
+bool may_still_run(const std::optional<Verdict>& verdict) {
+  return verdict && verdict->cause != HALYARD_CAUSE_EXITED && verdict->cause != HALYARD_CAUSE_PAUSED;
+}
+
 Card with_host(Card card, HostIndex host) {
   card.host = host;
   card.incarnation = 0;
@@ -71,7 +75,7 @@ void Membership::advance(Time now) {
   const bool alarmed = roll_.alarmed(now);
   const bool beat = now >= next_beat_ || (alarmed && !alarm_passed_on_);
   alarm_passed_on_ = alarmed;
-  if (beat) next_beat_ = now + (alarmed || claim_ ? timing_.hurried_beat : timing_.beat);
+  if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
   if (beat || now >= next_flush_) send_due(beat, now);
 }
 
@@ -122,12 +126,13 @@ void Membership::follow_view(Time now) {
     if (claim_) return knock_again(now);
     return go_out(*verdict, verdict->cause, now);
   }
-  edges_.prune(now);
+  for (const Identity failed : edges_.prune(now))
+    if (may_still_run(view_.verdict_on(failed))) condemned_.push_back({failed, now + timing_.farewell});
   if (!is_member() || wired_digest_ == view_.digest()) return;
   wired_digest_ = view_.digest();
   farthest_.reset();
   depth_ = 0;
-  edges_.rewire(now, formed_ ? now : patient_until_);
+  edges_.rewire(now, formed_ ? now : std::max(now, patient_until_));
   exit_neighbours_.clear();
   for (const Rank rank : exit_watchers(view_, self_.rank)) exit_neighbours_.push_back(view_.holder(rank));
 }
@@ -159,7 +164,7 @@ void Membership::measure_depth() {
 }
 
 void Membership::go_out(const Verdict& reason, halyard_cause told, Time now) {
-  last_words_ = {{self_, told}};
+  last_words_ = verdicts_on_host({self_, told});
   last_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoMajority : 0;
   // A claimant with no sponsor has no incarnation of its own to give up.
   if (phase_ == Phase::kKnocking) edges_.clear();

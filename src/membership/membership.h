@@ -49,7 +49,8 @@ class Membership {
   Membership(const Membership&) = delete;
 
   // The datagram must already have proved that it comes from this job. Returns false if it is malformed.
-  bool handle_datagram(ByteView bytes, Time now);
+  // `source` is enough of a card to reply to, for a sender that the view has no place for.
+  bool handle_datagram(ByteView bytes, const Card& source, Time now);
   void handle_exit(Identity process);
 
   // As in agent/watch.h.
@@ -97,7 +98,7 @@ class Membership {
   void finish_starting();
 
   // receiving.cc
-  void handle_sign_of_life(const Datagram& datagram, Time now);
+  void handle_sign_of_life(const Datagram& datagram, const Card& source, Time now);
   void handle_beat(const Datagram& beat, Edge& edge, bool newest, Time now);
   void handle_obituary(const Datagram& obituary, Time now);
   void handle_after_the_end(const Datagram& datagram, Time now);
@@ -110,12 +111,14 @@ class Membership {
   void send_due(bool beat, Time now);
   void send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
+  std::vector<Verdict> verdicts_on_host(const Verdict& first) const;
+  void tell_condemned(Time now);
   void say_farewell(Time now);
 
   const Timing timing_;
   const Card mine_;
   const bool replacement_;
-  const Time patient_until_;  // the start-up deadline
+  Time patient_until_;  // with a new watcher, which may not have started yet
   Identity self_;
   Phase phase_;
 
@@ -140,7 +143,12 @@ class Membership {
   Time next_flush_;
   bool alarm_passed_on_ = false;
 
-  std::vector<Verdict> last_words_;  // why the job is over, or who on this host is out
+  struct Condemned {
+    Identity process;
+    Time until;
+  };
+  std::vector<Condemned> condemned_;  // former peers that may hear and not be heard, and so would never ask
+  std::vector<Verdict> last_words_;   // why the job is over, or who on this host is out
   uint8_t last_flags_ = 0;
   Time farewell_until_ = kLongAgo;
   bool leaving_ = false;

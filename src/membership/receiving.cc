@@ -8,8 +8,6 @@ namespace {
 
 using Kind = Datagram::Kind;
 
-constexpr size_t kMostLastWords = 100;  // one datagram
-
 const Verdict* find_left(const Datagram& datagram) {
   const auto found = std::ranges::find(datagram.verdicts, HALYARD_CAUSE_LEFT, &Verdict::cause);
   return found == datagram.verdicts.end() ? nullptr : &*found;
@@ -17,7 +15,7 @@ const Verdict* find_left(const Datagram& datagram) {
 
 }  // namespace
 
-bool Membership::handle_datagram(ByteView bytes, Time now) {
+bool Membership::handle_datagram(ByteView bytes, const Card& source, Time now) {
   const std::optional<Datagram> datagram = Datagram::parse(bytes, view_.size(), view_.host_count());
   if (!datagram) return false;
   wake(now);
@@ -31,16 +29,16 @@ bool Membership::handle_datagram(ByteView bytes, Time now) {
   else if (header.kind == Kind::kObituary)
     handle_obituary(*datagram, now);
   else if (phase_ != Phase::kKnocking && header.to == self_ && header.from.rank != self_.rank)
-    handle_sign_of_life(*datagram, now);
+    handle_sign_of_life(*datagram, source, now);
   return true;
 }
 
-void Membership::handle_sign_of_life(const Datagram& datagram, Time now) {
+void Membership::handle_sign_of_life(const Datagram& datagram, const Card& source, Time now) {
   const Datagram::Header& header = datagram.header;
   const Identity from = header.from;
-  if (const auto verdict = view_.verdict_on(from))
-    return send_obituary(from, view_.card(from.rank), {*verdict}, 0, now);
-  if (view_.living(from) && from.incarnation > 0 && view_.card(from.rank).token != header.token) return;  // a rival
+  if (view_.living(from) && from.incarnation > 0 && view_.card(from.rank).token != header.token)
+    view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // a rival claimant was admitted too
+  if (const auto verdict = view_.verdict_on(from)) return send_obituary(from, source, {*verdict}, 0, now);
   view_.add_facts_of(datagram);  // which may be the first word of the sender's own admission
   if (!view_.living(from)) return;
 
@@ -84,8 +82,12 @@ void Membership::handle_obituary(const Datagram& obituary, Time now) {
     end_job(*left, now);
     return handle_after_the_end(obituary, now);
   }
+  const Identity from = obituary.header.from;
+  const bool are_last_words = !obituary.verdicts.empty() && obituary.verdicts.front().process == from;
+  if (from.rank != kNoRank && view_.verdict_on(from) && !are_last_words) return;
+
   // The sender may be on this side of a partition. If so, the ranks to blame are those on the other.
-  if (obituary.has(Datagram::kNoMajority) && is_member() && formed_) {
+  if (obituary.has(Datagram::kNoMajority) && (phase_ == Phase::kRunning || (is_member() && formed_))) {
     if (const auto silent = judge_.stranded(timing_.timeout, now)) {
       go_out({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
       return handle_after_the_end(obituary, now);
@@ -102,7 +104,8 @@ void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
     if (header.kind != Kind::kObituary || now >= farewell_until_) return;
     for (const Verdict& verdict : datagram.verdicts) {
       if (view_.host_of(verdict.process.rank) != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||
-          last_words_.size() >= kMostLastWords || std::ranges::count(last_words_, verdict.process, &Verdict::process))
+          last_words_.size() >= Datagram::kMostVerdicts ||
+          std::ranges::count(last_words_, verdict.process, &Verdict::process))
         continue;
       last_words_.push_back(verdict);
       next_beat_ = std::min(next_beat_, now + timing_.flush);

@@ -28,7 +28,7 @@ class Roll {
   void witness(Rank rank, Duration stamp);
   void inquire(Rank rank, Time now);
 
-  Time host_alive(HostIndex host) const { return clock_.local(hosts_[host]); }
+  Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
   Time rank_alive(Rank rank) const;  // known only for a rank that is inquired after
   // Whether the hosts heard from since then hold more than half of the living ranks. A host cannot be split.
   bool majority_since(Time since) const;
@@ -40,8 +40,8 @@ class Roll {
 
  private:
   struct Missed {
-    Duration asked = JobClock::kUnknown;
-    Duration alive = JobClock::kUnknown;
+    Grain asked = kNoWord;
+    Grain alive = kNoWord;
   };
 
   const Timing& timing_;
@@ -50,7 +50,7 @@ class Roll {
   Rank own_rank_;
   Duration alarm_until_{};
   Time listening_since_;
-  std::vector<Duration> hosts_;
+  std::vector<Grain> hosts_;
   std::map<Rank, Missed> missed_;
 };
 

@@ -50,6 +50,7 @@ void Membership::send_due(bool beat, Time now) {
     }
   }
   for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  if (beat) tell_condemned(now);
   if (!beat && outgoing_.size() > sent_before) next_flush_ = now + timing_.flush;
 }
 
@@ -61,7 +62,8 @@ std::vector<Datagram> Membership::write_notes(Time now) {
   if (!roll_.alarmed(now)) return notes;
 
   roll_.witness(self_.rank, clock_.stamp(now));
-  for (const auto& [rank, edge] : edges_) roll_.witness(rank, edge.stamp);
+  for (const auto& [rank, edge] : edges_)
+    if (edge.stamp >= Duration::zero()) roll_.witness(rank, edge.stamp);
   const Datagram blank = draft(Kind::kBeat, now);
   roll_.copy_to(notes, blank);
   disputes_.copy_to(notes, blank);
@@ -81,6 +83,25 @@ void Membership::send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> 
     post(beat);
   }
   for (Datagram note : notes) post(note);
+}
+
+// Some ranks watch no other host, so when their whole host is condemned only their neighbours can tell them.
+std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
+  std::vector<Verdict> verdicts{first};
+  for (const Rank rank : view_.ranks_on(view_.host_of(first.process.rank))) {
+    if (view_.living(rank) || rank == first.process.rank || verdicts.size() == Datagram::kMostVerdicts) continue;
+    if (const auto verdict = view_.verdict_on(view_.holder(rank))) verdicts.push_back(*verdict);
+  }
+  return verdicts;
+}
+
+void Membership::tell_condemned(Time now) {
+  std::erase_if(condemned_, [&](const Condemned& condemned) {
+    return now >= condemned.until || view_.holder(condemned.process.rank) != condemned.process;
+  });
+  for (const auto& [process, until] : condemned_)
+    if (const auto verdict = view_.verdict_on(process))
+      send_obituary(process, view_.card(process.rank), verdicts_on_host(*verdict), 0, now);
 }
 
 void Membership::say_farewell(Time now) {

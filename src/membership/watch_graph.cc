@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/function_ref.h"
 #include "membership/mix.h"
 
 namespace halyard {
@@ -11,6 +10,9 @@ namespace {
 
 constexpr int kRings = 3;
 constexpr uint32_t kFew = 8;  // so few that all can watch all
+// The places on a fuller host wrap round those on an emptier one, so that its voice never hangs on one rank.
+constexpr Rank kMostLaps = 4;
+constexpr Rank kFewToTell = 32;
 
 // A shuffle of 0 to size - 1 that takes no memory: a Feistel network, repeated until the result is in range.
 class Ring {
@@ -97,8 +99,28 @@ std::vector<Rank> fixed_watchers(const View& view, Rank rank) {
   if (view.host_count() == 1) return watchers;
 
   const Rank place = place_among_living(view, rank);
-  for (const HostIndex other : neighbours(view.host_count(), host, [&](HostIndex h) { return view.living_on(h) > 0; }))
-    if (place < view.living_on(other)) watchers.push_back(living_rank_at(view, other, place));
+  const Rank here = std::max(view.living_on(host), place + 1);
+  for (const HostIndex other :
+       neighbours(view.host_count(), host, [&](HostIndex h) { return view.living_on(h) > 0; })) {
+    const Rank there = view.living_on(other);
+    if (place < kMostLaps * there) watchers.push_back(living_rank_at(view, other, place % there));
+    for (Rank far = place + here; far < std::min(there, kMostLaps * here); far += here)
+      watchers.push_back(living_rank_at(view, other, far));
+  }
+  return sorted_once_each(std::move(watchers));
+}
+
+std::vector<Rank> watchers_to_tell(std::span<const Card> cards, Rank rank, FunctionRef<bool(Rank)> failed) {
+  View view(cards, rank);
+  std::vector<Rank> watchers = fixed_watchers(view, rank);
+  if (view.host_count() == 1) return watchers;  // whoever is left there sees the exit too
+
+  for (Rank other = 0; other < view.size(); ++other)
+    if (other != rank && failed(other)) view.add(Verdict{{other, 0}, HALYARD_CAUSE_EXITED});
+  for (const Rank watcher : fixed_watchers(view, rank)) watchers.push_back(watcher);
+  // Where few are left, one exit that goes unheard can cost them their majority.
+  for (Rank other = 0; other < view.size() && view.living_count() <= kFewToTell; ++other)
+    if (other != rank && view.living(other)) watchers.push_back(other);
   return sorted_once_each(std::move(watchers));
 }
 

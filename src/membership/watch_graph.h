@@ -8,12 +8,16 @@
 
 #include <vector>
 
+#include "base/function_ref.h"
 #include "membership/view.h"
 
 namespace halyard {
 
 // Ascending. `rank` itself need not be alive.
 std::vector<Rank> fixed_watchers(const View& view, Rank rank);
+
+// For someone outside the job, who has only the cards and an idea of who has failed that may be out of date.
+std::vector<Rank> watchers_to_tell(std::span<const Card> cards, Rank rank, FunctionRef<bool(Rank)> failed);
 
 // The watchers on the same host that look out for `rank`'s exit, and whose exits it looks out for: two at most.
 std::vector<Rank> exit_watchers(const View& view, Rank rank);

@@ -28,13 +28,13 @@ struct Admission {
 
 // An age counts grains of the job's clock back from the datagram's stamp. A grain is 1/64 of the failure timeout.
 using Age = uint8_t;
-constexpr Age kUnknownAge = UINT8_MAX;
+constexpr Age kOldest = UINT8_MAX;  // or older, or never
 
 // "Somebody misses `rank`, and this is the latest that anybody has heard from it."
 struct Inquiry {
   Rank rank = kNoRank;
   Age asked = 0;
-  Age alive = kUnknownAge;
+  Age alive = kOldest;
   uint16_t unused = 0;
 };
 
@@ -47,7 +47,8 @@ struct Complaint {
 };
 
 struct Datagram {
-  static constexpr size_t kMaxBytes = 1368;  // with its proof, under 1,400
+  static constexpr size_t kMaxBytes = 1368;     // with its proof, under 1,400
+  static constexpr size_t kMostVerdicts = 100;  // that fit with nothing else
 
   enum class Kind : uint8_t {
     kBeat,      // a sign of life along an edge that gossips, with facts and, during an alarm, the roll

@@ -16,6 +16,8 @@ constexpr std::string_view kSilenceIsFine = "HALYARD_FAILURE_TIMEOUT=off";
 
 Verdict exited(Rank rank, Incarnation incarnation = 0) { return {{rank, incarnation}, HALYARD_CAUSE_EXITED}; }
 
+constexpr auto nobody = [](Rank) { return false; };
+
 // Runs one rank's watch in a child, which must be made before this process has any other thread.
 class Child {
  public:
@@ -86,7 +88,7 @@ TEST(Watch, ALauncherSpeaksForARankThatWasAloneOnItsHost) {
   const Child child(job, 2);
   job.start_all(2);
   child.signal(SIGKILL);
-  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0});
+  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0}, nobody);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
 }
 
@@ -157,9 +159,9 @@ TEST(Watch, OneVerdictTellsEveryoneThatTheJobIsOver) {
 TEST(Watch, AnotherJobOrAnotherSecretCannotCauseAVerdict) {
   WatchedJob job(3, 1, {kSilenceIsFine});
   job.start_all();
-  announce_exit(Secret("a guess"), WatchedJob::kId, job.cards, {1, 0});
-  announce_exit(job.secret, WatchedJob::kId + 1, job.cards, {1, 0});
-  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0});
+  announce_exit(Secret("a guess"), WatchedJob::kId, job.cards, {1, 0}, nobody);
+  announce_exit(job.secret, WatchedJob::kId + 1, job.cards, {1, 0}, nobody);
+  announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0}, nobody);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
 }
 

@@ -123,7 +123,7 @@ void Admissions::settle_exit(Rank rank) {
   if (!roster_ || !place(rank).exited.contains(roster_->cards()[rank].token)) return;
   const Identity process{rank, roster_->cards()[rank].incarnation};
   roster_->note_failed(process, now());
-  announce_exit(secret_, roster_->job(), roster_->cards(), process);
+  announce_exit(secret_, roster_->job(), roster_->cards(), process, [&](Rank other) { return roster_->vacant(other); });
 }
 
 }  // namespace halyard::launcher
