@@ -1,0 +1,17 @@
+add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc)
+target_link_libraries(membership_world PUBLIC halyard_rooms)
+
+add_executable(membership_sim sim/main.cc)
+target_link_libraries(membership_sim PRIVATE membership_world)
+
+halyard_unit_tests(membership)
+target_link_libraries(membership_test PRIVATE membership_world)
+
+if(HALYARD_SANITIZE)
+  add_test(NAME membership_sim COMMAND membership_sim 0 60)
+else()
+  add_test(NAME membership_sim COMMAND membership_sim 0 1000)
+endif()
+add_test(NAME membership_scale COMMAND membership_sim scale)
+set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
+set_tests_properties(membership_sim membership_scale PROPERTIES TIMEOUT 600)

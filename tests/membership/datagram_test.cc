@@ -1,0 +1,60 @@
+#include "wire/datagram.h"
+
+#include <gtest/gtest.h>
+
+namespace halyard {
+namespace {
+
+constexpr Rank kRanks = 8;
+constexpr HostIndex kHosts = 4;
+
+Datagram full_datagram() {
+  return {.header = {.first_host = 1, .from = {1, 2}, .to = {3, 4}, .stamp = 5s, .log_next = 3, .log_size = 3},
+          .verdicts = {{{7, 1}, HALYARD_CAUSE_PAUSED}},
+          .admissions = {{.rank = 2, .card = {.incarnation = 1, .host = 3}}},
+          .notices = {{.topic = 9, .round = 2, .author = {0, 0}}},
+          .hosts = {1, 2, kOldest},
+          .inquiries = {{.rank = 5}},
+          .complaints = {{.complainant = 1, .respondent = 6}}};
+}
+
+bool parses(ByteView bytes) { return Datagram::parse(bytes, kRanks, kHosts).has_value(); }
+
+TEST(Datagram, ComesBackAsItWent) {
+  const Bytes bytes = full_datagram().encode();
+  EXPECT_EQ(bytes.size() + full_datagram().room(), Datagram::kMaxBytes);
+  EXPECT_EQ(Datagram::parse(bytes, kRanks, kHosts).value().encode(), bytes);
+}
+
+TEST(Datagram, IsRefusedAtAnyOtherLength) {
+  Bytes bytes = full_datagram().encode();
+  for (size_t size = 0; size < bytes.size(); ++size) EXPECT_FALSE(parses(ByteView(bytes).first(size)));
+  bytes.emplace_back();
+  EXPECT_FALSE(parses(bytes));
+}
+
+TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
+  using Damage = void (*)(Datagram&);
+  for (const Damage damage : std::initializer_list<Damage>{
+           [](Datagram& d) { d.header.version = 2; },
+           [](Datagram& d) { d.header.from.rank = kNoRank; },
+           [](Datagram& d) { d.header.to.rank = kRanks; },
+           [](Datagram& d) { d.header.stamp = Duration::max(); },
+           [](Datagram& d) { d.header.first_host = 2; },
+           [](Datagram& d) { d.header.first_host = UINT32_MAX; },
+           [](Datagram& d) { d.header.log_next = 4; },
+           [](Datagram& d) { d.verdicts[0].cause = HALYARD_CAUSE_NONE; },
+           [](Datagram& d) { d.verdicts[0].process.incarnation = UINT32_MAX; },
+           [](Datagram& d) { d.admissions[0].card.host = kHosts; },
+           [](Datagram& d) { d.notices[0].author.rank = -2; },
+           [](Datagram& d) { d.inquiries[0].rank = kRanks; },
+           [](Datagram& d) { d.complaints[0].respondent = kRanks; },
+       }) {
+    Datagram datagram = full_datagram();
+    damage(datagram);
+    EXPECT_FALSE(parses(datagram.encode()));
+  }
+}
+
+}  // namespace
+}  // namespace halyard

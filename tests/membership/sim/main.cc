@@ -1,0 +1,110 @@
+// usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
+//        membership_sim SEED           replays one, and prints what every process was told
+//        membership_sim scale          what watching costs, and how long answers take, up to 4,096 ranks on 1,000 hosts
+#include <cmath>
+#include <string>
+
+#include "membership/sim/trial.h"
+#include "membership/watch_graph.h"
+
+namespace halyard::sim {
+namespace {
+
+std::vector<Scenario> all_scenarios() {
+  std::vector<Scenario> all = fault_scenarios();
+  for (const Scenario& scenario : restart_scenarios()) all.push_back(scenario);
+  return all;
+}
+
+int run_seeds(uint64_t first, uint64_t count, bool tracing) {
+  const std::vector<Scenario> scenarios = all_scenarios();
+  std::vector<Duration> slowest(scenarios.size());
+  int failed = 0;
+  for (uint64_t seed = first; seed < first + count; ++seed) {
+    const size_t index = seed % scenarios.size();
+    Trial trial(seed, scenarios[index].shape);
+    trial.world.tracing = tracing;
+    scenarios[index].play(trial);
+    trial.finish();
+    slowest[index] = std::max(slowest[index], trial.slowest_answer);
+    const std::vector<std::string>& violations = trial.world.violations;
+    if (violations.empty()) continue;
+    ++failed;
+    fmt::print("seed {} ({}; {} ranks on {} hosts, loss {}, cold {} s): {}, and {} more\n", seed, scenarios[index].name,
+               trial.size(), trial.host_count(), trial.world.weather.loss, in_seconds(trial.world.weather.cold_hold),
+               violations.front(), violations.size() - 1);
+  }
+  for (size_t index = 0; index < scenarios.size(); ++index)
+    if (slowest[index] > Duration::zero())
+      fmt::print("slowest answer {:.3f} s: {}\n", in_seconds(slowest[index]), scenarios[index].name);
+  fmt::print("{} passed, {} failed\n", count - failed, failed);
+  return failed > 0;
+}
+
+struct Cost {
+  double datagrams;  // sent each second by each process, when all is well
+  double bytes;
+  int hops;
+};
+
+// Watches an untroubled job, then cuts off a tenth of its hosts, with 1% loss and seconds to reach any new host.
+std::optional<Cost> measure(Rank ranks, int hosts) {
+  std::vector<HostIndex> placement(ranks);
+  for (Rank rank = 0; rank < ranks; ++rank) placement[rank] = int64_t{rank} * hosts / ranks;
+  Trial trial(1, placement);
+  World& world = trial.world;
+  world.weather = {.loss = 0.01, .delay = 1ms, .jitter = 4ms, .cold_hold = 3s, .lag = 20ms};
+  trial.start_job();
+  const double peers = 2.0 * static_cast<double>(world.host_pairs_used()) / hosts;
+  const auto per_process = [&](uint64_t Traffic::*total, double seconds) {
+    return static_cast<double>(world.traffic.*total) / ranks / seconds;
+  };
+
+  world.traffic = {};
+  world.run_for(1s);
+  const Cost cost{per_process(&Traffic::datagrams, 1), per_process(&Traffic::bytes, 1),
+                  farthest_hops(View(world.first_cards(), 0), 0)};
+
+  const auto is_lost = [&](HostIndex host) { return host <= HostIndex(hosts / 10); };
+  Processes lost = trial.everyone();
+  std::erase_if(lost, [&](const Process* process) { return !is_lost(process->card.host); });
+  world.traffic = {};
+  trial.fault(lost);
+  world.is_cut = [&](HostIndex from, HostIndex to) { return is_lost(from) != is_lost(to); };
+  trial.await_answers();
+  trial.expect_told(trial.all_but(lost), lost);
+  trial.expect_out(lost);
+  fmt::print("{:5} {:5} {:4} {:6.1f} {:11.1f} {:7.0f} {:17.0f} {:13.0f} {:8.2f}\n", ranks, hosts, cost.hops, peers,
+             cost.datagrams, cost.bytes, per_process(&Traffic::datagrams, 3), per_process(&Traffic::bytes, 3),
+             in_seconds(trial.slowest_answer));
+  trial.expect_no_false_verdicts();
+  if (world.violations.empty()) return cost;
+  fmt::print("{}, and {} more\n", world.violations.front(), world.violations.size() - 1);
+  return std::nullopt;
+}
+
+int run_scale() {
+  fmt::print("ranks hosts hops  peers datagrams/s bytes/s fault:datagrams/s fault:bytes/s answer/s\n");
+  const std::optional<Cost> small = measure(64, 16);
+  bool holds = small.has_value();
+  for (const auto& [ranks, hosts] : {std::pair(256, 64), std::pair(1024, 256), std::pair(4096, 1000)}) {
+    const std::optional<Cost> cost = measure(ranks, hosts);
+    const double growth = std::log(ranks) / std::log(64);
+    holds = holds && cost && cost->datagrams <= small->datagrams * growth && cost->bytes <= small->bytes * growth &&
+            cost->hops <= std::log2(ranks);
+  }
+  fmt::print("{} passed, {} failed\n", int{holds}, int{!holds});
+  return !holds;
+}
+
+}  // namespace
+}  // namespace halyard::sim
+
+int main(int count, char** arguments) {
+  using namespace halyard::sim;
+  if (count == 2 && std::string(arguments[1]) == "scale") return run_scale();
+  if (count == 2) return run_seeds(std::stoull(arguments[1]), 1, true);
+  if (count == 3) return run_seeds(std::stoull(arguments[1]), std::stoull(arguments[2]), false);
+  fmt::print(stderr, "usage: membership_sim FIRST COUNT | SEED | scale\n");
+  return 2;
+}

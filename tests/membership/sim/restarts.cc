@@ -1,0 +1,164 @@
+// Scenarios in which ranks are replaced.
+#include <algorithm>
+
+#include "membership/sim/trial.h"
+
+namespace halyard::sim {
+namespace {
+
+constexpr Duration kJoinLimit = 25s;
+
+// What a launcher that has kept up would hand to a replacement.
+std::vector<Card> newest_cards(Trial& trial) {
+  std::vector<Card> cards = trial.world.first_cards();
+  for (const Process& process : trial.world.processes) {
+    if (process.dead || process.out || process.refused) continue;
+    if (!process.incarnation && !trial.world.processes[cards[process.rank].pid].dead) continue;
+    cards[process.rank] = process.card;
+    cards[process.rank].incarnation = process.incarnation.value_or(0);
+  }
+  return cards;
+}
+
+Process& crash_and_restart(Trial& trial, Process& process, const std::vector<Card>& cards) {
+  trial.fault({&process});
+  trial.world.kill(process);
+  trial.world.announce_exit(process, cards);
+  trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({1ms, 300ms})));
+  return trial.world.start_replacement(process.rank, process.identity().incarnation, cards);
+}
+
+void await_joins(Trial& trial, const Processes& claimants) {
+  const auto settled = [](const Process* claimant) {
+    return claimant->incarnation || claimant->refused || claimant->out || claimant->dead;
+  };
+  const Time limit = trial.world.now() + trial.scaled(kJoinLimit);
+  while (trial.world.now() < limit && !std::ranges::all_of(claimants, settled)) trial.world.run_for(50ms);
+}
+
+void expect_joined(Trial& trial, const Processes& claimants) {
+  await_joins(trial, claimants);
+  for (const Process* claimant : claimants)
+    trial.expect(claimant->in_job(), "the replacement for rank {} did not get in", claimant->rank);
+}
+
+// In waves, with a notice before each. Half of the time the cards are those that the job began with, so one rank stays.
+void restart_in_waves(Trial& trial) {
+  trial.start_job();
+  const bool stale = trial.dice.chance(0.5);
+  Process& keeper = *trial.some_ranks(1).front();
+  for (uint64_t wave = 1; wave <= 3; ++wave) {
+    trial.world.proclaim(keeper, {.topic = wave % 2, .round = wave, .author = keeper.identity()});
+    trial.world.run_for(1s);
+    Processes victims = trial.all_but({&keeper});
+    Processes claimants;
+    for (const int index : trial.dice.some(trial.dice.between(1, 1 + trial.size() / 4), trial.size() - 1)) {
+      if (index >= std::ssize(victims)) continue;
+      claimants.push_back(
+          &crash_and_restart(trial, *victims[index], stale ? trial.world.first_cards() : newest_cards(trial)));
+    }
+    const auto check_fencing = trial.world.on_ready;
+    trial.world.on_ready = [&](Process& process) {
+      check_fencing(process);
+      trial.expect(process.rounds[wave % 2] == wave, "rank {} got in without the notices", process.rank);
+    };
+    expect_joined(trial, claimants);
+    trial.world.on_ready = check_fencing;
+  }
+}
+
+// A new machine comes before or after the verdicts. The old one is gone, or cut off and due to come back.
+void replace_host(Trial& trial) {
+  trial.start_job();
+  const Processes lost = trial.on_hosts(trial.minority_of_hosts(2));
+  trial.fault(lost);
+  const bool comes_back = trial.dice.chance(0.5);
+  for (Process* process : lost) comes_back ? trial.world.pause(*process, 12s, false) : trial.world.kill(*process);
+  trial.world.run_for(trial.dice.up_to(4s));
+  Processes claimants;
+  for (const Process* process : lost)
+    claimants.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_cards()));
+  expect_joined(trial, claimants);
+}
+
+void two_claimants(Trial& trial) {
+  trial.start_job();
+  Process& first = crash_and_restart(trial, *trial.some_ranks(1).front(), trial.world.first_cards());
+  trial.world.run_for(trial.dice.one_of<Duration>({0ms, 1ms, 500ms}));
+  Process& second = trial.world.start_replacement(first.rank, 0, trial.world.first_cards());
+  await_joins(trial, {&first, &second});
+  trial.expect(first.in_job() != second.in_job(), "two claimants did not end as one");
+  trial.expect(first.refused != second.refused, "the claimant that lost was not told so");
+}
+
+void claim_a_living_rank(Trial& trial) {
+  trial.start_job();
+  Process& claimant = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_cards(trial));
+  await_joins(trial, {&claimant});
+  trial.expect(claimant.refused, "a claimant to a living rank was not refused");
+}
+
+void failure_during_a_join(Trial& trial) {
+  trial.start_job();
+  const Processes victims = trial.some_ranks(2);
+  Process* claimant = &crash_and_restart(trial, *victims[0], newest_cards(trial));
+  trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({5ms, 500ms})));
+  Processes claimants{claimant};
+  const int fault = trial.dice.between(0, 2);
+  if (fault == 0) {
+    claimants.push_back(&crash_and_restart(trial, *victims[1], newest_cards(trial)));
+  } else if (fault == 1) {
+    trial.fault({victims[1]});
+    trial.world.pause(*victims[1], trial.scaled(6s));
+  } else {  // the claimant itself, perhaps before its launcher knows its incarnation
+    trial.world.kill(*claimant);
+    claimants = {
+        &trial.world.start_replacement(claimant->rank, claimant->incarnation.value_or(0), newest_cards(trial))};
+  }
+  expect_joined(trial, claimants);
+}
+
+void restart_everyone(Trial& trial) {
+  trial.start_job();
+  const Processes victims = trial.everyone();
+  trial.fault(victims);
+  for (Process* process : victims) trial.world.kill(*process);
+  Processes claimants;
+  for (const int rank : trial.dice.some(trial.size(), trial.size())) {
+    trial.world.run_for(trial.dice.up_to(20ms));
+    claimants.push_back(&trial.world.start_replacement(rank, 0, newest_cards(trial)));
+  }
+  expect_joined(trial, claimants);
+}
+
+// Half of the job has gone silent, so nobody has the right to replace it.
+void replace_half(Trial& trial) {
+  trial.start_job();
+  std::set<HostIndex> hosts;
+  for (const int host : trial.dice.some((trial.host_count() + 1) / 2, trial.host_count())) hosts.insert(host);
+  const Processes lost = trial.on_hosts(hosts);
+  const Processes survivors = trial.all_but(lost);
+  trial.fault(trial.everyone());
+  for (Process* process : lost) trial.world.kill(*process);
+  const Process& claimant = trial.world.start_replacement(lost.front()->rank, {}, trial.world.first_cards());
+  trial.await_answers();
+  trial.expect_out(survivors);
+  trial.world.run_for(3s);
+  trial.expect(!claimant.incarnation, "a silent rank was replaced without a majority");
+}
+
+}  // namespace
+
+std::vector<Scenario> restart_scenarios() {
+  return {
+      {"restart in waves", {.least_ranks = 3}, restart_in_waves},
+      {"replace a host", {.least_hosts = 3}, replace_host},
+      {"two claimants", {}, two_claimants},
+      {"claim a living rank", {.most_hosts = 8}, claim_a_living_rank},
+      {"failure during a join", {.least_ranks = 4}, failure_during_a_join},
+      {"restart everyone", {.most_hosts = 3, .least_ranks = 1}, restart_everyone},
+      {"replace half", {.least_hosts = 2, .equal_hosts = true}, replace_half},
+  };
+}
+
+}  // namespace halyard::sim

@@ -1,0 +1,248 @@
+#include "membership/sim/world.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "membership/watch_graph.h"
+
+namespace halyard::sim {
+namespace {
+
+constexpr Duration kStartupTimeout = 60s;
+constexpr Duration kAgentPeriod = 100ms;
+
+uint64_t pair_of(HostIndex one, HostIndex other) { return uint64_t{std::min(one, other)} << 32 | std::max(one, other); }
+
+template <typename... Cases>
+struct Overloaded : Cases... {
+  using Cases::operator()...;
+};
+template <typename... Cases>
+Overloaded(Cases...) -> Overloaded<Cases...>;
+
+}  // namespace
+
+Time Process::told_of(Identity process) const {
+  if (const auto found = verdicts.find(process.rank); found != verdicts.end())
+    for (const Told& told : found->second)
+      if (told.verdict.process >= process) return told.when;
+  return kNever;
+}
+
+// A card's pid is the index of its process, and serves as its address too.
+World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
+    : dice_(dice), failure_timeout_(failure_timeout) {
+  for (const HostIndex host : placement) {
+    cards_.push_back({.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word()});
+    processes.push_back({.rank = static_cast<Rank>(processes.size()), .card = cards_.back()});
+  }
+  report_conversations();
+}
+
+void World::schedule(Time when, Happening happening) {
+  if (spare_.empty()) {
+    spare_.push_back(happenings_.size());
+    happenings_.emplace_back();
+  }
+  happenings_[spare_.back()] = std::move(happening);
+  agenda_.emplace(when, spare_.back());
+  spare_.pop_back();
+}
+
+void World::after(Duration span, std::function<void()> action) { schedule(now_ + span, {.action = std::move(action)}); }
+
+void World::run_until(Time end) {
+  while (agenda_.top().first <= end) {
+    now_ = agenda_.top().first;
+    Happening next = std::move(happenings_[agenda_.top().second]);
+    spare_.push_back(agenda_.top().second);
+    agenda_.pop();
+    if (next.action)
+      next.action();
+    else if (!next.letter.datagram.empty())
+      deliver(*next.process, std::move(next.letter));
+    else if (next.process->runs_at == now_)
+      run(*next.process);
+  }
+  now_ = std::max(now_, end);
+}
+
+void World::start(Process& process) {
+  if (process.dead) return;
+  process.membership = std::make_unique<Membership>(
+      Membership::Setup{cards_, process.rank, process.card, false, {}, failure_timeout_, kStartupTimeout}, now_);
+  wake(process, now_);
+}
+
+Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Card> cards) {
+  const Card card{.host = cards_[rank].host, .pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
+  Process& process = processes.emplace_back(Process{.rank = rank, .card = card, .cards = std::move(cards)});
+  process.membership = std::make_unique<Membership>(
+      Membership::Setup{process.cards, rank, card, true, seen_exit, failure_timeout_, kStartupTimeout}, now_);
+  wake(process, now_);
+  return process;
+}
+
+void World::kill(Process& process) {
+  process.dead = true;
+  for (Process& other : processes)
+    if (other.card.host == process.card.host && std::ranges::count(other.exits_watched, process.rank, &Identity::rank))
+      wake(other, now_);
+}
+
+void World::announce_exit(const Process& process, const std::vector<Card>& cards) {
+  const Datagram obituary{.header = {.kind = Datagram::Kind::kObituary, .to = {0, 0}},
+                          .verdicts = {{process.identity(), HALYARD_CAUSE_EXITED}}};
+  // The process has told its launcher of those that it heard of.
+  const auto failed = [&](Rank rank) { return process.told_of({rank, cards[rank].incarnation}) != kNever; };
+  for (const Rank watcher : watchers_to_tell(cards, process.rank, failed))
+    for (int copy = 0; copy < 3; ++copy) transmit(process.card, cards[watcher], obituary.encode());
+}
+
+void World::pause(Process& process, Duration span, bool keeps_mail) {
+  process.paused_until = std::max(process.paused_until, now_ + span);
+  process.keeps_mail = keeps_mail;
+}
+
+void World::leave(Process& process) {
+  process.membership->leave(now_);
+  wake(process, now_);
+}
+
+void World::proclaim(Process& process, const Notice& notice) {
+  process.membership->proclaim(notice);
+  wake(process, now_);
+}
+
+void World::wake(Process& process, Time when) {
+  if (when == kNever || !process.membership || process.runs_at <= std::max(when, now_) + weather.lag) return;
+  process.runs_at = std::max(when, now_) + dice_.up_to(weather.lag);
+  schedule(process.runs_at, {.process = &process});
+}
+
+// One turn of the loop in agent/watch.cc.
+void World::run(Process& process) {
+  process.runs_at = kNever;
+  if (process.dead) return;
+  if (now_ < process.paused_until) return wake(process, process.paused_until);
+  ++traffic.wakes;
+
+  Membership& membership = *process.membership;
+  for (const auto& [source, datagram] : std::exchange(process.mail, {}))
+    if (!membership.handle_datagram(datagram, *source, now_)) violations.emplace_back("a datagram did not parse");
+  for (bool busy = true; busy;) {
+    for (const Identity peer : membership.exits_to_watch())
+      if (has_exited(membership.view().card(peer.rank))) membership.handle_exit(peer);
+    membership.advance(now_);
+    for (const auto& [to, bytes] : membership.take_outgoing()) transmit(process.card, to, bytes);
+
+    process.exits_watched = membership.exits_to_watch();
+    busy = std::ranges::any_of(process.exits_watched,
+                               [&](Identity peer) { return has_exited(membership.view().card(peer.rank)); });
+    Time done = now_;
+    while (const auto event = membership.take_event()) {
+      busy = true;
+      if (done == now_ && std::holds_alternative<Verdict>(*event)) done += dice_.up_to(weather.fencing);
+      record(process, *event, done);
+    }
+    if (done > now_) {
+      pause(process, done - now_);
+      return wake(process, done);
+    }
+  }
+  wake(process, std::max(membership.next_wake(), now_ + 10us));
+}
+
+void World::transmit(const Card& source, const Card& to, const Bytes& datagram) {
+  const HostIndex from = source.host;
+  ++traffic.datagrams;
+  traffic.bytes += datagram.size();
+  Time leaves = now_;
+  if (from != to.host) {
+    if (is_cut(from, to.host)) return;
+    const auto [warm, is_new] = warm_from_.try_emplace(pair_of(from, to.host));
+    if (is_new) warm->second = now_ + dice_.up_to(weather.cold_hold);
+    leaves = std::max(now_, warm->second) + queueing(from, to.host);
+  }
+  if (dice_.chance(weather.loss)) return;
+  for (int copies = dice_.chance(weather.duplication) ? 2 : 1; copies > 0; --copies)
+    schedule(leaves + weather.delay + dice_.up_to(weather.jitter),
+             {.process = &processes[to.pid], .letter = {&source, datagram}});
+}
+
+void World::deliver(Process& process, Letter letter) {
+  if (process.dead || (now_ < process.paused_until && !process.keeps_mail)) return;
+  process.mail.push_back(std::move(letter));
+  wake(process, now_);
+}
+
+void World::record(Process& process, const Membership::Event& event, Time when) {
+  const auto trace = [&](const std::string& what) {
+    if (tracing)
+      fmt::print("{:8.3f} rank {} (process {}, host {}): {}\n", in_seconds(when - Time(1h)), process.rank,
+                 process.card.pid, process.card.host, what);
+  };
+  if (process.out && !std::holds_alternative<Membership::Gone>(event))
+    violations.push_back(fmt::format("rank {} was told something after it was out", process.rank));
+
+  std::visit(Overloaded{
+                 [&](const Verdict& verdict) {
+                   trace(Error(verdict).what());
+                   process.verdicts[verdict.process.rank].push_back({verdict, when});
+                 },
+                 [&](const Admission& admission) {
+                   trace(fmt::format("rank {} joined as {}", admission.rank, admission.card.incarnation));
+                   process.joined[admission.rank] = admission.card;
+                   if (process.told_of({admission.rank, admission.card.incarnation - 1}) == kNever)
+                     violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
+                 },
+                 [&](const Notice& notice) { process.rounds[notice.topic] = notice.round; },
+                 [&](const Membership::Ready& ready) {
+                   trace(fmt::format("ready as {}", ready.incarnation));
+                   process.incarnation = ready.incarnation;
+                   process.ready_at = now_;
+                   on_ready(process);
+                 },
+                 [&](const Membership::Refused&) { process.refused = true; },
+                 [&](const Membership::Out& out) {
+                   trace(fmt::format("OUT: {}", Error(out.reason).what()));
+                   process.out = {out.reason, when};
+                 },
+                 [&](const Membership::Gone&) {
+                   process.gone = true;
+                   after({}, [&] { kill(process); });
+                 },
+             },
+             event);
+}
+
+// The way between the two is warm, as it is after a set-up call.
+void World::converse(Process& one, Process& other) {
+  conversations_.push_back({&one, &other, now_});
+  if (one.card.host != other.card.host) warm_from_[pair_of(one.card.host, other.card.host)] = now_;
+}
+
+void World::report_conversations() {
+  after(kAgentPeriod, [this] { report_conversations(); });
+  const auto runs = [&](const Process& process) { return process.in_job() && now_ >= process.paused_until; };
+  for (Conversation& talk : conversations_) {
+    Process& one = *talk.one;
+    Process& other = *talk.other;
+    const HostIndex here = one.card.host;
+    const HostIndex there = other.card.host;
+    const bool flows = runs(one) && runs(other) && !black_holes.contains(std::minmax(one.rank, other.rank)) &&
+                       (here == there || (!is_cut(here, there) && !is_cut(there, here)));
+    if (flows) talk.flowed_at = now_;
+    for (const auto& [end, peer] : {std::pair(&one, &other), std::pair(&other, &one)}) {
+      if (!runs(*end)) continue;
+      if (!talk.engaged) end->membership->engage(peer->identity(), true, now_ + kStartupTimeout, now_);
+      if (flows) end->membership->heard(peer->identity(), now_);
+      if (now_ - talk.flowed_at >= failure_timeout_ / 2 && !flows)
+        end->membership->stalled(peer->identity(), talk.flowed_at, now_);
+    }
+    talk.engaged = true;
+  }
+}
+
+}  // namespace halyard::sim

@@ -1,0 +1,140 @@
+// Processes that run the production `Membership` on a simulated clock and network, and a record of what each was told.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <queue>
+#include <set>
+#include <string>
+
+#include "membership/membership.h"
+#include "membership/sim/dice.h"
+
+namespace halyard::sim {
+
+struct Weather {
+  double loss = 0;
+  double duplication = 0;
+  Duration delay = 100us;
+  Duration jitter = 100us;
+  Duration cold_hold{};  // the first packet between two hosts, and those behind it, are held for up to this long
+  Duration lag{};        // a process gets a core up to this long after it wants one
+  Duration fencing{};    // acting on a verdict takes up to this long
+};
+
+struct Letter {
+  const Card* source;
+  Bytes datagram;
+};
+
+struct Process {
+  struct Told {
+    Verdict verdict;
+    Time when;
+  };
+
+  Rank rank = kNoRank;
+  Card card;
+  std::vector<Card> cards;  // a replacement's own
+  std::unique_ptr<Membership> membership;
+
+  bool dead = false;
+  Time paused_until = kLongAgo;
+  bool keeps_mail = true;  // while paused; a paused machine may not
+  Time runs_at = kNever;
+  std::vector<Letter> mail;
+  std::vector<Identity> exits_watched;
+
+  std::optional<Incarnation> incarnation;  // once it is ready
+  Time ready_at = kNever;
+  std::map<Rank, std::vector<Told>> verdicts;
+  std::map<Rank, Card> joined;
+  std::map<uint64_t, uint64_t> rounds;  // by topic
+  std::optional<Told> out;
+  bool refused = false;
+  bool gone = false;
+
+  bool in_job() const { return !dead && incarnation && !out; }
+  Identity identity() const { return {rank, incarnation.value_or(0)}; }
+  // When it was first told that `process`, or a successor, had failed.
+  Time told_of(Identity process) const;
+};
+
+struct Traffic {
+  uint64_t datagrams = 0;
+  uint64_t bytes = 0;
+  uint64_t wakes = 0;
+};
+
+class World {
+ public:
+  World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice);
+
+  Time now() const { return now_; }
+  void run_for(Duration span) { run_until(now_ + span); }
+  void run_until(Time end);
+  void after(Duration span, std::function<void()> action);
+
+  // The first processes are the job's original ranks, in order.
+  std::deque<Process> processes;
+  void start(Process& process);
+  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Card> cards);
+  const std::vector<Card>& first_cards() const { return cards_; }
+
+  void kill(Process& process);
+  // What a launcher does on seeing an exit.
+  void announce_exit(const Process& process, const std::vector<Card>& cards);
+  void pause(Process& process, Duration span, bool keeps_mail = true);
+  void leave(Process& process);
+  void proclaim(Process& process, const Notice& notice);
+  // Keeps data flowing between two processes, as their agents would report it.
+  void converse(Process& one, Process& other);
+
+  Weather weather;
+  std::function<bool(HostIndex from, HostIndex to)> is_cut = [](HostIndex, HostIndex) { return false; };
+  std::function<Duration(HostIndex from, HostIndex to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
+  std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
+  std::function<void(Process&)> on_ready = [](Process&) {};
+
+  Traffic traffic;
+  size_t host_pairs_used() const { return warm_from_.size(); }
+  std::vector<std::string> violations;
+  bool tracing = false;
+
+ private:
+  struct Conversation {
+    Process* one;
+    Process* other;
+    Time flowed_at;
+    bool engaged = false;
+  };
+  struct Happening {
+    Process* process;  // gets `letter`, or runs if that is empty
+    Letter letter;
+    std::function<void()> action;
+  };
+  using Appointment = std::pair<Time, size_t>;  // the second is an index into `happenings_`
+
+  void schedule(Time when, Happening happening);
+  void wake(Process& process, Time when);
+  void run(Process& process);
+  void transmit(const Card& source, const Card& to, const Bytes& datagram);
+  void deliver(Process& process, Letter letter);
+  void record(Process& process, const Membership::Event& event, Time when);
+  void report_conversations();
+  bool has_exited(const Card& card) const { return processes[card.pid].dead; }
+
+  Dice& dice_;
+  Duration failure_timeout_;
+  std::vector<Card> cards_;
+  Time now_{1h};
+  std::priority_queue<Appointment, std::vector<Appointment>, std::greater<>> agenda_;
+  std::vector<Happening> happenings_;
+  std::vector<size_t> spare_;  // places there
+  std::unordered_map<uint64_t, Time> warm_from_;
+  std::vector<Conversation> conversations_;
+};
+
+}  // namespace halyard::sim
