@@ -5,6 +5,12 @@ option(HALYARD_TESTS "Build the tests" ON)
 option(HALYARD_WERROR "Treat warnings as errors" OFF)
 set(HALYARD_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
+include(CheckLanguage)
+check_language(Fortran)
+if(CMAKE_Fortran_COMPILER)
+  enable_language(Fortran)
+endif()
+
 include(GNUInstallDirs)
 include(cmake/Flags.cmake)
 include(cmake/Rooms.cmake)

@@ -37,6 +37,9 @@ endfunction()
 
 pkg_config_file(halyard "Put-with-signal over shared memory and TCP" "")
 pkg_config_file(halyard-shmem "OpenSHMEM 1.6 on Halyard" "halyard = ${PROJECT_VERSION}")
+if(CMAKE_Fortran_COMPILER)
+  pkg_config_file(halyard-fortran "Halyard's Fortran module" "halyard = ${PROJECT_VERSION}")
+endif()
 
 # find_package(halyard) gives halyard::halyard and halyard::shmem.
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/halyard)

@@ -1,0 +1,23 @@
+if(NOT CMAKE_Fortran_COMPILER)
+  message(STATUS "No Fortran compiler: the Fortran module is left out")
+  return()
+endif()
+
+set(modules ${PROJECT_BINARY_DIR}/modules)
+add_library(halyard_fortran SHARED fortran/halyard.f90 fortran/halyard_c.f90 fortran/arrays.c)
+target_link_libraries(halyard_fortran PUBLIC halyard)
+target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}>)
+set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
+                      Fortran_MODULE_DIRECTORY ${modules} VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+
+# An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
+find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}
+          PATH_SUFFIXES include ../include REQUIRED)
+set_source_files_properties(fortran/arrays.c PROPERTIES COMPILE_OPTIONS -idirafter${fortran_binding_folder})
+
+add_executable(heat fortran/heat.f90)
+target_link_libraries(heat PRIVATE halyard_fortran)
+set_target_properties(heat PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+
+install(TARGETS halyard_fortran EXPORT halyard)
+install(FILES ${modules}/halyard.mod TYPE INCLUDE)

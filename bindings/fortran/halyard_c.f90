@@ -1,0 +1,194 @@
+! halyard.h and arrays.c, as Fortran sees them. Programs use the module `halyard` instead.
+module halyard_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  type, bind(c) :: halyard_edge
+    integer(c_int) :: member, send_tag, receive_tag
+    integer(c_size_t) :: send_bytes, receive_bytes
+  end type
+
+  type, bind(c) :: wait_options
+    integer(c_size_t) :: size = 0
+    type(c_ptr) :: ranks = c_null_ptr
+    integer(c_size_t) :: rank_count = 0
+    type(c_ptr) :: group = c_null_ptr
+    integer(c_int64_t) :: timeout_ns = 0
+  end type
+
+  interface
+    integer(c_int) function c_init(options) bind(c, name='halyard_init')
+      import
+      type(c_ptr), value :: options
+    end function
+    integer(c_int) function c_finalize() bind(c, name='halyard_finalize')
+      import
+    end function
+    integer(c_int) function c_abort(exit_status) bind(c, name='halyard_abort')
+      import
+      integer(c_int), value :: exit_status
+    end function
+    integer(c_int) function c_rank(rank) bind(c, name='halyard_rank')
+      import
+      integer(c_int), intent(out) :: rank
+    end function
+    integer(c_int) function c_job_size(ranks) bind(c, name='halyard_size')
+      import
+      integer(c_int), intent(out) :: ranks
+    end function
+    integer(c_int) function c_incarnation(incarnation) bind(c, name='halyard_incarnation')
+      import
+      integer(c_int32_t), intent(out) :: incarnation
+    end function
+    integer(c_int) function c_host_of(rank, host) bind(c, name='halyard_host_of')
+      import
+      integer(c_int), value :: rank
+      integer(c_int), intent(out) :: host
+    end function
+    integer(c_int) function c_alloc(bytes, alignment, memory) bind(c, name='halyard_alloc')
+      import
+      integer(c_size_t), value :: bytes, alignment
+      type(c_ptr), intent(out) :: memory
+    end function
+    integer(c_int) function c_free(memory) bind(c, name='halyard_free')
+      import
+      type(c_ptr), value :: memory
+    end function
+    integer(c_int) function c_put(target, source, signal, value, op, rank) bind(c, name='halyard_fortran_put')
+      import
+      type(*), intent(in) :: target(..), source(..)
+      type(c_ptr), value :: signal
+      integer(c_int64_t), value :: value
+      integer(c_int), value :: op, rank
+    end function
+    integer(c_int) function c_get(destination, target, rank) bind(c, name='halyard_fortran_get')
+      import
+      type(*), intent(inout) :: destination(..)
+      type(*), intent(in) :: target(..)
+      integer(c_int), value :: rank
+    end function
+    integer(c_int) function c_atomic(context, op, word, width, operand, expected, fetched, rank) &
+        bind(c, name='halyard_atomic')
+      import
+      type(c_ptr), value :: context, word
+      integer(c_int), value :: op, rank
+      integer(c_size_t), value :: width
+      integer(c_int64_t), value :: operand, expected
+      integer(c_int64_t), intent(out), optional :: fetched
+    end function
+    integer(c_int) function c_fence(context) bind(c, name='halyard_fence')
+      import
+      type(c_ptr), value :: context
+    end function
+    integer(c_int) function c_quiet(context) bind(c, name='halyard_quiet')
+      import
+      type(c_ptr), value :: context
+    end function
+    integer(c_int) function c_wait(signal, compare, value, options, seen) bind(c, name='halyard_wait')
+      import
+      type(c_ptr), value :: signal
+      integer(c_int), value :: compare
+      integer(c_int64_t), value :: value
+      type(wait_options), intent(in) :: options
+      integer(c_int64_t), intent(out), optional :: seen
+    end function
+    integer(c_int) function c_group_create(ranks, count, tag, group) bind(c, name='halyard_group_create')
+      import
+      integer(c_int), intent(in) :: ranks(*)
+      integer(c_size_t), value :: count
+      integer(c_int64_t), value :: tag
+      type(c_ptr), intent(out) :: group
+    end function
+    integer(c_int) function c_group_destroy(group) bind(c, name='halyard_group_destroy')
+      import
+      type(c_ptr), value :: group
+    end function
+    integer(c_int) function c_group_size(group, members) bind(c, name='halyard_group_size')
+      import
+      type(c_ptr), value :: group
+      integer(c_int), intent(out) :: members
+    end function
+    integer(c_int) function c_group_member(group, member) bind(c, name='halyard_group_member')
+      import
+      type(c_ptr), value :: group
+      integer(c_int), intent(out) :: member
+    end function
+    integer(c_int) function c_barrier(group) bind(c, name='halyard_barrier')
+      import
+      type(c_ptr), value :: group
+    end function
+    integer(c_int) function c_broadcast(group, data, root) bind(c, name='halyard_fortran_broadcast')
+      import
+      type(c_ptr), value :: group
+      type(*), intent(inout) :: data(..)
+      integer(c_int), value :: root
+    end function
+    integer(c_int) function c_allgather(group, mine, all) bind(c, name='halyard_fortran_allgather')
+      import
+      type(c_ptr), value :: group
+      type(*), intent(in) :: mine(..)
+      type(*), intent(inout) :: all(..)
+    end function
+    integer(c_int) function c_allreduce(group, data, reduction) bind(c, name='halyard_fortran_allreduce')
+      import
+      type(c_ptr), value :: group
+      type(*), intent(inout) :: data(..)
+      integer(c_int), value :: reduction
+    end function
+    integer(c_int) function c_recover(group) bind(c, name='halyard_recover')
+      import
+      type(c_ptr), value :: group
+    end function
+    integer(c_int) function c_is_out(out) bind(c, name='halyard_is_out')
+      import
+      integer(c_int), intent(out) :: out
+    end function
+    integer(c_int) function c_halo_create(group, edges, count, halo) bind(c, name='halyard_halo_create')
+      import
+      type(c_ptr), value :: group
+      type(halyard_edge), intent(in) :: edges(*)
+      integer(c_size_t), value :: count
+      type(c_ptr), intent(out) :: halo
+    end function
+    integer(c_int) function c_halo_destroy(halo) bind(c, name='halyard_halo_destroy')
+      import
+      type(c_ptr), value :: halo
+    end function
+    integer(c_int) function c_halo_start(halo) bind(c, name='halyard_halo_start')
+      import
+      type(c_ptr), value :: halo
+    end function
+    integer(c_int) function c_halo_wait(halo) bind(c, name='halyard_halo_wait')
+      import
+      type(c_ptr), value :: halo
+    end function
+    integer(c_int) function c_halo_pack(halo, edges, edge, data) bind(c, name='halyard_fortran_halo_pack')
+      import
+      type(c_ptr), value :: halo
+      type(halyard_edge), intent(in) :: edges(*)
+      integer(c_int), value :: edge
+      type(*), intent(in) :: data(..)
+    end function
+    integer(c_int) function c_halo_unpack(halo, edges, edge, data) bind(c, name='halyard_fortran_halo_unpack')
+      import
+      type(c_ptr), value :: halo
+      type(halyard_edge), intent(in) :: edges(*)
+      integer(c_int), value :: edge
+      type(*), intent(inout) :: data(..)
+    end function
+    integer(c_int) function c_grid_propose(group, shape, members) bind(c, name='halyard_grid_propose')
+      import
+      type(c_ptr), value :: group
+      integer(c_int), intent(inout) :: shape(3)
+      integer(c_int), intent(out) :: members(*)
+    end function
+    integer(c_int) function c_failed_rank() bind(c, name='halyard_fortran_failed_rank')
+      import
+    end function
+    subroutine c_message(status, text) bind(c, name='halyard_fortran_message')
+      import
+      integer(c_int), value :: status
+      character(kind=c_char, len=*), intent(out) :: text
+    end subroutine
+  end interface
+end module

@@ -1,0 +1,135 @@
+! Every call of the module, with whole arrays, sections and scalars.
+program module_test
+  use, intrinsic :: iso_fortran_env, only: int64, real64, int16
+  use halyard
+  implicit none
+  integer :: rank, ranks, left, right, stat, number
+  integer(int64), pointer :: signals(:)
+  logical :: out
+
+  call halyard_rank(rank, stat)
+  call expect(stat == HALYARD_NOT_STARTED, 'a call before start-up is refused')
+  call halyard_init()
+  call halyard_rank(rank)
+  call halyard_size(ranks)
+  left = modulo(rank - 1, ranks)
+  right = modulo(rank + 1, ranks)
+  call halyard_incarnation(number)
+  call halyard_is_out(out)
+  call expect(number == 0 .and. .not. out, 'the process is a first incarnation, and in')
+  call halyard_host_of(right, number)
+  call expect(number == 0, 'there is one host')
+  call halyard_alloc(signals, 3)
+
+  call sections_are_put_and_got()
+  call atomics_count_once()
+  call collectives_take_sections()
+  call groups_have_their_own_members()
+  call bad_arrays_are_refused()
+  call halyard_free(signals)
+  call halyard_finalize()
+
+contains
+
+  subroutine expect(condition, behaviour)
+    logical, intent(in) :: condition
+    character(*), intent(in) :: behaviour
+    if (.not. condition) error stop 'not so: '//behaviour
+  end subroutine
+
+  function cube_of(owner) result(cube)
+    integer, intent(in) :: owner
+    real(real64) :: cube(4, 5, 6)
+    integer :: i
+    cube = reshape([(1000 * owner + i, i=1, size(cube))], shape(cube))
+  end function
+
+  subroutine sections_are_put_and_got()
+    real(real64), pointer :: flat(:), shared(:, :, :)
+    real(real64) :: mine(4, 5, 6), theirs(4, 5, 6), expected(4, 5, 6), fetched(2, 5, 6)
+    call halyard_alloc(flat, size(mine))
+    shared(1:4, 1:5, 1:6) => flat
+    mine = cube_of(rank)
+    theirs = cube_of(left)
+
+    call halyard_put(shared(:, :, 1), mine(:, :, 6), right)
+    call halyard_fence()
+    call halyard_put_signal(shared(2, :, 2:6), mine(4, 5:1:-1, 1:5), signals(1), 7_int64, HALYARD_SIGNAL_SET, right)
+    call halyard_wait(signals(1), HALYARD_EQ, 7_int64)
+    expected = 0
+    expected(:, :, 1) = theirs(:, :, 6)
+    expected(2, :, 2:6) = theirs(4, 5:1:-1, 1:5)
+    call expect(all(shared == expected), 'sections land where they were aimed, and nowhere else')
+
+    call halyard_barrier(HALYARD_WORLD)
+    shared = mine
+    call halyard_barrier(HALYARD_WORLD)
+    fetched = 0
+    call halyard_get(fetched(2, :, :), shared(3, :, :), left)
+    call expect(all(fetched(2, :, :) == theirs(3, :, :)) .and. all(fetched(1, :, :) == 0), 'a section is got')
+    call halyard_free(flat)
+  end subroutine
+
+  subroutine atomics_count_once()
+    integer(int64) :: old, seen
+    call halyard_atomic(HALYARD_ATOMIC_ADD, signals(2), 10_int64, 0)
+    call halyard_quiet()
+    if (rank == 0) then
+      call halyard_wait(signals(2), HALYARD_GE, 10_int64 * ranks, seen=seen)
+      call expect(seen == 10 * ranks, 'each add is counted once')
+    end if
+    call halyard_atomic(HALYARD_ATOMIC_COMPARE_SWAP, signals(1), 9_int64, right, expected=7_int64, fetched=old)
+    call expect(old == 7, 'an atomic fetches the old value')
+    call halyard_wait(signals(1), HALYARD_EQ, 9_int64, group=HALYARD_WORLD)
+    call halyard_wait(signals(3), HALYARD_NE, 0_int64, timeout=0.01, stat=stat)
+    call expect(stat == HALYARD_TIMED_OUT .and. len(halyard_message(stat)) > 0, 'a wait times out')
+  end subroutine
+
+  subroutine collectives_take_sections()
+    real :: table(2, 3)
+    integer :: everyone(2, ranks), i
+    table = rank
+    call halyard_allreduce(HALYARD_WORLD, table(1, :), HALYARD_SUM)
+    call expect(all(table(1, :) == ranks * (ranks - 1) / 2) .and. all(table(2, :) == rank), 'a row is summed')
+    call halyard_broadcast(HALYARD_WORLD, table(2, :), 1)
+    call expect(all(table(2, :) == 1), 'a row is broadcast')
+    everyone = -1
+    call halyard_allgather(HALYARD_WORLD, rank, everyone(2, :))
+    call expect(all(everyone(2, :) == [(i, i=0, ranks - 1)]) .and. all(everyone(1, :) == -1), 'a row is gathered')
+  end subroutine
+
+  subroutine groups_have_their_own_members()
+    type(halyard_group) :: pair
+    integer :: members, member
+    if (rank > 1) return
+    call halyard_group_create([1, 0], 0, pair)
+    call halyard_group_size(pair, members)
+    call halyard_group_member(pair, member)
+    call expect(members == 2 .and. member == 1 - rank, 'members are in the order of the list')
+    call halyard_recover(pair)
+    call halyard_barrier(pair)
+    call halyard_group_destroy(pair)
+  end subroutine
+
+  subroutine bad_arrays_are_refused()
+    type(halyard_halo) :: halo
+    real :: strip(3)
+    integer(int16) :: short
+    strip = 0
+    short = 0
+    call halyard_put(signals(1:2), strip, right, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a put between different sizes is refused')
+    call expect(halyard_message(stat) == 'an array has 12 bytes where 16 are needed', 'the sizes are named')
+    call halyard_put(strip, strip, right, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT .and. halyard_failed_rank() == -1, 'a private target is refused')
+    call halyard_allreduce(HALYARD_WORLD, short, HALYARD_SUM, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a type that cannot be reduced is refused')
+
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(left, 1, 2, 8, 8), halyard_edge(right, 2, 1, 8, 8)], halo)
+    call halyard_halo_pack(halo, 1, strip, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a strip that is too long is refused')
+    call halyard_halo_pack(halo, 0, strip(1:2), stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'edges count from 1')
+    call halyard_halo_destroy(halo)
+  end subroutine
+end program
