@@ -1,0 +1,42 @@
+# What the halo benchmark sends, and how it stops
+
+## Fresh bytes that cost little
+
+The comparison programs write a counter into each strip, or one word in each 4 KiB. A library could gain from that by accident,
+and a check of one word in 512 misses a torn strip. So `halyard bench halo` writes random bytes and checks them all. But a step
+then makes and checks 768 KiB on each rank, on machines with two slow cores, and the benchmark must not end up measuring itself.
+
+Microseconds for one 64 KiB strip in cache, g++ 12, on a busy Zen 5:
+
+| Generator | Fill | Check |
+|---|---|---|
+| xorshift in 16 lanes as a plain loop, AVX2, `-O2` | 2.5 | 2.6 |
+| the same at `-O3` | 5.1 | 3.2 |
+| xorshift in six explicit 32-byte vectors, AVX2, `-O2` or `-O3` | 1.0 | 1.2 |
+| the same with AVX-512's instructions allowed | 1.2 | 1.3 |
+| the same on SSE2 alone | 2.5 | 3.3 |
+
+We guessed that the compiler would do as well with the plain loop. It does vectorise it, but the result swings twofold with the
+optimisation level, and four vectors are too few to hide the shifts' latency. With explicit vectors a step costs 13 µs, or 0.3% of a
+5 ms period. `xz -9` makes sixty strips 256 bytes larger. The AVX-512 clone gained nothing, and went.
+
+Not built: a multiply for each word, which SSE2 and AVX2 lack at 64 bits; and a random table XORed with a seed, whose strips differ
+from each other only by a constant.
+
+The first version with vectors crashed under g++ and not under clang. It relied on `aligned(1)` beside `vector_size` in a `using`.
+`memcpy` says the same thing and costs nothing.
+
+## Ending a timed run
+
+With `--seconds`, every rank must stop after the same step, or some wait for ever. An allreduce now and then would do it, but on
+1,000 hosts that is a dozen round trips in the middle of a 5 ms schedule, and it would show in the very tail that we measure.
+
+Instead the last word of each strip carries the step at which its sender will stop. A rank whose time is up proposes the present
+step plus the grid's diameter, and each rank keeps the least that it hears. The earliest proposal reaches everyone before it falls
+due. The price is an overrun of one diameter, 24 steps at 4,096 ranks. The word is masked by the strip's seed and must be a possible
+value, so it is checked too; in a run of `--steps` only one value is possible.
+
+## A quiet that was not one
+
+`--quiet` first called `halyard_quiet` on the default context. That returns at once, because the halo object has a context of its own.
+The benchmark would have shown that a quiet costs nothing. Hence `halyard_halo_quiet`.

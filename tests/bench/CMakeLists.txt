@@ -1,0 +1,10 @@
+halyard_unit_tests(bench)
+target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/halyard/bench/strip.cc)
+target_include_directories(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/halyard)
+
+# Preloaded, it spoils one byte of one strip.
+add_library(spoiler MODULE spoiler.c)
+target_link_libraries(spoiler PRIVATE halyard ${CMAKE_DL_LIBS})
+
+halyard_python_tests(bench bench_test.py Halo Failures Others Spoiled Comparisons)
+set_tests_properties(bench.Spoiled bench.Comparisons PROPERTIES LABELS unsanitized)

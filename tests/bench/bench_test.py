@@ -1,0 +1,146 @@
+"""halyard bench, as a user runs it. Nothing here demands any speed."""
+import json
+import os
+import pty
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from jobs import PATIENCE, Job, program
+
+
+def start(name, arguments, **more):
+    return Job(["bench", name], [*arguments.split(), "--json"], **more)
+
+
+def result_of(job, status=0):
+    assert job.finish() == status, job
+    result = json.loads(job.lines[-1])
+    assert (result["wrong"] == 0) == (status == 0), job
+    return result
+
+
+def run(name, arguments, **more):
+    with start(name, arguments, **more) as job:
+        return result_of(job)
+
+
+class Halo(unittest.TestCase):
+    def test_it_runs_on_any_number_of_ranks(self):
+        for ranks in 1, 2, 5, 12:
+            began = time.time()
+            result = run("halo", f"-n {ranks} --steps 30")
+            self.assertEqual((result["steps"], result["late_steps"], result["failures"]), (30, 0, []))
+            self.assertTrue(0 < result["p50_us"] <= result["p99_us"] <= result["p999_us"] <= result["max_us"], result)
+            self.assertTrue(began < result["first_step_unix"] - result["startup_s"] + 0.002 < time.time(), result)
+            for key in "steps_per_s", "cpu_us_per_step", "max_private_bytes", "max_descriptors":
+                self.assertGreater(result[key], 0)
+
+    def test_a_timed_run_ends_everywhere_at_once_even_on_a_long_ring(self):
+        result = run("halo", "-n 9 --grid 1x9x1 --seconds 0.3 --uneven --shuffle --quiet --bytes 1000")
+        self.assertEqual(result["grid"], [1, 9, 1])
+        self.assertGreaterEqual(result["seconds"], 0.3)
+
+    def test_a_rate_is_not_exceeded_and_one_that_cannot_be_held_makes_steps_late(self):
+        self.assertLessEqual(run("halo", "-n 2 --steps 20 --rate 100 --stamp")["steps_per_s"], 100)
+        result = run("halo", "-n 2 --steps 20 --rate 1000 --compute 3ms")
+        self.assertIn(result["late_steps"], (19, 20))
+        self.assertGreaterEqual(result["cpu_us_per_step"], 3000)
+
+    def test_loss_is_counted_as_retransmits(self):
+        result = run("halo", "-n 4 --steps 100", HALYARD_PATHS="tcp", HALYARD_IMPAIR="drop=0.02,seed=7")
+        self.assertGreater(result["retransmits"], 0)
+        self.assertGreater(result["retransmitted_share"], 0)
+
+    def test_it_runs_on_several_hosts(self):
+        result = run("halo", "-n 8 --steps 20 --rate 200", hosts=2)
+        self.assertEqual(result["hosts"], 2)
+        self.assertAlmostEqual(result["between_hosts_share"], 1 / 3, 3)
+
+    def test_only_a_terminal_gets_a_progress_bar(self):
+        command = [program("halyard"), "bench", "halo", "-n", "2", "--steps", "5"]
+        self.assertNotIn(b"100%", subprocess.check_output(command, timeout=PATIENCE))
+        ours, theirs = pty.openpty()
+        subprocess.check_call(command, stdout=theirs, timeout=PATIENCE)
+        self.assertIn(b"100%", os.read(ours, 65536))
+
+    def test_bad_options_are_refused_before_any_rank_starts(self):
+        for arguments, words in (("--grid 2x2x2", "8 places"), ("--grid 4", "4x4x2"), ("--bytes 3", "at least 8"),
+                                 ("--compute 3", "--compute"), ("--steps -1", "--steps")):
+            with start("halo", "-n 4 " + arguments) as job:
+                self.assertNotEqual(job.finish(), 0)
+                self.assertEqual(str(job).count(words), 1, job)
+
+
+class Failures(unittest.TestCase):
+    def test_without_restarts_each_host_names_the_failure_and_the_job_ends(self):
+        with start("halo", "-n 4 --seconds 200 --rate 100", hosts=2) as job:
+            job.wait_for("Halo exchange")
+            job.kill(2)
+            self.assertNotEqual(job.finish(), 0)
+            for host in "host 0 at", "host 1 at":
+                self.assertEqual(sum(host in line and "rank 2" in line for line in job.lines), 1, job)
+
+    def test_with_restarts_it_goes_on_and_reports_each_failure(self):
+        with start("halo", "-n 6 --steps 600 --rate 100 --restarts 3", hosts=3) as job:
+            job.wait_for("Halo exchange")
+            faults = []
+            for harm, rank in (job.kill, 3), (job.pause, 4), (job.kill, 0):
+                faults.append((rank, time.time()))
+                harm(rank)
+                job.wait_for("stepping again", len(faults))
+            result = result_of(job)
+        self.assertEqual(result["steps"], 600)
+        self.assertEqual(len(result["failures"]), len(faults))
+        for (rank, began), failure in zip(faults, result["failures"]):
+            self.assertEqual((failure["named"], failure["replaced"]), ([rank], [rank]))
+            times = [round(began, 3), failure["first_answer_unix"], failure["last_answer_unix"], failure["resumed_unix"]]
+            self.assertEqual(times, sorted(times))
+            self.assertLess(failure["last_answer_unix"] - began, 3)
+
+
+class Others(unittest.TestCase):
+    def test_overtake(self):
+        result = run("overtake", "-n 3 --bytes 4MiB --rounds 3", HALYARD_PATHS="tcp")
+        self.assertGreater(result["ratio"], 0)
+
+    def test_incast(self):
+        result = run("incast", "-n 5 --targets 2 --seconds 1", HALYARD_PATHS="tcp")
+        self.assertEqual([len(second) for second in result["strips_by_second_and_sender"]], [3])
+
+    def test_progress(self):
+        result = run("progress", "--rounds 20", HALYARD_PATHS="tcp")
+        self.assertLess(result["target_computes"]["max_us"], 5e6)  # the target gives up computing after 10 s
+
+
+class Spoiled(unittest.TestCase):
+    SPOILER = program("../lib/libspoiler.so")
+
+    def test_one_wrong_bit_anywhere_fails_the_run(self):
+        for at in 0, 33333, 65527, 65528, 65535:
+            with start("halo", "-n 3 --steps 50", LD_PRELOAD=self.SPOILER, SPOIL_AT=str(at)) as job:
+                self.assertEqual(result_of(job, status=1)["wrong"], 1 if at < 65528 else 8)
+
+    def test_a_wrong_bit_is_not_forgotten_with_the_rank_that_read_it(self):
+        with start("halo", "-n 3 --steps 50 --rate 10 --warmup 40 --restarts 1", LD_PRELOAD=self.SPOILER, SPOIL_AT="0") as job:
+            job.wait_for("WRONG")
+            job.kill(1)
+            self.assertEqual(job.finish(), 1, job)
+
+
+class Comparisons(unittest.TestCase):
+    def test_the_programs_in_bench_build_and_run(self):
+        sources = Path(__file__).parents[2] / "bench"
+        built = Path(self.enterContext(tempfile.TemporaryDirectory())) / "program"
+        on_halyard = [program("halyard"), "run", "-n", "2", "--", built]
+        for source, command, key in (("floor.c", [built, "--grid", "2x1x1", "--steps", "5"], "steps_per_s"),
+                                     ("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
+                                     ("ping.c", on_halyard + ["100"], "messages_per_s")):
+            subprocess.check_call([program("oshcc"), "-O2", "-DHALO_SHMEM15", sources / source, "-o", built])
+            self.assertGreater(json.loads(subprocess.check_output(command, timeout=PATIENCE))[key], 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
