@@ -16,7 +16,11 @@ setup:
 	@scripts/install-packages build
 
 demo: all
-	@$(BUILD)/bin/halyard bench halo -n 8
+	@echo; echo "A seismic shot on 8 ranks. Rank 5 will be killed at step 450."
+	@$(BUILD)/bin/halyard run -n 8 --restarts 1 -- $(BUILD)/bin/halyard-seismic --crash 5@450 \
+	  --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
+	@echo
+	@$(BUILD)/bin/halyard bench halo -n 8 --seconds 3
 
 test:
 	@scripts/install-packages build test

@@ -1,0 +1,72 @@
+// Boxes of grid cells. The axes are x, y and depth, and depth varies fastest in memory, as it does in a trace.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+
+namespace seismic {
+
+using Point = std::array<int, 3>;
+
+// Side s of a box lies along axis s / 2, at its high end if s is odd. s ^ 1 is the opposite side.
+constexpr int kSides = 6;
+
+struct Box {
+  Point low{};
+  Point high{};  // just outside
+
+  int length(int axis) const { return high[axis] - low[axis]; }
+  size_t cells() const { return size_t{1} * length(0) * length(1) * length(2); }
+
+  bool contains(Point p) const {
+    return std::ranges::all_of(Point{0, 1, 2}, [&](int axis) { return low[axis] <= p[axis] && p[axis] < high[axis]; });
+  }
+  size_t index(Point p) const {
+    return (size_t{1} * (p[0] - low[0]) * length(1) + (p[1] - low[1])) * length(2) + (p[2] - low[2]);
+  }
+
+  Box grown(int by) const {
+    return {{low[0] - by, low[1] - by, low[2] - by}, {high[0] + by, high[1] + by, high[2] + by}};
+  }
+
+  // Cuts a slab off one side, or all that is left if that is thinner, and returns it.
+  Box peel(int side, int thickness) {
+    const int axis = side / 2;
+    thickness = std::min(thickness, length(axis));
+    Box slab = *this;
+    if (side % 2)
+      slab.low[axis] = high[axis] -= thickness;
+    else
+      slab.high[axis] = low[axis] += thickness;
+    return slab;
+  }
+
+  // The slabs that touch one side, from within and from without.
+  Box inside(int side, int thickness) const { return Box(*this).peel(side, thickness); }
+  Box outside(int side, int thickness) const {
+    Box slab = inside(side, thickness);
+    const int shift = side % 2 ? thickness : -thickness;
+    slab.low[side / 2] += shift;
+    slab.high[side / 2] += shift;
+    return slab;
+  }
+
+  // The block at `place` when the box is cut into `shape` blocks.
+  Box block(Point shape, Point place) const {
+    Box part;
+    for (int axis = 0; axis < 3; ++axis) {
+      part.low[axis] = low[axis] + length(axis) * place[axis] / shape[axis];
+      part.high[axis] = low[axis] + length(axis) * (place[axis] + 1) / shape[axis];
+    }
+    return part;
+  }
+
+  // Calls `visit` with the top cell of each column.
+  void for_each_column(auto visit) const {
+    for (int x = low[0]; x < high[0]; ++x)
+      for (int y = low[1]; y < high[1]; ++y) visit(Point{x, y, low[2]});
+  }
+};
+
+}  // namespace seismic

@@ -1,0 +1,28 @@
+// The two ways in which a run can go wrong.
+#pragma once
+
+#include <fmt/core.h>
+#include <halyard.h>
+
+#include <stdexcept>
+
+namespace seismic {
+
+// Another rank has failed. The run can go on.
+struct PeerFailed : std::runtime_error {
+  explicit PeerFailed(const halyard_error& error) : std::runtime_error(error.message), rank(error.rank) {}
+  int rank;
+};
+
+// Anything else ends it, with one sentence.
+template <typename... Arguments>
+[[noreturn]] void fail(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+inline void must(halyard_status status) {
+  if (status == HALYARD_PEER_FAILED) throw PeerFailed(*halyard_last_error());
+  if (status != HALYARD_OK) fail("{}", halyard_last_error()->message);
+}
+
+}  // namespace seismic

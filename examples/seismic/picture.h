@@ -1,0 +1,12 @@
+// A PNG picture: on the left the wavefield over the model, and on the right the shot gather, with time going down.
+#pragma once
+
+#include <string>
+
+#include "survey.h"
+
+namespace seismic {
+
+void write_picture(const std::string& path, const Survey& survey, int shot, const Recording& recording);
+
+}  // namespace seismic

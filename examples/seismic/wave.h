@@ -1,0 +1,55 @@
+// The physics: one block of the wavefield. It knows nothing of ranks.
+//
+// Each cell goes through the same operations in the same order, whichever block it is in. That is why the result is
+// the same to the bit on any number of ranks.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "survey.h"
+
+namespace seismic {
+
+// The scheme is stable while a wave crosses no more than this much of a cell in a step.
+constexpr double kCourantLimit = 0.4528;
+
+class Wave {
+ public:
+  Wave(const Survey& survey, int shot, const Box& block);
+
+  // Computes the field of step + 1 within `part`, from that of `step` within kReach of it.
+  void advance(const Box& part, int step);
+  // Once the whole block has advanced: fires the source, and listens.
+  void finish(int step);
+
+  // These copy the field of `step` to and from a strip.
+  void pack(const Box& part, int step, float* strip);
+  void unpack(const Box& part, int step, const float* strip);
+
+  // All that changes from step to step. It is zero at step 0.
+  std::span<float> state() { return state_; }
+  static size_t state_size(const Survey& survey, const Box& block);
+
+  // This block's shares, which add up over the blocks to the whole.
+  Recording recording();
+  uint64_t checksum(int step);
+
+ private:
+  // The state is two fields, taking turns, and then for each x of the block a trace and a column of the snapshot.
+  float* field(int step, Point p) { return &state_[step % 2 * padded_.cells() + padded_.index(p)]; }
+  float* trace(int x) { return &state_[2 * padded_.cells()] + (x - block_.low[0]) * (survey_.steps + depth()); }
+  float* snapshot(int x) { return trace(x) + survey_.steps; }
+  size_t depth() const { return survey_.model.size[2]; }
+
+  const Survey& survey_;
+  Point source_;
+  Box block_;
+  Box padded_;                                // with room for the neighbours' cells
+  std::vector<float> courant_;                // for each cell, the part of it that a wave crosses in a step
+  std::array<std::vector<float>, 3> sponge_;  // along each axis of the block, the damping for each cell crossed
+  std::vector<float> state_;
+};
+
+}  // namespace seismic

@@ -1,0 +1,1 @@
+halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults KillsDuringCheckpoints)
