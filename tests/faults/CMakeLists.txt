@@ -13,7 +13,7 @@ halyard_fault_test(impaired one-host --ranks 4 --groups 1 --seconds 4 --faults n
 halyard_fault_test(doctored doctored)
 halyard_fault_test(own_faults own-faults --ranks 8 --seconds 10 --faults kill,pause-1.5s,pause-2.2s)
 halyard_fault_test(cuts hosts --hosts 6 --ranks 8 --kinds silent-cut,mute-host,deaf-host,half-deaf-host,cut-between-two)
-halyard_fault_test(lost_hosts hosts --hosts 4 --ranks 8 --kinds host-gone,host-0-gone,host-pause,held-frames)
+halyard_fault_test(lost_hosts hosts --hosts 4 --ranks 8 --kinds host-gone,host-0-gone,host-pause,replaced-and-woken,held-frames)
 halyard_fault_test(even_split even-split --hosts 4 --ranks 8)
 halyard_fault_test(dead_path calm --cause dead-path --seconds 5 --hosts 4 --ranks 8)
 halyard_fault_test(lossy lossy --percent 5 --seconds 5 --hosts 4 --ranks 8)

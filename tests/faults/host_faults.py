@@ -3,10 +3,12 @@
 A fault's time is read before it is applied, so any delay in applying it counts against the library.
 """
 
+import contextlib
 import signal
+import subprocess
 import time
 
-from job import send_signal
+from job import expect, send_signal
 
 CUT_SECONDS = 3.3
 
@@ -114,6 +116,30 @@ def host_pause(job, dice):
     _sleep_until(pause_hosts(job, f"host-pause-{seconds}s", _victims(job, dice), seconds) + CUT_SECONDS)
 
 
+def replaced_and_woken(job, dice):
+    """A spare machine takes over from one that is paused. The old one wakes, and must go without a fight."""
+    host = dice.randrange(1, job.hosts)  # the rendezvous stays at host 0's address
+    old_launcher, _ = job.running[host]
+    pids = job.network.processes(job.machines([host]))
+    at = time.time()
+    send_signal(pids, signal.SIGSTOP)
+    time.sleep(dice.choice([0.5, CUT_SECONDS]))
+    job.machine_of[host] = next(m for m in range(job.network.machines) if m not in job.machine_of)
+    job.start_host(host)
+    _sleep_until(at + CUT_SECONDS)
+    job.await_running()
+    replacements = job.lives_on(host)
+    send_signal(pids, signal.SIGCONT)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        old_launcher.wait(15)
+    job.record_fault("replaced-and-woken", "pause", at, time.time(), [host])
+    expect(old_launcher.returncode, "the old launcher did not end with an error")
+    # The judge cannot tell the two machines apart.
+    time.sleep(1)
+    job.await_running()
+    expect(job.lives_on(host) == replacements, "the old machine brought down its replacement")
+
+
 def held_frames(job, dice):
     """A host's last frames wait in its sockets, and its kernel delivers them only after the verdict."""
     hosts = _victims(job, dice)
@@ -128,4 +154,5 @@ def held_frames(job, dice):
 
 
 SURVIVABLE = {fault.__name__.replace("_", "-"): fault for fault in (
-    silent_cut, mute_host, deaf_host, half_deaf_host, cut_between_two, host_gone, host_0_gone, host_pause, held_frames)}
+    silent_cut, mute_host, deaf_host, half_deaf_host, cut_between_two, host_gone, host_0_gone, host_pause,
+    replaced_and_woken, held_frames)}

@@ -101,6 +101,9 @@ class Job(Launchers):
     def machines(self, hosts):
         return [self.machine_of[host] for host in hosts]
 
+    def lives_on(self, host):
+        return sorted(self._records[host].glob("*.events"))
+
     def record_fault(self, name, kind, at, until, hosts, others=(), others_may_fail=True):
         fault = {"name": name, "kind": kind, "at": at, "until": until, "hosts": list(hosts), "others": list(others),
                  "others_may_fail": others_may_fail}
@@ -119,8 +122,8 @@ class Job(Launchers):
     def _idle_ranks(self):
         """The ranks whose newest process is not at work."""
         idle = set(range(self.ranks))
-        for folder in self._records.values():
-            newest = {int(path.name.split("-")[0]): path for path in sorted(folder.glob("*.events"))}
+        for host in range(self.hosts):
+            newest = {int(path.name.split("-")[0]): path for path in self.lives_on(host)}
             idle -= {rank for rank, path in newest.items()
                      if self._latest_event(path).get("kind") in ("resumed", "computed")}
         return sorted(idle)

@@ -51,6 +51,7 @@ class Firewall:
 class Network:
     def __init__(self, machines, whole_packets=False):
         """With `whole_packets` the kernel sends no 64 KiB super-packets, so that a loss is of one real packet."""
+        self.machines = machines
         _batch(["link set lo up", "link add switch type bridge", f"addr add {OUTSIDER}/16 dev switch",
                 "link set switch up"])
         segments = " gso_max_segs 1" if whole_packets else ""

@@ -99,7 +99,7 @@ def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
 def hosts(setting, kinds=",".join(host_faults.SURVIVABLE), rounds=1, hosts=8, ranks=16, groups=1, rate=40,
           bytes="2MiB"):
     """Cuts, lost hosts and paused hosts, with the job coming back after each."""
-    job = Job(setting, Network(hosts), hosts, ranks, {"rate": rate, "bytes": bytes, "groups": groups}).start()
+    job = Job(setting, Network(hosts + 1), hosts, ranks, {"rate": rate, "bytes": bytes, "groups": groups}).start()
     deck = kinds.split(",") * rounds
     setting.dice.shuffle(deck)
     for kind in deck:

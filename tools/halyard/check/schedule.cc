@@ -24,7 +24,8 @@ const std::vector<Script>& scripts() {
       {"pause-1.5s", 2.5, 1, true, {{0, kPause, 0, 1.5}}},
       {"pause-2.2s", 3.5, 3, true, {{0, kPause, 0, 2.2}}},
       {"pause-10s", 10.5, 3, true, {{0, kPause, 0, 10}}},
-      {"pause-mid-copy", 4.5, 3, true, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 3.5}}},
+      // It wakes after the verdict, but before its launcher has got round to killing it.
+      {"pause-mid-copy", 4, 3, true, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 2.55}}},
       {"pause-full-window", 4.5, 3, true, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
       // A rank that computes holds the recovery open, so the second fault surely falls inside it.
       {"kill-in-recovery",
