@@ -43,6 +43,23 @@ TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
   EXPECT_THAT(findings(), IsEmpty());
 }
 
+TEST_F(JudgeAnswers, NewsOfAnEarlierFaultDoesNotHideALateAnswerInRecover) {
+  const Process earlier{0, 0, 0};
+  records.lives[0].events.resize(3);
+  records.faults.insert(records.faults.begin(),
+                        {.kind = Fault::Kind::kKill, .at = 9.9, .until = 9.9, .process = earlier});
+  add(2, told(10.1, earlier));
+  add(2, {.kind = Kind::kRecovering, .time = 10.2});
+  EXPECT_THAT(findings(), IsEmpty());
+  delay_answer(2, 1);
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+}
+
+TEST_F(JudgeAnswers, CountsAMemberThatWasToldAndThenKilled) {
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 12.9, .until = 12.9, .process = Process{2, 0, 2}});
+  EXPECT_EQ(judge(records, terms).answers[0].answered, 2);
+}
+
 TEST_F(JudgeAnswers, AMemberThatComputesIsToldByItsNextCall) {
   delay_answer(2, 3);
   add(2, {.kind = Kind::kComputed, .time = 15.19, .began = 9});

@@ -95,7 +95,7 @@ int run_check(Arguments& arguments) {
   workload.records = prepare_folder(workload.records);
   int status = 0;
   {
-    Injector injector(workload, arguments.job.block_of(arguments.job.host_index), std::move(schedule));
+    Injector injector(workload, arguments.job, std::move(schedule));
     status = launch(arguments.job, {"/proc/self/exe", "check", "--worker", nlohmann::json(workload).dump()},
                     injector.hooks());
   }

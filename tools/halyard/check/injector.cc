@@ -20,8 +20,12 @@ std::filesystem::path fault_file(const std::filesystem::path& records, int host)
   return records / fmt::format("injected-by-{}.faults", host);
 }
 
-Injector::Injector(const Workload& workload, Block ranks, std::vector<Step> schedule)
-    : workload_(workload), schedule_(std::move(schedule)), faults_(fault_file(workload.records, workload.host)) {
+Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<Step> schedule)
+    : workload_(workload),
+      ranks_(job.ranks),
+      schedule_(std::move(schedule)),
+      faults_(fault_file(workload.records, workload.host)) {
+  const auto ranks = job.block_of(job.host_index);
   std::erase_if(schedule_, [&](const Step& step) { return !ranks.holds(step.rank); });
   for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
     pages_.emplace(rank, StatusPage::path_of(workload.records, rank));
@@ -54,6 +58,7 @@ void Injector::run() {
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - 1) continue;  // this host is a replacement
     if (!sleep_until(*origin + step.at)) break;
+    if (step.in_recovery) await_recovery(step.rank);
     carry_out(step);
   }
   // Every call that may rightly take long has the start-up deadline.
@@ -78,6 +83,17 @@ bool Injector::sleep_until(UnixTime time) {
     if (!wakes) return true;
     wake_first();
   }
+}
+
+// One member here may be the one that computes.
+void Injector::await_recovery(int rank) {
+  constexpr double kPatience = 2;
+  const Range group = workload_.group_of(rank, ranks_);
+  const auto outside = [&](const auto& item) {
+    return group.contains(item.first) && item.second->call != Call::recover;
+  };
+  for (const UnixTime end = unix_now() + kPatience; unix_now() < end && sleep_until(unix_now() + 0.01);)
+    if (pages_.at(rank)->call == Call::recover && std::ranges::count_if(pages_, outside) <= 1) return;
 }
 
 // A step is left out if its rank is not at work just then, since the record could not say whom it hit.

@@ -15,7 +15,7 @@ std::filesystem::path fault_file(const std::filesystem::path& records, int host)
 
 class Injector {
  public:
-  Injector(const Workload& workload, Block ranks, std::vector<Step> schedule);
+  Injector(const Workload& workload, const JobOptions& job, std::vector<Step> schedule);
   ~Injector();
 
   // To be given to `launch`, which must return before the injector is destroyed.
@@ -31,11 +31,13 @@ class Injector {
   std::optional<UnixTime> await_origin();
   // Wakes the paused as they fall due. Returns false if the job ended first.
   bool sleep_until(UnixTime time);
+  void await_recovery(int rank);
   void carry_out(const Step& step);
   void wake_first();
   void end_hung_job();
 
   const Workload& workload_;
+  int ranks_;
   std::vector<Step> schedule_;
   std::map<int, StatusPage> pages_;
   Log faults_;

@@ -22,6 +22,12 @@ class AnswerJudge {
   Answer judge();
 
  private:
+  // Later than the 3 s for a process that could make no call.
+  struct Deadline {
+    UnixTime time;
+    bool struck_down = false;  // at that time, by another fault; so it need never be told
+  };
+
   void judge_victim(const Life& life);
   void judge_member(const Life& life);
   void judge_stickiness(const Life& life);
@@ -29,7 +35,8 @@ class AnswerJudge {
   void time_recovery(const Life& life, UnixTime told);
 
   const Event* find_answer(const Life& life) const;
-  std::optional<UnixTime> deadline_of(const Life& life) const;
+  Deadline deadline_of(const Life& life) const;
+  bool was_away(const Life& life, UnixTime told) const;
   bool alive_at_start(const Life& life) const;
   void violate(std::string promise, const Life& life, std::string_view what) {
     judgement_.violations.push_back(
@@ -81,58 +88,70 @@ void AnswerJudge::judge_victim(const Life& life) {
     violate("Answer", life, fmt::format("was told only {:.3f} s after the fault had ended", told->time - fault_.until));
 }
 
-// News of a later fault is no answer to this one. A process that had just been told of an earlier one, and enters
-// recover, has taken this one in with it.
+// News of a later fault is no answer to this one. A process that enters recover for an earlier one may have taken this
+// one in with it; but if that recover then fails naming this victim, only that is the answer.
 const Event* AnswerJudge::find_answer(const Life& life) const {
-  const auto of_a_later_fault = [&](const Event& told) {
-    if (told.cause == kRecoveringCause || hits(fault_, told.process, 0)) return false;
-    return std::ranges::any_of(records_.faults, [&](const Fault& later) {
-      return later.at > fault_.at && later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
-    });
+  const auto names_victim = [&](const Event& told) {
+    return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
   };
-  const Event* first = nullptr;
+  const auto of_a_later_fault = [&](const Event& told) {
+    return told.cause != kRecoveringCause && std::ranges::any_of(records_.faults, [&](const Fault& later) {
+             return later.at > fault_.at && later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
+           });
+  };
+  const Event* answer = nullptr;
+  bool first = true;
   for (const Event& event : life.events) {
+    if (answer && (event.kind == Kind::kResumed || !fault_.process)) break;
     if (event.time < start_ || (event.kind != Kind::kTold && event.kind != Kind::kRecovering)) continue;
-    if (!first) first = &event;
-    if (event.kind == Kind::kTold ? !of_a_later_fault(event) : &event == first) return &event;
+    if (event.kind == Kind::kTold && names_victim(event)) return &event;
+    if (!answer && (event.kind == Kind::kTold ? !of_a_later_fault(event) : first)) answer = &event;
+    first = false;
   }
-  return nullptr;
+  return answer;
 }
 
-// Later than the 3 s if the process could make no call, and none if it was itself struck down meanwhile.
-std::optional<UnixTime> AnswerJudge::deadline_of(const Life& life) const {
-  UnixTime deadline = fault_.at + kAnswerSeconds;
+AnswerJudge::Deadline AnswerJudge::deadline_of(const Life& life) const {
+  Deadline deadline{fault_.at + kAnswerSeconds};
   for (const Event& event : life.events) {
-    if (event.kind == Kind::kComputed && event.began < deadline && event.time > fault_.at)
-      deadline = std::max(deadline, event.time + kReturnSeconds);
+    if (event.kind == Kind::kComputed && event.began < deadline.time && event.time > fault_.at)
+      deadline.time = std::max(deadline.time, event.time + kReturnSeconds);
   }
   for (const Fault& other : records_.faults) {
-    if (other.kind == Fault::Kind::kCut || other.at > deadline || other.until < start_ || !hits(other, life)) continue;
-    if (must_fail(other)) return std::nullopt;
-    deadline = std::max(deadline, other.until + kReturnSeconds);
+    if (other.kind == Fault::Kind::kCut || other.at > deadline.time || other.until < start_ || !hits(other, life))
+      continue;
+    if (must_fail(other)) return {other.at, true};
+    deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
   }
   return deadline;
 }
 
 void AnswerJudge::judge_member(const Life& life) {
   judge_stickiness(life);
-  const std::optional<UnixTime> deadline = deadline_of(life);
-  if (!deadline) return;
+  const Deadline deadline = deadline_of(life);
   const Event* answer = find_answer(life);
+  const bool late = !answer || answer->time > deadline.time;
+  if (late && deadline.struck_down) return;
   if (!answer) {
     const Event* ended = life.first(Kind::kEnded);
-    if (!ended || ended->time > *deadline) violate("Answer", life, "was never told");
+    if (!ended || ended->time > deadline.time) violate("Answer", life, "was never told");
     return;
   }
 
   const double delay = answer->time - fault_.at;
-  const Event* computed = life.first(Kind::kComputed, fault_.at);
-  const bool was_away = *deadline > fault_.at + kAnswerSeconds || (computed && computed->time <= answer->time);
-  if (answer->time > *deadline) violate("Answer", life, fmt::format("was told after {:.3f} s", delay));
-  if (answer->time > *deadline || !was_away) answer_.slowest = std::max(answer_.slowest, delay);
+  if (late) violate("Answer", life, fmt::format("was told after {:.3f} s", delay));
+  if (late || !was_away(life, answer->time)) answer_.slowest = std::max(answer_.slowest, delay);
   ++answer_.answered;
   ++answer_.calls[answer->kind == Kind::kTold ? answer->call : "recover"];
   time_recovery(life, answer->time);
+}
+
+// Whether it computed or was paused at some time between the fault and its answer.
+bool AnswerJudge::was_away(const Life& life, UnixTime told) const {
+  const Event* computed = life.first(Kind::kComputed, fault_.at);
+  return (computed && computed->time <= told) || std::ranges::any_of(records_.faults, [&](const Fault& other) {
+           return other.kind == Fault::Kind::kPause && other.at < told && other.until > fault_.at && hits(other, life);
+         });
 }
 
 void AnswerJudge::judge_stickiness(const Life& life) {

@@ -19,6 +19,10 @@ struct Script {
 };
 
 const std::vector<Script>& scripts() {
+  const Step first_kill{.at = 0.3, .action = kKill, .name = "kill"};
+  const auto in_recovery = [](Step::Action action, double seconds) {
+    return Step{.at = 0.5, .action = action, .rank = 1, .seconds = seconds, .in_recovery = true};
+  };
   static const std::vector<Script> table = {
       {"kill", 1, 1, true, {{0, kKill, 0}}},
       {"pause-1.5s", 2.5, 1, true, {{0, kPause, 0, 1.5}}},
@@ -27,17 +31,9 @@ const std::vector<Script>& scripts() {
       // It wakes after the verdict, but before its launcher has got round to killing it.
       {"pause-mid-copy", 4, 3, true, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 2.55}}},
       {"pause-full-window", 4.5, 3, true, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
-      // A rank that computes holds the recovery open, so the second fault surely falls inside it.
-      {"kill-in-recovery",
-       2.5,
-       3,
-       true,
-       {{0, kOrder, 2, 1.5, Order::kCompute}, {0.3, kKill, 0, 0, Order::kNone, "kill"}, {0.8, kKill, 1}}},
-      {"pause-in-recovery",
-       5,
-       5,
-       true,
-       {{0, kOrder, 2, 4, Order::kCompute}, {0.3, kKill, 0, 0, Order::kNone, "kill"}, {0.8, kPause, 1, 3.5}}},
+      // A rank that computes holds the recovery open for the second fault.
+      {"kill-in-recovery", 3.5, 3, true, {{0, kOrder, 2, 3, Order::kCompute}, first_kill, in_recovery(kKill, 0)}},
+      {"pause-in-recovery", 5, 5, true, {{0, kOrder, 2, 4, Order::kCompute}, first_kill, in_recovery(kPause, 3.5)}},
       {"quick-restart", 4.5, 2, true, {{0, kOrder, 1, 3.6, Order::kCompute}, {0.3, kKill, 0}}},
       {"compute-60s", 61, 1, false, {{0, kOrder, 0, 60, Order::kCompute}}},
   };

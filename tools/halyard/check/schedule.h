@@ -20,7 +20,8 @@ struct Step {
   int rank = 0;
   double seconds = 0;  // how long the order or the pause lasts
   Order order = Order::kNone;
-  std::string_view name;  // what the fault is counted as
+  std::string_view name;     // what the fault is counted as
+  bool in_recovery = false;  // it is put off until the rank's group is in recover
 };
 
 // The names that --faults takes, and those that it means by default.
