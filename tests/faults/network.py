@@ -13,7 +13,8 @@ import sys
 from pathlib import Path
 
 SKIPPED = 77
-OUTSIDER = "10.77.255.254"  # the bridge's own address, which belongs to no host
+# Addresses are from the block that is set aside for testing networks.
+OUTSIDER = "198.18.255.254"  # the bridge's own, which belongs to no host
 
 
 def enter_private_namespaces():
@@ -67,7 +68,7 @@ class Network:
 
     @staticmethod
     def address(machine):
-        return f"10.77.{machine // 250}.{machine % 250 + 1}"
+        return f"198.18.{machine // 250}.{machine % 250 + 1}"
 
     @staticmethod
     def enter(machine):
