@@ -43,7 +43,8 @@ void Link::service(Time now) {
 // False if it must wait for a path.
 bool Link::transmit(Fragment& fragment, Time now) {
   Header& header = fragment.header;
-  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload);
+  // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
+  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
   if (!path) return false;
 
   const bool first_time = !fragment.ever_sent;

@@ -95,7 +95,10 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
 void LossRecovery::check(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   vigil.check_at = kNever;
-  if (choice_.is_suspect(path)) return strike(path, now, probe);  // until it echoes, or is closed
+  if (choice_.is_suspect(path)) {  // until it echoes, or is closed
+    read_receipt(path, now);
+    return strike(path, now, probe);
+  }
   if (window_.sent_on(path) == 0) {
     vigil.strikes = 0;
     return;

@@ -53,6 +53,7 @@ class SendWindow {
 
   size_t due() const { return due_; }
   size_t sent_on(PathId path) const { return sent_on_[path]; }
+  bool none_sent() const { return sent_on_ == decltype(sent_on_){}; }
   void mark_sent(Fragment& fragment, PathId path, Time now);
   void mark_due(Fragment& fragment);
 

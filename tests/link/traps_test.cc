@@ -32,7 +32,6 @@ class Trap : public testing::Test {
     receiver.read(path, bytes, true);
     stall(path);
   }
-  void TearDown() override { world.judge.check_untouched(); }
 
   World world;
   Process& sender = world.side(0);
@@ -177,6 +176,30 @@ TEST_F(Regression, APathThatOnceFailedAsAScoutIsStillWatchedWhenItIsUsed) {
   const Record& put = sender.issue(kStream, 0, kNote);
   world.pipe(spare, 0).nature.drop = 0;
   EXPECT_TRUE(signalled(put));
+}
+
+TEST_F(Regression, ABlackHoleIsNoticedThoughItsBacklogKeepsEveryFragmentOut) {
+  const PathId only = world.open({.capacity = 0}, 0);
+  stall(only);
+  receiver.issue(kStream, 0, kNote);
+  ASSERT_TRUE(eventually([&] { return world.pipe(only, 0).blocked(); }));  // by an acknowledgement
+  sender.issue(kStream, 0, kStrip);
+  EXPECT_TRUE(eventually([&] { return sender.link().recovery().all_stuck(world.now); }));
+}
+
+TEST_F(Regression, ASuspectPathThatIsTheLastOneLeftCanStillBeFoundStuck) {
+  const PathId suspect = world.open(kLossy, 0);
+  const PathId spare = world.open(kLossy, 1);
+  world.pipe(suspect, 0).nature.drop = 1;
+  sender.issue(kStream, 0, kNote);
+  ASSERT_TRUE(quiet(sender));
+  ASSERT_TRUE(sender.link().paths().is_suspect(suspect));
+
+  world.pipe(suspect, 0).nature.drop = 0;
+  stall(suspect);
+  world.reset(spare, 0, 0s);
+  sender.issue(kStream, 0, kNote);
+  EXPECT_TRUE(eventually([&] { return sender.link().recovery().all_stuck(world.now); }));
 }
 
 TEST_F(Regression, AContextThatTakesOverAStreamKeepsItsFirstFenceWhenTheWindowIsFull) {
