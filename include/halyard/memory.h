@@ -16,7 +16,8 @@ HALYARD_API halyard_status halyard_free(void* memory);
 /* The size that `memory` was allocated with. */
 HALYARD_API halyard_status halyard_allocation_size(const void* memory, size_t* bytes);
 
-/* Makes existing memory symmetric until halyard_finalize. Collective, with equal sizes everywhere. */
+/* Makes existing memory symmetric until halyard_finalize. Collective, with equal sizes everywhere, and
+ * addresses that are equal modulo 8. */
 HALYARD_API halyard_status halyard_register(void* memory, size_t bytes);
 
 /* HALYARD_OK if the whole range lies in one symmetric region, else HALYARD_INVALID_ARGUMENT. */

@@ -20,7 +20,7 @@ inline std::span<const Rank> checked_ranks(const Agent& agent, const int* ranks,
 inline Address checked_word(Agent& agent, const void* word, size_t width) {
   if (reinterpret_cast<uintptr_t>(word) & (width - 1)) [[unlikely]]
     fail(HALYARD_INVALID_ARGUMENT, "the word at {} is not aligned to {} bytes", word, width);
-  return agent.regions().address_of(word, width);
+  return agent.regions().symmetric_address_of(word, width);
 }
 
 // A C caller can pass any number as an enumerator.

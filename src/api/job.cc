@@ -52,13 +52,13 @@ halyard_status halyard_counter(const char* name, uint64_t* value) {
 }
 
 halyard_status halyard_is_symmetric(const void* memory, size_t bytes) {
-  return guarded([&] { process().agent().regions().address_of(memory, bytes); });
+  return guarded([&] { process().agent().regions().symmetric_address_of(memory, bytes); });
 }
 
 halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) {
   return guarded([&] {
     Agent& agent = process().agent();
     void*& result = required(pointer, "pointer");
-    result = agent.pointer_to(checked_rank(agent, rank), agent.regions().address_of(memory, 1));
+    result = agent.pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
   });
 }

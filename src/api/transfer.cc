@@ -14,7 +14,7 @@ Context& context_of(Agent& agent, halyard_context handle) {
 Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
   if (bytes == 0) return {};
   required(static_cast<const std::byte*>(local), "the local buffer");
-  return agent.regions().address_of(target, bytes);
+  return agent.regions().symmetric_address_of(target, bytes);
 }
 
 bool overlaps(const void* data, size_t bytes, const uint64_t* word) {

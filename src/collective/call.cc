@@ -14,7 +14,7 @@ std::string describe(const Call& call) {
       "halyard_allreduce_with on {} elements of {} bytes",
       "halyard_alloc of {} bytes, aligned to {}, in a heap of {} bytes",
       "halyard_free of the block at offset {}",
-      "halyard_register of {} bytes",
+      "halyard_register of {} bytes, starting {} past a multiple of 8",
       "halyard_halo_create",
       "halyard_halo_destroy of the group's halo object {}",
       "halyard_finalize",

@@ -20,7 +20,7 @@ struct Call {
     kAllreduceWith,  // count, element bytes
     kAlloc,          // bytes, alignment, heap size
     kFree,           // offset
-    kRegister,       // bytes
+    kRegister,       // bytes, skew
     kHaloCreate,
     kHaloDestroy,  // which of the group's
     kFinalize,

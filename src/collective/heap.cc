@@ -70,7 +70,7 @@ void Heap::add_region(ByteSpan memory) {
     if (overlap(memory, regions.region(index)))
       fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
            fmt::ptr(memory.data()));
-  const Call call{Call::kRegister, {memory.size()}};
+  const Call call{Call::kRegister, {memory.size(), Regions::skew(memory)}};
   agree(call);
   regions.add(memory);
   agree(call);  // nobody writes to it before everyone has added it
@@ -81,7 +81,8 @@ uint64_t Heap::layout() const {
   uint64_t layout = 0;
   for (const auto& [offset, bytes] : allocator_.blocks()) layout = digest({layout, offset, bytes});
   const Regions& regions = world_.agent().regions();
-  for (uint32_t index = 0; index < regions.count(); ++index) layout = digest({layout, regions.region(index).size()});
+  for (uint32_t index = 0; index < regions.count(); ++index)
+    layout = digest({layout, regions.region(index).size(), Regions::skew(regions.region(index))});
   return layout;
 }
 

@@ -30,29 +30,45 @@ class Regions {
   std::optional<Address> find(const void* memory, size_t bytes) const {
     for (uint32_t index = 0, end = count(); index < end; ++index) {
       const uint64_t offset = reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(regions_[index].data());
-      if (fits(regions_[index], offset, bytes)) return Address(index, offset);
+      if (fits(regions_[index], offset, bytes)) return Address(index, offset + skew(regions_[index]));
     }
     return std::nullopt;
   }
 
   Address address_of(const void* memory, size_t bytes) const {
     if (const auto address = find(memory, bytes)) return *address;
-    fail(HALYARD_INVALID_ARGUMENT,
-         "the {} bytes at {} are not inside one symmetric region; use halyard_alloc or halyard_register", bytes,
-         memory);
+    fail_outside(memory, bytes);
+  }
+
+  // The same for an address that a program gave, which has no business in the arena.
+  Address symmetric_address_of(const void* memory, size_t bytes) const {
+    const Address address = address_of(memory, bytes);
+    if (address.region() == Address::kArena) fail_outside(memory, bytes);
+    return address;
   }
 
   // Null unless the whole range is inside one region. The address may come from the network.
   std::byte* locate(Address address, uint64_t bytes) const {
-    if (address.region() >= count() || !fits(regions_[address.region()], address.offset(), bytes)) return nullptr;
-    return regions_[address.region()].data() + address.offset();
+    if (address.region() >= count()) return nullptr;
+    const ByteSpan region = regions_[address.region()];
+    const uint64_t offset = address.offset() - skew(region);
+    return fits(region, offset, bytes) ? region.data() + offset : nullptr;
   }
+
+  // Offsets count from the start of a region's first word, so that a sender can tell where the words are.
+  static uint64_t skew(ByteView region) { return reinterpret_cast<uintptr_t>(region.data()) % 8; }
 
   static bool fits(ByteSpan region, uint64_t offset, uint64_t bytes) {
     return offset <= region.size() && bytes <= region.size() - offset;
   }
 
  private:
+  [[noreturn]] static void fail_outside(const void* memory, size_t bytes) {
+    fail(HALYARD_INVALID_ARGUMENT,
+         "the {} bytes at {} are not inside one symmetric region; use halyard_alloc or halyard_register", bytes,
+         memory);
+  }
+
   std::array<ByteSpan, kMaxRegions> regions_{};
   std::atomic<uint32_t> count_{0};
 };
