@@ -7,7 +7,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
     : settings_(std::move(settings)),
       bootstrap_(std::move(bootstrap)),
       heap_(Segment::make_file(settings_.heap_bytes)),
-      segment_(heap_),
+      segment_(heap_, Segment::kOwnHeapAlignment),
       gatehouse_(segment_, heap_),
       listeners_(settings_, bootstrap_->addresses()),
       job_(bootstrap_->exchange(listeners_.card, now() + settings_.startup_timeout)),

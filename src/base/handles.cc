@@ -29,7 +29,7 @@ Fd make_memory_file(const char* name, size_t bytes) {
   return file;
 }
 
-Mapping::Mapping(const Fd& file, Access access, size_t alignment) {
+Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned_offset) {
   struct stat facts {};
   if (fstat(file.get(), &facts) != 0) fail_errno("measure shared memory");
   const auto size = static_cast<size_t>(facts.st_size);
@@ -37,7 +37,7 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment) {
 
   void* room = mmap(nullptr, pages + alignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (room == MAP_FAILED) fail_errno("reserve addresses for shared memory");
-  const auto start = reinterpret_cast<uintptr_t>(room);
+  const auto start = reinterpret_cast<uintptr_t>(room) + aligned_offset;
   const size_t before = alignment ? round_up(start, alignment) - start : 0;
   std::byte* place = static_cast<std::byte*>(room) + before;
   if (before) munmap(room, before);

@@ -38,8 +38,8 @@ class Mapping {
   enum class Access { kRead, kReadWrite };
 
   Mapping() = default;
-  // Maps all of `file`, shared, at a multiple of `alignment`.
-  Mapping(const Fd& file, Access access, size_t alignment = 0);
+  // Maps all of `file`, shared, with its byte `aligned_offset` at a multiple of `alignment`.
+  Mapping(const Fd& file, Access access, size_t alignment = 0, size_t aligned_offset = 0);
   Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
   Mapping& operator=(Mapping other) noexcept {
     std::swap(bytes_, other.bytes_);

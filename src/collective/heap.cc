@@ -6,11 +6,10 @@
 
 #include "collective/digest.h"
 #include "memory/regions.h"
+#include "memory/segment.h"
 
 namespace halyard {
 namespace {
-
-constexpr size_t kMaxAlignment = 2 * kMiB;  // the heap's own
 
 bool overlap(ByteView a, ByteView b) {
   const auto distance = [](ByteView from, ByteView to) {
@@ -26,8 +25,8 @@ Heap::Heap(Group& world)
 
 std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   if (alignment == 0) alignment = kCacheLine;
-  if (!std::has_single_bit(alignment) || alignment > kMaxAlignment)
-    fail(HALYARD_INVALID_ARGUMENT, "the alignment is {}, but must be 0 or a power of two up to 2 MiB", alignment);
+  if (!std::has_single_bit(alignment) || alignment > Segment::kOwnHeapAlignment)
+    fail(HALYARD_INVALID_ARGUMENT, "the alignment is {}, but must be 0 or a power of two up to 1 GiB", alignment);
 
   std::unique_lock lock(mutex_);
   const std::optional<size_t> offset = allocator_.find(bytes, alignment);

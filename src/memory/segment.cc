@@ -19,7 +19,8 @@ Fd Segment::make_file(size_t heap_bytes) {
   return make_memory_file("halyard-heap", kControlBytes + kArenaBytes + round_up(heap_bytes, getpagesize()));
 }
 
-Segment::Segment(const Fd& file) : mapping_(file, Mapping::Access::kReadWrite, kAlignment) {
+Segment::Segment(const Fd& file, size_t heap_alignment)
+    : mapping_(file, Mapping::Access::kReadWrite, heap_alignment, kControlBytes + kArenaBytes) {
   if (mapping_.size() < kControlBytes + kArenaBytes) fail(HALYARD_MISMATCH, "a peer's heap has another layout");
   regions_[Address::kArena] = contents().first(kArenaBytes);
   regions_[Address::kHeap] = contents().subspan(kArenaBytes);

@@ -18,11 +18,12 @@ namespace halyard {
 class Segment {
  public:
   static constexpr size_t kAlignment = 2 * kMiB;
+  static constexpr size_t kOwnHeapAlignment = kGiB;  // the most that an allocation may ask for
   static constexpr size_t kArenaBytes = 4 * kGiB;
   static constexpr uint32_t kGates = 1 << 17;  // one for each incarnation on this host that ever writes here
 
   static Fd make_file(size_t heap_bytes);
-  explicit Segment(const Fd& file);
+  explicit Segment(const Fd& file, size_t heap_alignment = kAlignment);
 
   Sleepers& sleepers() const { return control().sleepers; }
   Gate& gate(uint32_t index) const { return control().gates[index]; }
