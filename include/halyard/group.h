@@ -16,6 +16,11 @@ typedef struct halyard_group_s* halyard_group;
 /* Collective over `ranks` alone, which each of them lists in the same order. Groups with the same list are told apart
  * by `tag`, and those with the same tag too by the order in which they are made. */
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
+/* The same for a group that breaks whenever `parent` does, and stays broken until it has itself been recovered, after
+ * `parent`. Use it if members give up their work to recover `parent`: otherwise the rest would wait for them for ever.
+ */
+HALYARD_API halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count,
+                                                       uint64_t tag, halyard_group* group);
 HALYARD_API halyard_status halyard_group_destroy(halyard_group group);
 
 HALYARD_API halyard_status halyard_group_size(halyard_group group, int* members);

@@ -23,15 +23,22 @@ void reduce(Group& group, const Call& call, const Reduction& reduction, const vo
   allreduce(group, call, reduction, given, buffer<std::byte>(result, count, reduction.element_bytes, "result"));
 }
 
+void create(const Health* parent, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
+  Groups& groups = process().groups();
+  halyard_group& handle = required(group, "group");
+  const std::span list = items(ranks, count, "ranks");
+  handle = reinterpret_cast<halyard_group>(&groups.create({list.begin(), list.end()}, tag, parent));
+}
+
 }  // namespace
 
 halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
-  return guarded([&] {
-    Groups& groups = process().groups();
-    halyard_group& handle = required(group, "group");
-    const std::span list = items(ranks, count, "ranks");
-    handle = reinterpret_cast<halyard_group>(&groups.create({list.begin(), list.end()}, tag));
-  });
+  return guarded([&] { create(nullptr, ranks, count, tag, group); });
+}
+
+halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count, uint64_t tag,
+                                           halyard_group* group) {
+  return guarded([&] { create(&process().group(parent).health(), ranks, count, tag, group); });
 }
 
 halyard_status halyard_group_destroy(halyard_group group) {

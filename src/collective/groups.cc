@@ -15,9 +15,9 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
   world_ = &make(members, members.digest(), agent.self().incarnation == 0 ? std::optional(Roster()) : std::nullopt);
 }
 
-Group& Groups::create(std::vector<Rank> ranks, uint64_t tag) {
+Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const Health* parent) {
   const Members& members = intern(Members(agent_, std::move(ranks)));
-  return make(members, digest({members.digest(), tag}), roster_for(members));
+  return make(members, digest({members.digest(), tag, parent ? parent->id() : 0}), roster_for(members), parent);
 }
 
 void Groups::destroy(Group* group) {
@@ -46,17 +46,22 @@ std::vector<Health*> Groups::healths() {
   return all;
 }
 
-Group& Groups::make(const Members& members, uint64_t name, const std::optional<Roster>& roster) {
+Group& Groups::make(const Members& members, uint64_t name, const std::optional<Roster>& roster, const Health* parent) {
   uint64_t ordinal = next_ordinal(name);
-  const auto group = roster ? open(members, name, ordinal, *roster) : std::make_shared<Group>(agent_, arena_, members);
-  group->adopt(health_of(members, name, ordinal));
+  const auto group =
+      roster ? open(members, name, ordinal, *roster, parent) : std::make_shared<Group>(agent_, arena_, members);
+  group->adopt(health_of(members, name, ordinal, parent));
   const std::lock_guard lock(mutex_);
   living_.emplace(group.get(), Living{group, name, ordinal});
   return *group;
 }
 
-std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster) {
-  const auto concern = [&] { roster.check(agent_, members); };
+std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster,
+                                    const Health* parent) {
+  const auto concern = [&] {
+    roster.check(agent_, members);
+    if (parent) parent->check();
+  };
   Meeting meeting(agent_, members, roster, name, concern);
   std::shared_ptr<Group> group;
   const std::exception_ptr trouble = trouble_in([&] { group = std::make_shared<Group>(agent_, arena_, members); });
@@ -72,7 +77,7 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     const std::optional<Notice> notice = agent_.notice(digest({name, ordinal}));
     uint64_t round = notice ? notice->round : 0;
     meeting.maximum({&round, 1});
-    health_of(members, name, ordinal).restore(roster, round);
+    health_of(members, name, ordinal, parent).restore(roster, round);
     return group;
   } catch (...) {
     if (group) group->close();
@@ -110,10 +115,10 @@ uint64_t Groups::next_ordinal(uint64_t name) const {
   return next;
 }
 
-Health& Groups::health_of(const Members& members, uint64_t name, uint64_t ordinal) {
+Health& Groups::health_of(const Members& members, uint64_t name, uint64_t ordinal, const Health* parent) {
   const uint64_t id = digest({name, ordinal});
   const std::lock_guard lock(mutex_);
-  return healths_.try_emplace(id, agent_, members, id).first->second;
+  return healths_.try_emplace(id, agent_, members, id, parent).first->second;
 }
 
 }  // namespace halyard

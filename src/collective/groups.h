@@ -17,7 +17,7 @@ class Groups {
   Group& world() const { return *world_; }
 
   // Collective over `ranks`, except in a replacement that has not yet recovered a group which holds them all.
-  Group& create(std::vector<Rank> ranks, uint64_t tag);
+  Group& create(std::vector<Rank> ranks, uint64_t tag, const Health* parent = nullptr);
   // It needs nobody else.
   void destroy(Group* group);
 
@@ -30,17 +30,19 @@ class Groups {
  private:
   struct Living {
     std::shared_ptr<Group> group;
-    uint64_t name;     // from its list and tag
+    uint64_t name;     // from its list, tag and parent
     uint64_t ordinal;  // among the groups of that name
   };
 
   // Without a roster, it is made alone.
-  Group& make(const Members& members, uint64_t name, const std::optional<Roster>& roster);
-  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster);
+  Group& make(const Members& members, uint64_t name, const std::optional<Roster>& roster,
+              const Health* parent = nullptr);
+  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster,
+                              const Health* parent);
   const Members& intern(Members&& members);
   std::optional<Roster> roster_for(const Members& members);
   uint64_t next_ordinal(uint64_t name) const;
-  Health& health_of(const Members& members, uint64_t name, uint64_t ordinal);
+  Health& health_of(const Members& members, uint64_t name, uint64_t ordinal, const Health* parent);
 
   Agent& agent_;
   Arena arena_;

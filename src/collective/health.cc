@@ -35,6 +35,7 @@ void Health::restore(const Roster& roster, uint64_t round) {
   const std::lock_guard lock(mutex_);
   roster_ = roster;
   round_ = round;
+  if (parent_) parent_round_ = parent_->round();
   suspended_ = false;
   sound_at_ = kNotSound;  // until it has been examined
 }
@@ -47,7 +48,8 @@ std::optional<Verdict> Health::examine() const {
   if (const std::optional<Verdict> failure = roster_->failure(agent_, members_)) return failure;
   if (const std::optional<Notice> notice = agent_.notice(id_); notice && notice->round > round_)
     return Verdict{notice->author, HALYARD_CAUSE_RECOVERING};
-  if (suspended_) return own_recovery;
+  if (const std::optional<Verdict> trouble = parent_ ? parent_->trouble() : std::nullopt) return trouble;
+  if (suspended_ || (parent_ && parent_->round() != parent_round_)) return own_recovery;
   sound_at_ = news;
   return std::nullopt;
 }

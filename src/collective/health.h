@@ -11,8 +11,9 @@ namespace halyard {
 
 class Health {
  public:
-  // It starts broken, as a group that a replacement makes alone does.
-  Health(Agent& agent, const Members& members, uint64_t id) : agent_(agent), members_(members), id_(id) {}
+  // It starts broken, as a group that a replacement makes alone does. Whatever breaks `parent` breaks it too.
+  Health(Agent& agent, const Members& members, uint64_t id, const Health* parent)
+      : agent_(agent), members_(members), id_(id), parent_(parent) {}
 
   const Members& members() const { return members_; }
   // The same at every member. It is also the topic of the notices that call them to recover.
@@ -52,6 +53,7 @@ class Health {
   Agent& agent_;
   const Members& members_;
   const uint64_t id_;
+  const Health* const parent_;
 
   // Sequentially consistent, so that a call which Group::Use has counted either sees a suspension or is seen by it.
   mutable std::atomic<uint64_t> sound_at_{kNotSound};  // the agent's news when all was last well
@@ -60,6 +62,7 @@ class Health {
   mutable std::mutex mutex_;
   std::optional<Roster> roster_;
   uint64_t round_ = 0;
+  uint64_t parent_round_ = 0;  // when this group last met
   bool suspended_ = false;
 };
 
