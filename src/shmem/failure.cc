@@ -10,6 +10,7 @@
 #include <mutex>
 
 #include "shmem/environment.h"
+#include "shmem/exit.h"
 
 namespace halyard::shmem {
 namespace {
@@ -47,7 +48,11 @@ void handle_error() {
   const halyard_error& error = *halyard_last_error();
   if (error.status == HALYARD_NOT_STARTED) fatal("an OpenSHMEM call was made before shmem_init");
   if (error.status != HALYARD_PEER_FAILED) fatal("%s: %s", halyard_status_name(error.status), error.message);
-  if (failure_mode == SHMEMX_FAILURE_EXITS) fatal("peer failed: rank %d (%s)", error.rank, error.message);
+  if (follow_global_exit()) return;
+  if (failure_mode == SHMEMX_FAILURE_EXITS) {
+    if (std::string_view(error.message).starts_with("peer failed")) fatal("%s", error.message);
+    fatal("peer failed: rank %d: %s", error.rank, error.message);
+  }
   int none = -1;
   failed_pe.compare_exchange_strong(none, error.rank);
 }

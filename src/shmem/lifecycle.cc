@@ -1,47 +1,22 @@
 // Starting, finishing and recovering.
-//
-// A program may initialize again after its last shmem_finalize, but a launcher lets a process join only once. So the
-// process stays in the job until it exits.
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "shmem/environment.h"
+#include "shmem/exit.h"
 #include "shmem/pe.h"
 
 namespace halyard::shmem {
 namespace {
 
 constexpr size_t kHeapSlack = size_t{4} << 20;  // for the anchor and for alignment
-constexpr uint64_t kFarewellTimeoutNs = 1'000'000'000;
 
 std::mutex lifecycle_mutex;
-bool finalizes_implicitly = false;
-// The process that must leave the job when it exits. A child that it forks inherits the exit handler, but not the duty.
-std::atomic<pid_t> member_process{0};
-
-// Whether every PE is exiting. This is no collective call, which another PE's barrier could be mistaken for.
-bool farewell(const Pe& pe) {
-  const halyard_wait_options options{.size = sizeof options, .timeout_ns = kFarewellTimeoutNs};
-  uint64_t* word = pe.anchor;
-  for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
-    const auto next = static_cast<int>((pe.rank + distance) % pe.size);
-    halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, 1, HALYARD_SIGNAL_SET, next);
-    if (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) != HALYARD_OK) return false;
-  }
-  return true;
-}
-
-// Many programs never call shmem_finalize. If they all end together, that is harmless; one that ends alone has failed.
-void leave_at_exit(int status, void*) {
-  if (member_process != getpid()) return;
-  const Pe& pe = this_pe();
-  std::fflush(stdout);
-  if (pe.initializations == 0 || (status == 0 && (finalizes_implicitly || farewell(pe)))) halyard_finalize();
-}
 
 bool report(halyard_status status) {
   if (status != HALYARD_OK) {
@@ -65,8 +40,10 @@ bool join_job() {
 
 bool register_variables(Pe& pe) {
   const Image image = Image::of_executable();
-  const halyard_status status =
-      halyard_register(reinterpret_cast<void*>(image.variables.begin), image.variables.end - image.variables.begin);
+  void* variables = reinterpret_cast<void*>(image.variables.begin);
+  const size_t bytes = image.variables.end - image.variables.begin;
+  halyard_status status = halyard_is_symmetric(variables, bytes);
+  if (status != HALYARD_OK) status = halyard_register(variables, bytes);
   if (status == HALYARD_MISMATCH) return true;  // different executables share only the heap
   pe.image = image;
   return report(status);
@@ -82,10 +59,8 @@ void flush_output_by_lines() {
 }
 
 bool start(Pe& pe) {
-  // A program may have called halyard_init itself, to start from an MPI communicator. It then calls halyard_finalize
-  // too.
-  const bool joined_already = halyard_rank(&pe.rank) == HALYARD_OK;
-  if (!joined_already && !join_job()) return false;
+  pe.is_guest = halyard_rank(&pe.rank) == HALYARD_OK;
+  if (!pe.is_guest && !join_job()) return false;
 
   uint32_t incarnation = 0;
   halyard_rank(&pe.rank);
@@ -95,13 +70,10 @@ bool start(Pe& pe) {
   pe.rejoining = incarnation > 0;
 
   void* anchor = nullptr;
-  if (!register_variables(pe) || !report(halyard_alloc(Pe::kAnchorWords * sizeof *pe.anchor, 0, &anchor))) return false;
-  pe.anchor = static_cast<uint64_t*>(anchor);
+  if (!register_variables(pe) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
+  pe.anchor = static_cast<Anchor*>(anchor);
 
-  if (!joined_already) {
-    member_process = getpid();
-    on_exit(leave_at_exit, nullptr);
-  }
+  if (!pe.is_guest) leave_job_at_exit();
   flush_output_by_lines();
   if (pe.rank == 0) print_requested_information();
   if (variable("DEBUG")) {
@@ -115,8 +87,7 @@ bool initialize() {
   const std::lock_guard lock(lifecycle_mutex);
   Pe& pe = this_pe();
   if (pe.initializations == 0) {
-    const bool first = halyard_is_symmetric(pe.anchor, sizeof *pe.anchor) != HALYARD_OK;
-    if (first ? !start(pe) : !ok(halyard_sync(HALYARD_WORLD))) return false;
+    if (pe.anchor ? !ok(halyard_sync(HALYARD_WORLD)) : !start(pe)) return false;
     pe.teams.create_world(pe.rank, pe.size);
   }
   ++pe.initializations;
@@ -157,12 +128,13 @@ SHMEMI_CALL(int, shmem_init_thread, (int, int* provided)) {
 }
 
 SHMEMI_CALL(void, start_pes, (int)) {
-  if (finalizes_implicitly) return;
+  if (this_pe().finalizes_implicitly) return;
   initialize_or_exit();
-  finalizes_implicitly = true;
+  this_pe().finalizes_implicitly = true;
 }
 
 SHMEMI_CALL(void, shmem_finalize, ()) {
+  if (is_exiting_globally()) return;
   const std::lock_guard lock(lifecycle_mutex);
   Pe& pe = this_pe();
   if (pe.initializations == 0) return;
@@ -172,15 +144,9 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
   if (last) {
     pe.teams.clear();
     free_all_allocations();
+    if (pe.is_guest) halyard_free(std::exchange(pe.anchor, nullptr));
   }
   --pe.initializations;
-}
-
-SHMEMI_CALL(void, shmem_global_exit, (int status)) {
-  member_process = 0;
-  std::fflush(nullptr);
-  halyard_abort(status);
-  std::exit(status);
 }
 
 SHMEMI_CALL(void, shmem_query_initialized, (int* initialized)) { *initialized = this_pe().initializations > 0; }

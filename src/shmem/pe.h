@@ -11,11 +11,19 @@
 
 namespace halyard::shmem {
 
+// The library's own block of the heap, and the origin of heap offsets.
+struct Anchor {
+  uint64_t farewell[32];  // a word for each round
+  uint64_t global_exit;   // once a PE has called shmem_global_exit: bit 32, and the status below it
+};
+
 struct Pe {
   int rank = -1;
   int size = -1;
   int incarnation = 0;
   std::atomic<int> initializations{0};  // those that no shmem_finalize has matched yet
+  bool is_guest = false;                // the program called halyard_init itself, and will call halyard_finalize
+  bool finalizes_implicitly = false;    // it called start_pes
 
   // A replacement that has not recovered yet must not wait for anybody.
   bool rejoining = false;
@@ -23,9 +31,7 @@ struct Pe {
   uint64_t epoch = 0;
 
   Image image;  // empty if the PEs run different executables
-  // The library's own block of the heap: the origin of heap offsets, and a word for each round of the farewell.
-  uint64_t* anchor = nullptr;
-  static constexpr size_t kAnchorWords = 32;
+  Anchor* anchor = nullptr;
 
   std::mutex allocations_mutex;
   std::map<const void*, size_t> allocations;

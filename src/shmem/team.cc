@@ -56,7 +56,8 @@ int Team::pe_of(int rank) const {
 halyard_status Team::open() {
   if (group_) return HALYARD_OK;
   halyard_group group = nullptr;
-  const halyard_status status = halyard_group_create(ranks_.data(), ranks_.size(), tag_, &group);
+  // Recovery is for the whole job. A PE that goes to it must not leave the rest of an unharmed team waiting.
+  const halyard_status status = halyard_group_create_within(HALYARD_WORLD, ranks_.data(), ranks_.size(), tag_, &group);
   if (status == HALYARD_OK) group_ = group;
   return status;
 }

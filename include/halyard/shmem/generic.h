@@ -98,14 +98,14 @@ void shmemi_type_is_not_supported(void);
 #define shmem_sync(...) SHMEMI_IF_FIRST_IS(shmem_team_t, shmem_team_sync, shmem_sync, __VA_ARGS__)
 
 /* Deprecated. */
-#define shmem_add(...) SHMEMI_BY_FIRST(SHMEMI_SIGNED, _add, __VA_ARGS__)
-#define shmem_fadd(...) SHMEMI_BY_FIRST(SHMEMI_SIGNED, _fadd, __VA_ARGS__)
-#define shmem_inc(...) SHMEMI_BY_FIRST(SHMEMI_SIGNED, _inc, __VA_ARGS__)
-#define shmem_finc(...) SHMEMI_BY_FIRST(SHMEMI_SIGNED, _finc, __VA_ARGS__)
-#define shmem_cswap(...) SHMEMI_BY_FIRST(SHMEMI_SIGNED, _cswap, __VA_ARGS__)
-#define shmem_set(...) SHMEMI_BY_FIRST(SHMEMI_OLD_SWAP_TYPES, _set, __VA_ARGS__)
-#define shmem_fetch(...) SHMEMI_BY_FIRST(SHMEMI_OLD_SWAP_TYPES, _fetch, __VA_ARGS__)
-#define shmem_swap(...) SHMEMI_BY_FIRST(SHMEMI_OLD_SWAP_TYPES, _swap, __VA_ARGS__)
+#define shmem_add(...) shmem_atomic_add(__VA_ARGS__)
+#define shmem_fadd(...) shmem_atomic_fetch_add(__VA_ARGS__)
+#define shmem_inc(...) shmem_atomic_inc(__VA_ARGS__)
+#define shmem_finc(...) shmem_atomic_fetch_inc(__VA_ARGS__)
+#define shmem_cswap(...) shmem_atomic_compare_swap(__VA_ARGS__)
+#define shmem_set(...) shmem_atomic_set(__VA_ARGS__)
+#define shmem_fetch(...) shmem_atomic_fetch(__VA_ARGS__)
+#define shmem_swap(...) shmem_atomic_swap(__VA_ARGS__)
 /* clang-format on */
 
 #endif

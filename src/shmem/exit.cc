@@ -1,0 +1,91 @@
+#include "shmem/exit.h"
+
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "shmem/pe.h"
+
+namespace halyard::shmem {
+namespace {
+
+constexpr uint64_t kFarewellTimeoutNs = 1'000'000'000;
+constexpr uint64_t kGlobalExitCalled = uint64_t{1} << 32;
+
+pid_t member_process = 0;  // a child that it forks inherits the exit handler, but not the duty
+std::atomic_flag exiting_globally;
+thread_local bool is_the_exiting_thread = false;
+
+void set_word(uint64_t* word, uint64_t value, int rank) {
+  halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, value, HALYARD_SIGNAL_SET, rank);
+}
+
+// Whether every PE is exiting. This is no collective call, which another PE's barrier could be mistaken for.
+bool farewell(const Pe& pe) {
+  const halyard_wait_options options{.size = sizeof options, .timeout_ns = kFarewellTimeoutNs};
+  uint64_t* word = pe.anchor->farewell;
+  for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
+    set_word(word, 1, static_cast<int>((pe.rank + distance) % pe.size));
+    if (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) != HALYARD_OK) return false;
+  }
+  return true;
+}
+
+// Many programs never call shmem_finalize. If their PEs end together that is harmless, but one that ends alone has
+// failed.
+void leave_job(int status, void*) {
+  if (member_process != getpid() || is_exiting_globally()) return;
+  const Pe& pe = this_pe();
+  std::fflush(stdout);
+  if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || farewell(pe)))) halyard_finalize();
+}
+
+// Only one thread may call exit.
+void become_the_exiting_thread() {
+  while (exiting_globally.test_and_set()) pause();
+  is_the_exiting_thread = true;
+}
+
+// A PE that is inside a call sees this one's exit as a failure, finds the notice, and exits in good order too.
+void notify_everyone(int status) {
+  const Pe& pe = this_pe();
+  if (pe.initializations == 0) return;
+  for (int rank = 0; rank < pe.size; ++rank) {
+    set_word(&pe.anchor->global_exit, kGlobalExitCalled | static_cast<uint32_t>(status), rank);
+  }
+  halyard_quiet(HALYARD_DEFAULT_CONTEXT);
+}
+
+}  // namespace
+
+void leave_job_at_exit() {
+  member_process = getpid();
+  on_exit(leave_job, nullptr);
+}
+
+bool is_exiting_globally() { return exiting_globally.test(); }
+
+bool follow_global_exit() {
+  if (is_the_exiting_thread) return true;
+  const Anchor* anchor = this_pe().anchor;
+  const uint64_t notice = anchor ? __atomic_load_n(&anchor->global_exit, __ATOMIC_RELAXED) : 0;
+  if (notice == 0) return false;
+  become_the_exiting_thread();
+  std::exit(static_cast<int>(notice));
+}
+
+}  // namespace halyard::shmem
+
+using namespace halyard::shmem;
+
+SHMEMI_CALL(void, shmem_global_exit, (int status)) {
+  const bool from_exit_handler = is_the_exiting_thread;
+  if (!from_exit_handler) become_the_exiting_thread();
+  std::fflush(nullptr);
+  if (from_exit_handler) _exit(status);
+  // The launcher ends the PEs that make no call. It is told first, so that nothing which follows can hold the job up.
+  halyard_abort(status);
+  notify_everyone(status);
+  std::exit(status);
+}

@@ -1,0 +1,15 @@
+// How a PE's process ends.
+#pragma once
+
+namespace halyard::shmem {
+
+// A program may initialize again after its last shmem_finalize, but a launcher may let a process join only once. So the
+// process stays in the job until it exits.
+void leave_job_at_exit();
+
+// Exits if the failure that this thread has just seen is a PE's call to shmem_global_exit. It returns true to a thread
+// that is doing so already, and is now in one of the program's exit handlers.
+bool follow_global_exit();
+bool is_exiting_globally();
+
+}  // namespace halyard::shmem
