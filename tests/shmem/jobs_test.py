@@ -1,0 +1,120 @@
+"""Judges whole OpenSHMEM jobs from outside: what they print, when, and how they end."""
+import os
+import re
+import subprocess
+import time
+import unittest
+
+BUILD = os.path.dirname(os.environ["BINARIES"])
+PATHS = {
+    "shm": {},
+    "tcp": {"HALYARD_PATHS": "tcp"},
+    "impaired": {"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "drop=0.01,dup=0.01,jitter=200us,reset=0.0005,seed=7"},
+}
+
+
+class Job:
+    """Runs a program to its end. `lines` holds what it printed, each with the time at which it came."""
+
+    def __init__(self, ranks, program, *arguments, options=(), **variables):
+        command = [f"{BUILD}/bin/oshrun", "-np", str(ranks), *options, f"{BUILD}/tests/bin/shmem_{program}", *arguments]
+        with subprocess.Popen(["timeout", "-k", "5", "120", *command], env={**os.environ, **variables}, text=True,
+                              stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+            self.lines = [(time.monotonic(), line) for line in process.stdout]
+        self.status = process.returncode
+        self.output = "".join(line for _, line in self.lines)
+
+
+class Case(unittest.TestCase):
+    def ends(self, job, status, *texts):
+        self.assertEqual(job.status, status, job.output)
+        for text in texts:
+            self.assertIn(text, job.output)
+
+
+class Lifecycle(Case):
+    def succeeds(self, how, **variables):
+        for path, settings in PATHS.items():
+            with self.subTest(path):
+                job = Job(3, "lifecycle", how, **settings, **variables)
+                self.ends(job, 0)
+                self.assertEqual(job.output, "")
+
+    def test_a_program_may_initialize_again(self):
+        self.succeeds("again", SHMEM_SYMMETRIC_SIZE="64m")
+
+    def test_a_program_may_have_started_halyard_itself(self):
+        self.succeeds("inside-halyard")
+
+    def test_start_pes_needs_no_finalize(self):
+        self.succeeds("implicit")
+
+    def test_pes_that_end_together_without_finalize_have_not_failed(self):
+        self.succeeds("unfinalized")
+
+    def test_a_forked_child_may_exit(self):
+        self.ends(Job(2, "lifecycle", "forks", ASAN_OPTIONS="detect_leaks=0", TSAN_OPTIONS="report_thread_leaks=0"), 0)
+
+    def test_global_exit_ends_busy_and_waiting_pes_and_keeps_their_output(self):
+        for status in 0, 42:
+            job = Job(3, "lifecycle", "global-exit", str(status))
+            self.ends(job, status, *(f"PE {pe} was here" for pe in range(3)))
+            self.assertIn("PE 0 ran its exit handler", job.output)
+            self.assertNotIn("peer failed", job.output)
+
+    def test_the_heap_is_at_least_as_large_as_asked(self):
+        for text, least in ("3.1M", 3250586), (".5m", 524288), ("20kk", 20480), ("9000000", 9000000), ("0.01G", 10737419):
+            self.ends(Job(2, "lifecycle", "heap-size", str(least), SHMEM_SYMMETRIC_SIZE=text, SMA_SYMMETRIC_SIZE="1g"), 0)
+        self.ends(Job(2, "lifecycle", "heap-size", "20000000", options=["-x", "SMA_SYMMETRIC_SIZE=20m"]), 0)
+
+    def test_a_bad_heap_size_is_refused(self):
+        for text in "lots", "-1", "12q", "nan", "1e30":
+            self.ends(Job(1, "lifecycle", "unfinalized", SHMEM_SYMMETRIC_SIZE=text), 1, "SHMEM_SYMMETRIC_SIZE")
+
+    def test_version_and_info_are_printed_once(self):
+        self.assertEqual(Job(3, "lifecycle", "unfinalized", SMA_VERSION="").output.count("OpenSHMEM 1.6"), 1)
+        self.assertEqual(Job(3, "lifecycle", "unfinalized", SHMEM_INFO="1").output.count("SHMEM_SYMMETRIC_SIZE"), 1)
+
+    def test_a_mistake_ends_the_program_with_its_reason(self):
+        reasons = {"early": "before shmem_init", "stack": "symmetric", "pe": "rank 1", "free": "was not allocated",
+                   "set": "active set"}
+        for mistake, reason in reasons.items():
+            self.ends(Job(1, "lifecycle", "misuse", mistake), 1, reason)
+
+
+class Failure(Case):
+    def is_answered(self, fault, call, path):
+        job = Job(4, "victim", fault, call, **PATHS[path])
+        self.assertNotIn(job.status, (0, 124), job.output)
+        fault_time = float(re.search(r"fault at (\S+)", job.output)[1])
+        for pe in 0, 1, 3:
+            said = [(when, line) for when, line in job.lines if f"PE {pe}:" in line]
+            self.assertEqual(len(said), 1, job.output)
+            when, line = said[0]
+            self.assertIn("peer failed: rank 2 ", line)
+            self.assertLess(when - fault_time, 3, job.output)
+
+    def test_a_crash_is_answered_in_every_kind_of_call(self):
+        for call in "put", "quiet", "atomic", "wait", "signal", "test", "lock", "barrier", "reduce":
+            for path in PATHS:
+                with self.subTest(call=call, path=path):
+                    self.is_answered("kill", call, path)
+
+    def test_a_stopped_pe_is_answered(self):
+        for call, path in ("wait", "shm"), ("barrier", "tcp"), ("lock", "impaired"):
+            with self.subTest(call=call, path=path):
+                self.is_answered("stop", call, path)
+
+    def test_a_pe_that_returns_from_main_alone_has_failed(self):
+        self.is_answered("return", "barrier", "shm")
+
+
+class Recovery(Case):
+    def test_locks_and_teams_work_after_each_recovery(self):
+        for path, settings in PATHS.items():
+            with self.subTest(path):
+                self.ends(Job(4, "recovering", options=["--restarts", "3"], **settings), 0, "recovered")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,126 @@
+/* usage: lifecycle HOW      Starts and ends in the way that HOW names. */
+#include <halyard.h>
+#include <mpp/shmem.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "shmem/check.h"
+
+static int box;
+
+static int is_initialized(void) {
+  int initialized = -1;
+  shmem_query_initialized(&initialized);
+  return initialized;
+}
+
+static void pass_round(int value) {
+  shmem_p(&box, value, (shmem_my_pe() + 1) % shmem_n_pes());
+  shmem_wait_until(&box, SHMEM_CMP_EQ, value);
+}
+
+static void again(void) {
+  for (int round = 1; round <= 3; ++round) {
+    CHECK(!is_initialized());
+    shmem_init();
+    shmem_init();
+    /* The heap has room for one of these, so the last shmem_finalize must free it. */
+    char* block = shmem_malloc(48 << 20);
+    shmem_team_t team;
+    shmem_ctx_t ctx;
+    CHECK(block && shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, shmem_n_pes(), NULL, 0, &team) == 0);
+    CHECK(shmem_team_create_ctx(team, 0, &ctx) == 0);
+    shmem_finalize();
+    CHECK(is_initialized() && shmem_g(ctx, block, 0) == 0 && shmem_team_sync(team) == 0);
+    pass_round(round);
+    shmem_finalize();
+  }
+}
+
+static void inside_halyard(void) {
+  CHECK(halyard_init(NULL) == HALYARD_OK);
+  for (int round = 1; round <= 2; ++round) {
+    shmem_init();
+    pass_round(round);
+    shmem_finalize();
+  }
+  CHECK(halyard_finalize() == HALYARD_OK);
+}
+
+static void implicit(void) {
+  start_pes(0);
+  start_pes(0);
+  if (shmem_my_pe() != 0) return;
+  sleep_ms(1500);
+  CHECK(shmem_atomic_fetch_inc(&box, 1) == 0); /* PE 1 has returned from main, but must still answer */
+}
+
+static void forks(void) {
+  shmem_init();
+  if (shmem_my_pe() == 0) {
+    const pid_t child = fork();
+    if (child == 0) exit(0);
+    int status = -1;
+    CHECK(waitpid(child, &status, 0) == child && status == 0);
+  }
+  pass_round(1);
+  shmem_finalize();
+}
+
+static void say_goodbye(void) {
+  shmem_finalize();
+  printf("PE %d ran its exit handler\n", shmem_my_pe());
+}
+
+static void global_exit(int status) {
+  shmem_init();
+  atexit(say_goodbye);
+  printf("PE %d was here\n", shmem_my_pe());
+  shmem_barrier_all();
+  if (shmem_my_pe() == 1) shmem_global_exit(status);
+  if (shmem_my_pe() == 2) sleep_ms(600000);
+  shmem_wait_until(&box, SHMEM_CMP_NE, 0);
+}
+
+static void heap_size(size_t least) {
+  shmem_init();
+  CHECK(shmem_malloc(least) && !shmem_malloc(64 << 20));
+  shmem_finalize();
+}
+
+static void misuse(const char* how) {
+  int local = 0;
+  if (strcmp(how, "early") == 0) shmem_barrier_all();
+  shmem_init();
+  if (strcmp(how, "stack") == 0) shmem_int_p(&local, 1, 0);
+  if (strcmp(how, "pe") == 0) shmem_int_p(&box, 1, shmem_n_pes());
+  if (strcmp(how, "free") == 0) shmem_free(&box);
+  if (strcmp(how, "set") == 0) shmem_barrier(0, 1, shmem_n_pes() + 1, NULL);
+  shmem_finalize();
+}
+
+int main(int argc, char** argv) {
+  const char* how = argv[1];
+  const char* argument = argc > 2 ? argv[2] : "";
+  if (strcmp(how, "again") == 0) {
+    again();
+  } else if (strcmp(how, "inside-halyard") == 0) {
+    inside_halyard();
+  } else if (strcmp(how, "implicit") == 0) {
+    implicit();
+  } else if (strcmp(how, "unfinalized") == 0) {
+    shmem_init();
+    shmem_barrier_all();
+  } else if (strcmp(how, "forks") == 0) {
+    forks();
+  } else if (strcmp(how, "global-exit") == 0) {
+    global_exit(atoi(argument));
+  } else if (strcmp(how, "heap-size") == 0) {
+    heap_size(atol(argument));
+  } else {
+    CHECK(strcmp(how, "misuse") == 0);
+    misuse(argument);
+  }
+  return 0;
+}
