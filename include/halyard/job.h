@@ -25,7 +25,8 @@ typedef struct halyard_init_options {
 HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
 
 /* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever
- * the status. No other thread may be inside a call. */
+ * the status. No other thread may be inside a call. If failed ranks may be replaced, it waits for their replacements
+ * too. Once it has succeeded, the ranks may call halyard_init again, and start a new job. */
 HALYARD_API halyard_status halyard_finalize(void);
 
 /* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. */

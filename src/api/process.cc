@@ -31,12 +31,9 @@ void fail_not_started() {
 }
 
 Process::Process(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
-    : bootstrap_(*bootstrap),
-      agent_(std::move(settings), std::move(bootstrap)),
-      groups_(agent_),
-      heap_(groups_.world()) {}
+    : agent_(std::move(settings), std::move(bootstrap)), groups_(agent_), heap_(groups_.world()) {}
 
-void Process::leave() { bid_farewell(groups_, bootstrap_.replaces_ranks() || agent_.self().incarnation > 0); }
+void Process::leave() { bid_farewell(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0); }
 
 }  // namespace halyard
 
@@ -46,7 +43,6 @@ halyard_status halyard_init(const halyard_init_options* given) {
   return guarded([&] {
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
-    if (finalized) fail(HALYARD_NOT_STARTED, "a process cannot join a job again after halyard_finalize");
 
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();

@@ -22,7 +22,6 @@ class Process {
   void leave();
 
  private:
-  const Bootstrap& bootstrap_;  // the agent owns it
   Agent agent_;
   Groups groups_;
   Heap heap_;
