@@ -2,6 +2,7 @@
  *
  * Members make a group's collective calls in the same order, one at a time. Different groups are independent, and may
  * be used from different threads at once. A "member" is a position in the group; a "rank" is always a rank of the job.
+ * Members that make different calls, or give different sizes, all get HALYARD_MISMATCH, and nothing is changed.
  */
 #ifndef HALYARD_GROUP_H
 #define HALYARD_GROUP_H
@@ -21,6 +22,7 @@ HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, 
  */
 HALYARD_API halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count,
                                                        uint64_t tag, halyard_group* group);
+/* It needs no other member, and works after a failure. Destroy the group's halo objects first. */
 HALYARD_API halyard_status halyard_group_destroy(halyard_group group);
 
 HALYARD_API halyard_status halyard_group_size(halyard_group group, int* members);
@@ -63,7 +65,8 @@ HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mi
  * counters, then pass a barrier before any put.
  *
  * On HALYARD_PEER_FAILED another member has failed meanwhile: call it again, unless halyard_is_out says that this
- * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline. */
+ * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline. On HALYARD_MISMATCH a member
+ * has gone on to halyard_finalize, or the members' allocations or halo objects differ. */
 HALYARD_API halyard_status halyard_recover(halyard_group group);
 
 /* Whether the job has given up on this process, or this process on the job. One that is out can only exit. */

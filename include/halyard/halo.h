@@ -23,13 +23,14 @@ typedef struct halyard_edge {
   size_t receive_bytes;
 } halyard_edge;
 
-/* Collective over the group. Opens the paths to the neighbours. */
+/* Collective over the group. Opens the paths to the neighbours. If an edge is wrong or has no match, the call fails
+ * at every member. */
 HALYARD_API halyard_status halyard_halo_create(halyard_group group, const halyard_edge* edges, size_t count,
                                                halyard_halo* halo);
 /* Collective over the group. The object is gone whatever the status. */
 HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 
-/* Where to write the strip that the next start sends along `edge`. Ask again at each step. */
+/* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 /* Returns when every neighbour's strip of this step has arrived. */

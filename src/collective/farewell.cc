@@ -67,26 +67,28 @@ void Farewell::meet_despite_failures(bool replacements_expected) {
   const Members& everyone = world_.members();
   const auto concern = [&] {
     heed_news();
-    if (const std::optional<Verdict> reason = agent_.out()) throw Error(*reason);
+    check_not_out(agent_);
   };
   for (;;) {
     concern();
-    if (const std::optional<Verdict> vacancy = Roster::vacancy(agent_, everyone); vacancy && !replacements_expected) {
+    const std::optional<Roster> roster =
+        replacements_expected ? await_replacements(concern) : Roster::living(agent_, everyone);
+    if (roster) {
+      try {
+        return meet(everyone, *roster);
+      } catch (const Error&) {
+        if (!roster->failure(agent_, everyone)) throw;
+      }
+    } else if (const std::optional<Verdict> vacancy = Roster::vacancy(agent_, everyone)) {
       see_off_companions();
       throw Error(*vacancy);
-    }
-    const Roster roster = await_replacements(concern);
-    try {
-      return meet(everyone, roster);
-    } catch (const Error&) {
-      if (!roster.failure(agent_, everyone)) throw;
     }
   }
 }
 
 Roster Farewell::await_replacements(Concern concern) {
   try {
-    return Roster::await(agent_, world_.members(), concern);
+    return Roster::await(agent_, world_.members(), concern, now());
   } catch (const Error& error) {
     const std::optional<Verdict> vacancy = Roster::vacancy(agent_, world_.members());
     if (error.status() == HALYARD_TIMED_OUT && vacancy) throw Error(*vacancy, error.what());

@@ -59,8 +59,14 @@ class Group {
     std::vector<Arena::Block> retired;
   };
   Halos& halos() { return halos_; }
-  // Held by the one thread that may be recovering the group.
-  std::mutex& recovery() { return recovery_; }
+
+  // What one call to recover leaves for the next.
+  struct Recovering {
+    std::mutex mutex;                // held throughout
+    std::optional<Verdict> vacancy;  // the failure whose replacement it waited for...
+    Time since;                      // ...and when that wait began
+  };
+  Recovering& recovering() { return recovering_; }
 
   // Lets go of everything, with no help from the other members. Only destruction may follow.
   void close();
@@ -72,9 +78,9 @@ class Group {
   Wiring wiring_;
   Health* health_ = nullptr;
   Halos halos_;
+  Recovering recovering_;
   std::atomic<int> users_{0};  // sequentially consistent, as Health's suspension is
   std::mutex turn_;            // held through a collective call
-  std::mutex recovery_;
 };
 
 }  // namespace halyard

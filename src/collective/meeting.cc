@@ -21,9 +21,8 @@ Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uin
 }
 
 Meeting::~Meeting() {
-  // After one that ended well nothing is left over, and its tag may already be in use again.
-  if (std::uncaught_exceptions() > exceptions_)
-    agent_.discard_messages([&](Identity, uint64_t tag) { return tag == tag_; });
+  // When all end it at the same point, even with an error, nothing is left over and the tag may be in use again.
+  if (listening_) agent_.discard_messages([&](Identity, uint64_t tag) { return tag == tag_; });
 }
 
 void Meeting::sync() { sum({}); }
@@ -63,7 +62,9 @@ void Meeting::receive(Rank rank, ByteSpan body, Concern concern, Time deadline) 
     std::ranges::copy(*message, body.begin());
     return true;
   };
+  listening_ = true;
   if (!arrived()) agent_.wait_for(arrived, concern, deadline);
+  listening_ = false;
 }
 
 }  // namespace halyard

@@ -42,7 +42,7 @@ class Meeting {
   const uint64_t tag_;
   const std::optional<Rank> parent_;
   const std::vector<Rank> children_;
-  const int exceptions_ = std::uncaught_exceptions();
+  bool listening_ = false;  // still so after a wait that threw
 };
 
 }  // namespace halyard

@@ -53,9 +53,13 @@ void Recovery::run() {
       attempt();
     } catch (const Superseded&) {
       // If all but the last word was said, some member has finished and begun again. Then so can this one.
-    } catch (...) {
-      // The messages of an attempt can be said only once. A failure gives the next one a new name by itself.
-      if (!roster_.failure(agent_, group_.members())) health_.close_round(round_);
+    } catch (const Error& error) {
+      // An attempt that was broken off here alone cannot be taken up again, so the next needs a new name. A failure
+      // gives it one. A mismatch stops all at the same point, and a new round could make a slow member miss it.
+      if (error.status() != HALYARD_MISMATCH && !roster_.failure(agent_, group_.members())) health_.close_round(round_);
+      throw;
+    } catch (const std::exception&) {
+      health_.close_round(round_);
       throw;
     }
   }
@@ -72,12 +76,23 @@ void Recovery::await_replacements() {
   const Members& members = group_.members();
   const size_t known = agent_.verdicts().size();
   const auto no_new_failure = [&] {
-    if (const std::optional<Verdict> reason = agent_.out()) throw Error(*reason);
+    check_not_out(agent_);
     const std::vector<Verdict> verdicts = agent_.verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
       if (members.contains(verdict.process.rank)) throw Error(verdict);
   };
-  roster_ = Roster::await(agent_, members, no_new_failure);
+
+  // Those who give up exit, which fails the others' calls. If each next call were as patient as the first, a job would
+  // take a timeout for each of its ranks to end.
+  Group::Recovering& state = group_.recovering();
+  const std::optional<Verdict> vacancy = Roster::vacancy(agent_, members);
+  if (std::exchange(state.vacancy, vacancy) != vacancy || !vacancy) state.since = now();
+  try {
+    roster_ = Roster::await(agent_, members, no_new_failure, state.since);
+  } catch (const Error& error) {
+    if (error.status() == HALYARD_TIMED_OUT) state.vacancy.reset();  // the caller may choose to wait again
+    throw;
+  }
 }
 
 void Recovery::attempt() {
@@ -123,7 +138,7 @@ void Recovery::compare_set_ups(Meeting& meeting) {
 }  // namespace
 
 void recover(Groups& groups, Group& group, uint64_t layout) {
-  const std::unique_lock only(group.recovery(), std::try_to_lock);
+  const std::unique_lock only(group.recovering().mutex, std::try_to_lock);
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
   Recovery(groups, group, layout).run();
 }

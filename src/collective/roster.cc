@@ -31,7 +31,7 @@ std::optional<Roster> Roster::living(const Agent& agent, const Members& members)
   return roster;
 }
 
-Roster Roster::await(Agent& agent, const Members& members, Concern concern) {
+Roster Roster::await(Agent& agent, const Members& members, Concern concern, Time since) {
   Roster roster;
   const auto complete = [&] {
     std::optional<Roster> found = living(agent, members);
@@ -40,7 +40,7 @@ Roster Roster::await(Agent& agent, const Members& members, Concern concern) {
   };
   const Duration patience = agent.settings().startup_timeout;
   try {
-    agent.wait_for(complete, concern, now() + patience);
+    agent.wait_for(complete, concern, since + patience);
   } catch (const Error& error) {
     const std::optional<Verdict> verdict = vacancy(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;
@@ -82,7 +82,12 @@ std::optional<Verdict> Roster::failure(const Agent& agent, const Members& member
 }
 
 void Roster::check(const Agent& agent, const Members& members) const {
+  check_not_out(agent);
   if (const std::optional<Verdict> verdict = failure(agent, members)) throw Error(*verdict);
+}
+
+void check_not_out(const Agent& agent) {
+  agent.check([](Rank) { return false; });
 }
 
 }  // namespace halyard

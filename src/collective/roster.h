@@ -13,8 +13,8 @@ class Roster {
   Roster() = default;
   // The members' living incarnations, as far as this process knows, unless one of them has none.
   static std::optional<Roster> living(const Agent& agent, const Members& members);
-  // Waits until they all have one, and throws HALYARD_TIMED_OUT at the start-up deadline.
-  static Roster await(Agent& agent, const Members& members, Concern concern);
+  // Waits until they all have one, and throws HALYARD_TIMED_OUT once the start-up timeout has passed `since` then.
+  static Roster await(Agent& agent, const Members& members, Concern concern, Time since);
   // The earliest failure of a member that has not been replaced.
   static std::optional<Verdict> vacancy(const Agent& agent, const Members& members);
 
@@ -30,5 +30,7 @@ class Roster {
  private:
   std::vector<Identity> replacements_;  // sorted
 };
+
+void check_not_out(const Agent& agent);
 
 }  // namespace halyard
