@@ -1,1 +1,60 @@
 add_subdirectory(unit)
+
+file(GLOB job_sources CONFIGURE_DEPENDS job/*.cc)
+add_executable(collective_job_test ${job_sources})
+target_link_libraries(collective_job_test PRIVATE halyard_job_main)
+
+set(shm HALYARD_PATHS=shm)
+set(tcp HALYARD_PATHS=tcp)
+set(harm HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
+set(impaired_shm ${shm} ${harm})
+set(impaired_tcp ${tcp} ${harm})
+
+# From ten members on, the tree has a third level.
+foreach(run shm:1 shm:2 shm:5 shm:19 tcp:3 tcp:11 impaired_shm:4 impaired_tcp:11)
+  string(REPLACE ":" ";" run ${run})
+  list(POP_FRONT run path ranks)
+  halyard_job_test(collective.${path}.${ranks} RANKS ${ranks} ENV ${${path}} COMMAND $<TARGET_FILE:collective_job_test>)
+endforeach()
+
+file(GLOB fault_sources CONFIGURE_DEPENDS fault/*.cc)
+add_executable(collective_fault_test ${fault_sources})
+target_link_libraries(collective_fault_test PRIVATE halyard GTest::gmock)
+
+# One job for one test of that program. A doomed job ends in failure, and passes if its three survivors say so.
+function(fault_test test path ranks restarts)
+  set(name collective.${test}.${path})
+  add_test(NAME ${name} COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n ${ranks} --restarts ${restarts} --
+                                $<TARGET_FILE:collective_fault_test> --gtest_filter=${test})
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT "${${path}};${ARGN}" PROCESSORS 4 TIMEOUT 300
+                                          FAIL_REGULAR_EXPRESSION "WRONG|Sanitizer|runtime error|halyard: bug")
+  if(test MATCHES "^Doomed")
+    set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "passed.*passed.*passed")
+  endif()
+endfunction()
+
+foreach(path shm tcp impaired_shm impaired_tcp)
+  fault_test(Storm.Kills ${path} 12 12)
+endforeach()
+foreach(path shm tcp)
+  fault_test(Storm.Pauses ${path} 8 2)
+  fault_test(Shots.RecoverApart ${path} 6 2)
+  fault_test(Doomed.UnharmedGroupFinishesItsWork ${path} 4 0)
+endforeach()
+fault_test(Shots.EachGroupNeedsItsOwnRecovery shm 4 1)
+fault_test(Recover.WaitsForASurvivorThatMissedTheWholeRestart shm 4 1)
+fault_test(Recover.FailsAtASecondFailure tcp 5 2)
+fault_test(Recover.NeedsNoSurvivor shm 4 4)
+fault_test(Recover.TellsAReplacementThatLeftSomethingOut shm 3 1)
+fault_test(Finalize.TurnsAwayARecoveryThatComesTooLate shm 4 1)
+fault_test(Finalize.WaitsForTheReplacementOfARankThatDiedInIt tcp 4 1)
+fault_test(Finalize.AnswersACollectiveCallThatItWillNeverMake shm 3 0)
+fault_test(Init.HeapsOfDifferentSizesCannotAllocate shm 3 0)
+fault_test(Init.MayFollowFinalize shm 3 0)
+fault_test(Doomed.NoReplacementComes shm 4 0 HALYARD_STARTUP_TIMEOUT=5s)
+fault_test(Doomed.CallingRecoverAgainDoesNotPutOffTheDeadline shm 4 0 HALYARD_STARTUP_TIMEOUT=5s)
+
+add_executable(survive survive.c)
+target_link_libraries(survive PRIVATE halyard)
+add_test(NAME collective.survive COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 4 --restarts 1 -- $<TARGET_FILE:survive>)
+set_tests_properties(collective.survive PROPERTIES TIMEOUT 300)

@@ -1,0 +1,145 @@
+#include <thread>
+
+#include "collective/helpers.h"
+
+namespace halyard::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+// Ranks take turns at being slow, before they start and while they read, so that their neighbours run ahead.
+void run_unevenly(const std::vector<halyard_edge>& edges, int steps) {
+  Exchange exchange(HALYARD_WORLD, edges);
+  for (int step = 0; step < steps; ++step) {
+    ASSERT_OK(exchange.step(step));
+    if (step / 3 % job_size() != my_rank()) continue;
+    std::this_thread::sleep_for(1ms);
+    exchange.check(step);
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+std::vector<halyard_edge> ring(size_t forward_bytes, size_t backward_bytes) {
+  return {{(my_rank() + 1) % job_size(), 0, 1, forward_bytes, backward_bytes},
+          {(my_rank() + job_size() - 1) % job_size(), 1, 0, backward_bytes, forward_bytes}};
+}
+
+halyard_status try_to_create(const std::vector<halyard_edge>& edges) {
+  halyard_halo halo = nullptr;
+  const halyard_status status = halyard_halo_create(HALYARD_WORLD, edges.data(), edges.size(), &halo);
+  EXPECT_EQ(halo, nullptr);
+  return status;
+}
+
+TEST(Halo, SwapsStripsWithSixNeighbours) { run_unevenly(torus(HALYARD_WORLD, 65'536), 40); }
+
+TEST(Halo, SwapsStripsWithTwentySixNeighbours) { run_unevenly(torus(HALYARD_WORLD, 100, true), 40); }
+
+TEST(Halo, HoldsBackASenderThatReceivesNothing) { run_unevenly(ring(5000, 0), 100); }
+
+TEST(Halo, CarriesLongStrips) { run_unevenly(ring(1'500'001, 1), 4); }
+
+TEST(Halo, AllowsAStarAndAMemberWithNoEdges) {
+  const auto bytes = [](int member) { return static_cast<size_t>(member); };
+  std::vector<halyard_edge> edges;
+  for (int member = job_size() - 2; member > 0; --member) {
+    if (my_rank() == 0) edges.push_back({member, -5, 9, bytes(member), 2 * bytes(member)});
+    if (my_rank() == member) edges.push_back({0, 9, -5, 2 * bytes(member), bytes(member)});
+  }
+  run_unevenly(edges, 30);
+}
+
+TEST(Halo, TwoObjectsMayBeInFlightAtOnce) {
+  Exchange first(HALYARD_WORLD, ring(100, 200));
+  Exchange second(HALYARD_WORLD, ring(100, 200));
+  for (int step = 0; step < 40; step += 2) {
+    ASSERT_OK(first.start(step));
+    ASSERT_OK(second.step(step + 1));
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    ASSERT_OK(first.finish(step));
+  }
+  EXPECT_OK(halyard_halo_destroy(first.halo()));
+  EXPECT_OK(halyard_halo_destroy(second.halo()));
+}
+
+TEST(Halo, StartsAfreshAfterARecoveryInMidStep) {
+  const halyard_group group = make_group(ranks_from(0, job_size()));
+  Exchange exchange(group, torus(group, 20'000));
+  uint64_t stamp = 0;
+  for (int round = 0; round < 6; ++round) {
+    for (int step = 0; step <= round; ++step) ASSERT_OK(exchange.step(++stamp));
+    if ((my_rank() + round) % 2) {
+      ASSERT_OK(exchange.start(0));
+    }
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    ASSERT_OK(halyard_recover(group));
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+  EXPECT_OK(halyard_group_destroy(group));
+}
+
+TEST(Halo, RefusesCallsOutOfOrder) {
+  Exchange exchange(HALYARD_WORLD, ring(8, 8));
+  const halyard_halo halo = exchange.halo();
+  void* out = nullptr;
+  const void* in = nullptr;
+  EXPECT_STATUS(halyard_halo_wait(halo), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_halo_inbox(halo, 0, &in), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_halo_outbox(halo, 2, &out), HALYARD_INVALID_ARGUMENT);
+  ASSERT_OK(exchange.step(1));
+  EXPECT_STATUS(halyard_halo_wait(halo), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_halo_inbox(halo, 2, &in), HALYARD_INVALID_ARGUMENT);
+  ASSERT_OK(exchange.start(2));
+  EXPECT_STATUS(halyard_halo_start(halo), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_halo_outbox(halo, 0, &out), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_halo_inbox(halo, 0, &in), HALYARD_INVALID_ARGUMENT);
+  ASSERT_OK(exchange.finish(2));
+  EXPECT_STATUS(halyard_halo_start(nullptr), HALYARD_INVALID_ARGUMENT);
+  EXPECT_OK(halyard_halo_destroy(halo));
+}
+
+TEST(Halo, EdgesThatDoNotMatchAreAnErrorEverywhere) {
+  if (job_size() == 1) GTEST_SKIP();
+  using Edges = std::vector<halyard_edge>;
+  const int last = job_size() - 1;
+  const std::array<void (*)(Edges&), 4> mistakes{
+      [](Edges& edges) { edges.pop_back(); },
+      [](Edges& edges) { ++edges[1].receive_bytes; },
+      [](Edges& edges) { edges[1].send_tag = 7; },
+      [](Edges& edges) {
+        edges.push_back({edges[1].member, 3, 3, 0, 0});
+      },
+  };
+  for (const auto mistake : mistakes) {
+    Edges edges = ring(64, 32);
+    if (my_rank() == last) mistake(edges);
+    EXPECT_STATUS(try_to_create(edges), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), HasSubstr("members " + std::to_string(last - 1) + " and " + std::to_string(last)));
+  }
+  run_unevenly(ring(64, 32), 3);
+}
+
+TEST(Halo, OneMembersBadEdgeIsAnErrorEverywhere) {
+  constexpr size_t kHuge = size_t{3} << 29;
+  const std::array<std::pair<std::vector<halyard_edge>, halyard_status>, 5> mistakes{{
+      {{{-1, 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
+      {{{job_size(), 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
+      {{{0, 0, 0, SIZE_MAX, 8}}, HALYARD_INVALID_ARGUMENT},
+      {{{0, 0, 1, 8, 8}, {0, 0, 2, 8, 8}}, HALYARD_INVALID_ARGUMENT},
+      {{{0, 0, 0, kHuge, kHuge}}, HALYARD_NO_RESOURCES},
+  }};
+  const bool culprit = my_rank() == job_size() / 2;
+  for (const auto& [edges, status] : mistakes)
+    EXPECT_STATUS(try_to_create(culprit ? edges : ring(8, 8)), culprit ? status : HALYARD_MISMATCH);
+}
+
+TEST(Halo, GivesItsMemoryBack) {
+  for (int round = 0; round < 4; ++round) {
+    const Exchange exchange(HALYARD_WORLD, ring(size_t{1} << 28, size_t{1} << 28));
+    EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+  }
+}
+
+}  // namespace
+}  // namespace halyard::test

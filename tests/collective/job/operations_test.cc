@@ -1,0 +1,147 @@
+#include <algorithm>
+#include <atomic>
+#include <cmath>
+#include <numeric>
+#include <thread>
+
+#include "collective/helpers.h"
+
+namespace halyard::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Either side of what fits in a letter, in a slot, and in all of a lane's slots.
+constexpr std::array<size_t, 8> kSizes{0, 1, 3072, 3073, 65'536, 65'537, 262'145, 700'001};
+
+TEST(Barrier, CompletesEveryonesWritesAndLetsNobodyThroughEarly) {
+  auto* arrived = allocate<uint64_t>(2);
+  for (uint64_t round = 0; round < 40; ++round) {
+    if (round % job_size() == static_cast<uint64_t>(my_rank())) std::this_thread::sleep_for(1ms);
+    for (int rank = 0; rank < job_size(); ++rank)
+      ASSERT_OK(halyard_atomic_nbi(nullptr, HALYARD_ATOMIC_ADD, &arrived[round % 2], 8, 1, 0, nullptr, rank));
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    ASSERT_EQ(std::atomic_ref(arrived[round % 2]).load(), (round / 2 + 1) * job_size());
+  }
+  EXPECT_OK(halyard_free(arrived));
+}
+
+TEST(Broadcast, ReachesEveryoneFromAnyRoot) {
+  for (const size_t bytes : kSizes) {
+    for (const int root : {0, job_size() / 2, job_size() - 1}) {
+      std::vector<uint8_t> data(bytes + 1, 0xEE);
+      if (my_rank() == root) fill(data.data(), bytes, bytes + root);
+      ASSERT_OK(halyard_broadcast(HALYARD_WORLD, data.data(), bytes, root));
+      EXPECT_TRUE(is_filled(data.data(), bytes, bytes + root));
+      EXPECT_EQ(data.back(), 0xEE);
+    }
+  }
+}
+
+TEST(Allgather, FollowsTheGroupsOrderAndWorksInPlace) {
+  std::vector<int> backwards = ranks_from(0, job_size());
+  std::ranges::reverse(backwards);
+  const halyard_group group = make_group(backwards);
+  for (const size_t bytes : {0, 1, 3072 / job_size(), 3072 / job_size() + 1, 70'001}) {
+    std::vector<uint8_t> all(bytes * job_size(), 0xEE);
+    uint8_t* mine = all.data() + (job_size() - 1 - my_rank()) * bytes;
+    fill(mine, bytes, my_rank());
+    ASSERT_OK(halyard_allgather(group, mine, all.data(), bytes));
+    for (int member = 0; member < job_size(); ++member)
+      EXPECT_TRUE(is_filled(all.data() + member * bytes, bytes, backwards[member]));
+  }
+  EXPECT_OK(halyard_group_destroy(group));
+}
+
+template <typename T>
+void expect_reductions(halyard_datatype type) {
+  const auto value = [](int rank) { return static_cast<T>(rank % 2 ? -rank : rank + 1); };
+  std::vector<T> all;
+  for (int rank = 0; rank < job_size(); ++rank) all.push_back(value(rank));
+  const std::array<T, 3> expected{std::accumulate(all.begin(), all.end(), T()), std::ranges::min(all),
+                                  std::ranges::max(all)};
+  for (const halyard_reduction reduction : {HALYARD_SUM, HALYARD_MIN, HALYARD_MAX}) {
+    std::array<T, 2> result{value(my_rank()), value(job_size() - 1 - my_rank())};
+    ASSERT_OK(halyard_allreduce(HALYARD_WORLD, result.data(), result.data(), 2, type, reduction));
+    EXPECT_THAT(result, testing::Each(expected[reduction]));
+  }
+}
+
+TEST(Allreduce, KnowsEachTypeAndReduction) {
+  expect_reductions<int32_t>(HALYARD_INT32);
+  expect_reductions<uint32_t>(HALYARD_UINT32);
+  expect_reductions<int64_t>(HALYARD_INT64);
+  expect_reductions<uint64_t>(HALYARD_UINT64);
+  expect_reductions<float>(HALYARD_FLOAT);
+  expect_reductions<double>(HALYARD_DOUBLE);
+}
+
+TEST(Allreduce, GivesEveryoneTheSameBits) {
+  double sum = std::exp(my_rank() % 7 * 5.3) * (my_rank() % 2 ? -1 : 1);
+  ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &sum, &sum, 1, HALYARD_DOUBLE, HALYARD_SUM));
+  std::vector<double> sums(job_size());
+  ASSERT_OK(halyard_allgather(HALYARD_WORLD, &sum, sums.data(), sizeof sum));
+  EXPECT_THAT(sums, testing::Each(sum));
+}
+
+TEST(Allreduce, NeverSplitsAnElement) {
+  // Only a whole element has its mark in its last byte.
+  const halyard_combine add = [](void* into, const void* from, size_t count, void* argument) {
+    const size_t width = *static_cast<size_t*>(argument);
+    for (size_t at = 0; at < count * width; ++at)
+      if ((at + 1) % width != 0) static_cast<uint8_t*>(into)[at] += static_cast<const uint8_t*>(from)[at];
+  };
+  for (auto [count, width] : {std::pair<size_t, size_t>{0, 8}, {1024, 3}, {1025, 3}, {50'000, 7}, {2, 270'001}}) {
+    std::vector<uint8_t> mine(count * width);
+    std::vector<uint8_t> expected(mine.size());
+    for (size_t at = 0; at < mine.size(); ++at) {
+      const bool mark = (at + 1) % width == 0;
+      mine[at] = mark ? 1 : pattern(1, at) + my_rank();
+      expected[at] = mark ? 1 : pattern(1, at) * job_size() + job_size() * (job_size() - 1) / 2;
+    }
+    std::vector<uint8_t> result(mine.size());
+    ASSERT_OK(halyard_allreduce_with(HALYARD_WORLD, mine.data(), result.data(), count, width, add, &width));
+    EXPECT_TRUE(result == expected) << count << " of " << width;
+  }
+}
+
+TEST(Collectives, DisagreementIsAnErrorEverywhereAndChangesNothing) {
+  if (job_size() == 1) GTEST_SKIP();
+  std::vector<int32_t> data(100'000, my_rank());
+  for (const int odd_one : {0, job_size() - 1}) {
+    const bool odd = my_rank() == odd_one;
+    void* memory = data.data();
+    EXPECT_STATUS(halyard_broadcast(HALYARD_WORLD, memory, odd ? 400'000 : 4, 0), HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_broadcast(HALYARD_WORLD, memory, 4, odd), HALYARD_MISMATCH);
+    EXPECT_STATUS(halyard_allgather(HALYARD_WORLD, memory, memory, odd ? 8 : 4), HALYARD_MISMATCH);
+    EXPECT_STATUS(
+        halyard_allreduce(HALYARD_WORLD, memory, memory, 50'000, HALYARD_INT32, odd ? HALYARD_MIN : HALYARD_MAX),
+        HALYARD_MISMATCH);
+    EXPECT_STATUS(odd ? halyard_sync(HALYARD_WORLD) : halyard_broadcast(HALYARD_WORLD, memory, 4, 0), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), testing::HasSubstr("rank " + std::to_string(odd_one) + " called a barrier"));
+  }
+  EXPECT_EQ(std::ranges::count(data, my_rank()), data.size());
+}
+
+TEST(Collectives, RefuseBadArguments) {
+  int64_t word = 0;
+  const auto type = static_cast<halyard_datatype>(7);
+  const auto reduction = static_cast<halyard_reduction>(3);
+  const halyard_combine nothing = [](void*, const void*, size_t, void*) {};
+  for (const halyard_status status : {
+           halyard_broadcast(HALYARD_WORLD, &word, 8, job_size()),
+           halyard_broadcast(HALYARD_WORLD, &word, 8, -1),
+           halyard_broadcast(HALYARD_WORLD, nullptr, 8, 0),
+           halyard_allgather(HALYARD_WORLD, &word, nullptr, 8),
+           halyard_allgather(HALYARD_WORLD, &word, &word, SIZE_MAX),
+           halyard_allreduce(HALYARD_WORLD, &word, &word, 1, type, HALYARD_SUM),
+           halyard_allreduce(HALYARD_WORLD, &word, &word, 1, HALYARD_INT64, reduction),
+           halyard_allreduce(HALYARD_WORLD, &word, &word, SIZE_MAX / 8 + 2, HALYARD_INT64, HALYARD_SUM),
+           halyard_allreduce_with(HALYARD_WORLD, &word, &word, 1, 0, nothing, nullptr),
+           halyard_allreduce_with(HALYARD_WORLD, &word, &word, 1, 8, nullptr, nullptr),
+       })
+    EXPECT_STATUS(status, HALYARD_INVALID_ARGUMENT);
+}
+
+}  // namespace
+}  // namespace halyard::test
