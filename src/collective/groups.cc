@@ -62,7 +62,8 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     roster.check(agent_, members);
     if (parent) parent->check();
   };
-  Meeting meeting(agent_, members, roster, name, concern);
+  // The parent can break off a meeting without changing its roster, and the next must not hear what was left over.
+  Meeting meeting(agent_, members, roster, digest({name, parent ? parent->round() : 0}), concern);
   std::shared_ptr<Group> group;
   const std::exception_ptr trouble = trouble_in([&] { group = std::make_shared<Group>(agent_, arena_, members); });
   try {

@@ -24,6 +24,9 @@ class Health {
   void check() const {
     if (const std::optional<Verdict> verdict = trouble()) report(*verdict);
   }
+  void check_parent() const {
+    if (parent_) parent_->check();
+  }
   // For one wait. It throws even if a whole recovery has come and gone while the waiter slept.
   auto concern() const {
     return [this, suspensions = suspensions_.load()] {

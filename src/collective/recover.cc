@@ -77,6 +77,7 @@ void Recovery::await_replacements() {
   const size_t known = agent_.verdicts().size();
   const auto no_new_failure = [&] {
     check_not_out(agent_);
+    health_.check_parent();
     const std::vector<Verdict> verdicts = agent_.verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
       if (members.contains(verdict.process.rank)) throw Error(verdict);
@@ -109,6 +110,7 @@ void Recovery::attempt() {
 
 void Recovery::check_attempt() const {
   roster_.check(agent_, group_.members());
+  health_.check_parent();
   const std::optional<Notice> refusal = agent_.notice(topic_of_refusals(health_));
   if (refusal && refusal->author == roster_.identity(refusal->author.rank))
     fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has called halyard_finalize",

@@ -122,6 +122,31 @@ TEST(Recover, FailsTheOtherMembersWaitsInThatGroupAlone) {
   EXPECT_OK(halyard_free(never));
 }
 
+// Member 0 keeps going off to recover the parent, and leaves the others in a call on the child.
+TEST(Recover, OfAParentInterruptsMakingAndRecoveringAGroupWithinIt) {
+  const halyard_group parent = everyone();
+  const std::vector<int> ranks = ranks_from(0, job_size());
+  halyard_group child = nullptr;
+  const auto create = [&] { return halyard_group_create_within(parent, ranks.data(), ranks.size(), 0, &child); };
+  const auto interrupt = [&](const std::function<halyard_status()>& call) {
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    if (my_rank() == 0)
+      std::this_thread::sleep_for(20ms);
+    else
+      EXPECT_STATUS(call(), HALYARD_PEER_FAILED);
+    ASSERT_OK(halyard_recover(parent));
+  };
+
+  interrupt(create);
+  ASSERT_OK(create());
+  EXPECT_EQ(sum_over(child, 1), job_size());
+  interrupt([&] { return halyard_recover(child); });
+  ASSERT_OK(halyard_recover(child));
+  EXPECT_EQ(sum_over(child, 1), job_size());
+  destroy(child);
+  destroy(parent);
+}
+
 TEST(Recover, FailsTheCallersOwnOtherThreads) {
   auto* never = allocate<uint64_t>();
   const halyard_group group = make_group({my_rank()});

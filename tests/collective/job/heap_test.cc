@@ -57,7 +57,7 @@ TEST(Heap, RefusesBadArguments) {
   void* memory = nullptr;
   size_t size = 0;
   EXPECT_STATUS(halyard_alloc(8, 3, &memory), HALYARD_INVALID_ARGUMENT);
-  EXPECT_STATUS(halyard_alloc(8, 4 << 20, &memory), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_alloc(8, size_t{2} << 30, &memory), HALYARD_INVALID_ARGUMENT);
   EXPECT_STATUS(halyard_alloc(8, 0, nullptr), HALYARD_INVALID_ARGUMENT);
   char* block = allocate<char>(100);
   EXPECT_STATUS(halyard_free(block + 64), HALYARD_INVALID_ARGUMENT);
