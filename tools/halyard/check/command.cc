@@ -94,10 +94,13 @@ int run_check(Arguments& arguments) {
   const bool keep = !workload.records.empty();
   workload.records = prepare_folder(workload.records);
   int status = 0;
-  {
+  try {
     Injector injector(workload, arguments.job, std::move(schedule));
     status = launch(arguments.job, {"/proc/self/exe", "check", "--worker", nlohmann::json(workload).dump()},
                     injector.hooks());
+  } catch (const Error&) {
+    if (!keep) fs::remove_all(workload.records);
+    throw;
   }
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
   const Outcome outcome = pass_judgement(arguments, {workload.records});

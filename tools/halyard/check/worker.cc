@@ -246,6 +246,7 @@ int run_worker(const Workload& workload, int rank) {
   }
   ended.counters = read_counters();
   witness.note(ended);
+  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same
   _exit(1);  // the library is still running, and may hold buffers that it was lent
 }
 

@@ -11,7 +11,7 @@ namespace halyard::check {
 
 struct Workload {
   uint64_t seed = 1;
-  double seconds = 30;
+  double seconds = 42;  // enough for one fault of each kind
   int groups = 1;
   double rate = 200;              // batches a second from each rank; 0 for as many as it can
   double round = 0.5;             // seconds between two of a group's collective calls
