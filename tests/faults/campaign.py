@@ -39,8 +39,7 @@ PARTS = {
         (2, "calm --cause host-pause-1.5s --seconds 60"),
     ],
     "data": [
-        (10, f"one-host --ranks 64 --faults none --rate 0 --seconds 180 --impair {IMPAIRED}"
-             " --least-puts 100000000 --least-strips 1000000"),
+        (10, f"one-host --ranks 64 --faults none --rate 0 --seconds 3600 --puts 100000000 --impair {IMPAIRED}"),
         (5, "one-host --ranks 64 --faults none --rate 0 --seconds 30 --impair drop=0.1,dup=0.001,jitter=2ms,reset=0.0001"),
         (5, "lossy"),
     ],

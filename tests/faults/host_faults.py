@@ -1,4 +1,4 @@
-"""Faults that strike whole hosts. Each lasts past the 3 s, is undone, and is written down for the judge.
+"""Faults that strike whole hosts. Each is undone, and is written down for the judge.
 
 A fault's time is read before it is applied, so any delay in applying it counts against the library.
 """
@@ -7,6 +7,7 @@ import contextlib
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from job import expect, send_signal
 
@@ -22,12 +23,12 @@ def _victims(job, dice):
     return sorted(dice.sample(range(job.hosts), max(1, job.hosts // 10)))
 
 
-def _cut(job, name, hosts, others=(), outward=True, inward=True):
+def _cut(job, name, hosts, others=(), outward=True, inward=True, seconds=CUT_SECONDS):
     near, far = job.machines(hosts), job.machines(others)
     matches = [job.network.between(near, far)] * outward + [job.network.between(far, near)] * inward
     at = time.time()
     job.network.drop(*matches)
-    time.sleep(CUT_SECONDS)
+    time.sleep(seconds)
     job.network.heal()
     job.record_fault(name, "cut", at, time.time(), hosts, others)
 
@@ -42,6 +43,13 @@ def mute_host(job, dice):
 
 def deaf_host(job, dice):
     _cut(job, "deaf-host", _victims(job, dice), outward=False)
+
+
+def brief_cut(job, dice):
+    """It heals while the verdict is in the making. The host may be lost or not, but no other may."""
+    outward, inward = dice.choice([(True, True), (True, False), (False, True)])
+    _cut(job, "brief-cut", _victims(job, dice), outward=outward, inward=inward, seconds=dice.uniform(1.2, 2.8))
+    time.sleep(3)
 
 
 def half_deaf_host(job, dice):
@@ -71,6 +79,38 @@ def even_split(job, dice):
 
 def _isolate(job, machines):
     job.network.drop(job.network.between(machines, None), job.network.between(None, machines))
+
+
+def second_cut(job, dice):
+    """Another host is cut off while the first is being judged, or while the rest are recovering from it."""
+    hosts = dice.sample(range(job.hosts), 2)
+    times = []
+    for host, wait in zip(hosts, (dice.uniform(0.3, 3), CUT_SECONDS)):
+        times.append(time.time())
+        _isolate(job, job.machines([host]))
+        time.sleep(wait)
+    job.network.heal()
+    for name, host, at in zip(("silent-cut", "second-cut"), hosts, times):
+        job.record_fault(name, "cut", at, time.time(), [host])
+
+
+def kill_storm(job, dice):
+    """The ranks of three hosts are killed again and again, so at every stage of joining and recovering."""
+    hosts = dice.sample(range(job.hosts), 3)
+    at = time.time()
+    for host in hosts + dice.choices(hosts, k=12):
+        ranks = [pid for pid in job.network.processes(job.machines([host])) if _is_rank(pid)]
+        send_signal(ranks, signal.SIGKILL)
+        time.sleep(dice.expovariate(1 / 0.1))
+    job.record_fault("kill-storm", "kill", at, time.time(), hosts)
+    time.sleep(0.5)
+
+
+def _is_rank(pid):
+    try:
+        return b"--worker" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    except OSError:
+        return False
 
 
 def _lose(job, dice, name, hosts):
@@ -154,5 +194,5 @@ def held_frames(job, dice):
 
 
 SURVIVABLE = {fault.__name__.replace("_", "-"): fault for fault in (
-    silent_cut, mute_host, deaf_host, half_deaf_host, cut_between_two, host_gone, host_0_gone, host_pause,
-    replaced_and_woken, held_frames)}
+    silent_cut, mute_host, deaf_host, brief_cut, half_deaf_host, cut_between_two, second_cut, kill_storm, host_gone,
+    host_0_gone, host_pause, replaced_and_woken, held_frames)}

@@ -29,32 +29,44 @@ def _expect_answers(report):
     """The judge has held the answers to the 3 s. This makes sure that the faults were what their names say."""
     for answer in report["answers"]:
         name = answer["fault"]
-        expect(answer["answered"] > 0 or "1.5s" in name, f"nobody had to answer {answer}")
+        expect(answer["answered"] > 0 or "1.5s" in name or name == "brief-cut", f"nobody had to answer {answer}")
         expect("recover" in answer["calls"] or "in-recovery" not in name, f"it missed the recovery: {answer}")
         if name == "quick-restart":
             expect(answer["replaced_s"] < answer["running_again_s"], f"the restart was not quick: {answer}")
     return report
 
 
+def _without_privilege(halyard):
+    """Root, with no capabilities, can do no more to a process than any user can."""
+    command = ["setpriv", "--bounding-set=-all", "--inh-caps=-all", halyard]
+    usable = os.getuid() == 0 and subprocess.run([*command, "--version"], capture_output=True).returncode == 0
+    return command if usable else [halyard]
+
+
+def _stop_after(puts, process, records):
+    bytes_for_each_put = 6.6  # a little more than the records take
+    while process.poll() is None:
+        if sum(path.stat().st_size for path in records.glob("*.traffic")) > puts * bytes_for_each_put:
+            return (records / "stop").touch()
+        time.sleep(1)
+
+
 @scenario(isolated=False)
-def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair="", rate=40, groups=2, least_puts=1,
-             least_strips=0):
-    """`halyard check` by itself, with the kills and pauses that need no privilege."""
+def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair="", rate=40, groups=2, puts=0):
+    """`halyard check` by itself, with the kills and pauses that need no privilege. It can stop at so many puts."""
+    records, log = setting.folder / "records", setting.folder / "log"
     options = {"ranks": ranks, "seconds": seconds, "seed": setting.seed, "rate": rate, "groups": groups,
-               "records": setting.folder / "records", **({"faults": faults} if faults else {})}
-    # Root is run without its capabilities, and so can do no more to a process than any user can.
-    humble = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.getuid() == 0 else []
-    if humble and subprocess.run([*humble, setting.halyard, "--version"], capture_output=True).returncode != 0:
-        humble = []  # the build belongs to somebody else
-    run = subprocess.run([*humble, setting.halyard, "check", "--json", *(f"--{k}={v}" for k, v in options.items())],
-                         env={**os.environ, "HALYARD_PATHS": paths, "HALYARD_IMPAIR": impair}, text=True,
-                         capture_output=True)
-    (setting.folder / "log").write_text(run.stderr)
-    report = expect_clean(report_of(run.stderr + run.stdout))
-    expect(run.returncode == 0, f"it ended with status {run.returncode}:\n{run.stderr[-2000:]}")
+               "records": records, **({"faults": faults} if faults else {})}
+    command = [*_without_privilege(setting.halyard), "check", "--json", *(f"--{k}={v}" for k, v in options.items())]
+    environment = {**os.environ, "HALYARD_PATHS": paths, "HALYARD_IMPAIR": impair}
+    with open(log, "w") as output, subprocess.Popen(command, env=environment, stdout=output, stderr=output) as check:
+        if puts:
+            _stop_after(puts, check, records)
+    report = expect_clean(report_of(log.read_text()))
+    expect(check.returncode == 0, f"it ended with status {check.returncode}:\n{log.read_text()[-2000:]}")
     expect(report["faults"] > 0 or faults == "none", "no fault was injected")
     expect(report["counters"]["retransmits"] > 0 or "drop" not in impair, "nothing was dropped")
-    expect(report["puts"] >= least_puts and report["strips"] >= least_strips, f"too few puts: {report}")
+    expect(report["puts"] >= puts and report["strips"] >= puts // 100, f"too few puts: {report}")
     return _expect_answers(report)
 
 
@@ -97,9 +109,10 @@ def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
 
 @scenario()
 def hosts(setting, kinds=",".join(host_faults.SURVIVABLE), rounds=1, hosts=8, ranks=16, groups=1, rate=40,
-          bytes="2MiB"):
+          bytes="2MiB", impair=""):
     """Cuts, lost hosts and paused hosts, with the job coming back after each."""
-    job = Job(setting, Network(hosts + 1), hosts, ranks, {"rate": rate, "bytes": bytes, "groups": groups}).start()
+    options = {"rate": rate, "bytes": bytes, "groups": groups}
+    job = Job(setting, Network(hosts + 1), hosts, ranks, options, {"HALYARD_IMPAIR": impair}).start()
     deck = kinds.split(",") * rounds
     setting.dice.shuffle(deck)
     for kind in deck:
