@@ -39,6 +39,9 @@ TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
   records.faults.push_back({.kind = Fault::Kind::kKill, .at = 11, .until = 11, .process = second});
   event(2, Kind::kTold).process = second;
   EXPECT_THAT(findings(), ElementsAre("Answer"));
+  event(2, Kind::kTold).call = "get";  // which did not involve the first victim
+  EXPECT_THAT(findings(), IsEmpty());
+  event(2, Kind::kTold).call = "wait";
   add(2, told(12.3, kVictim));
   EXPECT_THAT(findings(), IsEmpty());
 }

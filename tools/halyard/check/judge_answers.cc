@@ -14,6 +14,11 @@ using Kind = Event::Kind;
 // How long a process may take to get back into a call, once it has stopped computing or has been woken.
 constexpr double kReturnSeconds = 0.5;
 
+// Such a call depends on its target alone.
+bool is_one_sided(const Event& told) {
+  return told.call == "put" || told.call == "get" || told.call == "atomic" || told.call == "quiet";
+}
+
 class AnswerJudge {
  public:
   AnswerJudge(const Records& records, const Terms& terms, const Fault& fault, Judgement& judgement)
@@ -88,14 +93,16 @@ void AnswerJudge::judge_victim(const Life& life) {
     violate("Answer", life, fmt::format("was told only {:.3f} s after the fault had ended", told->time - fault_.until));
 }
 
-// News of a later fault is no answer to this one. A process that enters recover for an earlier one may have taken this
-// one in with it; but if that recover then fails naming this victim, only that is the answer.
+// A call that depends on this victim, and brings news of a later fault, has not answered this one. A process that
+// enters recover for another fault may have taken this one in with it; but if that recover then fails naming this
+// victim, only that is the answer.
 const Event* AnswerJudge::find_answer(const Life& life) const {
   const auto names_victim = [&](const Event& told) {
     return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
   };
   const auto of_a_later_fault = [&](const Event& told) {
-    return told.cause != kRecoveringCause && std::ranges::any_of(records_.faults, [&](const Fault& later) {
+    return told.cause != kRecoveringCause && !is_one_sided(told) &&
+           std::ranges::any_of(records_.faults, [&](const Fault& later) {
              return later.at > fault_.at && later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
            });
   };
