@@ -25,8 +25,11 @@ PARTS = {
         *[(0.5, f"one-host --seconds 200 --impair {IMPAIRED}")] * 2,
         *[(0.5, "own-faults --seconds 200")] * 2,
         *[(0.5, "own-faults --seconds 200 --groups 1")] * 2,
-        *[(0.7, "hosts --rounds 4")] * 7,
-        *[(0.7, "hosts --rounds 4 --groups 2")] * 3,
+        *[(0.7, "hosts --rounds 4")] * 5,
+        *[(0.7, "hosts --rounds 4 --groups 2")] * 2,
+        *[(0.7, f"hosts --rounds 4 --impair {IMPAIRED}")] * 2,
+        (3, "hosts --ranks 64 --rate 10"),
+        (3, "hosts --rate 0"),
         *[(0.7, "even-split --rounds 13")] * 2,
     ],
     "calm": [

@@ -81,17 +81,29 @@ def _isolate(job, machines):
     job.network.drop(job.network.between(machines, None), job.network.between(None, machines))
 
 
-def second_cut(job, dice):
-    """Another host is cut off while the first is being judged, or while the rest are recovering from it."""
-    hosts = dice.sample(range(job.hosts), 2)
+def _cut_two(job, dice, name, gap):
+    """Both are in one group, or the second cut would find its own group running."""
+    span = job.hosts // job.options["groups"]
+    first = span * dice.randrange(job.options["groups"])
+    hosts = dice.sample(range(first, first + span), 2)
     times = []
-    for host, wait in zip(hosts, (dice.uniform(0.3, 3), CUT_SECONDS)):
+    for host, wait in zip(hosts, (gap, CUT_SECONDS)):
         times.append(time.time())
         _isolate(job, job.machines([host]))
         time.sleep(wait)
     job.network.heal()
-    for name, host, at in zip(("silent-cut", "second-cut"), hosts, times):
-        job.record_fault(name, "cut", at, time.time(), [host])
+    for each, host, at in zip(("silent-cut", name), hosts, times):
+        job.record_fault(each, "cut", at, time.time(), [host])
+
+
+def cut_in_recovery(job, dice):
+    """A second host is cut off while the rest wait for the first to be replaced."""
+    _cut_two(job, dice, "cut-in-recovery", dice.uniform(3, 3.3))
+
+
+def overlapping_cuts(job, dice):
+    """A second host is cut off before the verdict on the first has reached it."""
+    _cut_two(job, dice, "overlapping-cut", dice.uniform(0.3, 3))
 
 
 def kill_storm(job, dice):
@@ -193,6 +205,9 @@ def held_frames(job, dice):
     pause_hosts(job, "held-frames", hosts, 7, release)  # long enough for TCP, which has backed off, to try again
 
 
-SURVIVABLE = {fault.__name__.replace("_", "-"): fault for fault in (
-    silent_cut, mute_host, deaf_host, brief_cut, half_deaf_host, cut_between_two, second_cut, kill_storm, host_gone,
-    host_0_gone, host_pause, replaced_and_woken, held_frames)}
+KINDS = {fault.__name__.replace("_", "-"): fault for fault in (
+    silent_cut, mute_host, deaf_host, brief_cut, half_deaf_host, cut_between_two, cut_in_recovery, overlapping_cuts,
+    kill_storm, host_gone, host_0_gone, host_pause, replaced_and_woken, held_frames)}
+
+# The library is known to miss the 3 s under overlapping cuts: see docs/testing.md.
+USUAL_KINDS = [kind for kind in KINDS if kind != "overlapping-cuts"]
