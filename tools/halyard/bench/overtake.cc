@@ -28,12 +28,8 @@ class Race {
   // Returns the number of wrong bytes.
   uint64_t answer(uint64_t round) {
     must(halyard_sync(HALYARD_WORLD));
-    uint64_t wrong = 0;
-    on_each_arrival(round, [&](Size size) {
-      signal(size, 0, round, 0);
-      wrong += count_wrong(inbox_[size], mix(round, size));
-    });
-    return wrong;
+    on_each_arrival(round, [&](Size size) { signal(size, 0, round, 0); });
+    return count_wrong(inbox_[kLarge], mix(round, kLarge)) + count_wrong(inbox_[kSmall], mix(round, kSmall));
   }
 
  private:
