@@ -1,0 +1,78 @@
+"""Holds the documents to the code.
+
+A block fenced as c, cpp or fortran is one of two things:
+- A whole program. The next block is a `console` one, whose `$` lines build and run it. The program is saved under the
+  name that they use, they are run against a fresh installation, and they must print the block's other lines.
+- An excerpt, after a line `<!-- from PATH -->`. It must be in that file, which the build compiles. Spacing may differ.
+"""
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from jobs import PATIENCE
+
+ROOT = Path(__file__).resolve().parents[2]
+PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md")])
+CODE = re.compile(r"^(?:<!-- from (?P<origin>\S+) -->\n+)?```(?:c|cpp|fortran)\n(?P<code>.*?)^```\n"
+                  r"(?:\n```console\n(?P<console>.*?)^```)?", re.M | re.S)
+
+
+def blocks():
+    for page in PAGES:
+        text = page.read_text()
+        for block in CODE.finditer(text):
+            yield f"{page.relative_to(ROOT)}:{text.count(chr(10), 0, block.start()) + 1}", block
+
+
+class Programs(unittest.TestCase):
+    def test_each_prints_what_its_page_says(self):
+        home = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        prefix = home / ".local"
+        subprocess.run(["cmake", "--install", Path(os.environ["BINARIES"]).parent, "--prefix", prefix], check=True,
+                       stdout=subprocess.DEVNULL)
+        environment = os.environ | {
+            "PATH": f"{prefix}/bin:{os.environ['PATH']}", "PKG_CONFIG_PATH": str(next(prefix.rglob("pkgconfig"))),
+            "TMPDIR": str(home), "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
+            "OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+        programs = [(where, block) for where, block in blocks() if block["console"]]
+        self.assertGreater(len(programs), 0)
+        for where, block in programs:
+            with self.subTest(where):
+                lines = block["console"].splitlines()
+                script = "\n".join(line[2:] for line in lines if line.startswith("$ ") and "make install" not in line)
+                if "mpicc" in script and not shutil.which("mpicc"):
+                    self.skipTest("there is no MPI")
+                (home / re.search(r"\w+\.(c|cc|f90)\b", script)[0]).write_text(block["code"])
+                run = subprocess.run(["bash", "-ec", script], cwd=home, env=environment, text=True, capture_output=True,
+                                     stdin=subprocess.DEVNULL, timeout=PATIENCE)
+                expected = [line for line in lines if not line.startswith("$ ")]
+                self.assertEqual((run.returncode, run.stdout.splitlines()), (0, expected), run.stderr)
+
+
+class Pages(unittest.TestCase):
+    def test_code_that_is_not_run_is_an_excerpt(self):
+        for where, block in blocks():
+            if not block["console"]:
+                with self.subTest(where):
+                    self.assertTrue(block["origin"], "this code is never compiled; see the top of this test")
+                    whole = "".join((ROOT / block["origin"]).read_text().split())
+                    self.assertTrue("".join(block["code"].split()) in whole, f"{block['origin']} no longer says this")
+
+    def test_every_link_leads_somewhere(self):
+        for page in PAGES:
+            for target in re.findall(r"\]\((?!\w+://)([^)#\s]+)", CODE.sub("", page.read_text())):
+                with self.subTest(page=page.name, target=target):
+                    self.assertTrue((page.parent / target).exists())
+
+    def test_the_api_page_names_every_call_and_no_other(self):
+        headers = "".join(header.read_text() for header in ROOT.glob("include/halyard/*.h"))
+        declared = set(re.findall(r"^HALYARD_API [^(]*?(halyard_\w+)\(", headers, re.M))
+        self.assertEqual(set(re.findall(r"`(halyard_\w+)`", (ROOT / "docs/api.md").read_text())), declared)
+
+
+if __name__ == "__main__":
+    unittest.main()
