@@ -29,6 +29,7 @@ program heat
     edges(side) = halyard_edge(members(next(1) + 1, next(2) + 1, next(3) + 1), side, 7 - side, strip_bytes, strip_bytes)
   end do
   call halyard_halo_create(HALYARD_WORLD, edges, halo)
+  deallocate (members)
 
   wavenumber = 2 * pi / (n * grid)
   do concurrent(i=1:n, j=1:n, k=1:n)
