@@ -1,18 +1,16 @@
 #include "agent/watch.h"
 
 #include <fmt/format.h>
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <condition_variable>
 #include <map>
 #include <mutex>
 
+#include "agent/watch_host.h"
 #include "agent/watch_socket.h"
 #include "membership/membership.h"
 
@@ -39,43 +37,7 @@ struct Inbox {
   std::vector<Notice> notices;
   bool leave = false;
   bool stop = false;
-};
-
-// The processes on this host whose exits the watch looks out for.
-class Exits {
- public:
-  // Returns those that turn out to have gone already.
-  std::vector<Identity> follow(const std::vector<Identity>& processes, const View& view) {
-    std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
-    std::vector<Identity> gone;
-    for (const Identity process : processes) {
-      if (pidfds_.contains(process)) continue;
-      // If the system will not give a pidfd, silence tells instead.
-      const long pidfd = syscall(SYS_pidfd_open, view.card(process.rank).pid, 0);
-      if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
-      pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));
-    }
-    return gone;
-  }
-
-  // Sleeps until one of them exits, one of `others` is readable, or the deadline. Returns those that exited.
-  std::vector<Identity> sleep(std::initializer_list<int> others, Time deadline) const {
-    std::vector<pollfd> polled;
-    polled.reserve(pidfds_.size() + others.size());
-    for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
-    for (const int other : others) polled.push_back({other, POLLIN, 0});
-    const timespec timeout = to_timespec(deadline - now());
-    ppoll(polled.data(), polled.size(), deadline == kNever ? nullptr : &timeout, nullptr);
-
-    std::vector<Identity> exited;
-    auto result = polled.begin();
-    for (const auto& [process, pidfd] : pidfds_)
-      if (result++->revents & POLLIN) exited.push_back(process);
-    return exited;
-  }
-
- private:
-  std::map<Identity, Fd> pidfds_;
+  bool rung = false;
 };
 
 }  // namespace
@@ -96,8 +58,7 @@ class Watch::Running {
         bell_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 
   ~Running() {
-    post([](Inbox& inbox) { inbox.stop = true; });
-    ring();
+    ring([](Inbox& inbox) { inbox.stop = true; });
   }
 
   Incarnation join(Time deadline) {
@@ -112,18 +73,22 @@ class Watch::Running {
 
   void leave() {
     if (!thread_.joinable()) return;
-    post([](Inbox& inbox) { inbox.leave = true; });
-    ring();
+    ring([](Inbox& inbox) { inbox.leave = true; });
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return gone_; });
   }
 
-  // The thread looks at least once a beat. What cannot wait that long also rings.
+  // The thread looks at least once a beat. What cannot wait that long rings instead.
   void post(FunctionRef<void(Inbox&)> write) {
     const std::lock_guard lock(mutex_);
     write(inbox_);
   }
-  void ring() { eventfd_write(bell_.get(), 1); }
+  void ring(FunctionRef<void(Inbox&)> write) {
+    const std::lock_guard lock(mutex_);
+    write(inbox_);
+    inbox_.rung = true;
+    eventfd_write(bell_.get(), 1);
+  }
 
  private:
   void run() {
@@ -141,7 +106,7 @@ class Watch::Running {
       stop = read_inbox(membership);
       const Time time = now();
       membership.advance(time);
-      for (const auto& [to, bytes] : membership.take_outgoing()) socket_.send(to, bytes, time);
+      for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
       socket_.send_delayed(stop ? kNever : time);
       busy = !stop && tell_events(membership);
     }
@@ -156,19 +121,29 @@ class Watch::Running {
 
   // Returns whether to stop.
   bool read_inbox(Membership& membership) {
-    eventfd_t rings = 0;
-    eventfd_read(bell_.get(), &rings);
     Inbox inbox;
-    post([&](Inbox& shared) { std::swap(inbox, shared); });
+    post([&](Inbox& shared) {
+      std::swap(inbox, shared);
+      eventfd_t rings = 0;
+      if (inbox.rung) eventfd_read(bell_.get(), &rings);
+    });
 
     const Time time = now();
     for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
-    for (const auto& [peer, stall] : inbox.stalled) membership.stalled(peer, stall.since, stall.reported);
+    if (!inbox.stalled.empty() && machine_is_crowded()) crowded_at_ = time;
+    for (const auto& [peer, stall] : inbox.stalled)
+      membership.stalled(peer, excuse_crowding(peer, stall.since), stall.reported);
     for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
     for (const Notice& notice : inbox.notices) membership.proclaim(notice);
     if (inbox.leave) membership.leave(time);
     if (inbox.stop) membership.resign(time);
     return inbox.stop;
+  }
+
+  // Nothing can cut two ranks of one host apart, but on a crowded one their agents may wait seconds for a core.
+  Time excuse_crowding(Identity peer, Time since) const {
+    if (setup_.cards[peer.rank].host != setup_.cards[setup_.rank].host) return since;
+    return std::clamp(crowded_at_, since, since + setup_.startup_timeout);
   }
 
   // Returns whether there were any, in which case membership has more to do.
@@ -214,6 +189,7 @@ class Watch::Running {
   Listener& listener_;
   WatchSocket socket_;
   Fd bell_;
+  Time crowded_at_ = kLongAgo;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;
@@ -249,8 +225,7 @@ void Watch::stalled(Identity peer, Time since) {
 }
 
 void Watch::proclaim(const Notice& notice) {
-  running_->post([&](Inbox& inbox) { inbox.notices.push_back(notice); });
-  running_->ring();
+  running_->ring([&](Inbox& inbox) { inbox.notices.push_back(notice); });
 }
 
 void Watch::leave() { running_->leave(); }

@@ -27,6 +27,11 @@ void set_option(const Fd& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
+  const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
+  return setsockopt(socket.get(), SOL_SOCKET, name, &whole, sizeof whole) == 0;
+}
+
 }  // namespace
 
 WatchSocket::WatchSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host, const Impairment& impairment)
@@ -37,30 +42,47 @@ WatchSocket::WatchSocket(Fd socket, const Secret& secret, JobId job, HostIndex o
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
   luck_.seed(mix(impairment.seed, own_host, local.sin_port));
 
-  // All of these only help, so it is no error if the system refuses one.
-  turn_strangers_away();
-  set_option(socket_, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
-  set_option(socket_, SOL_SOCKET, SO_SNDBUF, kBufferBytes);  // datagrams for a lost host wait here for ARP to give up
-  set_option(socket_, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
+  prepare(socket_);
+  if (local.sin_port != 0) open_quiet_socket(local);
 }
 
-// A flood that reached the buffer would crowd out the beats.
-void WatchSocket::turn_strangers_away() {
-  const auto half = [&](int index) { return ntohl(static_cast<uint32_t>(mark_ >> (32 * index))); };
+// All of this only helps, so it is no error if the system refuses some of it.
+void WatchSocket::prepare(const Fd& socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kBufferBytes);  // datagrams for a lost host wait here for ARP to give up
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
+
+  // A stranger's flood would crowd the beats out of the buffer.
+  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(mark_);
   std::array<sock_filter, 6> program{{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, half(0), 0, 3),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[0]), 0, 3),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr) + 4),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, half(1), 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[1]), 0, 1),
       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
       BPF_STMT(BPF_RET | BPF_K, 0),
   }};
-  const sock_fprog filter{program.size(), program.data()};
-  setsockopt(socket_.get(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter);
+  attach(socket, SO_ATTACH_FILTER, program);
 }
 
-void WatchSocket::send(const Card& to, ByteView body, Time now) {
-  const Seal seal{mark_, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
+// The port was bound without SO_REUSEPORT, so no other process has it, and other ranks, which bind the same way,
+// cannot.
+void WatchSocket::open_quiet_socket(const sockaddr_in& local) {
+  Fd quiet(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  prepare(quiet);
+  set_option(quiet, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  std::array<sock_filter, 2> steering{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Seal, can_wait)),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  if (bind(quiet.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0 &&
+      attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
+    quiet_ = std::move(quiet);
+}
+
+void WatchSocket::send(const Card& to, ByteView body, bool urgent, Time now) {
+  const Seal seal{mark_, !urgent, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
   Packet packet{.bytes = Bytes(sizeof seal + body.size())};
   std::memcpy(packet.bytes.data(), &seal, sizeof seal);
   std::memcpy(packet.bytes.data() + sizeof seal, body.data(), body.size());
@@ -95,7 +117,7 @@ void WatchSocket::transmit(const Packet& packet) {
          reinterpret_cast<const sockaddr*>(&packet.address), sizeof packet.address);
 }
 
-size_t WatchSocket::receive(FunctionRef<void(ByteView, const Card&)> handle) {
+size_t WatchSocket::drain(const Fd& socket, Handler handle) {
   struct Buffer {
     Seal seal;
     std::array<std::byte, Datagram::kMaxBytes> body;
@@ -112,7 +134,7 @@ size_t WatchSocket::receive(FunctionRef<void(ByteView, const Card&)> handle) {
 
   size_t unproven = 0;
   for (size_t batch = 0; batch < kMostBatches; ++batch) {
-    const int count = recvmmsg(socket_.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+    const int count = recvmmsg(socket.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
     for (int index = 0; index < count; ++index) {
       const Buffer& buffer = buffers[index];
       const size_t size = messages[index].msg_len;
@@ -136,7 +158,7 @@ void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards,
     Datagram obituary{.header = {.kind = Datagram::Kind::kObituary}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
     for (const Rank watcher : watchers_to_tell(cards, exited.rank, failed)) {
       obituary.header.to = {watcher, cards[watcher].incarnation};
-      for (int copy = 0; copy < kAnnouncements; ++copy) socket.send(cards[watcher], obituary.encode(), {});
+      for (int copy = 0; copy < kAnnouncements; ++copy) socket.send(cards[watcher], obituary.encode(), true, {});
     }
   } catch (const std::exception&) {
     // The watchers will notice the silence instead.

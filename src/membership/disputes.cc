@@ -10,7 +10,7 @@ constexpr size_t kMostDisputes = 1024;  // ten datagrams; a tenth of 1,000 hosts
 }  // namespace
 
 void Disputes::note(Rank complainant, Rank respondent, Grain made) {
-  const bool are_hosts = view_.host_of(complainant) != view_.host_of(respondent);
+  const bool are_hosts = complainant == respondent || view_.host_of(complainant) != view_.host_of(respondent);
   const uint32_t one = are_hosts ? view_.host_of(complainant) : complainant;
   const uint32_t other = are_hosts ? view_.host_of(respondent) : respondent;
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
@@ -24,10 +24,15 @@ bool Disputes::both_alive(Rank one, Rank other, Time since) const {
   return std::min(roll_.host_alive(view_.host_of(one)), roll_.host_alive(view_.host_of(other))) >= since;
 }
 
+bool Disputes::lacks_majority(HostIndex host, Time now) const {
+  const auto found = disputes_.find({true, host, host});
+  return found != disputes_.end() && clock_.start_of(found->second.made) >= now - timing_.suspect_after;
+}
+
 int Disputes::count(bool among_hosts, uint32_t party, Time now) const {
   return std::ranges::count_if(disputes_, [&](const auto& entry) {
     const auto& [parties, dispute] = entry;
-    return parties.are_hosts == among_hosts && (parties.lower == party || parties.higher == party) &&
+    return parties.are_hosts == among_hosts && (parties.lower == party) != (parties.higher == party) &&
            both_alive(dispute.complainant, dispute.respondent, now - timing_.recent);
   });
 }
@@ -36,7 +41,8 @@ Rank Disputes::loser(Rank one, Rank other, Time now) const {
   const auto blame = [&](Rank rank) {
     const HostIndex host = view_.host_of(rank);
     const bool among_hosts = view_.host_of(one) != view_.host_of(other);
-    return std::tuple(count(among_hosts, among_hosts ? host : rank, now), -view_.living_on(host), host, rank);
+    return std::tuple(lacks_majority(host, now), count(among_hosts, among_hosts ? host : rank, now),
+                      -view_.living_on(host), host, rank);
   };
   return blame(one) > blame(other) ? one : other;
 }

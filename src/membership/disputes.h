@@ -14,9 +14,11 @@ class Disputes {
       : timing_(timing), view_(view), clock_(clock), roll_(roll) {}
 
   void complain(Rank complainant, Rank respondent, Time now) { note(complainant, respondent, clock_.grain_of(now)); }
+  void admit_no_majority(Rank rank, Time now) { complain(rank, rank, now); }
 
-  // The one whose host is in dispute with more hosts, then the one whose host has fewer living ranks, then the one on
-  // the later host. On one host, the one in dispute with more ranks there, then the later rank.
+  // The one whose host hears no majority, then the one whose host is in dispute with more hosts, then the one whose
+  // host has fewer living ranks, then the one on the later host. On one host, the one in dispute with more ranks there,
+  // then the later rank.
   Rank loser(Rank one, Rank other, Time now) const;
 
   void merge(const Datagram& datagram, Time now);
@@ -24,7 +26,7 @@ class Disputes {
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
 
  private:
-  // The parties to a dispute are two hosts, or two ranks of one host.
+  // The parties to a dispute are two hosts, or two ranks of one host. A host with no majority is both.
   struct Parties {
     bool are_hosts;
     uint32_t lower;
@@ -40,6 +42,7 @@ class Disputes {
 
   void note(Rank complainant, Rank respondent, Grain made);
   bool both_alive(Rank one, Rank other, Time since) const;
+  bool lacks_majority(HostIndex host, Time now) const;
   int count(bool among_hosts, uint32_t party, Time now) const;
 
   const Timing& timing_;

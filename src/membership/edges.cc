@@ -119,7 +119,8 @@ void Edges::heard(Identity peer, Time when) {
 
 void Edges::stalled(Identity peer, Time since, Time now) {
   if (!is_peer(peer) || (!find(peer) && edges_.size() >= kMostEdges)) return;
-  if (const auto found = patience_.find(peer.rank); found != patience_.end()) since = std::max(since, found->second);
+  if (const auto found = patience_.find(peer.rank); found != patience_.end())
+    since = std::max(since, found->second - timing_.timeout);
   if (since > now) return;
   Edge& edge = to(peer.rank, now);
   edge.stalled_since = since;

@@ -19,6 +19,7 @@ class JobClock {
   JobClock(Time now, Duration grain) : origin_(now), grain_(grain) {}
 
   Duration stamp(Time local) const { return local - origin_; }
+  Time local(Duration stamp) const { return origin_ + stamp; }
 
   // Returns how far the clock jumped.
   Duration catch_up(Duration received, Time now) {
@@ -30,7 +31,7 @@ class JobClock {
   // Hearsay is rounded down on a grid that everyone shares, so that rounding does not add up as it is retold.
   Grain grain_of(Duration stamp) const { return stamp / grain_; }
   Grain grain_of(Time local) const { return grain_of(stamp(local)); }
-  Time start_of(Grain grain) const { return origin_ + grain * grain_; }
+  Time start_of(Grain grain) const { return local(grain * grain_); }
 
  private:
   Time origin_;

@@ -30,6 +30,7 @@ void Judge::suspect(Time now) {
 
   const bool majority = roll_.alarmed(now) && roll_.majority_since(now - timing_.recent);
   majority_since_ = majority ? std::min(majority_since_, now) : kNever;
+  if (!majority && roll_.listened(now) >= timing_.round_trip) disputes_.admit_no_majority(own_rank_, now);
   const bool cut_off = abroad == 0 ? roll_.listened(now) >= timing_.steady : missed_abroad > abroad / 2;
   if (cut_off && !roll_.majority_since(now - timing_.suspect_after)) edges_.reach_out(now);
 }

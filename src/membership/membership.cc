@@ -38,6 +38,7 @@ Membership::Membership(const Setup& setup, Time now)
       judge_(timing_, view_, clock_, edges_, roll_, disputes_, setup.rank),
       formed_(setup.replacement),
       awake_at_(now),
+      advanced_at_(now),
       next_beat_(now),
       next_flush_(now) {
   if (setup.seen_exit) view_.add(Verdict{{setup.rank, *setup.seen_exit}, HALYARD_CAUSE_EXITED});
@@ -65,6 +66,7 @@ void Membership::resign(Time now) {
 
 void Membership::advance(Time now) {
   wake(now);
+  advanced_at_ = now;
   follow_view(now);
   if (!is_member()) pursue_claim(now);
   if (is_member()) hold_court(now);
@@ -73,10 +75,10 @@ void Membership::advance(Time now) {
 
   if (phase_ == Phase::kOver || phase_ == Phase::kOut) return say_farewell(now);
   const bool alarmed = roll_.alarmed(now);
-  const bool beat = now >= next_beat_ || (alarmed && !alarm_passed_on_);
-  alarm_passed_on_ = alarmed;
+  const bool new_alarm = !std::exchange(alarm_passed_on_, alarmed) && alarmed;
+  const bool beat = now >= next_beat_ || new_alarm;
   if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
-  if (beat || now >= next_flush_) send_due(beat, now);
+  if (beat || now >= next_flush_) send_due(beat, new_alarm, now);
 }
 
 Time Membership::next_wake() const {

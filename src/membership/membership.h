@@ -30,6 +30,7 @@ class Membership {
   struct Outgoing {
     Card to;
     Bytes bytes;
+    bool urgent;  // if not, the receiver need not read it before its own next beat
   };
 
   // Start-up ends with Ready, Refused or Out. Nothing follows Refused or Out, except Gone.
@@ -105,11 +106,11 @@ class Membership {
 
   // sending.cc
   Datagram draft(Datagram::Kind kind, Time now) const;
-  void send(Datagram& datagram, Identity to, const Card& card);
+  void send(Datagram& datagram, Identity to, const Card& card, bool urgent = true);
   void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
-  void send_due(bool beat, Time now);
-  void send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> notes, Time now);
+  void send_due(bool beat, bool urgent, Time now);
+  void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
   std::vector<Verdict> verdicts_on_host(const Verdict& first) const;
   void tell_condemned(Time now);
@@ -139,6 +140,7 @@ class Membership {
   bool formed_ = false;  // everyone nearby has started, so that a new edge's silence means something
 
   Time awake_at_;
+  Time advanced_at_;  // whatever is read now came after this
   Time next_beat_;
   Time next_flush_;
   bool alarm_passed_on_ = false;

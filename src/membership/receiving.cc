@@ -53,7 +53,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
   const bool newest = header.stamp >= edge->stamp;
   if (header.stamp > edge->stamp) {  // not a copy, nor a replay
     edge->stamp = header.stamp;
-    edge->hear(now);
+    edge->hear(std::max(clock_.local(header.stamp), advanced_at_));
     edge->owed_answer = edge->owed_answer || datagram.has(Datagram::kAnswerMe);
     if (datagram.has(Datagram::kKeepEdge)) edge->courtesy_until = now + timing_.timeout;
   }

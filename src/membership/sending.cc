@@ -18,9 +18,9 @@ Datagram Membership::draft(Kind kind, Time now) const {
                      .log_size = view_.log_size()}};
 }
 
-void Membership::send(Datagram& datagram, Identity to, const Card& card) {
+void Membership::send(Datagram& datagram, Identity to, const Card& card, bool urgent) {
   datagram.header.to = to;
-  outgoing_.push_back({card, datagram.encode()});
+  outgoing_.push_back({card, datagram.encode(), urgent});
 }
 
 void Membership::send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now) {
@@ -36,7 +36,7 @@ void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   send(probe, to, view_.card(to.rank));
 }
 
-void Membership::send_due(bool beat, Time now) {
+void Membership::send_due(bool beat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   const std::vector<Datagram> notes = beat ? write_notes(now) : std::vector<Datagram>();
   for (auto& [rank, edge] : edges_) {
@@ -44,7 +44,7 @@ void Membership::send_due(bool beat, Time now) {
     const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
     const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
     if (edge.gossips(now)) {
-      if (beat || owed || edge.feed.due(view_) <= now) send_beat(edge, ask, notes, now);
+      if (beat || owed || edge.feed.due(view_) <= now) send_beat(edge, ask, urgent || owed || missed, notes, now);
     } else if (owed || (missed && timing_.enforced)) {
       send_probe(edge.peer, ask, now);
     }
@@ -70,12 +70,12 @@ std::vector<Datagram> Membership::write_notes(Time now) {
   return notes;
 }
 
-void Membership::send_beat(Edge& edge, uint8_t flags, std::span<const Datagram> notes, Time now) {
+void Membership::send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
   if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
     datagram.header.log_acked = edge.feed.received();
-    send(datagram, edge.peer, view_.card(edge.peer.rank));
+    send(datagram, edge.peer, view_.card(edge.peer.rank), urgent || datagram.header.log_next > 0);
   };
   for (bool bare = notes.empty(); bare || edge.feed.due(view_) <= now; bare = false) {
     Datagram beat = draft(Kind::kBeat, now);

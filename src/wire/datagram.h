@@ -38,7 +38,7 @@ struct Inquiry {
   uint16_t unused = 0;
 };
 
-// "`complainant` cannot reach `respondent`."
+// "`complainant` cannot reach `respondent`." If the two are the same, it is a majority that it cannot reach.
 struct Complaint {
   Rank complainant = kNoRank;
   Rank respondent = kNoRank;

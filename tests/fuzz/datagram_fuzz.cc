@@ -23,7 +23,7 @@ void feed(ByteView input, bool replacement) {
     membership.handle_datagram(input.subspan(2, size), cards[1], time);
     input = input.subspan(2 + size);
     membership.advance(time);
-    for (const auto& [to, bytes] : membership.take_outgoing()) HALYARD_ASSERT(bytes.size() <= Datagram::kMaxBytes);
+    for (const auto& sent : membership.take_outgoing()) HALYARD_ASSERT(sent.bytes.size() <= Datagram::kMaxBytes);
     while (membership.take_event()) continue;
   }
 }

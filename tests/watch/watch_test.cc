@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -163,6 +164,59 @@ TEST(Watch, AnotherJobOrAnotherSecretCannotCauseAVerdict) {
   announce_exit(job.secret, WatchedJob::kId + 1, job.cards, {1, 0}, nobody);
   announce_exit(job.secret, WatchedJob::kId, job.cards, {2, 0}, nobody);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
+}
+
+TEST(Watch, OneDeadAddressOfTwoIsNoFailure) {
+  WatchedJob job(3, 1);
+  for (Card& card : job.cards) card.addresses = {htonl(INADDR_LOOPBACK + 1), loopback_address()};  // bound to the last
+  job.start_all();
+  std::this_thread::sleep_for(3s);
+  EXPECT_THAT(job[0].told.record().verdicts, IsEmpty());
+  EXPECT_FALSE(job[0].told.record().out);
+}
+
+TEST(Watch, AStrangersFloodNeverReachesTheWatch) {
+  WatchedJob job(2, 1, {kSilenceIsFine});
+  job.start_all();
+  const Fd stranger(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in target = socket_address(loopback_address(), job.cards[0].datagram_port);
+  std::array<std::byte, 200> garbage{};
+  for (size_t count = 0; count < 20000; ++count) {
+    fill_random(garbage);
+    garbage[8] = std::byte(count % 2);  // to each of the two sockets
+    sendto(stranger.get(), garbage.data(), count % garbage.size(), 0, reinterpret_cast<const sockaddr*>(&target),
+           sizeof target);
+  }
+  job[1].watch.reset();
+  EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(1)));
+  EXPECT_EQ(job[0].counters.rejected.get(), 0);
+}
+
+TEST(WatchSocket, RefusesADatagramWithAnyByteChanged) {
+  WatchedJob job(3, 1);
+  const Fd& tap = job[2].socket;
+  WatchSocket sender(std::move(job[0].socket), job.secret, WatchedJob::kId, 0, {});
+  WatchSocket receiver(std::move(job[1].socket), job.secret, WatchedJob::kId, 1, {});
+  sender.send(job.cards[2], bytes_of(uint64_t{7}), true, now());
+  Bytes wire(100);
+  pollfd readable{tap.get(), POLLIN, 0};
+  ASSERT_EQ(poll(&readable, 1, 30000), 1);
+  wire.resize(recv(tap.get(), wire.data(), wire.size(), 0));
+
+  const sockaddr_in target = socket_address(loopback_address(), job.cards[1].datagram_port);
+  const auto pass_on = [&](const Bytes& bytes) {
+    sendto(tap.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&target), sizeof target);
+  };
+  for (size_t index = 0; index < wire.size(); ++index) {
+    Bytes changed = wire;
+    changed[index] ^= std::byte{1};
+    if (index != 8) pass_on(changed);  // that one only picks the socket
+  }
+  pass_on(wire);
+  int accepted = 0;
+  for (const Time limit = now() + kTestPatience; accepted == 0 && now() < limit;)
+    receiver.receive([&](ByteView, const Card&) { ++accepted; });
+  EXPECT_EQ(accepted, 1);
 }
 
 }  // namespace

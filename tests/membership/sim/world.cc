@@ -97,7 +97,7 @@ void World::announce_exit(const Process& process, const std::vector<Card>& cards
   // The process has told its launcher of those that it heard of.
   const auto failed = [&](Rank rank) { return process.told_of({rank, cards[rank].incarnation}) != kNever; };
   for (const Rank watcher : watchers_to_tell(cards, process.rank, failed))
-    for (int copy = 0; copy < 3; ++copy) transmit(process.card, cards[watcher], obituary.encode());
+    for (int copy = 0; copy < 3; ++copy) transmit(process.card, {cards[watcher], obituary.encode(), true});
 }
 
 void World::pause(Process& process, Duration span, bool keeps_mail) {
@@ -129,13 +129,13 @@ void World::run(Process& process) {
   ++traffic.wakes;
 
   Membership& membership = *process.membership;
-  for (const auto& [source, datagram] : std::exchange(process.mail, {}))
+  for (const auto& [source, datagram, urgent] : std::exchange(process.mail, {}))
     if (!membership.handle_datagram(datagram, *source, now_)) violations.emplace_back("a datagram did not parse");
   for (bool busy = true; busy;) {
     for (const Identity peer : membership.exits_to_watch())
       if (has_exited(membership.view().card(peer.rank))) membership.handle_exit(peer);
     membership.advance(now_);
-    for (const auto& [to, bytes] : membership.take_outgoing()) transmit(process.card, to, bytes);
+    for (const auto& outgoing : membership.take_outgoing()) transmit(process.card, outgoing);
 
     process.exits_watched = membership.exits_to_watch();
     busy = std::ranges::any_of(process.exits_watched,
@@ -154,7 +154,8 @@ void World::run(Process& process) {
   wake(process, std::max(membership.next_wake(), now_ + 10us));
 }
 
-void World::transmit(const Card& source, const Card& to, const Bytes& datagram) {
+void World::transmit(const Card& source, const Membership::Outgoing& outgoing) {
+  const auto& [to, datagram, urgent] = outgoing;
   const HostIndex from = source.host;
   ++traffic.datagrams;
   traffic.bytes += datagram.size();
@@ -168,13 +169,13 @@ void World::transmit(const Card& source, const Card& to, const Bytes& datagram) 
   if (dice_.chance(weather.loss)) return;
   for (int copies = dice_.chance(weather.duplication) ? 2 : 1; copies > 0; --copies)
     schedule(leaves + weather.delay + dice_.up_to(weather.jitter),
-             {.process = &processes[to.pid], .letter = {&source, datagram}});
+             {.process = &processes[to.pid], .letter = {&source, datagram, urgent}});
 }
 
 void World::deliver(Process& process, Letter letter) {
   if (process.dead || (now_ < process.paused_until && !process.keeps_mail)) return;
+  if (letter.urgent) wake(process, now_);
   process.mail.push_back(std::move(letter));
-  wake(process, now_);
 }
 
 void World::record(Process& process, const Membership::Event& event, Time when) {

@@ -27,6 +27,7 @@ struct Weather {
 struct Letter {
   const Card* source;
   Bytes datagram;
+  bool urgent;
 };
 
 struct Process {
@@ -120,7 +121,7 @@ class World {
   void schedule(Time when, Happening happening);
   void wake(Process& process, Time when);
   void run(Process& process);
-  void transmit(const Card& source, const Card& to, const Bytes& datagram);
+  void transmit(const Card& source, const Membership::Outgoing& outgoing);
   void deliver(Process& process, Letter letter);
   void record(Process& process, const Membership::Event& event, Time when);
   void report_conversations();

@@ -1,0 +1,56 @@
+#include "agent/watch_host.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+namespace halyard {
+namespace {
+
+constexpr long kCrowdPerCore = 16;
+
+}  // namespace
+
+std::vector<Identity> Exits::follow(const std::vector<Identity>& processes, const View& view) {
+  std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+  std::vector<Identity> gone;
+  for (const Identity process : processes) {
+    if (pidfds_.contains(process)) continue;
+    // If the system will not give a pidfd, silence tells instead.
+    const long pidfd = syscall(SYS_pidfd_open, view.card(process.rank).pid, 0);
+    if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
+    pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));
+  }
+  return gone;
+}
+
+std::vector<Identity> Exits::sleep(std::initializer_list<int> others, Time deadline) const {
+  std::vector<pollfd> polled;
+  polled.reserve(pidfds_.size() + others.size());
+  for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
+  for (const int other : others) polled.push_back({other, POLLIN, 0});
+  const timespec timeout = to_timespec(deadline - now());
+  ppoll(polled.data(), polled.size(), deadline == kNever ? nullptr : &timeout, nullptr);
+
+  std::vector<Identity> exited;
+  auto result = polled.begin();
+  for (const auto& [process, pidfd] : pidfds_)
+    if (result++->revents & POLLIN) exited.push_back(process);
+  return exited;
+}
+
+bool machine_is_crowded() {
+  const Fd file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
+  std::array<char, 128> text{};
+  long runnable = 0;
+  return read(file.get(), text.data(), text.size() - 1) > 0 &&
+         std::sscanf(text.data(), "%*s %*s %*s %ld", &runnable) == 1 &&
+         runnable > kCrowdPerCore * sysconf(_SC_NPROCESSORS_ONLN);
+}
+
+}  // namespace halyard

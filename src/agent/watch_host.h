@@ -1,0 +1,28 @@
+// What the watch can learn from its own machine.
+#pragma once
+
+#include <initializer_list>
+#include <map>
+#include <vector>
+
+#include "base/handles.h"
+#include "membership/view.h"
+
+namespace halyard {
+
+// The processes on this host whose exits the watch looks out for.
+class Exits {
+ public:
+  // Looks out for these and no others. Returns those that turn out to have gone already.
+  std::vector<Identity> follow(const std::vector<Identity>& processes, const View& view);
+  // Sleeps until one of them exits, one of `others` is readable, or the deadline. Returns those that exited.
+  std::vector<Identity> sleep(std::initializer_list<int> others, Time deadline) const;
+
+ private:
+  std::map<Identity, Fd> pidfds_;
+};
+
+// Whether so many threads want each core that one can wait seconds for its turn.
+bool machine_is_crowded();
+
+}  // namespace halyard
