@@ -44,10 +44,8 @@ void kill_ranks(Trial& trial) {
     trial.world.kill(*process);
     trial.world.announce_exit(*process, trial.world.first_cards());
   }
-  // A launcher's word can be lost, and then an exit looks like a lost host. That is no matter to a majority.
-  Processes survivors = trial.everyone();
   trial.await_answers();
-  trial.expect_told(survivors, killed);
+  trial.expect_told(trial.everyone(), killed);
 }
 
 // One rank at a time, until one is left: those that exited must not count against a majority.
@@ -61,6 +59,13 @@ void dwindle(Trial& trial) {
     trial.world.run_for(trial.dice.up_to(200ms));
   }
   trial.await_answers();
+
+  // On a cold network, every word of an exit can be held for longer than the last rank may wait before it answers.
+  Process& last = *trial.everyone().front();
+  trial.world.run_for(trial.world.weather.cold_hold);
+  if (trial.world.weather.cold_hold > 0s && last.out && last.out->verdict.cause == HALYARD_CAUSE_NO_MAJORITY &&
+      trial.world.processes[last.out->verdict.process.rank].dead)
+    trial.fault({&last});
 }
 
 void pause_for_long(Trial& trial, const Processes& paused, bool keeps_mail) {

@@ -1,0 +1,159 @@
+// Single behaviours, staged by hand on the simulator's world.
+#include <gtest/gtest.h>
+
+#include "membership/sim/trial.h"
+#include "membership/watch_graph.h"
+
+namespace halyard::sim {
+namespace {
+
+struct Staged {
+  Dice dice{1};
+  World world;
+
+  explicit Staged(const std::vector<HostIndex>& placement, Duration failure_timeout = 2s)
+      : world(placement, failure_timeout, dice) {
+    for (Process& process : world.processes) world.start(process);
+    world.run_for(2s);
+  }
+  Process& operator[](Rank rank) { return world.processes[rank]; }
+};
+
+TEST(Membership, WithTheTimeoutOffNoPauseIsAFailureButAnExitIs) {
+  Staged job({0, 0, 1, 1}, 0s);
+  job.world.pause(job[0], 1h);
+  job.world.run_for(1h + 1s);
+  EXPECT_FALSE(job[0].out);
+  EXPECT_TRUE(job[2].verdicts.empty());
+  job.world.kill(job[3]);
+  job.world.run_for(100ms);
+  EXPECT_NE(job[0].told_of({3, 0}), kNever);
+}
+
+TEST(Membership, OnePausedRankDoesNotSilenceAHostThatIsFullerThanTheRest) {
+  Staged job({0, 0, 1, 2, 3});
+  job.world.pause(job[0], 10s);
+  job.world.run_for(5s);
+  EXPECT_EQ(job[2].verdicts.size(), 1);
+  EXPECT_FALSE(job[1].out);
+}
+
+TEST(Membership, AHostThatHearsButIsNotHeardIsToldThatItIsOut) {
+  Staged job({0, 1, 2});
+  job.world.is_cut = [](HostIndex from, HostIndex) { return from == 0; };
+  job.world.run_for(3s);
+  EXPECT_EQ(job[0].out.value().verdict, (Verdict{{0, 0}, HALYARD_CAUSE_SILENT}));
+}
+
+TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
+  std::vector<HostIndex> placement(100);
+  std::iota(placement.begin(), placement.end(), 0);
+  Staged job(placement);
+  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
+  job.world.kill(job[0]);
+  for (const Rank watcher : watchers) job.world.kill(job[watcher]);
+  job.world.run_for(3s);
+  for (const Process& process : job.world.processes)
+    EXPECT_TRUE(process.dead || process.verdicts.size() == watchers.size() + 1) << process.rank;
+}
+
+TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
+  std::vector<HostIndex> placement(100);
+  std::iota(placement.begin(), placement.end(), 0);
+  Staged job(placement);
+  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
+  for (const Rank watcher : watchers) job.world.kill(job[watcher]);
+  job.world.run_for(3s);
+  EXPECT_EQ(job[0].verdicts.size(), watchers.size());
+  job.world.run_for(5s);
+  EXPECT_FALSE(job[0].out);
+}
+
+TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
+  Staged job({0, 1, 2});
+  job.world.pause(job[0], 1s);
+  job.world.run_for(900ms);
+  const std::vector<Letter> overheard = job[0].mail;
+  job.world.run_for(1s);
+  job.world.kill(job[1]);
+  job.world.kill(job[2]);
+  for (int tenth = 0; tenth < 30; ++tenth) {
+    job[0].mail.insert(job[0].mail.end(), overheard.begin(), overheard.end());
+    job.world.run_for(100ms);
+  }
+  EXPECT_TRUE(job[0].out);
+}
+
+TEST(Membership, TalkingToEveryoneCostsNoMoreThanTalkingToAFew) {
+  const auto datagrams = [](Rank peers) {
+    std::vector<HostIndex> placement(200);
+    std::iota(placement.begin(), placement.end(), 0);
+    Staged job(placement);
+    for (Rank peer = 1; peer <= peers; ++peer) job[0].membership->engage({peer, 0}, true, kLongAgo, job.world.now());
+    job.world.traffic = {};
+    job.world.run_for(5s);
+    return job.world.traffic.datagrams;
+  };
+  EXPECT_LT(datagrams(199), datagrams(20) + 400);
+}
+
+TEST(Membership, AStallIsExcusedUntilTheSetUpDeadlineIfNoFrameHasEverCome) {
+  Staged job({0, 1, 2});
+  const Time since = job.world.now();
+  job[0].membership->engage({1, 0}, true, since + 10s, since);
+  while (job[2].verdicts.empty() && job.world.now() < since + 20s) {
+    job[0].membership->stalled({1, 0}, since, job.world.now());
+    job.world.run_for(100ms);
+  }
+  EXPECT_GE(job.world.now(), since + 10s);
+  EXPECT_LE(job.world.now(), since + 11s);
+}
+
+TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
+  Dice dice(1);
+  for (int round = 0; round < 40; ++round) {
+    std::vector<Card> cards(dice.between(2, 300));
+    const int hosts = dice.between(1, 60);
+    for (size_t rank = 0; rank < cards.size(); ++rank) cards[rank].host = dice.between(0, hosts - 1);
+    View view(cards, 0);
+    for (const int rank : dice.some(dice.between(0, view.size() - 1), view.size() - 1))
+      view.add(Verdict{{rank + 1, 0}, HALYARD_CAUSE_EXITED});
+
+    std::set<Rank> reached{0};
+    for (std::vector<Rank> next{0}; !next.empty();) {
+      const Rank rank = next.back();
+      next.pop_back();
+      const std::vector<Rank> watchers = fixed_watchers(view, rank);
+      EXPECT_LE(watchers.size(), 7 + 7 * 4);
+      for (const Rank watcher : watchers) {
+        EXPECT_EQ(std::ranges::count(fixed_watchers(view, watcher), rank), 1);
+        if (reached.insert(watcher).second) next.push_back(watcher);
+      }
+    }
+    EXPECT_EQ(std::ssize(reached), view.living_count());
+  }
+}
+
+TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
+  const std::vector<Card> cards(4);
+  const std::vector<Fact> facts{
+      Verdict{{1, 0}, HALYARD_CAUSE_EXITED},
+      Admission{.rank = 1, .card = {.incarnation = 1, .token = 5}},
+      Admission{.rank = 1, .card = {.incarnation = 2, .token = 6}},
+      Admission{.rank = 2, .card = {.incarnation = 1, .token = 7}},
+      Admission{.rank = 2, .card = {.incarnation = 1, .token = 8}},
+  };
+  std::array order{0, 1, 2, 3, 4};
+  std::set<uint64_t> digests;
+  do {
+    View view(cards, 0);
+    for (const int index : order) std::visit([&](const auto& fact) { view.add(fact); }, facts[index]);
+    EXPECT_TRUE(view.living(Identity{1, 2}));
+    EXPECT_FALSE(view.living(2)) << "of two claimants admitted at once, neither may stay";
+    digests.insert(view.digest());
+  } while (std::next_permutation(order.begin(), order.end()));
+  EXPECT_EQ(digests.size(), 1);
+}
+
+}  // namespace
+}  // namespace halyard::sim
