@@ -1,0 +1,157 @@
+#include "launch/rendezvous/hub.h"
+
+#include <gmock/gmock.h>
+
+#include "base/error.h"
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+// Caller N is host N unless a test says otherwise.
+class HubTest : public testing::Test {
+ protected:
+  explicit HubTest(HostIndex hosts = 3) : hosts_(hosts), hub_({.ranks = 4096, .hosts = hosts}, 1) {}
+
+  void tell(CallerId caller, Message message) { hub_.handle(caller, std::move(message), Time{} + 1h); }
+  void join(CallerId caller, HostIndex host, MeetingId meeting = 0, uint32_t age_ms = 0) {
+    tell(caller, Join{4096, hosts_, host, 100 + caller, meeting, age_ms});
+  }
+
+  MeetingId begin() {
+    for (HostIndex host = 0; host < hosts_; ++host) join(host, host);
+    const MeetingId meeting = heard<Begin>(0).at(0).meeting;
+    for (HostIndex host = 0; host < hosts_; ++host) join(host, host, meeting, 1000);
+    return meeting;
+  }
+
+  void pass(Duration time) {
+    for (int tick = 0; tick < time / Hub::kTick; ++tick) hub_.tick();
+  }
+
+  template <typename Kind>
+  std::vector<Kind> heard(CallerId caller) {
+    std::ranges::move(hub_.take_deliveries(), std::back_inserter(sent_));
+    std::vector<Kind> found;
+    for (const Delivery& delivery : sent_)
+      if (std::holds_alternative<Kind>(delivery.message) && std::ranges::count(delivery.to, caller))
+        found.push_back(std::get<Kind>(delivery.message));
+    return found;
+  }
+
+  HostIndex hosts_;
+  Hub hub_;
+  std::vector<Delivery> sent_;
+};
+
+TEST_F(HubTest, AHostThatLeavesDuringTheRollCallIsMissingAgain) {
+  join(0, 0);
+  join(1, 1);
+  hub_.hang_up(1);
+  join(2, 2);
+  EXPECT_THAT(heard<Begin>(0), IsEmpty());
+  tell(0, Ping{});
+  EXPECT_THAT(heard<Roll>(0).back().first_missing, ElementsAre(1));
+}
+
+TEST_F(HubTest, PartsAreJoinedInTheOrderOfTheHosts) {
+  begin();
+  for (const uint8_t host : {2, 0, 1}) tell(host, Gather{Topic::kPmi, 0, {std::byte{host}}});
+  EXPECT_THAT(heard<Gather>(1).at(0).bytes, ElementsAre(std::byte{0}, std::byte{1}, std::byte{2}));
+}
+
+TEST_F(HubTest, OneSurvivorKeepsNewLaunchersFromStartingASecondJob) {
+  join(0, 0);
+  join(1, 1);
+  join(12, 2, 77);
+  join(2, 2);
+  EXPECT_THAT(heard<Begin>(0), IsEmpty());
+  pass(1s);
+  EXPECT_THAT(heard<Vacancy>(12), testing::Not(IsEmpty()));
+
+  hub_.hang_up(12);
+  EXPECT_THAT(heard<Begin>(0), SizeIs(1));
+}
+
+TEST_F(HubTest, ALauncherOfAnEarlierJobCannotEndThisOne) {
+  join(11, 1, begin() + 2);
+  tell(11, End{});
+  EXPECT_FALSE(heard<Refusal>(11).at(0).final);
+  EXPECT_THAT(heard<End>(0), IsEmpty());
+  EXPECT_TRUE(hub_.seated(1));
+}
+
+TEST_F(HubTest, TheYoungerOfTwoLaunchersKeepsTheSeatWhicheverCallsFirst) {
+  const MeetingId meeting = begin();
+  join(11, 1, meeting, 10);
+  join(12, 2, meeting, 5000);
+  EXPECT_TRUE(heard<Refusal>(1).at(0).final);
+  EXPECT_TRUE(heard<Refusal>(12).at(0).final);
+  EXPECT_TRUE(hub_.seated(11) && hub_.seated(2));
+}
+
+TEST_F(HubTest, AHostIsLostOnlyUntilItCallsAgain) {
+  const MeetingId meeting = begin();
+  hub_.hang_up(2);
+  pass(1s);
+  EXPECT_THAT(heard<Lost>(0), IsEmpty());
+  pass(1s);
+  EXPECT_THAT(heard<Lost>(0).at(0).hosts, ElementsAre(2));
+  join(2, 2, meeting);
+  pass(1s);
+  EXPECT_THAT(heard<Lost>(0).at(1).hosts, IsEmpty());
+}
+
+class LargeHubTest : public HubTest {
+ protected:
+  LargeHubTest() : HubTest(1000) {}
+};
+
+TEST_F(LargeHubTest, NewsThatEveryHostHasIsNotSentAMillionTimes) {
+  begin();
+  for (Rank host = 0; host < 1000; ++host) {
+    tell(host, Gather{Topic::kCards, 0, Bytes(160)});
+    tell(host, Absence{Topic::kCards, 1, host});
+    tell(host, End{{.rank = host}});
+    tell(host, Done{});
+  }
+  EXPECT_THAT(heard<Done>(999), SizeIs(1));
+  size_t messages = 0;
+  for (const Delivery& delivery : sent_) messages += delivery.to.size();
+  EXPECT_LT(messages, 20 * 1000);
+}
+
+TEST(Message, IsTakenOnlyOnceItIsWhole) {
+  const Bytes bytes = encode(End{{.rank = 7, .exit_status = 3, .text = "why"}});
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    ByteView part(bytes.data(), size);
+    EXPECT_FALSE(decode(part));
+    EXPECT_EQ(part.size(), size);
+  }
+  ByteView whole = bytes;
+  EXPECT_EQ(std::get<End>(decode(whole).value_or(End{})).ending.text, "why");
+  EXPECT_TRUE(whole.empty());
+}
+
+TEST(Message, CannotClaimMoreThanItHolds) {
+  Bytes bytes = encode(Lost{{1, 2}});
+  bytes[8] = std::byte{0xff};  // the top of the count
+  ByteView view = bytes;
+  EXPECT_THROW(decode(view), Error);
+}
+
+TEST(Placement, EveryRankLiesInItsHostsBlock) {
+  for (Rank ranks = 1; ranks < 40; ++ranks) {
+    for (Rank hosts = 1; hosts <= ranks; ++hosts) {
+      const JobOptions options{.ranks = ranks, .hosts = static_cast<HostIndex>(hosts)};
+      for (Rank rank = 0; rank < ranks; ++rank) EXPECT_TRUE(options.block_of(options.host_of(rank)).holds(rank));
+      EXPECT_EQ(options.block_of(hosts - 1).end(), ranks);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace halyard::launcher::rendezvous

@@ -1,0 +1,101 @@
+import subprocess
+import unittest
+
+from launching import MEMBER, PROGRAMS, LaunchTest
+
+
+class Alone(LaunchTest):
+    def test_with_no_launcher_a_program_is_a_job_of_one(self):
+        for variables in [], ["SLURM_NTASKS=8"], ["SLURM_STEP_NUM_TASKS=1"]:
+            job = self.start(["env", *variables, MEMBER])
+            self.expect(job, 0)
+            self.assertEqual(job.out, "rank 0 of 1 on host 0, incarnation 0\n")
+
+    def test_it_refuses_to_start_under_a_launcher_that_it_cannot_talk_to(self):
+        for variables, complaint in [
+                ("SLURM_STEP_NUM_TASKS=4", "--mpi=pmix"), ("OMPI_COMM_WORLD_SIZE=2", "cannot talk to it"),
+                ("PMI_PORT=host:1", "-pmi-port"), ("HALYARD_RANK=3", "HALYARD_LAUNCHER_FD"),
+                ("HALYARD_LAUNCHER_FD=77", "was closed"), ("PMI_FD=77 PMI_RANK=0 PMI_SIZE=2", "does not lead to"),
+                ("PMI_FD=1", "PMI_RANK")]:
+            self.expect(self.start(["env", *variables.split(), MEMBER]), 9, complaint)
+
+
+class UnderAnotherLauncher:
+    def mpirun(self, ranks, *program, **settings):
+        return self.start([*self.LAUNCHER, "-n", ranks, *program], **settings)
+
+    def test_a_job_starts_with_or_without_a_secret(self):
+        for settings in {}, {"SECRET": self.secret, "PATHS": "tcp"}:
+            job = self.mpirun(5, MEMBER, **settings)
+            self.expect(job, 0)
+            self.assertCountEqual(job.out.splitlines(), [f"rank {r} of 5 on host 0, incarnation 0" for r in range(5)])
+
+    def test_ranks_with_different_secrets_are_told_so(self):
+        job = self.mpirun(2, "sh", "-c", f"HALYARD_SECRET=$$ exec {MEMBER}")
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("have different secrets", job.err)
+
+    def test_ranks_on_different_hosts_need_a_secret(self):
+        if subprocess.run(["unshare", "--uts", "true"], capture_output=True).returncode != 0:
+            self.skipTest("giving each rank a host name of its own needs root")
+        program = ["unshare", "--uts", "sh", "-c", f"hostname host$$; exec {MEMBER}"]
+        job = self.mpirun(2, *program, INTERFACES="lo")
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("needs a secret", job.err)
+        job = self.mpirun(2, *program, INTERFACES="lo", SECRET=self.secret)
+        self.expect(job, 0)
+        self.assertIn("rank 1 of 2 on host 1", job.out)
+
+    def test_abort_sets_the_status(self):
+        self.assertEqual(self.mpirun(3, MEMBER, "abort", 42).wait(), 42)
+
+    def test_a_program_can_use_both_mpi_and_halyard(self):
+        for mode, sums in ("callback", (2, 4)), ("launcher", (6, 6)):
+            job = self.mpirun(4, PROGRAMS / self.PROGRAM, mode)
+            self.expect(job, 0)
+            self.assertCountEqual(job.out.splitlines(),
+                                  [f"rank {r}: 4 on its host, MPI 6, Halyard {sums[r % 2]}" for r in range(4)])
+
+
+# Both MPIs are kept off this machine's real interfaces.
+SHARED_MEMORY_ONLY = ["env", "UCX_TLS=sm,self", "OMPI_MCA_btl=self,vader", "OMPI_MCA_pml=ob1"]
+
+
+class OpenMpi(UnderAnotherLauncher, LaunchTest):
+    LAUNCHER = [*SHARED_MEMORY_ONLY, "mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none"]
+    PROGRAM = "launch_with_ompi-c"
+
+    def mpirun(self, ranks, *program, **settings):
+        """Two of them at once would race to make one folder in /tmp."""
+        return super().mpirun(ranks, "--mca", "orte_tmpdir_base", self.folder, *program, **settings)
+
+
+class Mpich(UnderAnotherLauncher, LaunchTest):
+    LAUNCHER = [*SHARED_MEMORY_ONLY, "mpiexec.mpich", "-localhost", "127.0.0.1"]
+    PROGRAM = "launch_with_mpich"
+
+
+class ServingPmi(LaunchTest):
+    PROGRAM = [*SHARED_MEMORY_ONLY, PROGRAMS / "launch_with_mpich"]
+
+    def test_an_mpich_program_runs_on_one_host(self):
+        job = self.run_job(3, *self.PROGRAM, "launcher")
+        self.expect(job, 0)
+        self.assertCountEqual(job.out.splitlines(), [f"rank {r}: 3 on its host, MPI 3, Halyard 3" for r in range(3)])
+
+    def test_an_mpich_program_runs_on_several(self):
+        launchers = self.hosts(3, 5, *self.PROGRAM, "never")
+        self.expect(launchers, 0)
+        self.assertCountEqual("".join(launcher.out for launcher in launchers).splitlines(),
+                              [f"rank {r}: {2 if r < 4 else 1} on its host, MPI 10, Halyard -1" for r in range(5)])
+
+    def test_mpi_abort_reaches_every_host(self):
+        self.expect(self.hosts(2, 2, *self.PROGRAM, "abort"), 42, "rank 1 aborted")
+
+    def test_a_rank_that_never_enters_the_barrier_ends_the_job(self):
+        launchers = self.hosts(2, 2, "sh", "-c", '[ $PMI_RANK = 0 ] || exec "$@"', "sh", *self.PROGRAM, "never", GRACE="0")
+        self.expect(launchers, 1, "rank 0 exited while others waited")
+
+
+if __name__ == "__main__":
+    unittest.main()
