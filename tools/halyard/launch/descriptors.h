@@ -11,7 +11,7 @@ namespace halyard::launcher {
 
 // The launcher's ends of the ranks' descriptors are kept at or above this, so that a new rank can leave them behind
 // without looking at each.
-constexpr int kFirstKeptDescriptor = 128;
+constexpr int kFirstKeptDescriptor = 256;
 
 // Two streams, the control socket and PMI's.
 constexpr size_t descriptors_for(Rank ranks) { return kFirstKeptDescriptor + size_t{4} * ranks; }

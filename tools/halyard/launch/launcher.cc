@@ -54,21 +54,26 @@ void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
 
 // A few at a time, so that output and signals are seen while thousands start.
 void Launcher::start_some(Rank first) {
-  constexpr Rank kBatch = 64;
-  const Rank end = std::min(first + kBatch, block_.end());
-  for (Rank rank = first; rank < end && !outcome_.first(); ++rank) start(rank);
-  all_started_ = end == block_.end();
-  if (!all_started_) starter_.set(0s, [this, end] { start_some(end); });
+  if (outcome_.first()) return;
+  const Block batch{first, std::min(Spawner::kBatch, block_.end() - first)};
+  start(batch);
+  all_started_ = batch.end() == block_.end();
+  if (!all_started_) starter_.set(0s, [this, batch] { start_some(batch.end()); });
 }
 
-void Launcher::start(Rank rank) {
-  Spawned spawned;
+void Launcher::start(Block ranks) {
   try {
-    spawned = spawner_.spawn(rank, rank == 0 && input_ ? input_->descriptor() : -1);
+    for (Spawned& spawned : spawner_.spawn(ranks, input_ ? input_->descriptor() : -1)) adopt(spawned);
   } catch (const Error& error) {
-    return end({.kind = Ending::Kind::kAbort, .rank = rank, .text = fmt::format("rank {}: {}", rank, error.what())},
-               Tell::kEveryHost);
+    end({.kind = Ending::Kind::kAbort, .text = error.what()}, Tell::kEveryHost);
   }
+}
+
+void Launcher::adopt(Spawned& spawned) {
+  const Rank rank = spawned.rank;
+  if (!spawned.failure.empty())
+    return end({.kind = Ending::Kind::kAbort, .rank = rank, .text = fmt::format("rank {}: {}", rank, spawned.failure)},
+               Tell::kEveryHost);
   guard_.set(rank - block_.first, spawned.pid);
   children_[spawned.pid] = rank;
   processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control),

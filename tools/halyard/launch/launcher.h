@@ -29,7 +29,8 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   // Starting, in launcher.cc.
   void on_begin(Ipv4 address, std::optional<rendezvous::Offer> running) override;
   void start_some(Rank first);
-  void start(Rank rank);
+  void start(Block ranks);
+  void adopt(Spawned& spawned);
   void on_report(RankProcess& process, const Report& report) override;
   void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
   void on_absence() override { review_waits(); }

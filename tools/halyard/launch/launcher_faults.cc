@@ -105,7 +105,7 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
   const bool replaceable = pmi == PmiServer::Use::kNone && !admissions_.over() && !outcome_.first();
   if (replaceable && restarts_used_ < options_.restarts) {
     output_.say(fmt::format("rank {} {}; replacing it ({} of {})", rank, account, ++restarts_used_, options_.restarts));
-    return start(rank);
+    return start({rank, 1});
   }
   if (replaceable && options_.restarts > 0) account += ", and no restarts are left";
   const int exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status);

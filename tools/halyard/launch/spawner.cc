@@ -1,21 +1,17 @@
 #include "launch/spawner.h"
 
-#include <sys/prctl.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/wait.h>
 
-#include <cerrno>
-#include <csignal>
+#include <algorithm>
 #include <cstdlib>
+#include <deque>
+#include <system_error>
 
 #include "base/text.h"
 #include "launch/binding.h"
+#include "launch/birth.h"
 #include "launch/descriptors.h"
 #include "launch/pipes.h"
-
-// glibc's clone under its other name. The sanitizers intercept `clone` and `vfork`, and take both for a fork.
-extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
 
 namespace halyard::launcher {
 namespace {
@@ -23,62 +19,6 @@ namespace {
 // The C library flushes each line only to a terminal, so when a person is watching, each rank gets one. They are
 // scarce.
 constexpr Rank kMostTerminals = 256;
-
-// Everything that the child needs, worked out beforehand, since it borrows the launcher's memory until it execs.
-struct Plan {
-  const char* program;
-  char* const* arguments;
-  char* const* environment;
-  std::array<int, 3> standard;
-  std::array<int, 2> inherited;
-  int first_unwanted;  // no descriptor from here up is the child's business
-  const cpu_set_t* cores;
-  const rlimit* limit;
-  pid_t launcher;
-  int error = 0;  // set by the child if it cannot exec
-};
-
-// Only raw system calls: the C library's and the sanitizers' state is the launcher's. All signals arrive blocked, and
-// stay so until the launcher's handlers are gone.
-__attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(void* argument) {
-  Plan& plan = *static_cast<Plan*>(argument);
-  if (syscall(SYS_close_range, plan.first_unwanted, ~0U, CLOSE_RANGE_UNSHARE) != 0 &&
-      syscall(SYS_unshare, CLONE_FILES) != 0) {
-    plan.error = errno;
-    return 1;
-  }
-  syscall(SYS_setpgid, 0, 0);
-  syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-  if (syscall(SYS_getppid) != plan.launcher) return 1;
-  for (int target = 0; target < 3; ++target) syscall(SYS_dup3, plan.standard[target], target, 0);
-  for (const int descriptor : plan.inherited) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
-  if (plan.cores) syscall(SYS_sched_setaffinity, 0, sizeof(cpu_set_t), plan.cores);
-  syscall(SYS_prlimit64, 0, RLIMIT_NOFILE, plan.limit, nullptr);
-
-  static constexpr uint64_t kZeros[4]{};  // both the default action and the empty set
-  for (int signal = 1; signal < 32; ++signal) syscall(SYS_rt_sigaction, signal, kZeros, nullptr, sizeof(uint64_t));
-  syscall(SYS_rt_sigprocmask, SIG_SETMASK, kZeros, nullptr, sizeof(uint64_t));
-  syscall(SYS_execve, plan.program, plan.arguments, plan.environment);
-  plan.error = errno;
-  return 1;
-}
-
-// A vfork that also shares the table of descriptors, so that its cost does not grow with the ranks already started.
-pid_t start(Plan& plan) {
-  alignas(16) std::array<char, 32 * kKiB> stack;
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
-  const pid_t pid =
-      __clone(become_rank, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_FILES | SIGCHLD, &plan);
-  const int error = pid < 0 ? errno : plan.error;
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  if (error == 0) return pid;
-  if (pid > 0) waitpid(pid, nullptr, 0);
-  errno = error;
-  fail_errno(fmt::format("start {}", plan.program));
-}
 
 Fd keep(const Fd& end) {
   Fd kept = Fd::checked(fcntl(end.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor), "keep a rank's descriptors");
@@ -93,6 +33,24 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
   pointers.push_back(nullptr);
   return pointers;
 }
+
+// What one rank is handed, which the launcher holds only until the rank has execed.
+struct Endowment {
+  SocketPair control{SOCK_SEQPACKET};
+  SocketPair pmi{SOCK_STREAM};
+  Pipe out;
+  Pipe error;
+  std::vector<std::string> variables;
+  std::vector<char*> environment;
+
+  Endowment(Rank rank, bool terminal, std::vector<std::string>& common)
+      : out(terminal ? Pipe::terminal() : Pipe()),
+        variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
+                  fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
+        environment(pointers_to(common)) {
+    for (std::string& variable : variables) environment.insert(environment.end() - 1, variable.data());
+  }
+};
 
 bool is_program(const std::string& path) {
   struct stat facts {};
@@ -134,7 +92,8 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
   if (options.bind) cores_ = share_cores(block_.count);
   for (char** entry = environ; *entry; ++entry) {
     const std::string_view variable = *entry;
-    const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_");
+    const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_") ||
+                                variable.starts_with("HALYARD_RANK=") || variable.starts_with("HALYARD_LAUNCHER_FD=");
     if (!outer_launcher) environment_.emplace_back(variable);
   }
   set_variable("HALYARD_SECRET", settings.secret);
@@ -147,32 +106,31 @@ void Spawner::set_variable(std::string_view name, std::string_view value) {
   environment_.push_back(prefix + std::string(value));
 }
 
-Spawned Spawner::spawn(Rank rank, int input) {
-  const SocketPair control(SOCK_SEQPACKET);
-  const SocketPair pmi(SOCK_STREAM);
-  const Pipe out = terminals_ ? Pipe::terminal() : Pipe();
-  const Pipe error;
-  set_variable("HALYARD_RANK", std::to_string(rank));
-  set_variable("HALYARD_LAUNCHER_FD", std::to_string(control.theirs.get()));
-  set_variable("PMI_RANK", std::to_string(rank));
-  set_variable("PMI_FD", std::to_string(pmi.theirs.get()));
+std::vector<Spawned> Spawner::spawn(Block ranks, int input) {
   const std::vector<char*> arguments = pointers_to(command_);
-  const std::vector<char*> environment = pointers_to(environment_);
-
-  Plan plan{.program = program_.c_str(),
-            .arguments = arguments.data(),
-            .environment = environment.data(),
-            .standard = {input < 0 ? nothing_.get() : input, out.write.get(), error.write.get()},
-            .inherited = {control.theirs.get(), pmi.theirs.get()},
-            .first_unwanted = std::max({kFirstKeptDescriptor - 1, control.theirs.get(), pmi.theirs.get(),
-                                        out.write.get(), error.write.get(), input, nothing_.get()}) +
-                              1,
-            .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
-            .limit = &ranks_limit_,
-            .launcher = getpid()};
-  Spawned spawned{
-      .out = keep(out.read), .error = keep(error.read), .control = keep(control.ours), .pmi = keep(pmi.ours)};
-  spawned.pid = start(plan);
+  std::deque<Endowment> endowments;
+  std::vector<Birth> births;
+  std::vector<Spawned> spawned;
+  for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
+    const Endowment& its = endowments.emplace_back(rank, terminals_, environment_);
+    spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
+    Birth& birth = births.emplace_back(
+        Birth{.program = program_.c_str(),
+              .arguments = arguments.data(),
+              .environment = its.environment.data(),
+              .standard = {rank == 0 ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
+              .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
+              .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
+              .descriptor_limit = &ranks_limit_});
+    birth.first_unwanted =
+        std::max({kFirstKeptDescriptor - 1, std::ranges::max(birth.standard), std::ranges::max(birth.inherited)}) + 1;
+  }
+  give_birth(births);
+  for (size_t i = 0; i < births.size(); ++i) {
+    spawned[i].pid = births[i].pid;
+    if (births[i].error == 0) continue;
+    spawned[i].failure = fmt::format("cannot start {}: {}", program_, std::generic_category().message(births[i].error));
+  }
   return spawned;
 }
 

@@ -1,4 +1,4 @@
-// Starts the ranks' processes. Each leads a process group of its own, and dies if the launcher does.
+// Starts the ranks' processes, each with its streams, its sockets to the launcher and its variables.
 #pragma once
 
 #include <sched.h>
@@ -15,21 +15,25 @@ namespace halyard::launcher {
 
 // The launcher's ends of a new process.
 struct Spawned {
+  Rank rank = kNoRank;
   pid_t pid = 0;
   Fd out;
   Fd error;
   Fd control;
   Fd pmi;
+  std::string failure;  // why there is no process, if there is none
 };
 
 class Spawner {
  public:
+  static constexpr Rank kBatch = 24;  // their eight descriptors each fit below the kept ones
+
   // Finds the program, and raises this process's limit on descriptors. The ranks get the old limit.
   Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command);
 
   void set_variable(std::string_view name, std::string_view value);
-  // `input` becomes the standard input; with -1 there is none.
-  Spawned spawn(Rank rank, int input);
+  // No more than `kBatch` ranks, which start in parallel. `input` is for rank 0.
+  std::vector<Spawned> spawn(Block ranks, int input);
 
  private:
   Block block_;
