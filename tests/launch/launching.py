@@ -76,7 +76,7 @@ class Started:
         return processes_with(self._mark, f"HALYARD_RANK={rank}")
 
     def signal_rank(self, rank, number):
-        (pid,) = self.pids_of(rank)
+        (pid,) = (pid for pid in self.pids_of(rank) if os.path.samefile(f"/proc/{pid}/exe", MEMBER))
         os.kill(pid, number)
 
     def signal_all(self, number):

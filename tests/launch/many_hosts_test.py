@@ -10,6 +10,8 @@ import unittest
 
 from launching import MEMBER, LaunchTest, until
 
+WRAPPER = ["sh", "-c", '"$@"; exit', "wrapper"]  # through which a launcher cannot see that a rank is stopped
+
 
 class Relay:
     """Stands between a launcher and the rendezvous, records what passes, and can break its connections."""
@@ -187,6 +189,27 @@ class Failing(LaunchTest):
         first.signal_all(signal.SIGSTOP)
         self.expect(rest, 1, "rank 0 went silent")
 
+    def test_a_paused_rank_is_ended_though_no_rank_on_its_host_hears_the_verdict(self):
+        launchers = self.hosts(3, 3, *WRAPPER, MEMBER, "stubborn", GRACE="0")
+        launchers[2].wait_for("is stepping")
+        launchers[2].signal_rank(2, signal.SIGSTOP)
+        self.expect(launchers, 1, "rank 2 went silent")
+
+    def test_a_paused_rank_is_ended_though_no_news_reaches_its_launcher(self):
+        first, second = self.running(2, 2, "stubborn", GRACE="0")
+        second.signal_rank(1, signal.SIGSTOP)
+        first.process.kill()
+        self.expect(second, 1, "rank 1 was paused for too long")
+
+    def test_short_pauses_do_not_add_up(self):
+        launchers = self.running(2, 2, "steps", self.stop_file)
+        for _ in range(5):
+            for blow, time_after in (signal.SIGSTOP, 0.6), (signal.SIGCONT, 0.2):
+                launchers[1].signal_rank(1, blow)
+                time.sleep(time_after)
+        self.stop_file.touch()
+        self.expect(launchers, 0)
+
     def test_abort_reaches_every_host(self):
         self.expect(self.hosts(3, 3, MEMBER, "abort", 42, options=["--restarts", 1]), 42, "rank 2 aborted")
 
@@ -242,6 +265,13 @@ class Replacing(LaunchTest):
         old = self.replace(2, signal.SIGSTOP)
         old.signal_all(signal.SIGCONT)
         self.expect(old, 1, "another launcher has taken over as host 2")
+        self.finishes()
+
+    def test_a_paused_rank_that_is_alone_on_its_host_is_replaced(self):
+        self.launchers = self.hosts(3, 3, *WRAPPER, MEMBER, "steps", self.stop_file, options=["--restarts", 1])
+        self.launchers[1].wait_for("is stepping")
+        self.launchers[1].signal_rank(1, signal.SIGSTOP)
+        self.launchers[1].wait_for("is stepping", 2)
         self.finishes()
 
     def test_a_second_launcher_cannot_evict_a_healthy_host(self):

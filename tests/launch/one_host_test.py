@@ -184,6 +184,10 @@ class Ending(LaunchTest):
         job.process.stdout.close()
         self.expect(job, 141)
 
+    def test_output_that_could_not_be_written_is_a_failure(self):
+        full = self.enterContext(open("/dev/full", "w"))
+        self.expect(self.run_job(2, "echo", "lost", streams={"stdout": full}), 1, "No space left")
+
     def test_a_reader_that_is_stuck_does_not_keep_a_failure_from_ending_the_job(self):
         script = f"[ $HALYARD_RANK = 0 ] && exec yes; touch {self.stop_file}; sleep 1; exit 3"
         job = self.run_job(2, "sh", "-c", script, streams={"stdout": subprocess.PIPE}, GRACE="0")
@@ -220,10 +224,10 @@ class Restarting(LaunchTest):
     def test_a_rank_inside_a_wrapper_is_replaced(self):
         job = self.stepping(2, "sh", "-c", 'setsid "$@"; sleep 1000', "wrapper")
         for round, blow in enumerate((signal.SIGKILL, signal.SIGSTOP)):
-            (member,) = (pid for pid in job.pids_of(2) if os.readlink(f"/proc/{pid}/exe") == os.path.realpath(MEMBER))
-            os.kill(member, blow)
+            before = set(job.pids_of(2))
+            job.signal_rank(2, blow)
             job.wait_for("is stepping", 4 * (round + 2))
-            self.assertNotIn(member, job.pids_of(2))
+            self.assertFalse(before & set(job.pids_of(2)))
         job.process.terminate()
         self.expect(job, 143)
 

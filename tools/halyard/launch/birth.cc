@@ -28,8 +28,9 @@ struct Child {
   alignas(16) char stack[16 * kKiB];
 };
 
-// Only raw system calls: the C library's and the sanitizers' state is the launcher's. So is errno, which keeps its meaning
-// only because calls seldom fail. All signals arrive blocked, and stay so until the launcher's handlers are gone.
+// Only raw system calls: the C library's and the sanitizers' state is the launcher's. So is errno, which keeps its
+// meaning only because calls seldom fail. All signals arrive blocked, and stay so until the launcher's handlers are
+// gone.
 __attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(void* argument) {
   const Child& child = *static_cast<Child*>(argument);
   Birth& birth = *child.birth;

@@ -2,6 +2,8 @@
 
 #include <sys/wait.h>
 
+#include <system_error>
+
 #include "path/interfaces.h"
 
 namespace halyard::launcher {
@@ -32,6 +34,9 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
 int Launcher::run() {
   const std::optional<Ending>& ending = outcome_.first();
   while (!processes_.empty() || !(all_started_ || ending)) loop_.turn();
+  while (!ending && !output_.flushed()) loop_.turn(now() + 1ms);
+  if (const int error = output_.error(); error != 0 && error != EPIPE)
+    end({.text = "some output was lost: " + std::generic_category().message(error)}, Tell::kEveryHost);
   // Waiting for the other hosts gives them all one exit status, and keeps a hub here until it is no longer needed.
   if (!ending) rendezvous_.report_done();
   while (!ending && !rendezvous_.finished()) loop_.turn();
@@ -97,8 +102,9 @@ void Launcher::on_report(RankProcess& process, const Report& report) {
       if (job.holds(report.rank)) admissions_.note_joined(report.rank, report.card);
       return review_vacancies();
     case Report::Kind::kVerdict:
-      if (job.holds(report.verdict.process.rank)) on_verdict(process, report.verdict);
-      return;
+      if (!job.holds(report.verdict.process.rank)) return;
+      if (!process.heard && report.verdict.process.rank != process.rank()) process.heard = report.verdict;
+      return on_verdict(report.verdict);
     case Report::Kind::kOut:
       return on_out(process, report.verdict);
     case Report::Kind::kFinalized:
@@ -162,8 +168,17 @@ void Launcher::on_signal(int signal) {
 // Only this thread's children, so that the caller's other threads can have their own.
 void Launcher::reap() {
   int status = 0;
-  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | __WNOTHREAD)) > 0;)
-    if (const auto child = children_.extract(pid)) processes_.at(child.mapped()).exited(status);
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WNOTHREAD)) > 0;) {
+    const auto child = children_.find(pid);
+    if (child == children_.end()) continue;
+    RankProcess& process = processes_.at(child->second);
+    if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+      process.time_stop(WIFSTOPPED(status) ? settings_.failure_timeout : 0s);
+    } else {
+      children_.erase(child);
+      process.exited(status);
+    }
+  }
 }
 
 void Launcher::signal_all(int signal) {

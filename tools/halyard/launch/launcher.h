@@ -44,7 +44,9 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   void signal_all(int signal);
 
   // Failing and ending, in launcher_faults.cc.
-  void on_verdict(RankProcess& reporter, const Verdict& verdict);
+  void on_verdict(const Verdict& verdict);
+  void on_relayed(JobId job, const Verdict& verdict) override;
+  void on_long_stop(RankProcess& process) override;
   void on_out(RankProcess& process, const Verdict& reason);
   void review_vacancies();
   void on_hosts_lost() override;
@@ -76,7 +78,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   bool all_started_ = false;
   unsigned restarts_used_ = 0;
   bool someone_cut_off_ = false;
-  bool interrupted_ = false;
+  Time interrupted_at_ = kNever;
   Outcome outcome_;
   Time kill_time_ = kNever;
   Timer starter_{loop_};

@@ -6,6 +6,7 @@ namespace halyard::launcher {
 namespace {
 
 constexpr Duration kAfterInterrupt = 3s;
+constexpr Duration kSameSignal = 300ms;  // as when one is sent to the launcher and then to its group
 constexpr Duration kAfterAbort = 1s;
 constexpr Duration kBeforeExplaining = 1s;  // most jobs have ended by then, and the last line says why
 
@@ -17,14 +18,12 @@ Ending hearsay(const Verdict& verdict, int exit_status = 1) {
 
 }  // namespace
 
-void Launcher::on_verdict(RankProcess& reporter, const Verdict& verdict) {
+void Launcher::on_verdict(const Verdict& verdict) {
   const Roster* roster = admissions_.roster();
-  if (!roster) return;
+  if (!roster || roster->failed(verdict.process)) return;
   const Rank rank = verdict.process.rank;
-  const bool news = !roster->failed(verdict.process);
   admissions_.note_verdict(verdict.process);
-  if (rank != reporter.rank() && !reporter.heard) reporter.heard = verdict;
-  if (!news) return;
+  rendezvous_.note_verdict(roster->job(), verdict);
 
   // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
   const bool exited = verdict.cause == HALYARD_CAUSE_EXITED;
@@ -33,9 +32,18 @@ void Launcher::on_verdict(RankProcess& reporter, const Verdict& verdict) {
     if (options_.restarts > 0) found->second.kill_soon();
   }
   if (options_.restarts == 0 && !exited) end(hearsay(verdict), Tell::kNobody);
-  rendezvous_.doubt(options_.host_of(rank));
   on_hosts_lost();
   review_vacancies();
+}
+
+void Launcher::on_relayed(JobId job, const Verdict& verdict) {
+  if (const Roster* roster = admissions_.roster(); roster && roster->job() == job) on_verdict(verdict);
+}
+
+// It would find itself out on waking. The verdict may never get here, if this host has no other rank and no hub.
+void Launcher::on_long_stop(RankProcess& process) {
+  if (options_.hosts > 1 && admissions_.joined(process.rank()))
+    on_out(process, {{process.rank(), 0}, HALYARD_CAUSE_PAUSED});
 }
 
 void Launcher::on_out(RankProcess& process, const Verdict& reason) {
@@ -126,7 +134,11 @@ void Launcher::on_abort(Rank rank, int exit_status) {
 
 // Ctrl-C means the whole job. The other signals mean this host, which under --restarts another can replace.
 void Launcher::on_interrupt(int signal) {
-  if (std::exchange(interrupted_, true)) return kill_after(0s);
+  if (interrupted_at_ != kNever) {
+    if (now() - interrupted_at_ > kSameSignal) kill_after(0s);
+    return;
+  }
+  interrupted_at_ = now();
   signal_all(signal);
   signal_all(SIGCONT);
   const bool started = all_started_ || !processes_.empty();
@@ -138,7 +150,10 @@ void Launcher::on_interrupt(int signal) {
 }
 
 void Launcher::on_ending(const Ending& ending) {
-  if (ending.kind == Ending::Kind::kInterrupt && !std::exchange(interrupted_, true)) signal_all(SIGINT);
+  if (ending.kind == Ending::Kind::kInterrupt && interrupted_at_ == kNever) {
+    interrupted_at_ = now();
+    signal_all(SIGINT);
+  }
   end(ending, Tell::kNobody);
 }
 

@@ -14,8 +14,8 @@ namespace {
 constexpr size_t kLongestLine = 4 * kMiB;  // a longer one goes out in pieces
 constexpr size_t kMostQueued = 4 * kMiB;
 
-// False if the reader has left.
-bool write_all(int descriptor, std::string_view text) {
+// Returns zero or an errno.
+int write_all(int descriptor, std::string_view text) {
   while (!text.empty()) {
     const ssize_t written = ::write(descriptor, text.data(), text.size());
     if (written >= 0) {
@@ -24,10 +24,10 @@ bool write_all(int descriptor, std::string_view text) {
       pollfd writable{.fd = descriptor, .events = POLLOUT};
       poll(&writable, 1, -1);
     } else if (errno != EINTR) {
-      return errno != EPIPE;
+      return errno;
     }
   }
-  return true;
+  return 0;
 }
 
 }  // namespace
@@ -48,14 +48,14 @@ void Writer::write(Stream stream, std::string_view text) {
   changed_.notify_one();
 }
 
-bool Writer::full() {
+size_t Writer::backlog() {
   const std::lock_guard lock(mutex_);
-  return queued_bytes_ > kMostQueued;
+  return queued_bytes_;
 }
 
-bool Writer::reader_left() {
+int Writer::error() {
   const std::lock_guard lock(mutex_);
-  return reader_left_;
+  return error_;
 }
 
 void Writer::run() {
@@ -66,10 +66,10 @@ void Writer::run() {
     const auto [stream, text] = std::move(queue_.front());
     queue_.pop_front();
     lock.unlock();
-    const bool taken = write_all(static_cast<int>(stream), text);
+    const int error = write_all(static_cast<int>(stream), text);
     lock.lock();
     queued_bytes_ -= text.size();
-    reader_left_ |= !taken;
+    if (error != 0) error_ = error;
   }
 }
 
@@ -84,7 +84,7 @@ void Output::open(Rank rank, Stream stream, Fd pipe) {
   Source& source = sources_[key];
   source.pipe = std::move(pipe);
   source.interest.emplace(pipes_, source.pipe.get(), [this, key] {
-    if (!writer_.full()) read(key);
+    if (!full()) read(key);
   });
 }
 
@@ -100,10 +100,12 @@ void Output::close(Rank rank) {
 
 void Output::say(std::string_view text) { write({kNoRank, Stream::kError}, fmt::format("halyard: {}\n", text)); }
 
+bool Output::full() { return writer_.backlog() > kMostQueued; }
+
 void Output::pump() {
   pipes_.turn(now());
-  if (writer_.reader_left()) on_reader_left_();
-  if (!writer_.full()) return;
+  if (error() == EPIPE) on_reader_left_();
+  if (!full()) return;
   interest_.await(0);
   pause_.set(2ms, [this] { interest_.await(EPOLLIN); });
 }

@@ -18,8 +18,8 @@ class Writer {
   ~Writer();  // waits until everything is written
 
   void write(Stream stream, std::string_view text);
-  bool full();
-  bool reader_left();
+  size_t backlog();
+  int error();  // the errno of the latest write that failed
 
  private:
   void run();
@@ -29,7 +29,7 @@ class Writer {
   std::deque<std::pair<Stream, std::string>> queue_;
   size_t queued_bytes_ = 0;
   bool closing_ = false;
-  bool reader_left_ = false;
+  int error_ = 0;
   std::jthread thread_;
 };
 
@@ -44,6 +44,9 @@ class Output {
   // A line from the launcher itself.
   void say(std::string_view text);
 
+  bool flushed() { return writer_.backlog() == 0; }
+  int error() { return writer_.error(); }
+
  private:
   struct Source {
     Fd pipe;
@@ -52,6 +55,7 @@ class Output {
   };
   using Key = std::pair<Rank, Stream>;
 
+  bool full();
   void pump();
   size_t read(Key key);
   void finish(Key key);

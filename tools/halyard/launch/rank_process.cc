@@ -13,6 +13,7 @@ namespace halyard::launcher {
 namespace {
 
 constexpr Duration kLastWords = 500ms;
+constexpr Duration kVerdictsHeadStart = 1500ms;
 
 }  // namespace
 
@@ -54,7 +55,14 @@ void RankProcess::member_exited() {
   if (wait_status_) listener_.on_exit(*this, *wait_status_);
 }
 
+// The two steps give a launcher that was itself stopped a turn in which to learn that the child has gone on.
+void RankProcess::time_stop(Duration limit) {
+  if (limit == 0s) return stop_.cancel();
+  stop_.set(limit, [this] { stop_.set(kVerdictsHeadStart, [this] { listener_.on_long_stop(*this); }); });
+}
+
 void RankProcess::exited(int wait_status) {
+  stop_.cancel();
   hear();
   signal(SIGKILL);  // whatever it left behind
   wait_status_ = wait_status;

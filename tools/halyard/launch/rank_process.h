@@ -18,6 +18,7 @@ class RankProcess {
     virtual void on_report(RankProcess& process, const Report& report) = 0;
     // Its last report has been heard, and it can run no more.
     virtual void on_member_exit(RankProcess& process) = 0;
+    virtual void on_long_stop(RankProcess& process) = 0;
     // The child and the member have both exited. The listener may destroy `process`.
     virtual void on_exit(RankProcess& process, int wait_status) = 0;
 
@@ -36,6 +37,8 @@ class RankProcess {
   // Leaves it a moment to see the error that it is getting, and to say so.
   void kill_soon();
   bool killed() const { return killed_; }
+  // The child has stopped, and may stay so for `limit`. With zero there is no limit, or it has gone on.
+  void time_stop(Duration limit);
   // The child has been reaped.
   void exited(int wait_status);
 
@@ -58,6 +61,7 @@ class RankProcess {
   Fd member_;  // a pidfd, if the member is not the child
   std::optional<Interest> member_exit_;
   Timer execution_{loop_};
+  Timer stop_{loop_};
   bool killed_ = false;
   std::optional<int> wait_status_;
 };

@@ -25,7 +25,7 @@ Signals::Signals(Loop& loop, std::function<void(int)> handler)
   pending = 0;
   struct sigaction action {};
   action.sa_handler = note;
-  action.sa_flags = SA_RESTART | SA_NOCLDSTOP;
+  action.sa_flags = SA_RESTART;
   sigset_t caught;
   sigemptyset(&caught);
   for (size_t i = 0; i < kCaught.size(); ++i) {

@@ -179,6 +179,11 @@ void Hub::on(CallerId /*id*/, Absence& absence) {
   broadcast(absence);
 }
 
+void Hub::on(CallerId /*id*/, Relay& relay) {
+  if (relay.host >= options_.hosts) return;
+  if (const std::optional<CallerId> caller = meeting_.seats[relay.host].caller) send(*caller, relay);
+}
+
 void Hub::on(CallerId /*id*/, End& end) {
   if (meeting_.outcome.consider(end.ending)) broadcast(std::move(end));
 }

@@ -97,6 +97,15 @@ struct Absence {
   HALYARD_FIELDS(topic, round, rank)
 };
 
+// To the hub, and on to `host`, which may have no rank left that can hear it: a verdict on one of its ranks.
+struct Relay {
+  HostIndex host = 0;
+  JobId job = 0;
+  Identity process;
+  uint32_t cause = 0;
+  HALYARD_FIELDS(host, job, process, cause)
+};
+
 // Both ways: the job is to end.
 struct End {
   Ending ending;
@@ -116,7 +125,7 @@ struct Done {
 
 #undef HALYARD_FIELDS
 
-using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, End, Lost, Done>;
+using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 

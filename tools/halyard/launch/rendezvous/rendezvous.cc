@@ -73,6 +73,9 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
     complete(*whole);
   } else if (const Absence* absence = std::get_if<Absence>(&message)) {
     if (note(*absence)) listener_.on_absence();
+  } else if (const Relay* relay = std::get_if<Relay>(&message)) {
+    if (options_.block_of(options_.host_index).holds(relay->process.rank) && relay->cause < HALYARD_CAUSE_LEFT)
+      listener_.on_relayed(relay->job, {relay->process, static_cast<halyard_cause>(relay->cause)});
   } else if (const End* end = std::get_if<End>(&message)) {
     listener_.on_ending(end->ending);
   }
@@ -157,9 +160,17 @@ std::vector<HostIndex> Rendezvous::hosts_lost() const {
   return lost;
 }
 
-void Rendezvous::doubt(HostIndex host) {
-  for (Dialler& dialler : diallers_)
+// Every host hears a verdict, so only a few pass it on: a hub's own, and those that follow the rank's by a power of
+// two.
+void Rendezvous::note_verdict(JobId job, const Verdict& verdict) {
+  const HostIndex host = options_.host_of(verdict.process.rank);
+  const HostIndex distance = (options_.host_index + options_.hosts - host) % options_.hosts;
+  const bool needs_telling = distance != 0 && verdict.cause != HALYARD_CAUSE_EXITED;
+  for (Dialler& dialler : diallers_) {
+    if (needs_telling && (dialler.server() || std::has_single_bit(distance)))
+      dialler.send(Relay{host, job, verdict.process, verdict.cause});
     if (const std::optional<Roll>& roll = dialler.roll(); roll && roll->hub_host == host) dialler.doubt();
+  }
 }
 
 void Rendezvous::announce(const Ending& ending) { send(End{ending}); }

@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/error.h"
 #include "base/settings.h"
 #include "launch/rendezvous/dialler.h"
 
@@ -19,6 +20,7 @@ class Rendezvous final : Dialler::Owner {
     virtual void on_gathered(Topic topic, ByteView bytes) = 0;
     // `absent` may have a new answer.
     virtual void on_absence() = 0;
+    virtual void on_relayed(JobId job, const Verdict& verdict) = 0;
     virtual void on_ending(const Ending& ending) = 0;
     // `hosts_lost` may have a new answer.
     virtual void on_hosts_lost() = 0;
@@ -41,8 +43,8 @@ class Rendezvous final : Dialler::Owner {
 
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;
-  // A rank of `host` has failed, so a hub there may have too.
-  void doubt(HostIndex host);
+  // A rank here has heard this. The rank's own launcher may need telling, and a hub there may have failed too.
+  void note_verdict(JobId job, const Verdict& verdict);
 
   void announce(const Ending& ending);
   // This launcher is ending, and must not turn up at the next job to use the address.
