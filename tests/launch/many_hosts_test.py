@@ -4,11 +4,12 @@ import select
 import signal
 import socket
 import struct
+import subprocess
 import threading
 import time
 import unittest
 
-from launching import MEMBER, LaunchTest, until
+from launching import HALYARD, MEMBER, LaunchTest, until
 
 WRAPPER = ["sh", "-c", '"$@"; exit', "wrapper"]  # through which a launcher cannot see that a rank is stopped
 
@@ -68,6 +69,23 @@ class Meeting(LaunchTest):
             time.sleep(0.8)
         self.expect(launchers, 0)
 
+    def test_ranks_listen_where_the_other_hosts_can_reach_them(self):
+        if subprocess.run(["unshare", "-rn", "true"], capture_output=True).returncode != 0:
+            self.skipTest("cannot make a network namespace")
+        # "127.1" stands for a machine's own name, which resolves to loopback on that machine alone.
+        run = f"{HALYARD} run -n 2 --hosts 2"
+        show = "printenv HALYARD_INTERFACES"
+        job = self.start(["unshare", "-rn", "sh", "-c", f"""
+            ip link set lo up; ip address add 10.1.1.1/32 dev lo
+            {run} --host-index 0 --rendezvous 127.1:7000 -- {show} &
+            HALYARD_INTERFACES=lo {run} --host-index 1 --rendezvous 10.1.1.1:7000 -- {show}
+            wait"""], SECRET=self.secret)
+        self.expect(job, 0)
+        self.assertCountEqual(job.out.split(), ["10.1.1.1", "lo"], job)
+
+    def test_more_hosts_than_the_soft_limit_on_descriptors(self):
+        self.expect(self.hosts(40, 50, "true", before=["prlimit", "--nofile=24:"]), 0)
+
     def test_one_entry_of_a_list_is_enough(self):
         taken = self.enterContext(socket.create_server(("127.0.0.1", 0)))  # and never answers
         entries = f"127.0.0.1:{taken.getsockname()[1]},127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}"
@@ -95,9 +113,21 @@ class Meeting(LaunchTest):
         first = self.host(0, 2, 2, MEMBER)
         self.listening()
         self.expect(self.host(1, 2, 3, MEMBER), 1, "host 0 was started with -n 2 --hosts 2, and this one with -n 3")
+        self.expect(self.host(1, 2, 2, MEMBER, "hello"), 1, "host 0 and host 1 were started with different commands")
         self.expect(self.host(0, 2, 2, MEMBER), 1, "also started with --host-index 0")
         self.expect(self.host(1, 2, 2, MEMBER, SECRET="another"), 1, "does not have this host's HALYARD_SECRET")
         self.expect([self.host(1, 2, 2, MEMBER), first], 0)
+
+    def test_hosts_may_run_different_commands_if_all_say_so(self):
+        self.expect([self.host(index, 2, 2, "echo", index, options=["--mixed"]) for index in range(2)], 0)
+
+    def test_benchmarks_with_different_options_do_not_meet(self):
+        def bench(index, steps):
+            return self.start([HALYARD, "bench", "halo", "-n", 2, "--hosts", 2, "--host-index", index, "--steps", steps,
+                               "--rendezvous", f"127.0.0.1:{self.port}"], SECRET=self.secret)
+        bench(0, 10)
+        self.listening()
+        self.expect(bench(1, 11), 1, "different commands")
 
     def test_a_connection_that_breaks_at_each_answer_is_made_again(self):
         relay = Relay(self)
@@ -220,8 +250,9 @@ class Failing(LaunchTest):
 
 
 class Replacing(LaunchTest):
-    def member(self, index, **settings):
-        return self.host(index, 4, 8, MEMBER, "steps", self.stop_file, options=["--restarts", 6], GRACE="0", **settings)
+    def member(self, index, restarts=6, **settings):
+        options = ["--restarts", restarts]
+        return self.host(index, 4, 8, MEMBER, "steps", self.stop_file, options=options, GRACE="0", **settings)
 
     def running(self, **settings):
         self.launchers = [self.member(index, **settings) for index in range(4)]
@@ -236,7 +267,7 @@ class Replacing(LaunchTest):
     def replace(self, index, blow):
         old = self.launchers[index]
         old.signal_all(blow)
-        self.launchers[index] = self.member(index)
+        self.launchers[index] = self.member(index, restarts=index % 2)  # a replacement needs none of its own
         self.rounds[index] = 0
         self.steps_again()
         self.assertNotIn("incarnation 0", self.launchers[index].out)

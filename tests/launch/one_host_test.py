@@ -8,6 +8,7 @@ import subprocess
 import termios
 import time
 import unittest
+from pathlib import Path
 
 from launching import HALYARD, MEMBER, PATIENCE, LaunchTest, until
 
@@ -76,9 +77,11 @@ class Running(LaunchTest):
     def test_a_job_on_one_host_listens_only_on_loopback(self):
         job = self.run_job(2, MEMBER, "steps", self.stop_file, INTERFACES="0.0.0.0/0")
         job.wait_for("is stepping", 2)
-        sockets = subprocess.check_output(["ss", "-Htulnp"], text=True).splitlines()
-        ours = [line for line in sockets for pid in [job.process.pid, *job.descendants()] if f"pid={pid}," in line]
-        self.assertEqual([line.split()[4].split(":")[0] for line in ours], ["127.0.0.1"] * 4)
+        held = {os.path.basename(os.path.realpath(entry)) for pid in [job.process.pid, *job.descendants()]
+                for entry in Path(f"/proc/{pid}/fd").iterdir()}
+        rows = [row.split() for kind in ("tcp", "udp") for row in Path("/proc/net", kind).read_text().splitlines()]
+        addresses = {row[1].split(":")[0] for row in rows if f"socket:[{row[9]}]" in held}
+        self.assertEqual(addresses, {"0100007F"})
 
     def test_mistakes_are_caught_before_anything_starts(self):
         touch = ["touch", self.stop_file]

@@ -17,4 +17,7 @@ void add_info_command(CLI::App& app);
 // Adds -n, --hosts and the rest, for a subcommand that launches a job. -n is required unless `options` has a default.
 void add_job_options(CLI::App& command, JobOptions& options);
 
+// For JobOptions::work: the subcommand and the options that it was given, but for those that may differ between hosts.
+std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own);
+
 }  // namespace halyard

@@ -73,6 +73,7 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
   command->option_defaults()->always_capture_default()->group("The benchmark");
   command->callback([=] {
     prepare(*options, *common);
+    common->job.work = describe_work(*command, {"--json"});
     invocation.exit_status = common->launched_unix == 0 ? launch_ranks(*common, invocation.command_line)
                                                         : be_rank(*common, [&] { return run(*options); });
   });

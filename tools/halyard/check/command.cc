@@ -169,7 +169,10 @@ void add_check_command(CLI::App& app, int& exit_status) {
   add_load_options(command, *arguments);
   command.add_option("--worker", arguments->worker)->group("");
   command.footer("Example:\n  halyard check -n 8 --seconds 60 --seed 7\ndocs/testing.md says more.");
-  command.callback([arguments, &exit_status] { exit_status = run_check(*arguments); });
+  command.callback([arguments, &command, &exit_status] {
+    arguments->job.work = describe_work(command, {"--json", "--records", "--seconds", "--skew"});
+    exit_status = run_check(*arguments);
+  });
 }
 
 }  // namespace halyard

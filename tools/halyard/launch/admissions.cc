@@ -20,6 +20,7 @@ Admissions::Admissions(const JobOptions& options, std::string_view secret)
     : options_(options), block_(options.block_of(options.host_index)), secret_(secret), places_(block_.count) {}
 
 void Admissions::take_over(JobId job, std::vector<Card> cards) {
+  took_over_ = true;
   Roster& roster = roster_.emplace(job, std::move(cards));
   for (Rank rank = block_.first; rank < block_.end(); ++rank) {
     place(rank).in_job = true;
@@ -31,7 +32,7 @@ std::optional<Bytes> Admissions::request(Rank rank, Card card, const Fd& control
   card.host = options_.host_index;
   card.incarnation = 0;
   const bool predecessor_exited = !std::exchange(place(rank).card, card);
-  const Waiter waiter{&control, in_job(rank) && predecessor_exited && options_.restarts > 0};
+  const Waiter waiter{&control, in_job(rank) && predecessor_exited && replaces_ranks()};
   if (waiter.replacement && roster_ && !gathering_) {
     answer(*roster_, rank, waiter);
     return std::nullopt;
@@ -65,7 +66,7 @@ void Admissions::answer(Roster& roster, Rank rank, const Waiter& waiter) {
   const Card& predecessor = roster.cards()[rank];
   const Ticket ticket{.rank = rank,
                       .job = roster.job(),
-                      .replaces_ranks = options_.restarts > 0,
+                      .replaces_ranks = replaces_ranks(),
                       .replacement = waiter.replacement,
                       .saw_exit = place(rank).exited.contains(predecessor.token),
                       .seen_exit = predecessor.incarnation};

@@ -32,6 +32,8 @@ class Admissions {
   // The process that last gave a card for `rank` has exited. Unless it had finalized, the job is told.
   void note_exit(Rank rank);
 
+  // A launcher that has taken over belongs to a job that does, even if it has no restarts of its own.
+  bool replaces_ranks() const { return options_.restarts > 0 || took_over_; }
   // The job counts on `rank`, so a new process for it is a replacement.
   bool in_job(Rank rank) const { return place(rank).in_job; }
   // The job counts on the process that is running as `rank`, and knows it.
@@ -63,6 +65,7 @@ class Admissions {
   std::vector<Place> places_;
   std::map<Rank, Waiter> waiting_;
   std::set<Rank> founders_;  // those of them whose cards are for the next job
+  bool took_over_ = false;
   bool gathering_ = false;
   bool over_ = false;
   std::optional<Roster> roster_;

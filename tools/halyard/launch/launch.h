@@ -28,6 +28,8 @@ struct JobOptions {
   std::string rendezvous;  // ADDR:PORT, or several with commas between
   unsigned restarts = 0;
   bool bind = false;
+  // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
+  std::string work;
 
   // Where the ranks do not divide evenly, the first hosts take one more each.
   Block block_of(HostIndex host) const;

@@ -143,7 +143,8 @@ void Launcher::review_waits() {
 
 std::optional<Offer> Launcher::offer_for(HostIndex host) {
   const Roster* roster = admissions_.roster();
-  if (options_.restarts == 0 || outcome_.first() || admissions_.over() || !has_vacancy(host)) return std::nullopt;
+  if (!admissions_.replaces_ranks() || outcome_.first() || admissions_.over() || !has_vacancy(host))
+    return std::nullopt;
   return Offer{.job = roster->job(), .cards = {roster->cards().begin(), roster->cards().end()}};
 }
 

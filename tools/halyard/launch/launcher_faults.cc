@@ -29,9 +29,9 @@ void Launcher::on_verdict(const Verdict& verdict) {
   const bool exited = verdict.cause == HALYARD_CAUSE_EXITED;
   if (const auto found = processes_.find(rank); found != processes_.end() && admissions_.joined(rank)) {
     if (!exited) found->second.fault = describe(verdict.cause);
-    if (options_.restarts > 0) found->second.kill_soon();
+    if (admissions_.replaces_ranks()) found->second.kill_soon();
   }
-  if (options_.restarts == 0 && !exited) end(hearsay(verdict), Tell::kNobody);
+  if (!admissions_.replaces_ranks() && !exited) end(hearsay(verdict), Tell::kNobody);
   on_hosts_lost();
   review_vacancies();
 }
@@ -52,7 +52,7 @@ void Launcher::on_out(RankProcess& process, const Verdict& reason) {
   someone_cut_off_ |= process.cut_off;
   if (process.fault.empty())
     process.fault = reason.process.rank == process.rank() ? describe(reason.cause) : "lost touch with the job";
-  if (options_.restarts > 0) return process.kill_soon();
+  if (admissions_.replaces_ranks()) return process.kill_soon();
   on_hosts_lost();
   end({.rank = process.rank(), .text = fmt::format("rank {} {}", process.rank(), process.fault)}, Tell::kNobody);
 }
@@ -60,7 +60,8 @@ void Launcher::on_out(RankProcess& process, const Verdict& reason) {
 // Every launcher keeps this deadline for itself, so it holds whichever hosts are lost or cut off.
 void Launcher::review_vacancies() {
   const Roster* roster = admissions_.roster();
-  const auto oldest = roster && options_.restarts > 0 && !admissions_.over() ? roster->oldest_vacancy() : std::nullopt;
+  const auto oldest =
+      roster && admissions_.replaces_ranks() && !admissions_.over() ? roster->oldest_vacancy() : std::nullopt;
   if (!oldest) return vacancy_timer_.cancel();
   vacancy_timer_.set(oldest->since + settings_.startup_timeout - now(), [this, rank = oldest->rank] {
     end({.rank = rank,
@@ -73,7 +74,7 @@ void Launcher::review_vacancies() {
 // Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
 void Launcher::on_hosts_lost() {
   const bool watched = admissions_.roster() != nullptr;
-  if (outcome_.first() || (watched && options_.restarts > 0)) return;
+  if (outcome_.first() || (watched && admissions_.replaces_ranks())) return;
   std::vector<HostIndex> lost = rendezvous_.hosts_lost();
   std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_vacancy(host); });
   if (lost.empty()) return;
@@ -91,7 +92,7 @@ bool Launcher::has_vacancy(HostIndex host) const {
 
 void Launcher::on_member_exit(RankProcess& process) {
   admissions_.note_exit(process.rank());
-  if (options_.restarts > 0 && admissions_.in_job(process.rank())) process.kill_soon();  // its wrapper
+  if (admissions_.replaces_ranks() && admissions_.in_job(process.rank())) process.kill_soon();  // its wrapper
   review_vacancies();
 }
 
@@ -105,7 +106,8 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
 
   std::string account = process.fault;
   if (account.empty() && wait_status != 0) account = describe_exit(wait_status);
-  if (account.empty() && (pmi == PmiServer::Use::kUnfinished || (options_.restarts > 0 && admissions_.in_job(rank))))
+  if (account.empty() &&
+      (pmi == PmiServer::Use::kUnfinished || (admissions_.replaces_ranks() && admissions_.in_job(rank))))
     account = "exited without finalizing";
   if (account.empty()) return rendezvous_.excuse(rank);
 
@@ -115,10 +117,10 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
     output_.say(fmt::format("rank {} {}; replacing it ({} of {})", rank, account, ++restarts_used_, options_.restarts));
     return start({rank, 1});
   }
-  if (replaceable && options_.restarts > 0) account += ", and no restarts are left";
+  if (replaceable && admissions_.replaces_ranks()) account += ", and no restarts are left";
   const int exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status);
   const Tell tell = process.cut_off ? Tell::kNobody : Tell::kEveryHost;
-  if (process.heard && options_.restarts == 0) end(hearsay(*process.heard, exit_status), tell);
+  if (process.heard && !admissions_.replaces_ranks()) end(hearsay(*process.heard, exit_status), tell);
   end({.rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, account)}, tell);
 }
 
@@ -146,7 +148,7 @@ void Launcher::on_interrupt(int signal) {
   end({.kind = signal == SIGINT ? Ending::Kind::kInterrupt : Ending::Kind::kFailure,
        .exit_status = 128 + signal,
        .text = fmt::format("{} was ended by {}", who, signal_name(signal))},
-      started && (signal == SIGINT || options_.restarts == 0) ? Tell::kEveryHost : Tell::kNobody);
+      started && (signal == SIGINT || !admissions_.replaces_ranks()) ? Tell::kEveryHost : Tell::kNobody);
 }
 
 void Launcher::on_ending(const Ending& ending) {

@@ -11,6 +11,19 @@ constexpr int kTicksToRedial = 1500ms / Hub::kTick;
 constexpr int kTicksToFindNewHub = 20s / Hub::kTick;
 constexpr size_t kMostNamed = 8;
 
+// Empty if the caller was started for the same job.
+std::string misfit(const JobOptions& options, const Join& join) {
+  if (join.ranks != options.ranks || join.hosts != options.hosts || join.host >= options.hosts)
+    return fmt::format("host {} was started with -n {} --hosts {}, and this one with -n {} --hosts {}",
+                       options.host_index, options.ranks, options.hosts, join.ranks, join.hosts);
+  if (join.work != digest_of_work(options.work))
+    return fmt::format(
+        "host {} and host {} were started with different commands; if that is meant, give halyard run --mixed on every "
+        "host",
+        options.host_index, join.host);
+  return {};
+}
+
 }  // namespace
 
 Hub::Hub(JobOptions options, Token token) : options_(std::move(options)), token_(token) { reset(0); }
@@ -45,10 +58,8 @@ void Hub::hang_up(CallerId id) {
 void Hub::admit(CallerId id, const Caller& caller) {
   const Join& join = caller.join;
   unseat(id);
-  if (join.ranks != options_.ranks || join.hosts != options_.hosts || join.host >= options_.hosts)
-    return refuse(id, meeting_.id == 0 && join.meeting == 0,
-                  fmt::format("host {} was started with -n {} --hosts {}, and this one with -n {} --hosts {}",
-                              options_.host_index, options_.ranks, options_.hosts, join.ranks, join.hosts));
+  if (std::string reason = misfit(options_, join); !reason.empty())
+    return refuse(id, meeting_.id == 0 && join.meeting == 0, std::move(reason));
   if (join.meeting != 0 && meeting_.id == 0) reset(join.meeting);  // whoever had a seat is now a candidate
   if (join.meeting != 0 && join.meeting != meeting_.id) return refuse(id, false, "another job is meeting there");
 

@@ -1,5 +1,7 @@
 #include "launch/rendezvous/message.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -50,6 +52,8 @@ Message blank(size_t kind) {
 }
 
 }  // namespace
+
+uint64_t digest_of_work(std::string_view work) { return work.empty() ? 0 : XXH3_64bits(work.data(), work.size()); }
 
 Bytes encode(Message message) {
   Bytes out(sizeof(Length));

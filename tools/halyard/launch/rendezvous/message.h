@@ -33,7 +33,8 @@ struct Join {
   Token token = 0;
   MeetingId meeting = 0;
   uint32_t age_ms = 0;  // of two launchers for one host of a running job, the younger is the replacement
-  HALYARD_FIELDS(ranks, hosts, host, token, meeting, age_ms)
+  uint64_t work = 0;
+  HALYARD_FIELDS(ranks, hosts, host, token, meeting, age_ms, work)
 };
 
 // To the hub, which answers with the Roll.
@@ -128,6 +129,9 @@ struct Done {
 using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
+
+// A command line may hold things that should stay off the wire.
+uint64_t digest_of_work(std::string_view work);
 
 Bytes encode(Message message);
 

@@ -47,7 +47,13 @@ void Rendezvous::abandon(std::string reason) {
 
 Join Rendezvous::join() const {
   const auto age = std::min<int64_t>((now() - born_) / 1ms, UINT32_MAX);
-  return {options_.ranks, options_.hosts, options_.host_index, token_, meeting_, static_cast<uint32_t>(age)};
+  return {options_.ranks,
+          options_.hosts,
+          options_.host_index,
+          token_,
+          meeting_,
+          static_cast<uint32_t>(age),
+          digest_of_work(options_.work)};
 }
 
 void Rendezvous::on_connected(Dialler& dialler) {
