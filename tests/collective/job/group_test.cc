@@ -181,5 +181,24 @@ TEST(Recover, CompletesTheWritesOfEveryContext) {
   EXPECT_OK(halyard_free(count));
 }
 
+// The put is long, and between two leaves of the tree, so that the recovery's own messages do not queue behind it.
+TEST(Recover, WaitsForAPutThatTakesLongerThanItWould) {
+  constexpr size_t kBytes = 48 << 20;
+  const int last = job_size() - 1;
+  const int sender = std::max(last - 1, 0);
+  auto* target = allocate<uint8_t>(kBytes);
+  auto* landed = allocate<uint64_t>();
+  const halyard_group group = everyone();
+  const std::vector<uint8_t> source(my_rank() == sender ? kBytes : 0, 1);
+  if (my_rank() == sender) {
+    ASSERT_OK(halyard_put_signal_nbi(nullptr, target, source.data(), kBytes, landed, 1, HALYARD_SIGNAL_SET, last));
+  }
+  ASSERT_OK(halyard_recover(group));
+  EXPECT_EQ(std::atomic_ref(*landed).load(), my_rank() == last);
+  destroy(group);
+  EXPECT_OK(halyard_free(landed));
+  EXPECT_OK(halyard_free(target));
+}
+
 }  // namespace
 }  // namespace halyard::test
