@@ -94,10 +94,11 @@ const Members& Groups::intern(Members&& members) {
 // A replacement can be in a new group once it has recovered one that holds all the new members. Every one of them then
 // knows that it has, so they agree on whether the call is collective. The world vouches for those who never failed.
 std::optional<Roster> Groups::roster_for(const Members& members) {
-  std::vector<Health*> vouchers = healths();
-  std::partition(vouchers.begin(), vouchers.end(), [&](const Health* health) { return health == &world_->health(); });
+  // The usual case must not go through every group that there has been.
+  if (const std::optional<Roster> roster = world_->health().roster(); roster && !roster->failure(agent_, members))
+    return roster->restricted_to(members);
   std::optional<Verdict> latest;
-  for (const Health* health : vouchers) {
+  for (const Health* health : healths()) {
     const std::optional<Roster> roster = health->roster();
     if (!roster || !health->members().covers(members)) continue;
     const std::optional<Verdict> failure = roster->failure(agent_, members);
