@@ -31,8 +31,13 @@ class Lock {
   }
 
   bool try_acquire() {
-    clear_node();
-    for (uint32_t expected = 0, last = 0;; expected = last) {
+    uint32_t last = 0;
+    // The node is either left over from before a recovery, or in use: programs do test a lock that they hold.
+    if (node() != 0) {
+      if (!update(HALYARD_ATOMIC_READ, tail_, 0, 0, &last, home_) || !is_free(last)) return false;
+      clear_node();
+    }
+    for (uint32_t expected = last;; expected = last) {
       if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, ticket_, expected, &last, home_) || !is_free(last)) return false;
       if (last == expected) return true;
     }

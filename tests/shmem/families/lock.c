@@ -41,6 +41,7 @@ TEST(waiters_are_served_in_the_order_they_came) {
   const int behind = me == 0 ? npes - 2 : me - 2;
   while (behind >= 0 && (shmem_atomic_fetch((uint32_t*)&lock + 1, behind) & 0xfffff) == 0) sleep_ms(1);
   if (me != 0) shmem_set_lock(&lock);
+  CHECK(shmem_test_lock(&lock) == 1); /* which must not lose the queue */
   CHECK(shmem_atomic_fetch_inc(&served, 0) == me);
   shmem_clear_lock(&lock);
 }
