@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <thread>
 
 #include "shmem/pe.h"
 
@@ -47,7 +48,7 @@ void become_the_exiting_thread() {
   is_the_exiting_thread = true;
 }
 
-// A PE that is inside a call sees this one's exit as a failure, finds the notice, and exits in good order too.
+// A PE that is inside a call sees that call fail, finds the notice, and exits in good order too.
 void notify_everyone(int status) {
   const Pe& pe = this_pe();
   if (pe.initializations == 0) return;
@@ -55,6 +56,9 @@ void notify_everyone(int status) {
     set_word(&pe.anchor->global_exit, kGlobalExitCalled | static_cast<uint32_t>(status), rank);
   }
   halyard_quiet(HALYARD_DEFAULT_CONTEXT);
+  // This fails their calls now. Our exit would too, but only after exit handlers that may outlast the launcher's
+  // patience.
+  std::thread([] { halyard_recover(HALYARD_WORLD); }).detach();
 }
 
 }  // namespace

@@ -71,6 +71,7 @@ static void forks(void) {
 static void say_goodbye(void) {
   shmem_finalize();
   printf("PE %d ran its exit handler\n", shmem_my_pe());
+  if (shmem_my_pe() == 1) sleep_ms(600000); /* the others must not depend on the caller's being quick to go */
 }
 
 static void global_exit(int status) {
