@@ -42,8 +42,9 @@ early. So PEs that exit with 0 look for each other for a second, on words of the
 
 **`shmem_global_exit`** was at first only `halyard_abort` and `exit`. The others then printed "peer failed" and lost their
 buffered files, though the standard asks for a normal exit everywhere. Now the caller leaves a notice with each PE before it
-exits, and a PE that sees a failure looks for the notice first. This is the one call that contacts every PE without being
-asked to move data to them.
+exits, and a PE that sees a failure looks for the notice first. That still failed under ThreadSanitizer, which sleeps for a
+second at exit: the launcher's patience ran out before anyone saw the caller go. So the caller also enters `halyard_recover`,
+on a thread that nobody waits for, which fails every wait in the job at once.
 
 ## Waiting for a plain store
 
@@ -58,3 +59,29 @@ step of the main job. So a wait looks every 50 ms, until its PE calls `shmem_ptr
 - We thought shmem4py would look at `SHMEM_MINOR_VERSION`. It recognizes five vendors by their private macros, and for any other
   defines the 1.5 calls itself. We could have posed as one of the five. Instead `shmem.h` sets shmem4py's own feature macros
   when it is compiled into a Python extension.
+
+## All-to-all
+
+A put to each PE is the least data, but 4,096 PEs would open 8 million pairs of paths to swap a few bytes. Bruck's algorithm
+needs 12 peers. Ours uses `dest` as its scratch space, so it needs no symmetric memory of its own, and pays two syncs a round.
+Milliseconds for one call with blocks of 1 KiB, from single runs on a 32-core machine whose load average was about 140, so good
+only for their order of size:
+
+| PEs | Direct, first call | Direct, later | Relayed, first call | Relayed, later |
+|---|---|---|---|---|
+| 40, shared memory | 660 | 27 | 367 | 192 |
+| 128, shared memory | 3,005 | 37 | 591 | 495 |
+| 40, TCP | 188 | 63 | 235 | 126 |
+| 128, TCP | 2,386 | 649 | 632 | 551 |
+
+We had guessed that relaying would win from 32 PEs. It wins only on the first call, and in the paths that it does not open. It is
+used above 64 PEs, for blocks of up to 1 KiB; both limits want measuring on a quiet cluster.
+
+In that measurement the direct form on 128 PEs over TCP ended in a false eviction, in six runs of six: with everyone dialling
+everyone, some first contact took longer than a put is allowed. It now calls `halyard_connect` first, and passed three of three.
+A program that writes its own all-to-all out of puts has no such help, and may need a longer first-contact timeout.
+
+## Teams that come and go
+
+Making and destroying 10,000 teams took 22 s, and each took longer than the last: every new group looked through all the groups
+that there had ever been. It now asks the world first, and 10,000 take 1.2 s. A few hundred bytes are still kept for each.

@@ -3,12 +3,11 @@
 #include <cstring>
 #include <numeric>
 
+#include "shmem/alltoall.h"
 #include "shmem/pe.h"
 
 namespace halyard::shmem {
 namespace {
-
-bool sync(Team& team) { return ok(halyard_sync(team.group())); }
 
 bool broadcast(Team& team, void* dest, const void* source, size_t bytes, int root) {
   if (bytes == 0) return true;
@@ -41,33 +40,6 @@ bool collect(Team& team, void* dest, const void* source, size_t bytes) {
   return ok(halyard_allreduce_with(team.group(), all, all, total, 1, merge_bytes, nullptr));
 }
 
-// `block` describes what one PE sends to another.
-bool alltoall(Team& team, void* dest, const void* source, const halyard_strides& block) {
-  if (block.block_bytes == 0 || block.count[0] == 0) return true;
-  // The standard makes the caller see to it that every `dest` is ready, but programs that loop often do not.
-  if (!sync(team)) return false;
-  char* mine = static_cast<char*>(dest) + team.me() * block.count[0] * block.remote_stride[0];
-  for (int step = 1; step <= team.size(); ++step) {
-    const int pe = (team.me() + step) % team.size();  // so that no PE is everyone's first target
-    const char* theirs = static_cast<const char*>(source) + pe * block.count[0] * block.local_stride[0];
-    if (!ok(halyard_put_strided(team.context(), mine, theirs, &block, nullptr, 0, HALYARD_SIGNAL_SET,
-                                team.rank_of(pe)))) {
-      return false;
-    }
-  }
-  return ok(halyard_quiet(team.context())) && sync(team);
-}
-
-int alltoall_elements(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dst, ptrdiff_t sst, size_t count,
-                      size_t element) {
-  if (dst < 1 || sst < 1) fatal("the strides of an alltoalls must be at least 1, not %td and %td", dst, sst);
-  const size_t bytes = count * element;
-  const halyard_strides block = dst == 1 && sst == 1
-                                    ? halyard_strides{bytes, {1, 1}, {bytes, 0}, {bytes, 0}}
-                                    : halyard_strides{element, {count, 1}, {sst * element, 0}, {dst * element, 0}};
-  return collectively(handle, [&](Team& team) { return alltoall(team, dest, source, block); });
-}
-
 template <typename T>
 int generic_broadcast_to_others(shmem_team_t handle, void* dest, const void* source, size_t count, int root) {
   return collectively(handle, [&](Team& team) { return broadcast(team, dest, source, count * sizeof(T), root); });
@@ -92,15 +64,17 @@ constexpr auto& generic_fcollect = gather<T, fcollect>;
 
 template <typename T>
 int generic_alltoalls(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dst, ptrdiff_t sst, size_t count) {
-  return alltoall_elements(handle, dest, source, dst, sst, count, sizeof(T));
+  return alltoall(handle, dest, source, dst, sst, count, sizeof(T));
 }
 
 template <typename T>
 int generic_alltoall(shmem_team_t handle, void* dest, const void* source, size_t count) {
-  return alltoall_elements(handle, dest, source, 1, 1, count, sizeof(T));
+  return alltoall(handle, dest, source, 1, 1, count, sizeof(T));
 }
 
-int sync_team(shmem_team_t handle) { return collectively(handle, sync); }
+int sync_team(shmem_team_t handle) {
+  return collectively(handle, [](Team& team) { return team.sync(); });
+}
 
 }  // namespace
 }  // namespace halyard::shmem

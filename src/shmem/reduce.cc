@@ -68,9 +68,8 @@ bool scan_by_gathering(Team& team, const Operation& op, bool inclusive) {
 bool read_back(Team& team, const Operation& op, int distance, std::vector<std::byte>& into) {
   const int rank = team.rank_of(team.me() - distance);
   if (rank < 0) std::memset(into.data(), 0, into.size());
-  return ok(halyard_sync(team.group())) &&
-         (rank < 0 || ok(halyard_get(team.context(), into.data(), op.dest, into.size(), rank))) &&
-         ok(halyard_sync(team.group()));
+  return team.sync() && (rank < 0 || ok(halyard_get(team.context(), into.data(), op.dest, into.size(), rank))) &&
+         team.sync();
 }
 
 // Each round doubles the number of PEs whose values a PE's `dest` sums.

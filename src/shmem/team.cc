@@ -68,6 +68,11 @@ void Team::close() {
   group_.reset();
 }
 
+bool Team::connect() {
+  if (!connected_) connected_ = ok(halyard_connect(ranks_.data(), ranks_.size()));
+  return connected_;
+}
+
 halyard_context Team::context() {
   if (!context_) ok(halyard_context_create(&context_));
   return context_;
@@ -81,6 +86,7 @@ void Team::renew(uint64_t tag) {
   close();
   tag_ = tag;
   children_ = 0;
+  connected_ = false;
 }
 
 void Teams::create_world(int rank, int size) {

@@ -31,7 +31,10 @@ class Team {
   // The group is made when it is first needed, so a team that has no collectives needs none. Collective.
   halyard_status open();
   halyard_group group() const { return *group_; }
+  bool sync() const { return ok(halyard_sync(group())); }
   void use_world_group() { group_ = HALYARD_WORLD; }
+  // Opens the paths to every PE of the team, once, under the start-up deadline.
+  bool connect();
   // For the collectives' own puts, whose quiet must not wait for the program's.
   halyard_context context();
 
@@ -48,6 +51,7 @@ class Team {
   int me_;
   uint64_t tag_;
   uint64_t children_ = 0;
+  bool connected_ = false;
   std::optional<halyard_group> group_;
   halyard_context context_ = nullptr;
 };
