@@ -43,3 +43,8 @@ values, and so negative zeros, are flushed to zero.
 
 In a uniform medium at 2,000 m/s, with 10 m cells and 1 ms steps, the peak arrives within one sample of r/v at 50 to 300 m. Its height is
 within 2.4% of 1/(4πr), and what the sponge sends back is under 1% of it.
+
+## Can the test fail?
+
+We set the label before the data, on purpose. With 8 kills in a run that checkpoints at every step, the test gave a wrong checksum in only one
+try of three: the victim must die inside its copy, after every other rank has finished its own. With 24 kills it did in three of three.

@@ -83,6 +83,13 @@ class Failures(unittest.TestCase):
             for host in "host 0 at", "host 1 at":
                 self.assertEqual(sum(host in line and "rank 2" in line for line in job.lines), 1, job)
 
+    def test_a_host_that_lost_its_first_ranks_still_names_a_failure(self):
+        with start("halo", "-n 10 --steps 300 --rate 100 --restarts 2", hosts=2) as job:
+            job.wait_for("Halo exchange")
+            job.kill(0, 1)
+            self.assertEqual(sorted(rank for failure in result_of(job)["failures"] for rank in failure["replaced"]), [0, 1])
+            self.assertGreater(job.count("host 0 at"), 0, job)
+
     def test_with_restarts_it_goes_on_and_reports_each_failure(self):
         with start("halo", "-n 6 --steps 600 --rate 100 --restarts 3", hosts=3) as job:
             job.wait_for("Halo exchange")

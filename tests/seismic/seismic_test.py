@@ -231,9 +231,9 @@ class KillsDuringCheckpoints(unittest.TestCase):
         work = long_run(seconds=1.5)
         dice = random.Random(7)
         for paths in "shm", "tcp":
-            with start(4, *work, "--checkpoint-every", 1, restarts=8, HALYARD_PATHS=paths) as job:
+            with start(4, *work, "--checkpoint-every", 1, restarts=24, HALYARD_PATHS=paths) as job:
                 job.wait_for(A_TENTH_DONE)
-                for kill in range(8):
+                for kill in range(24):
                     time.sleep(dice.uniform(0, 0.01))
                     job.kill(dice.randrange(4))
                     job.wait_for("recovered", kill + 1)

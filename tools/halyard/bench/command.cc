@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -34,12 +35,13 @@ int launch_ranks(const Common& common, std::span<char*> command_line) {
   command.push_back(fmt::format("--launched-at={:.6f}", unix_now()));
   if (isatty(STDOUT_FILENO)) command.emplace_back("--terminal");
 
-  // A rank's count of wrong bytes dies with it, but what it has said does not.
-  bool wrong = false;
-  const int status = launch(common.job, command, {.on_line = [&](Rank, Stream, std::string_view line) {
-                              wrong |= line.starts_with(kWrongMark);
-                              return false;
-                            }});
+  bool wrong = false;  // a rank's count of wrong bytes dies with it, but what it has said does not
+  std::set<std::string> failures;
+  const auto on_line = [&](Rank, Stream, std::string_view line) {
+    wrong |= line.starts_with(kWrongMark);
+    return line.starts_with(kFailureMark) && !failures.emplace(line.substr(line.find(':') + 1)).second;
+  };
+  const int status = launch(common.job, command, {.on_line = on_line});
   return status == 0 && wrong ? 1 : status;
 }
 

@@ -11,10 +11,7 @@ void say(std::string_view line) {
 }
 
 void announce(const Failure& failure) {
-  const int here = host_of(my_rank());
-  for (int rank = my_rank() - 1; rank >= 0; --rank)
-    if (rank != failure.rank && host_of(rank) == here) return;
-  say(fmt::format("host {} at {:.3f}: {}", here, failure.unix_time, failure.what()));
+  say(fmt::format("{}{} at {:.3f}: {}", kFailureMark, host_of(my_rank()), failure.unix_time, failure.what()));
 }
 
 std::string readable(Duration span) {

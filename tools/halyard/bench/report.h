@@ -14,12 +14,14 @@ namespace halyard::bench {
 
 using Json = nlohmann::ordered_json;
 
-// Starts any line that tells of wrong bytes.
+// The starts of the lines that the launcher looks for.
 constexpr std::string_view kWrongMark = "WRONG:";
+constexpr std::string_view kFailureMark = "host ";
 
 // Prints one whole line, at once.
 void say(std::string_view line);
-// Prints a peer's failure, and when it was learnt, if this is the lowest rank on its host apart from that peer.
+// Prints a peer's failure, and when it was learnt. Any rank may be the next to die, so all do, and the launcher drops
+// the repeats.
 void announce(const Failure& failure);
 
 template <typename... Arguments>
