@@ -40,3 +40,8 @@ value, so it is checked too; in a run of `--steps` only one value is possible.
 
 `--quiet` first called `halyard_quiet` on the default context. That returns at once, because the halo object has a context of its own.
 The benchmark would have shown that a quiet costs nothing. Hence `halyard_halo_quiet`.
+
+## Who speaks for a host
+
+At first a host's lowest rank, other than the one named, printed the news of a failure. When ranks 0 and 1 were killed together, their host
+said nothing. Now every rank prints it, and the launcher drops the repeats.
