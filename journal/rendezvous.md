@@ -35,6 +35,8 @@ Only the last was built; the others were ruled out on paper.
   gone too.
 - "Hosts may as well run different commands." On real machines, launchers that had been given different commands formed one job and
   said nothing. They now compare a digest, and `--mixed` opts out.
+- "A launcher need only ping when the hub is silent." A hub that kept asking about a vacancy never heard back, and dropped that launcher
+  after 30 s. It redialled at once, so only `ss` showed it. That was checked by hand, before and after; no test waits that long.
 
 ## Measured
 

@@ -117,7 +117,8 @@ void Dialler::tick() {
   if (silence > (connected() ? kTicksOfSilence : kTicksToConnect) || (doubted_for_ && ++*doubted_for_ > kTicksInDoubt))
     return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", endpoint_.text()));
   const bool calling_roll = roll_ && roll_->meeting == 0;
-  if (calling_roll || silence % kTicksBetweenPings == 0) send(Ping{});
+  // However much the hub says, it must hear something in return.
+  if (calling_roll || ++ticks_ % kTicksBetweenPings == 0) send(Ping{});
   timer_.set(kTick, [this] { tick(); });
 }
 

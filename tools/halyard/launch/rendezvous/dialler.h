@@ -68,6 +68,7 @@ class Dialler {
   std::future<std::optional<Ipv4>> address_;
   std::optional<Connection> connection_;
   Duration backoff_{};
+  unsigned ticks_ = 0;
   bool redialling_ = true;
   std::optional<int> doubted_for_;  // ticks
   std::optional<Time> wrong_secret_since_;
