@@ -93,6 +93,19 @@ TEST_F(JudgeAnswers, AHostThatIsCutOffIsToldToo) {
   EXPECT_THAT(findings(), IsEmpty());
 }
 
+TEST_F(JudgeAnswers, AHostCutOffMeanwhileHasThreeSecondsFromItsOwnCut) {
+  records.faults.push_back({.kind = Fault::Kind::kCut, .at = 11, .until = 20, .hosts = {2}});
+  records.lives[2].events.resize(3);
+  add(2, told(13.99, kVictim, "no majority"));
+  add(2, ended(14.1, Event::Ending::kOut));
+  EXPECT_THAT(findings(), IsEmpty());
+  event(2, Kind::kTold).time = 14.01;
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+  event(2, Kind::kTold).time = 13.99;
+  delay_answer(0, 0.9);  // nobody else gains any time
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+}
+
 TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
   for (const size_t life : {3, 4, 5})
     for (Entry& entry : traffic(life))

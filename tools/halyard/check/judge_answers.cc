@@ -41,6 +41,10 @@ class AnswerJudge {
 
   const Event* find_answer(const Life& life) const;
   Deadline deadline_of(const Life& life) const;
+  // No verdict can reach those that such a cut hits. They have 3 s from its start, to find that they are out.
+  bool cut_off_since(const Fault& other) const {
+    return other.kind == Fault::Kind::kCut && other.at > fault_.at && fails_all(other);
+  }
   bool was_away(const Life& life, UnixTime told) const;
   bool alive_at_start(const Life& life) const;
   void violate(std::string promise, const Life& life, std::string_view what) {
@@ -125,10 +129,14 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const Life& life) const {
       deadline.time = std::max(deadline.time, event.time + kReturnSeconds);
   }
   for (const Fault& other : records_.faults) {
-    if (other.kind == Fault::Kind::kCut || other.at > deadline.time || other.until < start_ || !hits(other, life))
-      continue;
-    if (must_fail(other)) return {other.at, true};
-    deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
+    if (other.at > deadline.time || other.until < start_ || !hits(other, life)) continue;
+    if (other.kind == Fault::Kind::kCut) {
+      if (cut_off_since(other)) deadline.time = std::max(deadline.time, other.at + kAnswerSeconds);
+    } else if (must_fail(other)) {
+      return {other.at, true};
+    } else {
+      deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
+    }
   }
   return deadline;
 }
@@ -153,11 +161,12 @@ void AnswerJudge::judge_member(const Life& life) {
   time_recovery(life, answer->time);
 }
 
-// Whether it computed or was paused at some time between the fault and its answer.
+// Whether it computed, was paused or was cut off at some time between the fault and its answer.
 bool AnswerJudge::was_away(const Life& life, UnixTime told) const {
   const Event* computed = life.first(Kind::kComputed, fault_.at);
   return (computed && computed->time <= told) || std::ranges::any_of(records_.faults, [&](const Fault& other) {
-           return other.kind == Fault::Kind::kPause && other.at < told && other.until > fault_.at && hits(other, life);
+           const bool absence = other.kind == Fault::Kind::kPause || cut_off_since(other);
+           return absence && other.at < told && other.until > fault_.at && hits(other, life);
          });
 }
 
