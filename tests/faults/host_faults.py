@@ -208,6 +208,3 @@ def held_frames(job, dice):
 KINDS = {fault.__name__.replace("_", "-"): fault for fault in (
     silent_cut, mute_host, deaf_host, brief_cut, half_deaf_host, cut_between_two, cut_in_recovery, overlapping_cuts,
     kill_storm, host_gone, host_0_gone, host_pause, replaced_and_woken, held_frames)}
-
-# The library is known to miss the 3 s under overlapping cuts: see docs/testing.md.
-USUAL_KINDS = [kind for kind in KINDS if kind != "overlapping-cuts"]

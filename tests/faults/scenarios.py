@@ -108,7 +108,7 @@ def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
 
 
 @scenario()
-def hosts(setting, kinds=",".join(host_faults.USUAL_KINDS), rounds=1, hosts=8, ranks=16, groups=1, rate=40,
+def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=16, groups=1, rate=40,
           bytes="2MiB", impair=""):
     """Cuts, lost hosts and paused hosts, with the job coming back after each."""
     options = {"rate": rate, "bytes": bytes, "groups": groups}
