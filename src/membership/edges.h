@@ -32,6 +32,7 @@ struct Edge {
   Time disputes_from = kLongAgo;  // the same for evictions, since a new pair of hosts may be slow to connect
   Time stalled_since = kNever;
   Time stall_reported = kLongAgo;
+  int unanswered = 0;  // requests for a sign of life, since the last one
   std::optional<Suspicion> suspicion;
 
   // From the peer's newest datagram.
@@ -54,6 +55,7 @@ struct Edge {
     heard_at = std::max(heard_at, when);
     counts_from = std::min(counts_from, heard_at);
     disputes_from = kLongAgo;
+    unanswered = 0;
   }
 };
 

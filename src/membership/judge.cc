@@ -5,6 +5,12 @@
 #include "membership/watch_graph.h"
 
 namespace halyard {
+namespace {
+
+// A starved process beats so seldom that a few losses in a row would otherwise look like a cut.
+constexpr int kLeastUnanswered = 8;
+
+}  // namespace
 
 Time Judge::stalled_since(const Edge& edge, Time now) const {
   return now - edge.stall_reported < timing_.round_trip ? edge.stalled_since : kNever;
@@ -71,8 +77,9 @@ bool Judge::rank_is_silent(const Edge& edge, Time now) const {
 bool Judge::is_deadlocked(const Edge& edge, Time now) const {
   if (!edge.suspicion || edge.suspicion->contested > now - timing_.round_trip) return false;
   if (last_alive(edge) < now - timing_.recent) return false;
+  const bool long_quiet = std::max(edge.quiet_since(), edge.disputes_from) <= now - timing_.evict_after;
   // A stall counts only if it was still being reported once it had lasted long enough.
-  return std::max(edge.quiet_since(), edge.disputes_from) <= now - timing_.evict_after ||
+  return (long_quiet && edge.unanswered >= kLeastUnanswered) ||
          stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
 }
 
@@ -100,13 +107,13 @@ std::optional<Identity> Judge::stranded(Duration span, Time now) const {
   // Whoever allows a shorter span has a reason to hurry, and allows the roll call as much less.
   const Duration roll_call = timing_.roll_call - (timing_.strand_after - span);
   if (roll_.listened(now) < roll_call || roll_.majority_since(now - span)) return std::nullopt;
-  const auto missed = [&](Rank rank) {
-    return view_.living(rank) && roll_.host_alive(view_.host_of(rank)) < now - span;
+  const auto missed = [&](Rank rank, Duration within) {
+    return view_.living(rank) && roll_.host_alive(view_.host_of(rank)) < now - within;
   };
   for (const auto& [rank, edge] : edges_)
-    if (edge.ever_heard() && missed(rank)) return edge.peer;
+    if (edge.ever_heard() && missed(rank, timing_.recent)) return edge.peer;
   for (Rank rank = 0; rank < view_.size(); ++rank)
-    if (missed(rank)) return view_.holder(rank);
+    if (missed(rank, span)) return view_.holder(rank);
   return std::nullopt;
 }
 

@@ -70,15 +70,15 @@ void Membership::advance(Time now) {
   follow_view(now);
   if (!is_member()) pursue_claim(now);
   if (is_member()) hold_court(now);
-  if (is_member()) measure_depth();
+  const bool forming = is_member() && measure_depth();
   if (phase_ == Phase::kStarting) finish_starting();
 
   if (phase_ == Phase::kOver || phase_ == Phase::kOut) return say_farewell(now);
   const bool alarmed = roll_.alarmed(now);
   const bool new_alarm = !std::exchange(alarm_passed_on_, alarmed) && alarmed;
-  const bool beat = now >= next_beat_ || new_alarm;
+  const bool beat = now >= next_beat_ || new_alarm || forming;
   if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
-  if (beat || now >= next_flush_) send_due(beat, new_alarm, now);
+  if (beat || now >= next_flush_) send_due(beat, new_alarm || forming, now);
 }
 
 Time Membership::next_wake() const {
@@ -155,14 +155,17 @@ void Membership::hold_court(Time now) {
     go_out({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
 }
 
-void Membership::measure_depth() {
-  if (view_.has_news()) return;
+// Returns whether the neighbours are waiting to hear of the change, as they are while the job is forming.
+bool Membership::measure_depth() {
+  if (view_.has_news()) return false;
   int nearest = kMostDepth - 1;
   for (const auto& [rank, edge] : edges_)
     if (edge.fixed) nearest = std::min<int>(nearest, edge.digest == view_.digest() ? edge.depth : 0);
+  const bool awaited = !formed_ && nearest >= depth_ && depth_ > 0;
   depth_ = std::max<int>(depth_, nearest + 1);
   formed_ = formed_ || depth_ >= std::min(view_.size(), kFormedDepth) ||
             (depth_ > 1 && fixed_watchers(view_, self_.rank).size() + 1 == size_t(view_.living_count()));
+  return awaited;
 }
 
 void Membership::go_out(const Verdict& reason, halyard_cause told, Time now) {

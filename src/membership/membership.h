@@ -87,7 +87,7 @@ class Membership {
   void wake(Time now);
   void follow_view(Time now);
   void hold_court(Time now);
-  void measure_depth();
+  bool measure_depth();
   void go_out(const Verdict& reason, halyard_cause told, Time now);
   void end_job(const Verdict& left, Time now);
 

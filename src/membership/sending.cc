@@ -43,6 +43,7 @@ void Membership::send_due(bool beat, bool urgent, Time now) {
     const bool owed = std::exchange(edge.owed_answer, false);
     const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
     const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
+    edge.unanswered += missed && edge.suspicion;
     if (edge.gossips(now)) {
       if (beat || owed || edge.feed.due(view_) <= now) send_beat(edge, ask, urgent || owed || missed, notes, now);
     } else if (owed || (missed && timing_.enforced)) {
