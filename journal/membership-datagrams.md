@@ -1,0 +1,42 @@
+# Membership speaks UDP, on a thread of its own
+
+## The problem
+
+The first plan sent heartbeats and verdicts over the TCP paths. Three things count against that. A heartbeat must never queue
+behind bulk data, so it would need a connection of its own for each watcher. TCP backs off: after a few losses in a row, one
+late heartbeat holds up all the later ones, and that is just the silence that we are trying to measure. And the agent's
+loop is run by whichever thread holds its lock, so a heartbeat could wait for a copy. This was reasoned, not measured: no TCP
+version was built.
+
+With datagrams, a lost beat costs only itself, and one socket serves every peer. The price is that facts need their own
+acknowledgements (`feed.h`, 40 lines), that each datagram needs a proof, that UDP must pass between hosts, and that beats
+no longer show that data can pass. So the agent reports stalls, and those count by themselves.
+
+## What watching costs
+
+Measured with 1,024 idle ranks on one 32-core virtual machine that was busy with other work, by `getrusage` over 5 s. The
+figures are for the whole process, whose agent wakes about once a second.
+
+| | CPU, each process | Wake-ups |
+|---|---|---|
+| Wake for every datagram | 2,850 µs/s | 35 /s |
+| Routine beats wait for the receiver's own beat | 965 µs/s | 6.3 /s |
+
+The guess had been 10 µs for a wake-up, and so about one core for 4,096 ranks. It was nearer 65 µs, with cold caches, which
+would have been eleven cores. What is left is still about four at that size; a third of it is `sendto`.
+
+There were three ways not to wake.
+
+| | |
+|---|---|
+| A second port for routine beats | Doubles the ports that a firewall must open, and changes the card. |
+| Beat in step and nap afterwards | Delays verdicts, and falls apart under load, when it is most needed. |
+| A second socket on the same port, with the kernel steering by one byte | Chosen. If the kernel refuses, everything comes to the first socket, and only the saving is lost. |
+
+A beat that is read late must not count as fresh, so it is dated by its stamp.
+
+## Strangers
+
+A proof keeps a stranger from saying anything, but not from filling the receive buffer, which loses real beats. So each
+datagram starts with eight bytes derived from the secret, and a socket filter drops the rest in the kernel. Someone who
+can read the traffic can copy the mark, and then costs us a hash for each datagram.

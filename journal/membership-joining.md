@@ -1,0 +1,35 @@
+# Knowing that everyone has fenced
+
+## The problem
+
+A replacement may start only when every living process has fenced its predecessor. There may be 4,095 of them, on hosts that it has
+never reached, and hundreds of ranks may be replaced at once.
+
+## Options
+
+These were compared on paper.
+
+| | Why not |
+|---|---|
+| Ask each one | 1,000 cold hosts for each replacement; 1.6 million datagrams for a tenth of the job. |
+| An echo down a tree and back | The tree must be repaired after each failure during the join, once for each replacement. |
+| Gossip a bitmap of those who have | 512 bytes for each replacement in each beat. |
+| A depth in each beat | Chosen: nine bytes, however many are joining. |
+
+A depth of *d* says that everyone fewer than *d* hops away holds the view with this digest, and has acted on it. Views only
+grow, so a digest never comes back. Any change resets the count, which is all that a failure during a join needs. The graph is a
+function of the view, so the replacement can work out how deep is deep enough.
+
+The price is time. Depth travels with the beats, so a join takes up to 0.2 s for each hop, and starts over whenever the
+view changes.
+
+## Two claimants
+
+Letting the higher token win would have been simple, but some processes would already have been given the loser's card under the
+same incarnation. So both fail, which every process can be told in the ordinary way, and they try again after a random wait.
+A sponsor that has accepted one never admits the other, so the second round nearly always settles it.
+
+## Leaving
+
+4,096 `LEFT` verdicts would be 4,096 facts to flood, for no gain: the first shows that everyone has reached the final barrier. So only
+the first counts, and no verdict follows it. That also settles the race between a rank's leaving and its exit.

@@ -1,0 +1,71 @@
+# One roll for agreement, majority and disputes
+
+## The problem
+
+A watcher that misses a peer must know three things before it speaks: that the other watchers miss it too, that it is not
+itself the one cut off, and whether the peer is dead or only out of its reach. It has from 0.9 s to 2.3 s to find out, and may
+use only edges that are already warm, because a first packet can be held for seconds.
+
+## Options
+
+The first four were rejected on paper.
+
+| | Why not |
+|---|---|
+| Ask the peer's other watchers directly | They are on cold hosts. It says nothing of a majority. |
+| Flood each suspicion, and count them | A tenth of 4,096 ranks makes 2,400 facts, and a deaf host's accusations would count. |
+| A roll call: whoever is absent has failed | A process that pauses for 1.5 s misses the whole call. One watcher that had lost three beats before the pause then condemns it: one time in a thousand at 10% loss. |
+| Gossip how long ago each rank was heard | An age grows younger by the delay at each retelling, for ever. |
+| Gossip *when* each host was heard, on a clock that the job shares | Chosen. |
+
+The shared clock costs eight bytes in each datagram: everyone moves up to the latest stamp. The roll is by host, because
+nothing can split one. That makes it 1,000 bytes at full size, and gives a job on one host its majority with no special case.
+Single ranks are listed only when their host is alive and they are not.
+
+The majority is of the *living*, not of the job as it began, so that shots that end do not count against the rest. It
+follows that a job can lose three hosts of eight, and later two of the five.
+
+## Cost
+
+Simulated, with 1% loss and up to 3 s to reach a new host. The fault is a silent cut of a tenth of the hosts. Rates are for each process.
+
+| Ranks | Hosts | Hops | Datagrams/s | Bytes/s | In the fault: datagrams/s | Bytes/s | Slowest answer |
+|---|---|---|---|---|---|---|---|
+| 64 | 16 | 5 | 33 | 2,788 | 81 | 9,676 | 2.20 s |
+| 256 | 64 | 6 | 37 | 3,112 | 89 | 14,518 | 2.25 s |
+| 1,024 | 256 | 7 | 39 | 3,294 | 85 | 28,499 | 2.36 s |
+| 4,096 | 1,000 | 7 | 37 | 3,087 | 115 | 93,868 | 2.37 s |
+
+So watching costs the same at any size, but an alarm costs bytes in proportion to the hosts. Far past 1,000 hosts, the roll
+would need summarizing.
+
+## What the simulator found
+
+- **A mute host was never told.** It hears everyone, so it suspects nothing, and its probes never arrive to be answered. Now
+  its former watchers send it the verdict.
+- **One paused rank took its host with it.** Ranks watched only the same place on other hosts, so a host that was fuller than its
+  neighbours could have a single voice. Places now wrap round.
+- **A deaf host won a dispute.** With ten hosts of forty deaf, a healthy one evicted itself. Counting disputes is only a
+  guess; a host now also says when it hears no majority, and then it loses first.
+- **A rival claimant condemned the whole job.** Its verdict was sent to the card in the view, which was the other claimant's.
+  Hearing nobody on a single host, it found everyone silent. Replies now go to the sender's address, and the verdicts of a
+  failed process are ignored.
+- **Starved processes looked cut off.** With up to 500 ms to get a core and 10% loss, three seeds of 100,000 had an eviction. Time
+  alone is not evidence: an eviction now also needs eight requests to have gone unanswered.
+- **The launcher told the dead.** After many exits, a rank's first watchers were all gone. It now allows for the ranks that it
+  knows have failed.
+
+One scenario was wrong. When nine ranks of ten exit within a second, on a network that holds first packets for 4 s, every word
+of one exit can be held, and the last rank rightly finds no majority. The scenario now allows that on such a network alone, and
+only if the rank that it blames is dead.
+
+## Can the simulator fail?
+
+Each of these was taken out in turn, for 1,200 seeds.
+
+| Without | Seeds that fail |
+|---|---|
+| a majority for a verdict | 148 |
+| what others have heard of a single rank | 39 |
+| a replacement's wait for everyone to fence | 32 |
+| the count of disputes | 27 |
