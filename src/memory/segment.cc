@@ -16,6 +16,7 @@ void* map_zeros(void* place, size_t bytes) {
 }  // namespace
 
 Fd Segment::make_file(size_t heap_bytes) {
+  if (heap_bytes >> Address::kOffsetBits) fail(HALYARD_NO_RESOURCES, "no heap can have {} bytes", heap_bytes);
   return make_memory_file("halyard-heap", kControlBytes + kArenaBytes + round_up(heap_bytes, getpagesize()));
 }
 
