@@ -14,6 +14,8 @@ namespace {
 
 constexpr size_t kWorthCopying = 4 * kKiB;
 constexpr size_t kFullBatch = 32 * kKiB;
+// Four windows. Only a peer that asks for answers and never reads them can cause more.
+constexpr size_t kMaxBacklog = 16 * kMiB;
 constexpr size_t kWorthKeeping = 256 * kKiB;
 
 iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
@@ -42,6 +44,8 @@ void Path::on_timer(Time now) {
 
 void Path::write(ByteView head, ByteView body) {
   if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) return push(head, body);
+  broken_ |= pending_.size() - sent_ > kMaxBacklog;
+  if (broken_) return;
   pending_.insert(pending_.end(), head.begin(), head.end());
   pending_.insert(pending_.end(), body.begin(), body.end());
 }
