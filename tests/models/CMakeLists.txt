@@ -1,0 +1,8 @@
+# Each model must pass as it stands, and fail with any one of its cures taken out.
+function(model_test name)
+  add_test(NAME model.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/verify ${CMAKE_CURRENT_SOURCE_DIR}/${name}.pml ${ARGN})
+  set_tests_properties(model.${name} PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77 TIMEOUT 600)
+endfunction()
+
+model_test(gate LOOK_BEFORE_ENTERING NO_KILL NO_WAIT_FOR_DEATH NO_WITHDRAWAL NO_BAR)
+model_test(wake NO_SECOND_LOOK NO_BARRIER NO_FUTEX_VALUE NO_DOORBELL TRUST_THE_MARK)

@@ -1,0 +1,94 @@
+/* The shared-memory gate: memory/gate.h, memory/gatehouse.cc, and Agent::visit and on_verdict.
+ *
+ * The promise: once the owner has been told that a writer failed, no store of that writer's reaches the owner's heap.
+ * Every access to the gate is a read-modify-write or a sequentially consistent load, so interleaving is exact.
+ * A writer that is stopped is one that is not scheduled, which Spin tries at every step. */
+
+byte inside;   /* Gate::state_: the count of threads, */
+bool closed;   /* and the mark, in one word */
+bool admitted; /* Gatehouse::writers_ */
+bool barred;   /* Gatehouse::barred_ */
+bool killed;   /* SIGKILL is pending; threads that are on a core run on until they meet it */
+bool dead;
+bool withdrawn; /* the owner's heap is now private memory */
+bool told;
+
+inline store() { assert(!told || withdrawn) }
+
+/* Two threads of the writer, each making two puts of two stores. */
+active [2] proctype writer() provided (!dead) {
+  bool open;
+  byte puts;
+  atomic { /* Gatehouse::admit */
+    if
+    :: !admitted && barred -> goto refused
+    :: else -> admitted = true
+    fi
+  }
+  for (puts : 1 .. 2) {
+#ifdef LOOK_BEFORE_ENTERING
+    open = !closed;
+    inside++;
+#else
+    atomic { inside++; open = !closed } /* Gate::enter */
+#endif
+    if
+    :: open -> store(); store()
+    :: else
+    fi;
+    atomic { inside--; open = !closed } /* Gate::leave */
+    if
+    :: !open -> goto refused
+    :: else
+    fi
+  }
+refused:
+  skip
+}
+
+active proctype kernel() {
+end:
+  killed -> dead = true
+}
+
+/* Gatehouse::shut_out, or shut_out_everyone if the owner is out; then the verdict is recorded. */
+active proctype owner() {
+  bool known;
+  atomic {
+#ifndef NO_BAR
+    barred = true;
+#endif
+    known = admitted
+  }
+  if
+  :: known ->
+    closed = true;
+    if
+    :: inside == 0
+    :: inside != 0 -> /* empties_by has timed out */
+      if
+      :: true -> /* stop_for_good */
+#ifndef NO_KILL
+        killed = true;
+#ifndef NO_WAIT_FOR_DEATH
+        dead; /* the pidfd is readable, or membarrier has returned */
+#endif
+#endif
+      :: true -> /* the owner is out, or may not signal that process */
+#ifndef NO_WITHDRAWAL
+        withdrawn = true;
+#endif
+      fi
+    fi
+  :: else
+  fi;
+  told = true
+}
+
+/* A dead writer's threads are stuck wherever they were, which is no deadlock. */
+active proctype reaper() {
+end:
+  do
+  :: dead && told
+  od
+}
