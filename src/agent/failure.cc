@@ -89,7 +89,7 @@ void Agent::stop(const Error& reason) {
 
 void Agent::wake_everyone() {
   ++turns_;
-  if (segment_.sleepers().wake([](const Interest&) { return true; })) loop_.doorbell().ring(listeners_.card.token);
+  if (segment_.sleepers().rouse()) loop_.doorbell().ring(listeners_.card.token);
 }
 
 // The neighbour's gate is closed to us: either it has failed or we have, and the verdict is on its way.

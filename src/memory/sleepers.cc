@@ -66,4 +66,14 @@ bool Sleepers::wake(FunctionRef<bool(const Interest&)> due) {
   return ring;
 }
 
+bool Sleepers::rouse() {
+  const uint64_t occupied = occupied_.load();
+  for (uint64_t taken = occupied; taken != 0; taken &= taken - 1) {
+    Bed& bed = beds_[std::countr_zero(taken)];
+    bed.posture.store(Posture::kAwake);
+    syscall(SYS_futex, &bed.posture, FUTEX_WAKE, 1, nullptr, nullptr, 0);
+  }
+  return occupied != 0;
+}
+
 }  // namespace halyard

@@ -52,6 +52,9 @@ class Sleepers {
 
   // Wakes those whom `due` picks. Returns true if one of them is polling sockets, and so needs the doorbell rung.
   [[nodiscard]] bool wake(FunctionRef<bool(const Interest&)> due);
+  // Wakes everyone, even one who is marked awake: the writer that marked it may have died before it could wake it.
+  // Returns true if the doorbell must be rung.
+  [[nodiscard]] bool rouse();
 
   // Someone holds a raw pointer into this heap, and will store through it without waking anyone. True the first time.
   bool expose() { return !exposed_.exchange(true); }
