@@ -40,6 +40,7 @@ std::vector<Verdict> Bulletin::verdicts() const {
 
 std::optional<Verdict> Bulletin::out() const {
   const std::lock_guard guard(lock_);
+  if (stopped_ && stopped_->status() != HALYARD_PEER_FAILED) throw Error(*stopped_);
   return stopped_ ? std::optional(stopped_->verdict()) : std::nullopt;
 }
 

@@ -31,6 +31,7 @@ class Bulletin {
   Standing standing(Rank rank) const;
   bool is_current(Identity process) const;
   std::vector<Verdict> verdicts() const;
+  // Throws if this process has stopped for a reason that is no verdict, such as a lack of descriptors.
   std::optional<Verdict> out() const;
   std::optional<Notice> notice(uint64_t topic) const;
 

@@ -1,0 +1,11 @@
+# Each test forks a job of its own, so that it can choose the settings, and stop or kill a rank.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+add_executable(agent_test ${sources})
+target_link_libraries(agent_test PRIVATE halyard GTest::gmock GTest::gtest_main)
+
+foreach(suite Startup Trap Waiting Flow Gate Descriptors Huge)
+  string(TOLOWER ${suite} name)
+  add_test(NAME agent.${name} COMMAND agent_test --gtest_filter=${suite}.*:*/${suite}.*)
+  set_tests_properties(agent.${name} PROPERTIES PROCESSORS 3 TIMEOUT 600)
+endforeach()
+set_tests_properties(agent.huge PROPERTIES LABELS unsanitized) # shadow memory for 4 GiB

@@ -1,0 +1,85 @@
+#include <fcntl.h>
+#include <sys/resource.h>
+
+#include "agent/forked_job.h"
+
+namespace halyard::test {
+namespace {
+
+using Descriptors = testing::TestWithParam<Route>;
+INSTANTIATE_TEST_SUITE_P(On, Descriptors, testing::Values(kShm, kTcp, kImpaired), testing::PrintToStringParamName());
+
+void limit_descriptors(rlim_t most) {
+  const rlimit limit{most, most};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
+}
+
+TEST_P(Descriptors, OneRankTalksToMorePeersThanItHasDescriptors) {
+  constexpr int kRanks = 48;
+  constexpr size_t kBytes = 20'000;
+  constexpr uint64_t kRounds = 5;
+  const auto exchange = [](int rank) {
+    auto* strips = allocate<uint8_t>(kRanks * kBytes);
+    auto* count = allocate<uint64_t>(1);
+    for (uint64_t round = 1; round <= kRounds; ++round) {
+      const auto source = pattern(round, kBytes);
+      const auto put = [&](int to) {
+        ASSERT_OK(halyard_put_signal(kDefault, strips + rank * kBytes, source.data(), kBytes, count, 1,
+                                     HALYARD_SIGNAL_ADD, to));
+      };
+      for (int other = 1; rank == 0 && other < kRanks; ++other) put(other);
+      await(count, rank == 0 ? round * (kRanks - 1) : round);
+      for (int from = rank == 0; from < (rank == 0 ? kRanks : 1); ++from)
+        ASSERT_TRUE(holds_pattern({strips + from * kBytes, kBytes}, round));
+      if (rank != 0) put(0);
+    }
+  };
+  ForkedJob(kRanks, GetParam().settings).run(exchange, [](int rank) { limit_descriptors(rank == 0 ? 40 : 256); });
+}
+
+// Start-up connects a rank to only a few others, so some must be reached when there is no descriptor to be had.
+TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
+  constexpr int kRanks = 12;
+  constexpr int kPoor = kRanks - 1;
+  for (const bool poor_dials : {true, false}) {
+    ForkedJob job(kRanks, GetParam().settings);
+    job.start([&](int rank) {
+      auto* word = allocate<uint64_t>(1);
+      ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+      if (rank == kPoor) {
+        std::this_thread::sleep_for(100ms);
+        limit_descriptors(3);  // so closing one does not help
+        job.next_stage();
+      }
+      job.await_stage(1);
+      halyard_status status = HALYARD_OK;
+      uint64_t old = 0;
+      for (int to = 0; to < kRanks && status == HALYARD_OK; ++to)
+        if ((poor_dials ? rank : to) == kPoor)
+          status = halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, word, 8, 1, 0, &old, to);
+      if (status == HALYARD_OK) status = halyard_wait(word, HALYARD_EQ, UINT64_MAX, nullptr, nullptr);
+      ASSERT_STATUS(status, rank == kPoor ? HALYARD_NO_RESOURCES : HALYARD_PEER_FAILED);
+      EXPECT_THAT(last_message(), testing::HasSubstr(rank == kPoor ? "ulimit -n" : "rank 11"));
+      // Nobody exits before all have their answer: not the poor rank, whose exit would give it, nor any other.
+      job.next_stage();
+      job.await_stage(1 + kRanks);
+    });
+    for (int rank = 0; rank < kRanks; ++rank) EXPECT_EQ(job.await_exit(rank), 0) << rank;
+  }
+}
+
+TEST(Startup, WithTooFewDescriptorsSaysHowToGetMore) {
+  for (rlim_t spare = 0; spare <= 20; ++spare) {
+    SCOPED_TRACE(spare);
+    in_a_fresh_process("", [&] {
+      limit_descriptors(open("/dev/null", O_RDONLY) + 1 + spare);
+      const halyard_status status = halyard_init(nullptr);
+      if (status == HALYARD_OK && spare > 0) return;
+      ASSERT_STATUS(status, HALYARD_NO_RESOURCES);
+      EXPECT_THAT(last_message(), testing::HasSubstr("ulimit -n"));
+    });
+  }
+}
+
+}  // namespace
+}  // namespace halyard::test

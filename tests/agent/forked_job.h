@@ -1,0 +1,90 @@
+// A job whose ranks are children of the test, and find each other through halyard_init's allgather callback.
+#pragma once
+
+#include <sys/types.h>
+
+#include <atomic>
+#include <chrono>
+#include <functional>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "support/job.h"
+#include "support/pattern.h"
+
+namespace halyard::test {
+
+using namespace std::chrono_literals;
+
+constexpr halyard_context kDefault = nullptr;
+
+// Space-separated settings for each way that a put can travel.
+struct Route {
+  const char* name;
+  const char* settings;
+};
+inline constexpr Route kShm{"shm", ""};
+inline constexpr Route kTcp{"tcp", "HALYARD_PATHS=tcp"};
+inline constexpr Route kImpaired{"impaired", "HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=200us,reset=0.001,seed=3"};
+inline void PrintTo(const Route& route, std::ostream* out) { *out << route.name; }
+
+class ForkedJob {
+ public:
+  ForkedJob(int ranks, std::string settings);
+  // Kills whatever is left.
+  ~ForkedJob();
+
+  // Each rank joins, runs `body` and exits: with 1 at its first failed expectation. `before` runs ahead of joining.
+  void start(const std::function<void(int rank)>& body, const std::function<void(int rank)>& before = {});
+  // The same, with halyard_finalize after the body, and then expects every rank to succeed.
+  void run(const std::function<void(int rank)>& body, const std::function<void(int rank)>& before = {});
+  // The rank's status, as waitpid gives it. A rank that hangs is killed after a minute or two.
+  int await_exit(int rank);
+
+  // These work in the test and in the ranks, and make no call to the library.
+  pid_t pid(int rank) const;
+  void pause(int rank) const;  // returns once it has stopped
+  void await_pause(int rank) const;
+  void resume(int rank) const;
+  void next_stage() const;  // stages count from 0
+  void await_stage(int stage) const;
+
+ private:
+  struct Shared;
+  static int allgather(const void* mine, void* all, size_t bytes, void* self);
+  [[noreturn]] void be_rank(const std::function<void(int)>& body, const std::function<void(int)>& before);
+
+  int ranks_;
+  std::string settings_;
+  Shared* shared_;
+  int own_rank_ = -1;
+  int meetings_ = 0;
+  std::vector<bool> reaped_;
+};
+
+// Runs `body` in a child process that has joined nothing.
+void in_a_fresh_process(const std::string& settings, const std::function<void()>& body);
+
+template <typename T>
+T* allocate(size_t count) {
+  void* memory = nullptr;
+  EXPECT_OK(halyard_alloc(count * sizeof(T), 0, &memory));
+  return static_cast<T*>(memory);
+}
+
+inline void signal_to(int rank, uint64_t* word) {
+  ASSERT_OK(halyard_put_signal(kDefault, nullptr, nullptr, 0, word, 1, HALYARD_SIGNAL_ADD, rank));
+}
+
+inline void await(const uint64_t* word, uint64_t count) {
+  ASSERT_OK(halyard_wait(word, HALYARD_GE, count, nullptr, nullptr));
+}
+
+inline uint64_t counter(const char* name) {
+  uint64_t value = 0;
+  EXPECT_OK(halyard_counter(name, &value));
+  return value;
+}
+
+}  // namespace halyard::test

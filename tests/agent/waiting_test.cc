@@ -1,0 +1,107 @@
+#include <linux/filter.h>
+#include <linux/futex.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include "agent/forked_job.h"
+
+namespace halyard::test {
+namespace {
+
+using Waiting = testing::TestWithParam<Route>;
+INSTANTIATE_TEST_SUITE_P(On, Waiting, testing::Values(kShm, kTcp, kImpaired), testing::PrintToStringParamName());
+
+std::chrono::nanoseconds cpu_used() {
+  timespec used{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
+TEST_P(Waiting, ForLongUsesNextToNoCpu) {
+  ForkedJob(2, GetParam().settings).run([](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    if (rank == 1) {
+      std::this_thread::sleep_for(2s);
+      return signal_to(0, word);
+    }
+    const auto before = cpu_used();
+    await(word, 1);
+    EXPECT_LT(cpu_used() - before, 100ms);  // of every thread, the watch's included
+  });
+}
+
+TEST_P(Waiting, IsNotNeededAtEitherEndForAPutToLandAndItsSignalToFire) {
+  constexpr size_t kBytes = 20'000'000;  // several windows, so the sender's agent must work too
+  ForkedJob job(2, GetParam().settings);
+  job.run([&](int rank) {
+    auto* buffer = allocate<uint8_t>(kBytes);
+    auto* word = allocate<uint64_t>(1);
+    if (rank == 0) {
+      const auto source = pattern(1, kBytes);
+      ASSERT_OK(halyard_put_signal_nbi(kDefault, buffer, source.data(), kBytes, word, 1, HALYARD_SIGNAL_ADD, 1));
+      for (int count = 0; count < 100; ++count) signal_to(1, word);  // a burst, whose end is batched
+      job.await_stage(1);
+      ASSERT_OK(halyard_quiet(kDefault));
+    } else {
+      while (__atomic_load_n(word, __ATOMIC_ACQUIRE) != 101) std::this_thread::sleep_for(1ms);
+      EXPECT_TRUE(holds_pattern({buffer, kBytes}, 1));
+      job.next_stage();
+    }
+  });
+}
+
+TEST_P(Waiting, EndsAtAStoreThroughARawPointer) {
+  ForkedJob(2, GetParam().settings).run([](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    if (rank == 0 && GetParam().name != std::string("tcp")) return await(word, 1);
+    std::this_thread::sleep_for(100ms);
+    void* pointer = nullptr;
+    ASSERT_OK(halyard_pointer_to(word, rank, &pointer));
+    EXPECT_EQ(pointer, word);
+    ASSERT_OK(halyard_pointer_to(word, 1 - rank, &pointer));
+    ASSERT_EQ(pointer == nullptr, GetParam().name == std::string("tcp"));
+    std::this_thread::sleep_for(100ms);
+    if (pointer) __atomic_store_n(static_cast<uint64_t*>(pointer), 1, __ATOMIC_RELEASE);
+  });
+}
+
+// The calling thread's next attempt to wake another process, by futex or by doorbell, kills this one instead.
+bool die_on_waking() {
+  sock_filter rules[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_sendto, 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_futex, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[1])),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, FUTEX_WAKE, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  };
+  const sock_fprog program{std::size(rules), rules};
+  return prctl(PR_SET_DUMPABLE, 0) == 0 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
+         prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
+}
+
+TEST(Trap, AWriterThatDiesHalfWayThroughWakingASleeperDoesNotStrandIt) {
+  ForkedJob job(2, kShm.settings);
+  job.start([](int rank) {
+    auto* words = allocate<uint64_t>(2);
+    std::this_thread::sleep_for(200ms);
+    if (rank == 0) {
+      const halyard_status status = halyard_wait(words, HALYARD_NE, 0, nullptr, nullptr);
+      EXPECT_THAT(status, testing::AnyOf(HALYARD_OK, HALYARD_PEER_FAILED));
+      return;
+    }
+    signal_to(0, &words[1]);
+    std::this_thread::sleep_for(500ms);
+    die_on_waking();
+    signal_to(0, words);
+  });
+  const int writer = job.await_exit(1);
+  EXPECT_EQ(job.await_exit(0), 0);
+  if (writer == 0) GTEST_SKIP() << "seccomp is not to be had, or the waiter was not asleep yet";
+}
+
+}  // namespace
+}  // namespace halyard::test
