@@ -63,8 +63,10 @@ Time Agent::turn(std::span<const epoll_event> events) {
     own_.wake(loop_.doorbell(), true);
   } catch (const Error& error) {
     stop(error);
+    watch_->resign();
   } catch (const std::bad_alloc&) {
     stop(Error(HALYARD_NO_RESOURCES, "this process is out of memory"));
+    watch_->resign();
   }
   return network_->due();
 }

@@ -36,6 +36,7 @@ struct Inbox {
   std::map<Identity, Stall> stalled;
   std::vector<Notice> notices;
   bool leave = false;
+  bool resign = false;
   bool stop = false;
   bool rung = false;
 };
@@ -136,7 +137,7 @@ class Watch::Running {
     for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
     for (const Notice& notice : inbox.notices) membership.proclaim(notice);
     if (inbox.leave) membership.leave(time);
-    if (inbox.stop) membership.resign(time);
+    if (inbox.resign || inbox.stop) membership.resign(time);
     return inbox.stop;
   }
 
@@ -226,6 +227,10 @@ void Watch::stalled(Identity peer, Time since) {
 
 void Watch::proclaim(const Notice& notice) {
   running_->ring([&](Inbox& inbox) { inbox.notices.push_back(notice); });
+}
+
+void Watch::resign() {
+  running_->ring([](Inbox& inbox) { inbox.resign = true; });
 }
 
 void Watch::leave() { running_->leave(); }

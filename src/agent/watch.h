@@ -53,6 +53,8 @@ class Watch {
   // between two ranks of a machine that is crowded.
   void stalled(Identity peer, Time since);
   void proclaim(const Notice& notice);
+  // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.
+  void resign();
 
   // Tells the job that this process has passed the final barrier, and lingers briefly until that has been heard.
   void leave();
