@@ -52,6 +52,8 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
         job.next_stage();
       }
       job.await_stage(1);
+      // A call that cannot dial may fail by itself and leave its process in the job, so the others are owed nothing.
+      if (poor_dials && rank != kPoor) return job.await_stage(2);
       halyard_status status = HALYARD_OK;
       uint64_t old = 0;
       for (int to = 0; to < kRanks && status == HALYARD_OK; ++to)
@@ -62,9 +64,9 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
       EXPECT_THAT(last_message(), testing::HasSubstr(rank == kPoor ? "ulimit -n" : "rank 11"));
       // Nobody exits before all have their answer: not the poor rank, whose exit would give it, nor any other.
       job.next_stage();
-      job.await_stage(1 + kRanks);
+      job.await_stage(poor_dials ? 2 : 1 + kRanks);
     });
-    for (int rank = 0; rank < kRanks; ++rank) EXPECT_EQ(job.await_exit(rank), 0) << rank;
+    job.expect_all_to_succeed();
   }
 }
 

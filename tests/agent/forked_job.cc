@@ -93,7 +93,16 @@ void ForkedJob::run(const std::function<void(int)>& body, const std::function<vo
     EXPECT_OK(halyard_finalize());
   };
   start(whole, before);
-  for (int rank = 0; rank < ranks_; ++rank) ASSERT_EQ(await_exit(rank), 0) << "rank " << rank;
+  expect_all_to_succeed();
+}
+
+void ForkedJob::expect_all_to_succeed() {
+  for (int left = ranks_; left > 0; --left) {
+    int status = -1;
+    const auto rank = std::find(shared_->pids, shared_->pids + ranks_, wait(&status)) - shared_->pids;
+    reaped_.at(rank) = true;
+    ASSERT_EQ(status, 0) << "rank " << rank;
+  }
 }
 
 int ForkedJob::await_exit(int rank) {

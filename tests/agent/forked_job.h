@@ -41,6 +41,7 @@ class ForkedJob {
   void run(const std::function<void(int rank)>& body, const std::function<void(int rank)>& before = {});
   // The rank's status, as waitpid gives it. A rank that hangs is killed after a minute or two.
   int await_exit(int rank);
+  void expect_all_to_succeed();  // returns at the first that does not
 
   // These work in the test and in the ranks, and make no call to the library.
   pid_t pid(int rank) const;

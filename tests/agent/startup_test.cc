@@ -85,7 +85,7 @@ TEST(Startup, FinalizeCompletesWritesThatNobodyQuieted) {
       ASSERT_OK(halyard_finalize());
       EXPECT_TRUE(holds_pattern(memory, 1 - rank));
     });
-    for (const int rank : {0, 1}) EXPECT_EQ(job.await_exit(rank), 0) << route.name;
+    job.expect_all_to_succeed();
   }
 }
 

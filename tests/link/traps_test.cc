@@ -135,14 +135,15 @@ TEST_F(Trap, FragmentsParkedBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
 
 class TrapAtTheWrap : public Trap {
  protected:
-  TrapAtTheWrap() : Trap(Sequence{0} - 50) {}
+  TrapAtTheWrap() : Trap(Sequence{0} - 20) {}
 };
 
 TEST_F(TrapAtTheWrap, FencesAndDuplicatesAreStillToldApartWhenSequenceNumbersWrap) {
-  world.open({.jitter = 2ms, .drop = 0.1, .duplicate = 0.5}, 0);
-  for (Epoch count = 0; count < 100; ++count) sender.issue(kStream, count / 3, kNote);
+  world.open({.jitter = 2ms, .duplicate = 1}, 0);
+  for (Epoch count = 0; count < 100; ++count) sender.issue(kStream, count / 40, kNote);
   ASSERT_TRUE(quiet(sender));
   world.run_for(1s);
+  EXPECT_GE(receiver.counters().duplicates.get(), 100U);
 }
 
 TEST_F(Trap, AWordIsWrittenWholeWhereverAReadSplitsIt) {
