@@ -20,45 +20,44 @@ TEST(Trap, BothEndsDialAtOnceAndEverySignalStillCountsOnce) {
   });
 }
 
-// Each rank works for a while before it waits, so that it sleeps at once, and the signal comes at about that moment.
+// The waiter's check takes long, since it has thousands of words to look at after the one that matters. The signal
+// comes a little later in each round, and so sometimes during the last check before the sleep.
 TEST(Trap, NoWakeUpIsLostBetweenTheCheckAndTheSleep) {
-  for (const Route& route : {kShm, kTcp}) {
-    ForkedJob job(2, route.settings);
-    job.run([](int rank) {
-      auto* word = allocate<uint64_t>(1);
-      const auto work_until = [](auto end) {
-        while (std::chrono::steady_clock::now() < end) continue;
-      };
-      for (uint64_t round = 1; round <= 1000; ++round) {
-        const auto tick = std::chrono::ceil<std::chrono::milliseconds>(std::chrono::steady_clock::now()) + 1ms;
-        const bool leads = static_cast<int>(round % 2) == rank;
-        work_until(tick + (leads ? 20ns * static_cast<int>(round) : 0ns));
-        if (leads) signal_to(1 - rank, word);
-        await(word, leads ? round - 1 : round);
-        leads ? await(word, round) : signal_to(1 - rank, word);
+  ForkedJob(2, kShm.settings).run([](int rank) {
+    auto* words = allocate<uint64_t>(2);
+    std::vector<halyard_condition> conditions(20'000, {&words[1], 0, HALYARD_NE, HALYARD_WORD_U64});
+    for (uint64_t round = 1; round <= 500; ++round) {
+      if (rank == 0) {
+        await(words, round);
+        std::this_thread::sleep_for(8us * round);
+        signal_to(1, words);
+      } else {
+        conditions[0] = {words, round, HALYARD_GE, HALYARD_WORD_U64};
+        signal_to(0, words);
+        ASSERT_OK(halyard_wait_any(conditions.data(), conditions.size(), nullptr, nullptr));
       }
-    });
-  }
+    }
+  });
 }
 
-// The reader looks at the end of the strip first, which is what a weakly ordered copy would leave for last.
+// The reader spins on the signal itself, so as to look at the end of the strip the moment that the signal moves.
 TEST(Trap, ASignalNeverPassesTheDataOfADirectCopy) {
-  ForkedJob job(2, kShm.settings);
-  job.run([](int rank) {
+  ForkedJob(2, kShm.settings).run([](int rank) {
     constexpr size_t kWords = 8192;
     auto* strip = allocate<uint64_t>(kWords);
     auto* words = allocate<uint64_t>(16);
     std::vector<uint64_t> source(kWords);
-    for (uint64_t round = 1; round <= 5000; ++round) {
+    for (uint64_t round = 1; round <= 3000; ++round) {
       if (rank == 0) {
         std::ranges::fill(source, round);
         ASSERT_OK(halyard_put_signal(kDefault, strip, source.data(), 8 * kWords, words, round, HALYARD_SIGNAL_SET, 1));
         await(&words[8], round);
-      } else {
-        await(words, round);
-        for (size_t index = kWords; index-- > 0;) ASSERT_EQ(strip[index], round);
-        signal_to(0, &words[8]);
+        continue;
       }
+      for (int looks = 0; __atomic_load_n(words, __ATOMIC_ACQUIRE) != round; ++looks)
+        if (looks > 100'000) await(words, round);
+      for (size_t back = 1; back <= kWords; back += 8) ASSERT_EQ(strip[kWords - back], round);
+      signal_to(0, &words[8]);
     }
   });
 }

@@ -105,6 +105,7 @@ TEST(Wait, ByTestingAloneKeepsAnExchangeGoing) {
 // Trap 10.
 TEST(Wait, IsWokenByAPlainPutAStridedOneOrAnAtomic) {
   const Symmetric<uint64_t> words(3 * 5000);
+  const Symmetric<uint64_t> woken(1);
   const std::vector<uint64_t> ones(5000, 1);
   const halyard_strides shape{8, {2, 1}, {8, 0}, {16, 0}};
   const std::function<halyard_status()> writes[] = {
@@ -116,8 +117,10 @@ TEST(Wait, IsWokenByAPlainPutAStridedOneOrAnAtomic) {
       std::this_thread::sleep_for(100ms);
       ASSERT_OK(writes[index]());
     }
+    // Any other write to rank 0 would wake it too, so the rest keep still until it is up.
     if (my_rank() == 0) await(&words[5000 * index + 2500], 1);
-    settle();
+    for (int rank = 0; my_rank() == 0 && rank < job_size(); ++rank) signal_to(rank, woken.data());
+    await(woken.data(), index + 1);
   }
 }
 

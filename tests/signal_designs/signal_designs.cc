@@ -14,6 +14,11 @@ enum class Design { kReceiverApplied, kRoundTripFirst, kUnordered };
 // The sender fills this many slots, each with a signal of its own, and then waits to hear that they were read.
 constexpr size_t kSlots = 64;
 
+bool paths_reorder() {
+  const char* impairment = getenv("HALYARD_IMPAIR");
+  return impairment && std::strstr(impairment, "jitter");
+}
+
 void send(Design design, uint64_t* slot, std::span<const uint64_t> source, uint64_t* signal) {
   if (design == Design::kReceiverApplied) {
     ASSERT_OK(
@@ -47,7 +52,8 @@ uint64_t measure(const char* name, Design design, size_t bytes) {
       }
     }
     EXPECT_OK(halyard_quiet(kDefault));
-    more = round < 5 || Clock::now() - began < span;
+    const bool yet_to_be_caught = design == Design::kUnordered && paths_reorder() && early == 0 && round < 1000;
+    more = yet_to_be_caught || Clock::now() - began < span;
     EXPECT_OK(halyard_broadcast(HALYARD_WORLD, &more, sizeof more, 1));
   }
 
@@ -63,7 +69,7 @@ TEST(SignalDesigns, OnlyTheUnorderedOneSignalsEarly) {
     EXPECT_EQ(measure("receiver-applied", Design::kReceiverApplied, bytes), 0U);
     EXPECT_EQ(measure("round trip first", Design::kRoundTripFirst, bytes), 0U);
     const uint64_t early = measure("unordered", Design::kUnordered, bytes);
-    if (my_rank() == 1 && getenv("HALYARD_IMPAIR") && bytes == 64) {
+    if (my_rank() == 1 && paths_reorder()) {
       EXPECT_GT(early, 0U);
     }
   }
