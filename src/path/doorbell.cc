@@ -21,8 +21,11 @@ void Doorbell::ring(uint64_t token) const {
   const LocalName name(token, "bell");
   if (sendto(socket_.get(), nullptr, 0, 0, name.address(), name.size()) == 0 || !would_block()) return;
   // Either that bell is ringing already, or our socket's allowance is used up by rings that others have yet to hear.
-  const Fd fresh = Fd::checked(socket(AF_UNIX, kType, 0), "open a socket");
-  sendto(fresh.get(), nullptr, 0, 0, name.address(), name.size());
+  // With no descriptor to spare, the best that can be done is to ask for a larger allowance.
+  const Fd fresh(socket(AF_UNIX, kType, 0));
+  const int most = INT32_MAX / 2;
+  if (!fresh) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &most, sizeof most);
+  sendto((fresh ? fresh : socket_).get(), nullptr, 0, 0, name.address(), name.size());
 }
 
 }  // namespace halyard

@@ -57,8 +57,8 @@ void Switchboard::accept_from(const Fd& listener) {
     if (!make_room_for_caller()) return listen(false);
     Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket && (errno == EMFILE || errno == ENFILE)) {
-      client_.on_out_of_descriptors();
-      return listen(false);
+      listen(false);  // first, since the client may throw
+      return client_.on_out_of_descriptors();
     }
     if (!socket) return;
     const int descriptor = socket.get();
