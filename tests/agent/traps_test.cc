@@ -20,11 +20,33 @@ TEST(Trap, BothEndsDialAtOnceAndEverySignalStillCountsOnce) {
   });
 }
 
+// For a while after set-up the agent's timers run, and each of its turns looks at the beds, which would hide a lost
+// wake-up. The signal maps the other's heap, which is the last thing that needs the agent.
+void let_the_agent_go_idle(int rank, uint64_t* word) {
+  signal_to(1 - rank, word);
+  std::this_thread::sleep_for(3s);
+}
+
+TEST(Trap, APlainPutOrAnAtomicWakesASleeperThatNothingElseWould) {
+  ForkedJob(2, kShm.settings).run([](int rank) {
+    auto* words = allocate<uint64_t>(2);
+    let_the_agent_go_idle(rank, &words[1]);
+    for (uint64_t round = 1; round <= 3; ++round) {
+      if (rank == 1) await(words, round);
+      std::this_thread::sleep_for(50ms);
+      ASSERT_OK(rank == 0 ? halyard_put(kDefault, words, &round, 8, 1)
+                          : halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, words, 8, 1, 0, nullptr, 0));
+      if (rank == 0) await(words, round);
+    }
+  });
+}
+
 // The waiter's check takes long, since it has thousands of words to look at after the one that matters. The signal
 // comes a little later in each round, and so sometimes during the last check before the sleep.
 TEST(Trap, NoWakeUpIsLostBetweenTheCheckAndTheSleep) {
   ForkedJob(2, kShm.settings).run([](int rank) {
-    auto* words = allocate<uint64_t>(2);
+    auto* words = allocate<uint64_t>(3);
+    let_the_agent_go_idle(rank, &words[2]);
     std::vector<halyard_condition> conditions(20'000, {&words[1], 0, HALYARD_NE, HALYARD_WORD_U64});
     for (uint64_t round = 1; round <= 500; ++round) {
       if (rank == 0) {
