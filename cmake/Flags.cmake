@@ -24,3 +24,9 @@ if(HALYARD_SANITIZE)
   # GCC warns that its thread sanitizer ignores fences. Ours order accesses between processes, which it cannot see.
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
+
+# A put crosses three rooms, and should not pay for the doors.
+include(CheckIPOSupported)
+if(NOT HALYARD_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  check_ipo_supported(RESULT HALYARD_LTO LANGUAGES CXX)
+endif()

@@ -18,6 +18,12 @@ target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
+if(HALYARD_LTO) # only the shared library is linked that way; the archive's other users take its plain code
+  target_compile_options(halyard_rooms PRIVATE -flto=auto -ffat-lto-objects)
+  target_link_options(halyard_rooms INTERFACE $<$<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,halyard>>:-fno-lto>)
+  set_target_properties(halyard PROPERTIES INTERPROCEDURAL_OPTIMIZATION ON)
+endif()
+
 install(TARGETS halyard EXPORT halyard)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 
