@@ -38,6 +38,19 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
     waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_);
   }
   loop_.start();
+  if (KNOB(X_BATCH, 0)) {
+    sched_param p{};
+    sched_setscheduler(0, SCHED_BATCH, &p);
+  }
+  if (KNOB(X_PIN, 0)) {
+    cpu_set_t c;
+    sched_getaffinity(0, sizeof c, &c);
+    int n = self_.rank % CPU_COUNT(&c);
+    if (KNOB(X_PIN, 0) == 2) n = (long)self_.rank * std::min(CPU_COUNT(&c), size()) / size();
+    for (int k = 0; k < CPU_SETSIZE; k++)
+      if (CPU_ISSET(k, &c) && n-- != 0) CPU_CLR(k, &c);
+    sched_setaffinity(0, sizeof c, &c);
+  }
   bootstrap_->report_joined(self_.rank, card);
 }
 
@@ -59,6 +72,7 @@ bool Agent::is_nearby(const Card& card) const {
 Time Agent::turn(std::span<const epoll_event> events) {
   try {
     network_->turn(events);
+    if (network_->take_pressed()) loop_.on_needed(now());
     ++turns_;  // also the full barrier between the turn's writes and the look for sleepers
     own_.wake(loop_.doorbell(), true);
   } catch (const Error& error) {

@@ -66,16 +66,14 @@ void Connection::on_dial_failed(Time now) {
 }
 
 void Connection::close_paths() {
-  for (PathId path = 0; path < kMaxPaths; ++path)
-    if (paths_.has(path)) paths_.close(path, link_);
+  for (const PathId path : paths_.open()) paths_.close(path, link_);
 }
 
 void Connection::prune(Time now) {
-  for (PathId path = 0; path < kMaxPaths; ++path) {
-    if (!paths_.has(path)) continue;
+  for (const PathId path : paths_.open()) {
     size_t better = 0;
-    for (PathId other = 0; other < kMaxPaths; ++other)
-      better += paths_.has(other) && !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
+    for (const PathId other : paths_.open())
+      better += !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
     const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - kUselessTooLong;
     if (spare || link_.paths().suspect_since(path) < now - kUselessTooLong) paths_.close(path, link_);
   }

@@ -54,6 +54,8 @@ class Connection final : private Poller::Handler, private Target {
   // Closes paths that have long been suspect, and spare ones that have long been idle.
   void prune(Time now);
 
+  // It has more to send than its sockets or its window have taken.
+  bool backlogged() const { return link_.backlogged() || paths_.blocked(); }
   bool holds_batch() const { return held_since_ != kNever; }
   void service(Time now);
   Time due() const;

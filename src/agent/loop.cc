@@ -7,8 +7,6 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kLease = 1ms;
-
 void control(const Fd& epoll, int operation, const Fd& descriptor, uint32_t events) {
   epoll_event event{events, {}};
   if (epoll_ctl(epoll.get(), operation, descriptor.get(), &event) != 0) fail_errno("set up the event loop");
@@ -47,10 +45,13 @@ void Loop::stop() {
 void Loop::attend(Time now, Time due) {
   const bool sooner = due < due_.load();
   if (sooner) due_ = due;
-  if (!driven_)
-    take_lease(now);
-  else if (sooner)
-    doorbell_.ring(token_);
+  if (driven_) {
+    if (sooner) doorbell_.ring(token_);
+    return;
+  }
+  note_return(now);
+  // Sending does not renew a lease, or a program that only sent would never receive.
+  if (const Time end = now + lease_.length(now); alarm_at_.load() > end) set_alarm(end);
 }
 
 void Loop::flush() {
@@ -70,16 +71,16 @@ void Loop::run_in_background() {
     const bool rang = alarm_at_.load() <= now();
     if (rang) alarm_at_ = kNever;
     if (driven_ || (!listening_ && !rang)) continue;
-    due_ = work_.turn(poller_.collect(storage, {}));
+    const auto events = poller_.collect(storage, {});
+    if (!listening_ && !events.empty()) lease_.on_needed(now());
+    due_ = work_.turn(events);
     hand_over();
   }
 }
 
-// Sending does not renew a lease, or a program that only sent would never receive.
-void Loop::take_lease(Time now) {
-  if (left_at_ != kNever) returns_soon_ = now - std::exchange(left_at_, kNever) < kLease;
+void Loop::note_return(Time now) {
+  if (left_at_ != kNever) absence_ = now - std::exchange(left_at_, kNever);
   listen(false);
-  if (alarm_at_.load() > now + kLease) set_alarm(now + kLease);
 }
 
 void Loop::hand_over() {
@@ -103,8 +104,7 @@ Loop::Drive::Drive(Loop& loop) : loop_(loop) {
   const std::lock_guard guard(loop.lock_);
   if (std::exchange(loop.driven_, true)) return;
   driving_ = true;
-  if (loop.left_at_ != kNever) loop.returns_soon_ = now() - std::exchange(loop.left_at_, kNever) < kLease;
-  loop.listen(false);
+  loop.note_return(now());
 }
 
 Loop::Drive::~Drive() {
@@ -114,16 +114,17 @@ Loop::Drive::~Drive() {
   loop_.driven_ = false;
   loop_.left_at_ = present;
   const Time alarm = loop_.alarm_at_;
-  if (!loop_.returns_soon_)
+  const Time end = present + loop_.lease_.length(present);
+  if (present + loop_.absence_ >= end)
     loop_.hand_over();
-  else if (alarm < present + kLease / 2 || alarm > present + kLease)
-    loop_.set_alarm(present + kLease);
+  else if (alarm > end || alarm < end - Lease::kShort / 2)
+    loop_.set_alarm(end);
 }
 
-bool Loop::Drive::poll(Time now) {
-  if (collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
+bool Loop::Drive::poll(Time now, bool look) {
+  if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
-  const bool alarm_near = loop_.alarm_at_.load() < now + kLease / 4;
+  const bool alarm_near = loop_.alarm_at_.load() < now + Lease::kShort / 4;
   if (!work && !alarm_near) return false;
   const std::lock_guard guard(loop_.lock_);
   if (alarm_near) loop_.set_alarm(kNever);
@@ -132,7 +133,7 @@ bool Loop::Drive::poll(Time now) {
 }
 
 void Loop::Drive::sleep(Time deadline) {
-  if (loop_.alarm_at_.load() != kNever) {
+  if (loop_.alarm_at_.load() < now() + 2 * Lease::kShort) {
     const std::lock_guard guard(loop_.lock_);
     loop_.set_alarm(kNever);
   }

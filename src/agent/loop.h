@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "agent/lease.h"
 #include "path/doorbell.h"
 #include "path/poller.h"
 
@@ -34,8 +35,9 @@ class Loop final : private Poller::Handler {
     ~Drive();
     explicit operator bool() const { return driving_; }
 
-    // Takes a turn if there is anything to do, and says whether there was.
-    bool poll(Time now);
+    // Takes a turn if there is anything to do, and says whether there was. Unless told to `look`, it knows only of the
+    // events that ended the last sleep.
+    bool poll(Time now, bool look = true);
     // Sleeps until there is something to do, the doorbell rings or the deadline passes. A poll must follow.
     void sleep(Time deadline);
 
@@ -58,13 +60,21 @@ class Loop final : private Poller::Handler {
 
   // With the lock held, by a thread that has just sent something: takes the lease, and says when work is next due.
   void attend(Time now, Time due);
+  // A thread sleeps while another drives, and will depend on the background thread when that one leaves.
+  void on_bystander() {
+    const std::lock_guard guard(lock_);
+    lease_.on_needed(now());
+    if (!driven_) hand_over();
+  }
+  // With the lock held: a peer depends on this process reading promptly.
+  void on_needed(Time now) { lease_.on_needed(now); }
   // Takes a turn now, without looking for events.
   void flush();
 
  private:
   void on_ready(int descriptor, uint32_t events) override;
   void run_in_background();
-  void take_lease(Time now);
+  void note_return(Time now);
   void hand_over();
   void listen(bool on);
   void set_alarm(Time when);
@@ -77,11 +87,12 @@ class Loop final : private Poller::Handler {
   Fd background_epoll_;  // holds the alarm, and the poller while the background thread listens
   Fd alarm_;
 
+  Lease lease_;
   bool driven_ = false;
   bool listening_ = false;
   bool stopping_ = false;
-  bool returns_soon_ = true;  // the program came back within the lease last time
-  Time left_at_ = kNever;     // when the last drive ended, until the program is next seen
+  Duration absence_{};     // how long the program took to come back last time
+  Time left_at_ = kNever;  // when the last drive ended, until the program is next seen
   // Written with the lock held, and read without it by the driver, which is woken if `due_` comes forward.
   std::atomic<Time> due_{kNever};
   std::atomic<Time> alarm_at_{kNever};

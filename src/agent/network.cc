@@ -30,7 +30,9 @@ Network::Network(Setup setup)
               turn_began_},
       switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                    setup_.listeners, setup_.poller, setup_.counters, *this),
-      entries_(setup_.job.size()) {}
+      entries_(setup_.job.size()) {
+  if (setup_.settings.impairment.any()) commons_.lossy_until = kNever;
+}
 
 bool Network::is_local(const Card& card) const { return setup_.settings.use_shm && card.host == host_; }
 
@@ -61,6 +63,8 @@ Network::Entry& Network::activate(Connection& connection) {
 void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
+  commons_.pressed |=
+      connection.backlogged() || connection.holds_batch() || connection.last_used() < commons_.lossy_until;
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);
@@ -88,7 +92,7 @@ void Network::turn(std::span<const epoll_event> events) {
   if (review_at_ <= present) review(present);
 
   // With few connections it is cheaper to find the next timer exactly than to be woken by one that has been cancelled.
-  const bool rescan = due_ <= present || active_.size() <= kFewConnections;
+  const bool rescan = due_ <= present || (KNOB(X_RESCAN, 0) && active_.size() <= kFewConnections);
   if (due_ <= present)
     for_each_active([&](Connection& each) {
       if (each.due() <= present) needs_service(each);

@@ -54,6 +54,8 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   bool attaching(Rank rank) const { return attaching_.contains(rank); }
 
   void turn(std::span<const epoll_event> events);
+  // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
+  bool take_pressed() { return std::exchange(commons_.pressed, false); }
   Time due() const { return std::min({due_, review_at_, switchboard_.due()}); }
 
   // These need no lock.

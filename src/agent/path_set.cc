@@ -4,15 +4,14 @@ namespace halyard {
 namespace {
 
 // The first read takes little, in case what follows the header is a strip that can go straight to its place.
-constexpr size_t kFirstRead = 2 * kKiB;
+const size_t kFirstRead = knob("X_FIRST", 2048);
 constexpr size_t kWorthLanding = 8 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
 }  // namespace
 
 PathSet::~PathSet() {
-  for (PathId path = 0; path < kMaxPaths; ++path)
-    if (has(path)) release(path);
+  for (const PathId path : open_) release(path);
 }
 
 void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now) {
@@ -20,11 +19,11 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   const auto slot = std::min_element(slots_.begin(), slots_.end(),
                                      [&](const auto& a, const auto& b) { return idleness(a) < idleness(b); });
   const auto id = static_cast<PathId>(slot - slots_.begin());
-  if (has(id)) close(id, link);
+  if (open_.has(id)) close(id, link);
 
   quay_.poller.watch(path.socket(), EPOLLIN, handler_);
   slot->emplace(Slot{std::move(path), order, now});
-  ++count_;
+  open_.add(id);
   ++quay_.open_paths;
   quay_.counters.paths_opened.add();
   last_heard_ = now;
@@ -39,14 +38,14 @@ void PathSet::close(PathId path, Link& link) {
 void PathSet::release(PathId path) {
   quay_.poller.forget(slots_[path]->path.socket());
   slots_[path].reset();
-  --count_;
+  open_.remove(path);
   --quay_.open_paths;
   quay_.counters.paths_closed.add();
 }
 
 void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
-  for (PathId path = 0; path < kMaxPaths; ++path) {
-    if (!has(path) || slots_[path]->path.socket().get() != descriptor) continue;
+  for (const PathId path : open_) {
+    if (slots_[path]->path.socket().get() != descriptor) continue;
     if (events & EPOLLOUT) slots_[path]->path.flush();
     try {
       if (events & ~EPOLLOUT) read(path, link, now);
@@ -61,6 +60,9 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
 void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
   size_t appetite = kFirstRead;
+  Header header;
+  if (KNOB(X_PEEK, 1) && std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
+    link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < kReadsAtOnce; ++reads) {
     const ByteSpan place =
         link.payload_to_come(id) >= kWorthLanding ? (++quay_.landings, link.landing(id, path.readable())) : ByteSpan();
@@ -71,6 +73,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
 
     last_heard_ = slots_[id]->last_used = now;
     const size_t landed = std::min(count, place.size());
+    slots_[id]->carried_bulk |= landed != 0;
     if (landed != 0) link.on_landed(id, landed);
     link.on_bytes(id, scratch.first(count - landed), now);
     if (count < place.size() + scratch.size()) return;
@@ -82,14 +85,15 @@ void PathSet::send(PathId path, const Header& header, ByteView payload) {
   slots_[path]->path.send(bytes_of(header), payload);
 }
 
-bool PathSet::dirty() const {
-  return std::any_of(slots_.begin(), slots_.end(), [](const auto& slot) { return slot && slot->path.dirty(); });
+bool PathSet::blocked() const {
+  for (const PathId path : open_)
+    if (!ready(path)) return true;
+  return false;
 }
 
 bool PathSet::flush(Link& link, Time now) {
   bool closed = false;
-  for (PathId id = 0; id < kMaxPaths; ++id) {
-    if (!has(id)) continue;
+  for (const PathId id : open_) {
     Slot& slot = *slots_[id];
     slot.path.on_timer(now);
     if (slot.path.dirty()) slot.path.flush();
@@ -105,8 +109,7 @@ bool PathSet::flush(Link& link, Time now) {
 
 Time PathSet::due() const {
   Time due = kNever;
-  for (const auto& slot : slots_)
-    if (slot) due = std::min(due, slot->path.due());
+  for (const PathId path : open_) due = std::min(due, slots_[path]->path.due());
   return due;
 }
 

@@ -29,8 +29,8 @@ class PathSet final : public Carrier {
   PathSet(const PathSet&) = delete;
   ~PathSet();
 
-  size_t count() const { return count_; }
-  bool has(PathId path) const { return slots_[path].has_value(); }
+  PathMask open() const { return open_; }
+  size_t count() const { return open_.count(); }
   uint32_t order(PathId path) const { return slots_[path]->order; }
   Time last_used(PathId path) const { return slots_[path]->last_used; }
   Time last_heard() const { return last_heard_; }
@@ -40,7 +40,7 @@ class PathSet final : public Carrier {
   void close(PathId path, Link& link);
   void on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
-  bool dirty() const;
+  bool blocked() const;
   // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
   bool flush(Link& link, Time now);
   Time due() const;
@@ -55,6 +55,7 @@ class PathSet final : public Carrier {
     uint32_t order;
     Time last_used;
     bool awaits_room = false;
+    bool carried_bulk = false;  // last time, and so probably will again
   };
 
   void read(PathId path, Link& link, Time now);
@@ -62,9 +63,9 @@ class PathSet final : public Carrier {
 
   Quay& quay_;
   Poller::Handler& handler_;
-  std::array<std::optional<Slot>, kMaxPaths> slots_;
-  size_t count_ = 0;
+  PathMask open_;
   Time last_heard_{};
+  std::array<std::optional<Slot>, kMaxPaths> slots_;
 };
 
 }  // namespace halyard

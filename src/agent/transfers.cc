@@ -196,6 +196,7 @@ void Agent::issue(std::unique_lock<std::mutex>& lock, Connection& connection, St
   const Time present = now();
   const Ticket ticket = connection.issue(stream, operation, present);
   network_->used(connection);
+  if (network_->take_pressed()) loop_.on_needed(present);
   loop_.attend(present, network_->due());
 
   const Outbox& outbox = connection.link().outbox();

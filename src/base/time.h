@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <ctime>
+#include "base/knob.h"
 
 namespace halyard {
 

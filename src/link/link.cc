@@ -30,6 +30,7 @@ void Link::on_path_down(PathId path) {
   choice_.remove(path);
   recovery_.on_path_down(path);
   inlets_[path] = {};
+  probed_.remove(path);
 }
 
 void Link::service(Time now) {
@@ -94,12 +95,11 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe) {
 }
 
 void Link::send_acks(Time now) {
-  for (PathId path = 0; path < kMaxPaths; ++path)
-    if (inlets_[path].probe) send_ack(path, std::exchange(inlets_[path].probe, std::nullopt));
+  for (const PathId path : std::exchange(probed_, {})) send_ack(path, inlets_[path].probe);
 
   if (receiver_.owes_ack_now() || ack_due_ <= now) {
     ack_due_ = kNever;  // with no path, the peer will dial one and ask again
-    if (const auto path = choice_.up(last_heard_) ? last_heard_ : choice_.pick(carrier_, true))
+    if (const auto path = choice_.up().has(last_heard_) ? last_heard_ : choice_.pick(carrier_, true))
       send_ack(*path, std::nullopt);
   } else if (receiver_.owes_ack() && ack_due_ == kNever) {
     ack_due_ = now + kAckDelay;

@@ -40,6 +40,7 @@ class Link final : private Receiver::Replies {
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
+  bool backlogged() const { return window_.due() != 0 || outbox_.has_queue(); }
   bool unfinished() const { return in_flight() || !requests_.empty(); }
   const Outbox& outbox() const { return outbox_; }
   const PathChoice& paths() const { return choice_; }
@@ -51,8 +52,8 @@ class Link final : private Receiver::Replies {
     Header header;
     size_t header_bytes = 0;
     size_t payload_bytes = 0;
-    Bytes bitmap;                   // of an acknowledgement that a read has split
-    std::optional<uint64_t> probe;  // the operand of one that is not yet answered
+    Bytes bitmap;        // of an acknowledgement that a read has split
+    uint64_t probe = 0;  // the operand of the latest
   };
 
   ByteView read_header(PathId path, ByteView bytes, Time now);
@@ -76,9 +77,10 @@ class Link final : private Receiver::Replies {
   PathChoice choice_;
   LossRecovery recovery_;
   Receiver receiver_;
-  std::array<Inlet, kMaxPaths> inlets_;
+  PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
   Time ack_due_ = kNever;
+  std::array<Inlet, kMaxPaths> inlets_;
 };
 
 }  // namespace halyard

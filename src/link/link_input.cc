@@ -45,6 +45,8 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
     if (replies && replies->queue.size() > kMaxRequests) throw MalformedFrame{"is one request too many"};
   }
   window_.acknowledge(header.ack);
+  commons_.pressed |= header.kind == FrameKind::kProbe || header.is_request() || (header.flags & Header::kAckNow) ||
+                      header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
     inlet.payload_bytes = 0;
@@ -53,12 +55,14 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
     return bytes;
   }
   inlet.payload_bytes = header.length;
-  if (header.is_fragment())
+  if (header.is_fragment()) {
     receiver_.receive(header, bytes.first(header.length));
-  else if (header.kind == FrameKind::kAck)
+  } else if (header.kind == FrameKind::kAck) {
     on_ack(path, header, bytes.first(header.length), now);
-  else
+  } else {
     inlet.probe = header.operand;
+    probed_.add(path);
+  }
   return bytes.subspan(header.length);
 }
 

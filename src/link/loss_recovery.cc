@@ -4,15 +4,15 @@ namespace halyard {
 namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
-constexpr Duration kCalmPatience = 12ms;
-constexpr Duration kLeastPatience = 100us;
+const Duration kCalmPatience = 1ms * knob("X_CALM", 12);
+const Duration kLeastPatience = 1us * knob("X_PAT", 100);
 constexpr Duration kFirstEchoGuess = 1ms;
 constexpr Duration kLongestBackoff = 200ms;
 constexpr Duration kMemoryOfLoss = 5s;
 // By now even a held acknowledgement should have come.
-constexpr Duration kAckOverdue = 2 * kAckDelay;
+const Duration kAckOverdue = 1ms * knob("X_OVERDUE", 50);
 
-constexpr size_t kBytesPerHedgedByte = 16;
+const size_t kBytesPerHedgedByte = knob("X_BUDGET", 16);
 constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more likely dead than the network full
 
 }  // namespace
@@ -35,7 +35,7 @@ void LossRecovery::on_sent(const Fragment& fragment, bool first_time, Time now) 
 
 void LossRecovery::hurry(Time now, Probe probe) {
   awaited_end_ = window_.end();
-  for (PathId path = 0; path < kMaxPaths; ++path) {
+  for (const PathId path : choice_.up()) {
     Vigil& vigil = vigils_[path];
     if (window_.sent_on(path) == 0) continue;
     if (!std::exchange(vigil.asked, true)) probe(path);
@@ -58,8 +58,10 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
     schedule(vigil, now + patience(vigil, now));
   }
 
-  for (PathId other = 0; other < kMaxPaths; ++other) {
-    if (vigils_[other].strikes < 2 || vigils_[other].first_strike >= asked) continue;
+  for (const PathId other : choice_.up()) {
+    if (vigils_[other].strikes < KNOB(X_SCOUT, 2) || vigils_[other].first_strike > asked ||
+        (KNOB(X_SCOUT, 2) > 1 && vigils_[other].first_strike == asked))
+      continue;
     choice_.suspect(other, now);
     resend(other, asked, true, now);
   }
@@ -67,17 +69,16 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
 
 void LossRecovery::on_timer(Time now, Probe probe) {
   due_ = kNever;
-  for (PathId path = 0; path < kMaxPaths; ++path) {
+  for (const PathId path : choice_.up()) {
     if (vigils_[path].check_at <= now) check(path, now, probe);
     due_ = std::min(due_, vigils_[path].check_at);
   }
 }
 
 bool LossRecovery::all_stuck(Time since) const {
-  for (PathId path = 0; path < kMaxPaths; ++path) {
+  for (const PathId path : choice_.up()) {
     const Vigil& vigil = vigils_[path];
-    if (choice_.up(path) && !(vigil.strikes > 0 && vigil.first_strike <= since && vigil.receipt.in_flight))
-      return false;
+    if (!(vigil.strikes > 0 && vigil.first_strike <= since && vigil.receipt.in_flight)) return false;
   }
   return true;
 }
@@ -88,7 +89,7 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
                ? kFirstEchoGuess
                : std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, kLongestBackoff);
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
+  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip * KNOB(X_RTT, 125) / 100);
   return std::max(kCalmPatience, 2 * round_trip);
 }
 
@@ -123,9 +124,9 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
 void LossRecovery::strike(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   if (++vigil.strikes == 1) vigil.first_strike = now;
-  const bool scout = vigil.strikes >= 2 && window_.sent_on(path) > 0;
-  for (PathId each = 0; each < kMaxPaths; ++each) {
-    if (each != path && !(scout && choice_.up(each))) continue;
+  const bool scout = vigil.strikes >= KNOB(X_SCOUT, 2) && window_.sent_on(path) > 0;
+  for (const PathId each : choice_.up()) {
+    if (each != path && !scout) continue;
     probe(each);
     Vigil& scouted = vigils_[each];
     if (each == path || vigil.strikes < 4) continue;
@@ -134,7 +135,7 @@ void LossRecovery::strike(PathId path, Time now, Probe probe) {
     scouted.strikes = std::max(scouted.strikes, 1);
     read_receipt(each, now);
   }
-  const int doublings = std::clamp(vigil.strikes - 2, 0, 12);
+  const int doublings = std::clamp(vigil.strikes - (int)KNOB(X_FLAT, 2), 0, 12);
   schedule(vigil, now + std::min(patience(vigil, now) * (1 << doublings), kLongestBackoff));
 }
 
@@ -142,7 +143,12 @@ void LossRecovery::strike(PathId path, Time now, Probe probe) {
 bool LossRecovery::read_receipt(PathId path, Time now) {
   const Receipt before = std::exchange(vigils_[path].receipt, carrier_.receipt(path));
   const Receipt& after = vigils_[path].receipt;
-  if (after.repairs > before.repairs) commons_.lossy_until = now + kMemoryOfLoss;
+  commons_.repairs += static_cast<int64_t>(after.repairs - before.repairs);
+  if (commons_.repairs > commons_.most_repairs) {
+    commons_.most_repairs = commons_.repairs;
+    if (commons_.repairs > KNOB(X_REPAIRS, 2))
+      commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
+  }
   return after.progress != before.progress;
 }
 

@@ -12,9 +12,15 @@ class PathChoice {
  public:
   // Both ends give a path the same `order` and prefer the lowest. Traffic both ways then shares one connection, and
   // TCP's own acknowledgements ride on it too.
-  void add(PathId path, uint32_t order) { paths_[path] = {true, order, kNever}; }
-  void remove(PathId path) { paths_[path] = {}; }
-  bool up(PathId path) const { return paths_[path].up; }
+  void add(PathId path, uint32_t order) {
+    up_.add(path);
+    paths_[path] = {order, kNever};
+  }
+  void remove(PathId path) {
+    up_.remove(path);
+    paths_[path] = {};
+  }
+  PathMask up() const { return up_; }
 
   // A suspect path is late while another is not. It is used only when all are suspect.
   void suspect(PathId path, Time now) { paths_[path].suspect_since = std::min(paths_[path].suspect_since, now); }
@@ -32,7 +38,6 @@ class PathChoice {
 
  private:
   struct Entry {
-    bool up = false;
     uint32_t order = 0;
     Time suspect_since = kNever;
   };
@@ -40,8 +45,8 @@ class PathChoice {
   template <typename Allowed>
   std::optional<PathId> best(const Allowed& allowed) const {
     std::optional<PathId> found;
-    for (PathId path = 0; path < kMaxPaths; ++path) {
-      if (!up(path) || !allowed(path)) continue;
+    for (const PathId path : up_) {
+      if (!allowed(path)) continue;
       if (!found ||
           std::pair(is_suspect(path), paths_[path].order) < std::pair(is_suspect(*found), paths_[*found].order))
         found = path;
@@ -49,6 +54,7 @@ class PathChoice {
     return found;
   }
 
+  PathMask up_;
   std::array<Entry, kMaxPaths> paths_;
 };
 

@@ -24,7 +24,7 @@ class Receiver {
   };
 
   Receiver(Sequence first, Target& target, Requests& requests, Replies& replies, Commons& commons)
-      : ledger_(first), first_(first), target_(target), requests_(requests), replies_(replies), commons_(commons) {}
+      : first_(first), target_(target), requests_(requests), replies_(replies), commons_(commons), ledger_(first) {}
 
   // A fragment that came in one piece.
   void receive(const Header& header, ByteView payload);
@@ -50,7 +50,6 @@ class Receiver {
   void apply(const Header& header, ByteView payload);
   void record(const Header& header);
 
-  ReceiveLedger ledger_;
   Sequence first_;
   Target& target_;
   Requests& requests_;
@@ -62,6 +61,7 @@ class Receiver {
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
+  ReceiveLedger ledger_;
 };
 
 }  // namespace halyard

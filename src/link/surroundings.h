@@ -6,12 +6,10 @@
 #include "base/counters.h"
 #include "base/receipt.h"
 #include "link/block_pool.h"
+#include "link/path_mask.h"
 #include "wire/frame.h"
 
 namespace halyard {
-
-using PathId = uint8_t;
-constexpr PathId kMaxPaths = 8;
 
 // The paths to one peer. None of these calls back into the link.
 class Carrier {
@@ -47,6 +45,9 @@ struct Commons {
 
   Counters& counters;
   BlockPool blocks;
+  bool pressed = false;  // a peer has been waiting on this process; whoever cares resets it
+  int64_t repairs = 0;   // over all paths; it falls again when a retransmit proves needless
+  int64_t most_repairs = 0;
   Time lossy_until{};  // some path has lost something lately, so lateness on any of them probably means loss
 };
 

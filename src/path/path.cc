@@ -18,6 +18,9 @@ constexpr size_t kFullBatch = 32 * kKiB;
 constexpr size_t kMaxBacklog = 16 * kMiB;
 constexpr size_t kWorthKeeping = 256 * kKiB;
 
+constexpr uint64_t kRepairsToBeLossy = 3;
+constexpr uint64_t kSegmentsPerRepair = 2000;
+
 iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 }  // namespace
@@ -76,10 +79,22 @@ void Path::push(ByteView head, ByteView body) {
 }
 
 size_t Path::receive(ByteSpan first, ByteSpan second) {
-  std::array parts{part(first), part(second)};
+  const ByteSpan seen = std::exchange(peeked_, {});
+  std::array parts{part(seen), part(first), part(second)};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t result =
-      second.empty() ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0);
+  const bool plain = seen.empty() && second.empty();
+  const size_t count =
+      outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
+  broken_ |= count < seen.size();
+  return count - std::min(count, seen.size());
+}
+
+size_t Path::peek(ByteSpan header) {
+  peeked_ = header.first(outcome(recv(socket_.get(), header.data(), header.size(), MSG_PEEK)));
+  return peeked_.size();
+}
+
+size_t Path::outcome(ssize_t result) {
   broken_ |= result == 0 || (result < 0 && !would_block());
   return std::max<ssize_t>(result, 0);
 }
@@ -87,19 +102,23 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
 size_t Path::readable() const {
   int count = 0;
   ioctl(socket_.get(), FIONREAD, &count);
-  return count;
+  return count - std::min<size_t>(count, peeked_.size());
 }
 
-Receipt Path::receipt() const {
+Receipt Path::receipt() {
   if (!tcp_) return {.delivered = pending_.empty()};
   tcp_info info{};
   socklen_t size = sizeof info;
   if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  // A duplicate that the far end reports was a retransmit for nothing.
+  const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out &&
+      !std::exchange(lossy_, true))
+    tune_for_loss(socket_);
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .progress = info.tcpi_bytes_acked,
-          // A duplicate that the far end reports was a retransmit for nothing.
-          .repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups),
+          .repairs = repairs,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt)};
 }
 

@@ -31,19 +31,25 @@ class Path {
 
   // Fills `first` and then `second`. Returns 0 if there is nothing to read, or the path has broken.
   size_t receive(ByteSpan first, ByteSpan second = {});
+  // Like receive, but the bytes leave the socket only with the next receive, which must follow and does not repeat
+  // them. TCP answers each read that frees room with a packet, so a header is best taken out along with its payload.
+  size_t peek(ByteSpan header);
   // How many bytes a read is sure to get.
   size_t readable() const;
 
-  Receipt receipt() const;
+  Receipt receipt();
 
  private:
+  size_t outcome(ssize_t result);
   void write(ByteView head, ByteView body);
   void push(ByteView head, ByteView body);
 
   Fd socket_;
   bool tcp_;
+  bool lossy_ = false;
   bool broken_ = false;
   bool blocked_ = false;
+  ByteSpan peeked_;
   Bytes pending_;
   size_t sent_ = 0;  // of pending_
   std::unique_ptr<Impairer> impairer_;

@@ -22,9 +22,27 @@ void set_option(const Fd& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+void set_congestion_control(const Fd& socket, std::string_view name) {
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
+
+// BBR keeps its speed under random loss, but its pacing splits each strip and sets a timer for the second half. So
+// where it is the machine's choice, a connection starts without it. That must be before it connects, or the pacing
+// stays.
+bool machine_uses_bbr() {
+  static const bool uses = [] {
+    char name[16]{};
+    socklen_t size = sizeof name - 1;
+    getsockopt(Fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get(), IPPROTO_TCP, TCP_CONGESTION, name, &size);
+    return KNOB(X_ASIDE, 1) && std::string_view(name) == "bbr";
+  }();
+  return uses;
+}
+
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
 void tune(const Fd& socket, const Settings& settings) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
   if (!settings.short_rto) return;
   set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
   set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
@@ -87,6 +105,10 @@ Fd dial_local(uint64_t token) {
   Fd socket = open_stream(AF_UNIX);
   const LocalName name(token, "calls");
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
+}
+
+void tune_for_loss(const Fd& socket) {
+  if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {

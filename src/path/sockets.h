@@ -39,6 +39,9 @@ struct Listeners {
 Fd dial_tcp(Ipv4 to, uint16_t port, const Settings& settings);
 Fd dial_local(uint64_t token);
 
+// For a TCP connection that has turned out to lose packets.
+void tune_for_loss(const Fd& socket);
+
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
 // The result of recv. `passed` is set if a descriptor came.

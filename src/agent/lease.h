@@ -1,0 +1,32 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace halyard {
+
+// How long what arrives may be left in the kernel for a thread that has just sent or waited, in the hope that it comes
+// back. Waking the background thread instead costs about as much as moving a strip.
+//
+// While peers only send strips and never wait for an answer, the lease covers a whole step. Once someone has been kept
+// waiting it is short; and it stays short for twice as long each time that the hope has proved false.
+class Lease {
+ public:
+  static constexpr Duration kShort = 1ms;
+
+  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
+
+  // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
+  void on_needed(Time now) {
+    if (now >= short_until_) caution_ = std::min(2 * caution_, kMostCaution);
+    short_until_ = now + caution_;
+  }
+
+ private:
+  static inline const Duration kLong = 1ms * knob("X_LEASE", 8);
+  static constexpr Duration kMostCaution = 60s;
+
+  Duration caution_ = 25ms;
+  Time short_until_{};
+};
+
+}  // namespace halyard
