@@ -38,19 +38,6 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
     waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_);
   }
   loop_.start();
-  if (KNOB(X_BATCH, 0)) {
-    sched_param p{};
-    sched_setscheduler(0, SCHED_BATCH, &p);
-  }
-  if (KNOB(X_PIN, 0)) {
-    cpu_set_t c;
-    sched_getaffinity(0, sizeof c, &c);
-    int n = self_.rank % CPU_COUNT(&c);
-    if (KNOB(X_PIN, 0) == 2) n = (long)self_.rank * std::min(CPU_COUNT(&c), size()) / size();
-    for (int k = 0; k < CPU_SETSIZE; k++)
-      if (CPU_ISSET(k, &c) && n-- != 0) CPU_CLR(k, &c);
-    sched_setaffinity(0, sizeof c, &c);
-  }
   bootstrap_->report_joined(self_.rank, card);
 }
 

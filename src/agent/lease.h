@@ -22,7 +22,7 @@ class Lease {
   }
 
  private:
-  static inline const Duration kLong = 1ms * knob("X_LEASE", 8);
+  static constexpr Duration kLong = 8ms;
   static constexpr Duration kMostCaution = 60s;
 
   Duration caution_ = 25ms;

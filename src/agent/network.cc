@@ -9,7 +9,6 @@ constexpr Duration kReviewPeriod = 100ms;
 constexpr Duration kEngagePeriod = 1s;
 constexpr Duration kActiveAfterUse = 2500ms;
 constexpr Duration kShortageTooLong = 1s;
-constexpr size_t kFewConnections = 32;
 
 // Paths may have half of the process's descriptors, and unproven calls an eighth in each direction.
 size_t descriptor_limit() {
@@ -91,9 +90,8 @@ void Network::turn(std::span<const epoll_event> events) {
   if (switchboard_.due() <= present) switchboard_.on_timer(present);
   if (review_at_ <= present) review(present);
 
-  // With few connections it is cheaper to find the next timer exactly than to be woken by one that has been cancelled.
-  const bool rescan = due_ <= present || (KNOB(X_RESCAN, 0) && active_.size() <= kFewConnections);
-  if (due_ <= present)
+  const bool timers = due_ <= present;
+  if (timers)
     for_each_active([&](Connection& each) {
       if (each.due() <= present) needs_service(each);
     });
@@ -105,7 +103,7 @@ void Network::turn(std::span<const epoll_event> events) {
   }
   queued_.clear();
   holds_batch_.store(false, std::memory_order_relaxed);
-  if (!rescan) return;
+  if (!timers) return;
   due_ = kNever;
   for_each_active([&](Connection& each) { due_ = std::min(due_, each.due()); });
 }

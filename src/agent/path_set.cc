@@ -4,7 +4,7 @@ namespace halyard {
 namespace {
 
 // The first read takes little, in case what follows the header is a strip that can go straight to its place.
-const size_t kFirstRead = knob("X_FIRST", 2048);
+constexpr size_t kFirstRead = 2 * kKiB;
 constexpr size_t kWorthLanding = 8 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
@@ -61,7 +61,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
   size_t appetite = kFirstRead;
   Header header;
-  if (KNOB(X_PEEK, 1) && std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
+  if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < kReadsAtOnce; ++reads) {
     const ByteSpan place =

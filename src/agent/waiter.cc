@@ -8,17 +8,18 @@ namespace halyard {
 namespace {
 
 constexpr Duration kTrafficMemory = 50ms;
-const int kLooksBetweenClocks = knob("X_LOOKS", 32);
-const Duration kSpin = 1us * knob("X_SPIN", 4);
-const Duration kSharedCore = 1us * knob("X_SHARED", 3);  // a yield that takes this long has let someone else run
-const Duration kStayAwake = 1us * knob("X_AWAKE", 2000);
-const Duration kStayAwakeBriefly = 1us * knob("X_BRIEF", 0);
-const Duration kLongAbsence = 1us * knob("X_ABSENCE", 1000);
+constexpr int kLooksBetweenClocks = 32;
+constexpr Duration kSpin = 4us;
+constexpr Duration kStayAwake = 2ms;
+constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run
+constexpr int kTurnsToGive = 3;
+constexpr Duration kLongAbsence = 1ms;
+constexpr Duration kLongCycle = 2500us;
 
 // What a thread's recent waits say about its next.
 struct Habit {
   Time left_at;
-  Duration cycle;
+  Duration cycle;  // from the end of one wait to the end of the next, smoothed
   bool core_is_shared;
   unsigned failed_tests;
 };
@@ -37,19 +38,19 @@ class Waiter::Wait {
       : waiter_(waiter), interest_(interest), done_(done), concern_(concern), news_(news) {}
   Wait(const Wait&) = delete;
   ~Wait() {
-    habit.cycle = (7 * habit.cycle + std::min<Duration>(last_clock_ - habit.left_at, 20ms)) / 8;
+    habit.cycle = (7 * habit.cycle + std::min<Duration>(last_clock_ - habit.left_at, 8 * kLongCycle)) / 8;
     habit.left_at = last_clock_;
     waiter_.counters_.waits.add();
     waiter_.counters_.waited_ns.add((last_clock_ - began_).count());
   }
 
   bool run(Time deadline) {
-    // After a long stretch of other work, a wake-up's delay is a small part of the whole and not worth a core.
-    const bool quick = waiter_.frames_are_flowing(began_) ? habit.cycle < 1us * KNOB(X_CYCLE, 2500)
-                                                          : began_ - habit.left_at < kLongAbsence;
-    Time sleep_at = began_ + (quick ? kStayAwake : kStayAwakeBriefly);
-    const Time yield_at = habit.core_is_shared || !quick ? began_ : began_ + kSpin;
-    int yields = 0, turns_given = 0;
+    // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
+    const bool quick =
+        waiter_.frames_are_flowing(began_) ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
+    Time sleep_at = quick ? began_ + kStayAwake : began_;
+    const Time yield_at = quick && !habit.core_is_shared ? began_ + kSpin : began_;
+    int turns_given = 0;
     for (;; last_clock_ = now()) {
       if (!driving() && (interest_.kind == Interest::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         drive_.emplace(waiter_.loop_);
@@ -61,9 +62,8 @@ class Waiter::Wait {
         if (!driving() && spin()) return true;
       } else if (last_clock_ < sleep_at) {
         yield_core(last_clock_);
-        if (habit.core_is_shared && driving() && ++turns_given >= KNOB(X_TURNS, 2)) sleep_at = began_;
-      } else if (KNOB(X_YIELDS, 0) > yields++) {
-        yield_core(last_clock_);
+        // On a shared core, yielding beats sleeping only while a look costs no system call.
+        if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
       } else if (sleep(deadline)) {
         return true;
       }

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <chrono>
 #include <ctime>
-#include "base/knob.h"
 
 namespace halyard {
 

@@ -4,15 +4,16 @@ namespace halyard {
 namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
-const Duration kCalmPatience = 1ms * knob("X_CALM", 12);
-const Duration kLeastPatience = 1us * knob("X_PAT", 100);
+constexpr Duration kCalmPatience = 12ms;
+constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
 constexpr Duration kLongestBackoff = 200ms;
 constexpr Duration kMemoryOfLoss = 5s;
+constexpr int64_t kStrayRepairs = 2;
 // By now even a held acknowledgement should have come.
-const Duration kAckOverdue = 1ms * knob("X_OVERDUE", 50);
+constexpr Duration kAckOverdue = 2 * kAckDelay;
 
-const size_t kBytesPerHedgedByte = knob("X_BUDGET", 16);
+constexpr size_t kBytesPerHedgedByte = 16;
 constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more likely dead than the network full
 
 }  // namespace
@@ -59,9 +60,7 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   }
 
   for (const PathId other : choice_.up()) {
-    if (vigils_[other].strikes < KNOB(X_SCOUT, 2) || vigils_[other].first_strike > asked ||
-        (KNOB(X_SCOUT, 2) > 1 && vigils_[other].first_strike == asked))
-      continue;
+    if (vigils_[other].strikes < 2 || vigils_[other].first_strike >= asked) continue;
     choice_.suspect(other, now);
     resend(other, asked, true, now);
   }
@@ -89,7 +88,7 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
                ? kFirstEchoGuess
                : std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, kLongestBackoff);
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip * KNOB(X_RTT, 125) / 100);
+  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
   return std::max(kCalmPatience, 2 * round_trip);
 }
 
@@ -124,7 +123,7 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
 void LossRecovery::strike(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   if (++vigil.strikes == 1) vigil.first_strike = now;
-  const bool scout = vigil.strikes >= KNOB(X_SCOUT, 2) && window_.sent_on(path) > 0;
+  const bool scout = vigil.strikes >= 2 && window_.sent_on(path) > 0;
   for (const PathId each : choice_.up()) {
     if (each != path && !scout) continue;
     probe(each);
@@ -135,7 +134,7 @@ void LossRecovery::strike(PathId path, Time now, Probe probe) {
     scouted.strikes = std::max(scouted.strikes, 1);
     read_receipt(each, now);
   }
-  const int doublings = std::clamp(vigil.strikes - (int)KNOB(X_FLAT, 2), 0, 12);
+  const int doublings = std::clamp(vigil.strikes - 2, 0, 12);
   schedule(vigil, now + std::min(patience(vigil, now) * (1 << doublings), kLongestBackoff));
 }
 
@@ -146,8 +145,7 @@ bool LossRecovery::read_receipt(PathId path, Time now) {
   commons_.repairs += static_cast<int64_t>(after.repairs - before.repairs);
   if (commons_.repairs > commons_.most_repairs) {
     commons_.most_repairs = commons_.repairs;
-    if (commons_.repairs > KNOB(X_REPAIRS, 2))
-      commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
+    if (commons_.repairs > kStrayRepairs) commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
   }
   return after.progress != before.progress;
 }

@@ -1,8 +1,6 @@
 #include "memory/words.h"
 
-#include <immintrin.h>
 #include <cstring>
-#include "base/knob.h"
 
 namespace halyard {
 namespace {
@@ -22,30 +20,7 @@ void step_if_misaligned(std::byte*& to, ByteView& from) {
   if (reinterpret_cast<uintptr_t>(to) & sizeof(Word) && from.size() >= sizeof(Word)) step<Word>(to, from);
 }
 
-__attribute__((target("avx2"))) void avx(std::byte*& to, ByteView& from) {
-  while (reinterpret_cast<uintptr_t>(to) % 32) step<uint64_t>(to, from);
-  size_t n = from.size() / 128;
-  auto* d = (__m256i*)to;
-  auto* s = (const __m256i*)from.data();
-  for (size_t i = 0; i < n; ++i, d += 4, s += 4) {
-    auto a = _mm256_loadu_si256(s), b = _mm256_loadu_si256(s + 1), c = _mm256_loadu_si256(s + 2),
-         e = _mm256_loadu_si256(s + 3);
-    *(volatile __m256i*)d = a;
-    *(volatile __m256i*)(d + 1) = b;
-    *(volatile __m256i*)(d + 2) = c;
-    *(volatile __m256i*)(d + 3) = e;
-  }
-  to += n * 128;
-  from = from.subspan(n * 128);
-}
 void store_aligned_words(std::byte*& to, ByteView& from) {
-  if (from.size() >= 256 && KNOB(X_COPY, 0) == 1) {
-    size_t n = from.size() / 8 * 8;
-    memcpy(to, from.data(), n);
-    to += n;
-    from = from.subspan(n);
-  }
-  if (from.size() >= 256 && KNOB(X_COPY, 0) == 2) avx(to, from);
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
   // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
   constexpr size_t kWorthStarting = 256;

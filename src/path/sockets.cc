@@ -34,7 +34,7 @@ bool machine_uses_bbr() {
     char name[16]{};
     socklen_t size = sizeof name - 1;
     getsockopt(Fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get(), IPPROTO_TCP, TCP_CONGESTION, name, &size);
-    return KNOB(X_ASIDE, 1) && std::string_view(name) == "bbr";
+    return std::string_view(name) == "bbr";
   }();
   return uses;
 }
