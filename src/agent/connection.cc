@@ -96,6 +96,12 @@ Time Connection::due() const {
       {link_.due(), shared_.impairment.any() ? paths_.due() : kNever, batch, wants_path_ ? dial_at_ : kNever});
 }
 
+Time Connection::host_last_heard(Time now) const {
+  Time latest{};
+  for (const PathId path : paths_.open()) latest = std::max(latest, now - paths_.host_silence(path));
+  return latest;
+}
+
 // A closed path is replaced only when there is a use for it, so that either end may close idle ones.
 bool Connection::wants_path(Time now) const {
   if (dialling_ >= kMaxDials) return false;

@@ -64,6 +64,8 @@ class Connection final : private Poller::Handler, private Target {
   Time last_used() const { return std::max(last_issued_, last_heard()); }
   // Since when the peer has owed an answer and given none; kNever if it owes none.
   Time silent_since() const { return link_.in_flight() ? std::max(owed_since_, last_heard()) : kNever; }
+  // When its machine last answered on any path, which shows that the fault is not the network's.
+  Time host_last_heard(Time now) const;
 
  private:
   void on_ready(int descriptor, uint32_t events) override;

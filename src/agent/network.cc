@@ -134,8 +134,11 @@ void Network::report(Entry& entry, Time now) {
     entry.engaged_at = now;
   }
   const Duration timeout = setup_.settings.failure_timeout;
-  const Time since = std::max(connection.silent_since(), ever_heard ? Time() : entry.patient_until - timeout);
-  if (timeout != Duration::zero() && since < now - timeout / 2) setup_.watch.stalled(connection.peer(), since);
+  Time since = std::max(connection.silent_since(), ever_heard ? Time() : entry.patient_until - timeout);
+  if (timeout == Duration::zero() || since >= now - timeout / 2) return;
+  // If its machine answers, the peer is only starved, or else its heartbeats will stop too. But not for ever.
+  if (now - since < setup_.settings.startup_timeout) since = std::max(since, connection.host_last_heard(now));
+  if (since < now - timeout / 2) setup_.watch.stalled(connection.peer(), since);
 }
 
 Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal) {

@@ -40,6 +40,7 @@ class PathSet final : public Carrier {
   void close(PathId path, Link& link);
   void on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
+  Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool blocked() const;
   // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
   bool flush(Link& link, Time now);

@@ -21,6 +21,13 @@ constexpr size_t kWorthKeeping = 256 * kKiB;
 constexpr uint64_t kRepairsToBeLossy = 3;
 constexpr uint64_t kSegmentsPerRepair = 2000;
 
+tcp_info tcp_facts(const Fd& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
 }  // namespace
@@ -105,11 +112,13 @@ size_t Path::readable() const {
   return count - std::min<size_t>(count, peeked_.size());
 }
 
+Duration Path::host_silence() const {
+  return std::chrono::milliseconds(tcp_ ? tcp_facts(socket_).tcpi_last_ack_recv : 0);
+}
+
 Receipt Path::receipt() {
   if (!tcp_) return {.delivered = pending_.empty()};
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  if (getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  const tcp_info info = tcp_facts(socket_);
   // A duplicate that the far end reports was a retransmit for nothing.
   const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
   if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out &&

@@ -38,6 +38,8 @@ class Path {
   size_t readable() const;
 
   Receipt receipt();
+  // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
+  Duration host_silence() const;
 
  private:
   size_t outcome(ssize_t result);
