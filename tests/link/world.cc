@@ -73,7 +73,7 @@ void Process::service() { link_.service(world_.now); }
 bool Process::ready(PathId path) const { return !world_.pipe(path, side_).blocked(); }
 
 void Process::send(PathId path, const Header& header, ByteView payload) {
-  if (!link_.paths().up(path)) throw Violation("a frame was given to a path that is down");
+  if (!link_.paths().up().has(path)) throw Violation("a frame was given to a path that is down");
   Pipe& pipe = world_.pipe(path, side_);
   pipe.send(header, payload, world_.now, world_.dice);
   if (pipe.unread() > kMaxBacklog) throw Violation("Memory: a path's backlog keeps growing");
