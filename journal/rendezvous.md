@@ -43,4 +43,4 @@ Only the last was built; the others were ruled out on paper.
 1,000 launchers and 4,096 ranks that only swap cards, in a random order, with a soft limit of 1,024 descriptors, on loopback and on 8 cores
 of a busy machine: 5.3 s from the last launcher's start until all had exited. One run.
 
-libFuzzer, on the parser and a hub behind it, found nothing in 10 minutes (759,080 inputs).
+libFuzzer, on the parser and a hub behind it, found nothing in two runs of 10 minutes (759,080 and 303,791 inputs).
