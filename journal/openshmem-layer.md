@@ -54,6 +54,10 @@ step of the main job. So a wait looks every 50 ms, until its PE calls `shmem_ptr
 
 ## Wrong guesses
 
+- We thought that the specification's ordering was all that programs need. shmem4py's `testBitwise` does `atomic_xor` and then
+  `atomic_fetch` on one word with no fence, and failed in each run on impaired paths, where the fetch overtook. A lossy network
+  would do the same, rarely, to a program that has always worked. So a blocking fetching atomic now fences first. We left the
+  other forms alone, since a fence before each would hold every later operation behind one lost frame.
 - We thought 2 MiB was enough alignment. `shmemalign` in tests-sos asks for 8 MiB, and huge pages go to 1 GiB. Aligning a
   process's own heap to 1 GiB costs only addresses.
 - We thought shmem4py would look at `SHMEM_MINOR_VERSION`. It recognizes five vendors by their private macros, and for any other

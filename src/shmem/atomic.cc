@@ -24,11 +24,18 @@ void update(shmem_ctx_t ctx, T* word, T operand, int pe) {
   apply<T, kOp>(ctx, nullptr, word, 0, operand, pe);
 }
 
+// The standard lets this pass the caller's own earlier updates, but most networks do not, and programs have come to
+// rely on that. The fence costs little beside a round trip.
+template <typename T, halyard_atomic_op kOp>
+T round_trip(shmem_ctx_t ctx, T* word, T expected, T operand, int pe) {
+  T old = expected == 0;  // so that a swap cut short by a failure does not look like a success
+  if (ok(halyard_fence(route(ctx, pe).context))) apply<T, kOp>(ctx, &old, word, expected, operand, pe);
+  return old;
+}
+
 template <typename T, halyard_atomic_op kOp>
 T fetch(shmem_ctx_t ctx, T* word, T operand, int pe) {
-  T old{};
-  apply<T, kOp>(ctx, &old, word, 0, operand, pe);
-  return old;
+  return round_trip<T, kOp>(ctx, word, 0, operand, pe);
 }
 
 template <typename T, halyard_atomic_op kOp>
@@ -66,19 +73,13 @@ void generic_atomic_fetch_nbi(shmem_ctx_t ctx, T* fetched, const T* word, int pe
   }
 }
 
-template <typename T>
-T generic_atomic_compare_swap(shmem_ctx_t ctx, T* word, T expected, T operand, int pe) {
-  T old = ~expected;  // so that a swap cut short by a failure does not look like a success
-  apply<T, HALYARD_ATOMIC_COMPARE_SWAP>(ctx, &old, word, expected, operand, pe);
-  return old;
-}
-
 // clang-format off
 template <typename T> constexpr auto& generic_atomic_set = update<T, HALYARD_ATOMIC_SET>;
 template <typename T> constexpr auto& generic_atomic_add = update<T, HALYARD_ATOMIC_ADD>;
 template <typename T> constexpr auto& generic_atomic_and = update<T, HALYARD_ATOMIC_AND>;
 template <typename T> constexpr auto& generic_atomic_or = update<T, HALYARD_ATOMIC_OR>;
 template <typename T> constexpr auto& generic_atomic_xor = update<T, HALYARD_ATOMIC_XOR>;
+template <typename T> constexpr auto& generic_atomic_compare_swap = round_trip<T, HALYARD_ATOMIC_COMPARE_SWAP>;
 template <typename T> constexpr auto& generic_atomic_swap = fetch<T, HALYARD_ATOMIC_SET>;
 template <typename T> constexpr auto& generic_atomic_fetch_add = fetch<T, HALYARD_ATOMIC_ADD>;
 template <typename T> constexpr auto& generic_atomic_fetch_and = fetch<T, HALYARD_ATOMIC_AND>;

@@ -72,6 +72,14 @@ FOR_EACH(SHMEMI_BITWISE_AMO_TYPES, BITWISE, )
   }
 FOR_EACH(SHMEMI_SIGNED, DEPRECATED, )
 
+TEST(a_blocking_fetch_follows_the_callers_own_updates_without_a_fence) {
+  static long word;
+  for (long i = 1; i <= 100; ++i) {
+    shmem_atomic_inc(&word, right);
+    CHECK(shmem_atomic_fetch(&word, right) == i);
+  }
+}
+
 TEST(no_ticket_is_drawn_twice) {
   enum { kEach = 100 };
   long* next = shmem_calloc(1, sizeof *next);
