@@ -1,5 +1,5 @@
 # The library's rooms, lowest first. A room may include only from itself and from those before it.
-set(HALYARD_ROOMS base wire link membership memory path bootstrap agent collective api)
+set(HALYARD_ROOMS base wire link membership memory path bootstrap status agent collective api)
 
 # Run as a script, this file enforces that order.
 if(CMAKE_SCRIPT_MODE_FILE)

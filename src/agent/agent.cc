@@ -11,6 +11,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
       gatehouse_(segment_, heap_),
       listeners_(settings_, bootstrap_->addresses()),
       job_(bootstrap_->exchange(listeners_.card, now() + settings_.startup_timeout)),
+      recorder_(job_, heap_, segment_.start()),
       self_{job_.rank, 0},
       bulletin_(job_.cards),
       peers_(job_.size()),
@@ -25,6 +26,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
     peers_[rank].nearby.store(is_nearby(job_.cards[rank]), std::memory_order_relaxed);
   peers_[job_.rank].neighbour = &own_;
 
+  recorder_.note_host(card);
   watch_.emplace(settings_, job_, card, std::move(listeners_.datagrams), counters_,
                  static_cast<Watch::Listener&>(*this));
   card.incarnation = watch_->join(now() + settings_.startup_timeout);
@@ -32,12 +34,14 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
     const std::lock_guard guard(loop_.lock());
     self_.incarnation = card.incarnation;
     if (job_.replacement) bulletin_.record(self_.rank, card);
-    network_.emplace(Network::Setup{
-        settings_, job_, self_, listeners_, heap_, regions_, bulletin_, gatehouse_, mailbox_, *watch_, loop_.poller(),
-        counters_, [this](Identity owner, const Fd& heap, uint32_t gate) { on_granted(owner, heap, gate); }});
+    network_.emplace(
+        Network::Setup{settings_, job_, self_, listeners_, heap_, regions_, bulletin_, gatehouse_, mailbox_, *watch_,
+                       loop_.poller(), counters_, recorder_,
+                       [this](Identity owner, const Fd& heap, uint32_t gate) { on_granted(owner, heap, gate); }});
     waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_);
   }
   loop_.start();
+  recorder_.note_joined(card.incarnation);
   bootstrap_->report_joined(self_.rank, card);
 }
 
@@ -116,7 +120,10 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
       }
       if (!missing.empty()) loop_.attend(present, network_->due());
     }
-    await([&] { return std::erase_if(missing, reached), missing.empty(); }, present + pause);
+    const Rank first = missing.empty() ? kNoRank : missing.front().rank;
+    await(
+        {Activity::kConnect, {&first, 1}}, [&] { return std::erase_if(missing, reached), missing.empty(); },
+        present + pause);
   }
 }
 

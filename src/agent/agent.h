@@ -48,6 +48,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   const Settings& settings() const { return settings_; }
   Bootstrap& bootstrap() { return *bootstrap_; }
   Counters& counters() { return counters_; }
+  Recorder& recorder() { return recorder_; }
   Regions& regions() { return regions_; }
   // Null if the rank is not on this host, or the address is not in its heap.
   std::byte* pointer_to(Rank rank, Address address);
@@ -78,10 +79,11 @@ class Agent final : private Watch::Listener, private Loop::Work {
     uint64_t value;
   };
   // Returns the first of the conditions that holds. Throws HALYARD_TIMED_OUT at the deadline.
-  Met wait_any(std::span<const halyard_condition> conditions, Concern concern, Time deadline = kNever);
-  std::optional<Met> test_any(std::span<const halyard_condition> conditions, Concern concern);
+  Met wait_any(std::span<const halyard_condition> conditions, Concern concern, const Reason& reason,
+               Time deadline = kNever);
+  std::optional<Met> test_any(std::span<const halyard_condition> conditions, Concern concern, const Reason& reason);
   // Waits for `done`, which is tried again after each message, verdict, join and notice, with no lock held.
-  void wait_for(FunctionRef<bool()> done, Concern concern, Time deadline = kNever);
+  void wait_for(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline = kNever);
 
   // Small messages for setting up and recovering, which need no symmetric memory and ignore unforgiven failures. Those
   // from one process arrive once, and in order. Sending to an incarnation that is dead throws.
@@ -134,7 +136,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   // completion.cc
   void settle(FunctionRef<bool(StreamId, Rank)> chosen);
-  bool await(FunctionRef<bool()> done_under_lock, Time deadline = kNever);
+  bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
 
   // failure.cc
@@ -149,13 +151,14 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   Settings settings_;
   std::unique_ptr<Bootstrap> bootstrap_;
-  Counters counters_;
   Fd heap_;
   Segment segment_;
   Regions regions_;
   Gatehouse gatehouse_;
   Listeners listeners_;
   Job job_;
+  Recorder recorder_;
+  Counters& counters_ = recorder_.counters();
   Identity self_;
   Bulletin bulletin_;
   std::vector<Peer> peers_;

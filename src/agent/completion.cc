@@ -80,31 +80,35 @@ void Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
     const Connection* connection = network_->find(mark.peer.rank);
     return !connection || connection->peer() != mark.peer || connection->link().outbox().settled(mark.stream, mark.end);
   };
-  await([&] {
+  Rank slowest = marks.back().peer.rank;
+  await({Activity::kQuiet, {&slowest, 1}}, [&] {
     while (!marks.empty() && settled(marks.back())) marks.pop_back();
+    if (!marks.empty()) slowest = marks.back().peer.rank;
     return marks.empty();
   });
 }
 
 // Tries `done_under_lock` after each turn. False at the deadline.
-bool Agent::await(FunctionRef<bool()> done_under_lock, Time deadline) {
+bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline) {
   std::optional<uint64_t> tried;
   const auto done = [&] {
     if (const uint64_t turns = turns_.load(); std::exchange(tried, turns) == turns) return false;
     const std::lock_guard guard(loop_.lock());
     return done_under_lock();
   };
+  Vigil vigil(recorder_, regions_, reason);
   return waiter_->wait(
-      {}, done, [] {}, deadline);
+      {}, done, [] {}, vigil, deadline);
 }
 
-void Agent::wait_for(FunctionRef<bool()> done, Concern concern, Time deadline) {
+void Agent::wait_for(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline) {
   std::optional<uint64_t> tried;
   const auto done_after_turn = [&] {
     const uint64_t turns = turns_.load();
     return std::exchange(tried, turns) != turns && done();
   };
-  if (!waiter_->wait({}, done_after_turn, concern, deadline))
+  Vigil vigil(recorder_, regions_, reason);
+  if (!waiter_->wait({}, done_after_turn, concern, vigil, deadline))
     fail(HALYARD_TIMED_OUT, "the other ranks did not answer in time");
 }
 
@@ -123,24 +127,30 @@ inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> 
   return first_met();
 }
 
-Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concern concern, Time deadline) {
+Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concern concern, const Reason& reason,
+                           Time deadline) {
   Interest interest{Interest::Kind::kAnyWrite};
   if (conditions.size() == 1)
     interest = {Interest::Kind::kWord, regions_.address_of(conditions[0].word, width_of(conditions[0].type)),
                 conditions[0]};
   std::optional<Met> met;
+  Vigil vigil(recorder_, regions_, reason, conditions);
   if (!waiter_->wait(
-          interest, [&] { return (met = look(conditions)).has_value(); }, concern, deadline))
+          interest, [&] { return (met = look(conditions)).has_value(); }, concern, vigil, deadline))
     fail(HALYARD_TIMED_OUT, "the wait timed out");
   return *met;
 }
 
-std::optional<Agent::Met> Agent::test_any(std::span<const halyard_condition> conditions, Concern concern) {
+std::optional<Agent::Met> Agent::test_any(std::span<const halyard_condition> conditions, Concern concern,
+                                          const Reason& reason) {
+  Vigil vigil(recorder_, regions_, reason, conditions);
   if (network_->holds_batch()) loop_.flush();
   if (news() != 0) concern();
   if (const std::optional<Met> met = look(conditions)) return met;
-  waiter_->between_tests();
-  return look(conditions);
+  waiter_->between_tests(vigil);
+  const std::optional<Met> met = look(conditions);
+  if (!met) vigil.lapse();
+  return met;
 }
 
 }  // namespace halyard

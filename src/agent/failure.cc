@@ -5,6 +5,7 @@
 namespace halyard {
 
 void Agent::on_verdict(const Verdict& verdict) {
+  recorder_.note_verdict(verdict, false);
   bootstrap_->report_verdict(verdict);
   const Rank rank = verdict.process.rank;
   if (rank == job_.rank) return;  // about a predecessor
@@ -26,6 +27,7 @@ void Agent::on_joined(Rank rank, const Card& card) {
   bootstrap_->report_joined(rank, card);
   const std::lock_guard guard(loop_.lock());
   if (rank == job_.rank) return;
+  recorder_.note_host(card);
   if (bulletin_.card(rank) != card) cut_off(rank);
   bulletin_.record(rank, card);
   peers_[rank].nearby = is_nearby(card);
@@ -33,6 +35,7 @@ void Agent::on_joined(Rank rank, const Card& card) {
 }
 
 void Agent::on_out(const Verdict& reason) {
+  recorder_.note_verdict(reason, true);
   bootstrap_->report_out(reason);
   gatehouse_.shut_out_everyone();
   const std::lock_guard guard(loop_.lock());
@@ -94,7 +97,7 @@ void Agent::wake_everyone() {
 
 // The neighbour's gate is closed to us: either it has failed or we have, and the verdict is on its way.
 void Agent::await_failure_of(Identity neighbour) {
-  for (;;) await([&] { return bulletin_.check(neighbour), false; });
+  for (;;) await({Activity::kVerdict, {&neighbour.rank, 1}}, [&] { return bulletin_.check(neighbour), false; });
 }
 
 }  // namespace halyard

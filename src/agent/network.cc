@@ -122,6 +122,17 @@ void Network::review(Time now) {
     return !entry->active;
   });
   review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
+  show_arrears(now);
+}
+
+void Network::show_arrears(Time now) {
+  std::vector<Arrear> arrears;
+  for_each_active([&](const Connection& each) {
+    if (each.silent_since() < now - kReviewPeriod / 2)
+      arrears.push_back({each.silent_since(), each.peer().rank, static_cast<uint32_t>(each.path_count())});
+  });
+  std::ranges::sort(arrears, {}, &Arrear::since);
+  setup_.recorder.note_arrears(arrears);
 }
 
 void Network::report(Entry& entry, Time now) {

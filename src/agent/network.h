@@ -10,6 +10,7 @@
 #include "agent/connection.h"
 #include "memory/gatehouse.h"
 #include "path/switchboard.h"
+#include "status/recorder.h"
 
 namespace halyard {
 
@@ -31,6 +32,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
     Watch& watch;
     Poller& poller;
     Counters& counters;
+    Recorder& recorder;
     Granted granted;
   };
 
@@ -89,6 +91,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, Time now);
+  void show_arrears(Time now);
 
   Setup setup_;
   HostIndex host_;

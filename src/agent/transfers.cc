@@ -80,6 +80,7 @@ void Agent::visit(Neighbour& neighbour, const Access& access) {
 }
 
 void Agent::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
+  recorder_.note_put(rank, target, source.size(), signal ? &signal->word : nullptr);
   Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()));
   if (!neighbour) {
     const bool copy = buffer == Buffer::kReleased;
@@ -107,6 +108,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
   };
   const auto remote = [&](size_t i, size_t j) { return i * strides.remote_stride[0] + j * strides.remote_stride[1]; };
 
+  recorder_.note_put(rank, target, block * strides.count[0] * strides.count[1], signal ? &signal->word : nullptr);
   if (Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()))) {
     std::byte* to = place(*neighbour, target, remote_extent(strides));
     std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
@@ -144,6 +146,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
 }
 
 void Agent::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) {
+  recorder_.note_get(rank, target, destination.size());
   if (Neighbour* neighbour = route(context, rank, target.shareable())) {
     const ByteView from(place(*neighbour, target, destination.size()), destination.size());
     return visit(*neighbour, [&] { store_whole_words(destination.data(), from); });
@@ -162,6 +165,7 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
 }
 
 void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
+  recorder_.note_atomic(rank, atomic.word, atomic.width, atomic.op != HALYARD_ATOMIC_READ);
   if (Neighbour* neighbour = route(context, rank, atomic.word.shareable())) {
     std::byte* word = place(*neighbour, atomic.word, atomic.width);
     uint64_t old = 0;
@@ -208,7 +212,7 @@ void Agent::issue(std::unique_lock<std::mutex>& lock, Connection& connection, St
   }
   const Identity peer = connection.peer();
   lock.unlock();
-  await([&] {
+  await({until == Until::kAnswered ? Activity::kReply : Activity::kWindow, {&peer.rank, 1}}, [&] {
     bulletin_.check(peer);  // and so the connection is still there
     return until == Until::kAnswered ? outbox.answered(stream, ticket) : outbox.admitted(stream, ticket);
   });

@@ -34,8 +34,8 @@ void yield_core(Time before) {
 
 class Waiter::Wait {
  public:
-  Wait(Waiter& waiter, const Interest& interest, FunctionRef<bool()> done, Concern concern, uint64_t news)
-      : waiter_(waiter), interest_(interest), done_(done), concern_(concern), news_(news) {}
+  Wait(Waiter& waiter, const Interest& interest, FunctionRef<bool()> done, Concern concern, Vigil& vigil, uint64_t news)
+      : waiter_(waiter), interest_(interest), done_(done), concern_(concern), vigil_(vigil), news_(news) {}
   Wait(const Wait&) = delete;
   ~Wait() {
     habit.cycle = (7 * habit.cycle + std::min<Duration>(last_clock_ - habit.left_at, 8 * kLongCycle)) / 8;
@@ -52,11 +52,12 @@ class Waiter::Wait {
     const Time yield_at = quick && !habit.core_is_shared ? began_ + kSpin : began_;
     int turns_given = 0;
     for (;; last_clock_ = now()) {
+      vigil_.tick(last_clock_);
       if (!driving() && (interest_.kind == Interest::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         drive_.emplace(waiter_.loop_);
       const bool busy = driving() && drive_->poll(last_clock_, last_clock_ < sleep_at);
       if (over()) return true;
-      if (last_clock_ >= deadline) return false;
+      if (last_clock_ >= deadline) return vigil_.lapse(), false;
       if (busy && last_clock_ < sleep_at) continue;
       if (last_clock_ < yield_at) {
         if (!driving() && spin()) return true;
@@ -92,6 +93,7 @@ class Waiter::Wait {
     if (over()) return true;
     waiter_.counters_.sleeps.add();
     if (!driving() && waiter_.frames_are_flowing(last_clock_)) waiter_.loop_.on_bystander();
+    vigil_.show();
     driving() ? drive_->sleep(rest.limit(deadline)) : rest.sleep_on_futex(deadline);
     return false;
   }
@@ -100,22 +102,24 @@ class Waiter::Wait {
   const Interest& interest_;
   FunctionRef<bool()> done_;
   Concern concern_;
+  Vigil& vigil_;
   uint64_t news_;
   Time began_ = now();
   Time last_clock_ = began_;
   std::optional<Loop::Drive> drive_;
 };
 
-bool Waiter::wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Time deadline) {
+bool Waiter::wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Vigil& vigil, Time deadline) {
   if (network_.holds_batch()) loop_.flush();
   const uint64_t news = bulletin_.news();
   if (news != 0) concern();
-  return done() || Wait(*this, interest, done, concern, news).run(deadline);
+  return done() || Wait(*this, interest, done, concern, vigil, news).run(deadline);
 }
 
-void Waiter::between_tests() {
+void Waiter::between_tests(Vigil& vigil) {
   constexpr unsigned kTestsBetweenYields = 64;
   const Time present = now();
+  vigil.tick(present);
   if (frames_are_flowing(present))
     if (Loop::Drive drive(loop_); drive && drive.poll(present)) return;
   if (habit.core_is_shared || ++habit.failed_tests % kTestsBetweenYields == 0) yield_core(present);

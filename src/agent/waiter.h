@@ -6,6 +6,7 @@
 #include "agent/network.h"
 #include "base/function_ref.h"
 #include "memory/sleepers.h"
+#include "status/vigil.h"
 
 namespace halyard {
 
@@ -19,9 +20,9 @@ class Waiter {
       : loop_(loop), network_(network), bulletin_(bulletin), sleepers_(sleepers), counters_(counters) {}
 
   // False at the deadline. Once `done` has returned true it is not called again.
-  bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Time deadline);
+  bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Vigil& vigil, Time deadline);
   // Does the little that a program which polls is owed between its polls.
-  void between_tests();
+  void between_tests(Vigil& vigil);
 
  private:
   class Wait;

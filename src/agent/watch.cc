@@ -106,6 +106,7 @@ class Watch::Running {
       for (const Identity process : exited) membership.handle_exit(process);
       stop = read_inbox(membership);
       const Time time = now();
+      counters_.clock_ns.set(time.time_since_epoch().count());
       membership.advance(time);
       for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
       socket_.send_delayed(stop ? kNever : time);

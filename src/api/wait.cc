@@ -34,23 +34,29 @@ class Request {
 
   Agent::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return process_.agent().wait_any(conditions_, concern(), deadline());
+    return process_.agent().wait_any(conditions_, concern(), reason(Activity::kWait), deadline());
   }
   void wait_all() const {
     const Time limit = deadline();
     const auto whole_wait = concern();
     for (const halyard_condition& condition : conditions_)
-      process_.agent().wait_any({&condition, 1}, whole_wait, limit);
+      process_.agent().wait_any({&condition, 1}, whole_wait, reason(Activity::kWait), limit);
   }
 
-  std::optional<Agent::Met> test_any() const { return process_.agent().test_any(conditions_, concern()); }
+  std::optional<Agent::Met> test_any() const {
+    return process_.agent().test_any(conditions_, concern(), reason(Activity::kPoll));
+  }
   bool test_all() const {
     return std::all_of(conditions_.begin(), conditions_.end(), [&](const halyard_condition& condition) {
-      return process_.agent().test_any({&condition, 1}, concern()).has_value();
+      return process_.agent().test_any({&condition, 1}, concern(), reason(Activity::kPoll)).has_value();
     });
   }
 
  private:
+  Reason reason(Activity activity) const {
+    return {activity, {options_.ranks, options_.ranks ? options_.rank_count : 0}};
+  }
+
   Time deadline() const {
     constexpr uint64_t kAsGoodAsNever = uint64_t{1} << 62;
     return options_.timeout_ns == 0 || options_.timeout_ns > kAsGoodAsNever ? kNever

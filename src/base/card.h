@@ -21,6 +21,7 @@ struct Card {
   uint16_t datagram_port = 0;  // UDP, for watching
   uint64_t token = 0;          // random: names the process's local sockets, and tells two claimants to a rank apart
   std::array<Ipv4, kMaxAddresses> addresses{};  // zero after the last
+  uint64_t status_port = 0;  // TCP, at the first address: where its launcher shows the host to tools; 0 for nowhere
 
   size_t address_count() const {
     size_t count = 0;
@@ -29,6 +30,6 @@ struct Card {
   }
   bool operator==(const Card&) const = default;
 };
-static_assert(sizeof(Card) == 40);
+static_assert(sizeof(Card) == 48);
 
 }  // namespace halyard

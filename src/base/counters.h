@@ -29,12 +29,14 @@ namespace halyard {
   X(waits, "waits that were not satisfied at once")                             \
   X(sleeps, "times that a wait went to sleep")                                  \
   X(waited_ns, "time spent in waits, apart from the very short ones")           \
-  X(verdicts, "failures that this process has learnt of")
+  X(verdicts, "failures that this process has learnt of")                       \
+  X(clock_ns, "the monotonic clock when this process last noted it, as it does at every heartbeat")
 
 // Adding is a plain load and store, so that it costs the fast path nothing. Threads that race can lose a count.
 class Counter {
  public:
-  void add(uint64_t amount = 1) { value_.store(get() + amount, std::memory_order_relaxed); }
+  void add(uint64_t amount = 1) { set(get() + amount); }
+  void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
   uint64_t get() const { return value_.load(std::memory_order_relaxed); }
 
  private:

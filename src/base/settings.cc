@@ -89,6 +89,10 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
      [](Settings& s, Text text) { s.secret = text; }},
+    {"HALYARD_TRACE", "", "a file in which the launcher writes its ranks' recent operations at the first failure",
+     [](Settings& s, Text text) { s.trace_file = text; }},
+    {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",
+     [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
     {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
     {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},
 };

@@ -42,6 +42,8 @@ struct Settings {
   Duration startup_timeout{};
   Duration grace{};
   std::string secret;
+  std::string trace_file;
+  uint16_t status_port{};
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value or an unknown HALYARD_* name.
   static Settings parse(std::span<const std::string_view> variables = {});

@@ -101,7 +101,7 @@ void Farewell::meet(const Members& members, const Roster& roster) {
     heed_news();
     roster.check(agent_, members);
   };
-  Meeting meeting(agent_, members, roster, digest({members.digest(), Call::kFinalize}), concern);
+  Meeting meeting(agent_, members, roster, digest({members.digest(), Call::kFinalize}), concern, Activity::kFinalize);
   meeting.sync();
   despite_failure([&] { meeting.sync(); });
 }

@@ -19,7 +19,10 @@ class Group {
   Group(Agent& agent, Arena& arena, const Members& members);
   ~Group();
   // Members settle a group's id only as they open it. Until then it can only be opened or closed.
-  void adopt(Health& health) { health_ = &health; }
+  void adopt(Health& health) {
+    health_ = &health;
+    wiring_.name(health.id());
+  }
 
   Agent& agent() const { return agent_; }
   Arena& arena() const { return arena_; }
@@ -57,6 +60,7 @@ class Group {
     std::mutex mutex;  // a recovery holds it throughout
     std::list<std::unique_ptr<Halo>> living;
     std::vector<Arena::Block> retired;
+    std::atomic<uint64_t> made{0};  // which gives each a name that the members share
   };
   Halos& halos() { return halos_; }
 

@@ -48,7 +48,8 @@ void Halo::destroy(Halo& halo) {
   }
 }
 
-Halo::Halo(Group& group, std::span<const halyard_edge> edges) : group_(group), edges_(edges.begin(), edges.end()) {
+Halo::Halo(Group& group, std::span<const halyard_edge> edges)
+    : group_(group), edges_(edges.begin(), edges.end()), topic_(digest({group.health().id(), group.halos().made++})) {
   check_edges(edges, group.members(), group.arena().capacity() / 2);
   size_t total = sizeof(Alternating<Tally>);
   for (const halyard_edge& edge : edges)
@@ -67,19 +68,20 @@ Halo::Halo(Group& group, std::span<const halyard_edge> edges) : group_(group), e
     return std::tuple(agent.host_of(send.rank) == agent.host_of(agent.self().rank), send.rank,
                       edges_[send.edge].send_tag);
   });
+  for (const Send& send : sends_)
+    if (send.rank != agent.self().rank && (neighbours_.empty() || neighbours_.back() != send.rank))
+      neighbours_.push_back(send.rank);
 }
 
 void Halo::open(Meeting& meeting) {
   for (Tally& tally : arrivals()) tally.reset();
   step_ = 0;
+  group_.agent().recorder().reach({topic_, 0});
   started_ = false;
   match_edges(edges_, group_.members(), meeting);
 
   const Rank self = group_.agent().self().rank;
-  std::vector<Rank> neighbours;
-  for (const Send& send : sends_)
-    if (send.rank != self && (neighbours.empty() || neighbours.back() != send.rank)) neighbours.push_back(send.rank);
-  group_.agent().connect(neighbours);
+  group_.agent().connect(neighbours_);
 
   // Landings are told in the order of their receive tags, and so are heard in the order of the send tags.
   std::vector<size_t> receiving(edges_.size());
@@ -128,6 +130,8 @@ void Halo::start() {
   if (started_) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
   started_ = true;
   const size_t set = step_ % 2;
+  Recorder& recorder = group_.agent().recorder();
+  recorder.note_halo_start(now(), step_);
   try {
     for (const auto& [edge, rank, landing] : sends_) {
       const Signal signal{landing.arrivals[set], 1, HALYARD_SIGNAL_ADD};
@@ -138,13 +142,14 @@ void Halo::start() {
     if (!group_.health().trouble()) group_.health().call_to_recover();  // or the rest would wait for ever
     throw;
   }
+  recorder.reach({topic_, step_ + 1});
 }
 
 void Halo::wait() {
   const Group::Use use(group_);
   if (!started_) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
   const halyard_condition complete = arrivals()[step_ % 2].reaching((step_ / 2 + 1) * edges_.size());
-  group_.agent().wait_any({&complete, 1}, group_.concern());
+  group_.agent().wait_any({&complete, 1}, group_.concern(), {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
   started_ = false;
   ++step_;
 }

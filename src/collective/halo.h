@@ -59,9 +59,11 @@ class Halo {
   Group& group_;
   const std::vector<halyard_edge> edges_;
   Arena::Block block_;
-  std::vector<Boxes> boxes_;  // by edge
-  std::vector<Send> sends_;   // those that cross the network first
-  uint64_t step_ = 0;         // the number of waits that have returned
+  std::vector<Boxes> boxes_;      // by edge
+  std::vector<Send> sends_;       // those that cross the network first
+  std::vector<Rank> neighbours_;  // each once, and not this rank
+  const uint64_t topic_;          // under which the members show how many steps they have started
+  uint64_t step_ = 0;             // the number of waits that have returned
   bool started_ = false;
 };
 

@@ -38,7 +38,7 @@ void Lane::read(ByteSpan data, Concern concern) {
 
 void Lane::await(const Tally& tally, uint64_t count, Concern concern) {
   const halyard_condition condition = tally.reaching(count);
-  agent_.wait_any({&condition, 1}, concern);
+  agent_.wait_any({&condition, 1}, concern, {Activity::kCollective, {&partner_, 1}});
 }
 
 void Lane::put(Address target, ByteView data, Address tally) {

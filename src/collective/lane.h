@@ -31,6 +31,8 @@ class Lane {
   Lane(Agent& agent, Context& context, Rank partner, Dock& dock)
       : agent_(agent), context_(context), partner_(partner), dock_(dock) {}
 
+  const Rank& partner() const { return partner_; }
+
   // Starts afresh. The partner is to count its letters in `letters`.
   void offer(Meeting& meeting, const Arena& arena, const Tally& letters);
   void accept(Meeting& meeting);

@@ -7,10 +7,12 @@
 
 namespace halyard {
 
-Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern)
+Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern,
+                 Activity activity)
     : agent_(agent),
       roster_(roster),
       concern_(concern),
+      activity_(activity),
       tag_(digest({subject, roster.digest()})),
       parent_(members.parent()),
       children_(members.children()) {
@@ -63,7 +65,7 @@ void Meeting::receive(Rank rank, ByteSpan body, Concern concern, Time deadline) 
     return true;
   };
   listening_ = true;
-  if (!arrived()) agent_.wait_for(arrived, concern, deadline);
+  if (!arrived()) agent_.wait_for(arrived, concern, {activity_, {&rank, 1}, {.topic = tag_}}, deadline);
   listening_ = false;
 }
 

@@ -11,7 +11,8 @@ namespace halyard {
 class Meeting {
  public:
   // `concern` must throw when the roster fails. The references outlive the meeting. It opens the tree's paths.
-  Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern);
+  Meeting(Agent& agent, const Members& members, const Roster& roster, uint64_t subject, Concern concern,
+          Activity activity = Activity::kSetUp);
   Meeting(const Meeting&) = delete;
   ~Meeting();
 
@@ -39,6 +40,7 @@ class Meeting {
   Agent& agent_;
   const Roster& roster_;
   const Concern concern_;
+  const Activity activity_;
   const uint64_t tag_;
   const std::optional<Rank> parent_;
   const std::vector<Rank> children_;

@@ -99,7 +99,7 @@ void Recovery::await_replacements() {
 void Recovery::attempt() {
   round_ = health_.call_to_recover();
   const auto concern = [this] { check_attempt(); };
-  Meeting meeting(agent_, group_.members(), roster_, digest({health_.id(), round_}), concern);
+  Meeting meeting(agent_, group_.members(), roster_, digest({health_.id(), round_}), concern, Activity::kRecovery);
   compare_set_ups(meeting);
   // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
   group_.wiring().open(meeting);

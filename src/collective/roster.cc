@@ -33,14 +33,16 @@ std::optional<Roster> Roster::living(const Agent& agent, const Members& members)
 
 Roster Roster::await(Agent& agent, const Members& members, Concern concern, Time since) {
   Roster roster;
+  Rank vacant = kNoRank;
   const auto complete = [&] {
     std::optional<Roster> found = living(agent, members);
     if (found) roster = std::move(*found);
+    vacant = vacancy(agent, members).value_or(Verdict()).process.rank;
     return found.has_value();
   };
   const Duration patience = agent.settings().startup_timeout;
   try {
-    agent.wait_for(complete, concern, since + patience);
+    agent.wait_for(complete, concern, {Activity::kReplacement, {&vacant, 1}}, since + patience);
   } catch (const Error& error) {
     const std::optional<Verdict> verdict = vacancy(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;

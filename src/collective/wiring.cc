@@ -5,19 +5,42 @@
 #include "collective/grace.h"
 
 namespace halyard {
+namespace {
+
+Activity activity_of(const Call& call) {
+  switch (call.kind) {
+    case Call::kSync:
+      return Activity::kBarrier;
+    case Call::kAlloc:
+    case Call::kFree:
+    case Call::kRegister:
+      return Activity::kAllocation;
+    case Call::kHaloCreate:
+    case Call::kHaloDestroy:
+      return Activity::kSetUp;
+    case Call::kFinalize:
+      return Activity::kFinalize;
+    default:
+      return Activity::kCollective;
+  }
+}
+
+}  // namespace
 
 Wiring::Wiring(Agent& agent, Arena& arena, const Members& members)
     : agent_(agent),
       arena_(arena),
       block_(arena.allocate(sizeof(Tallies) + (members.tree().children().size() + 1) * sizeof(Lane::Dock))),
-      context_(agent.create_context()) {
+      context_(agent.create_context()),
+      child_ranks_(members.children()) {
   auto* dock = reinterpret_cast<Lane::Dock*>(block_.get() + sizeof(Tallies));
   if (const std::optional<Rank> parent = members.parent()) parent_.emplace(agent, context_, *parent, *dock++);
-  for (const Rank child : members.children()) children_.emplace_back(agent, context_, child, *dock++);
+  for (const Rank child : child_ranks_) children_.emplace_back(agent, context_, child, *dock++);
 }
 
 void Wiring::open(Meeting& meeting) {
   rounds_ = 0;
+  agent_.recorder().reach(posted_down());
   tallies().from_children.reset();
   tallies().from_parent.reset();
   if (parent_) parent_->offer(meeting, arena_, tallies().from_parent);
@@ -40,7 +63,7 @@ void Wiring::agree(const Call& call, ByteView payload, ByteSpan result, Fold fol
 
   if (!children_.empty()) {
     const halyard_condition arrived = tallies().from_children.reaching(rounds_ * children_.size());
-    agent_.wait_any({&arrived, 1}, concern);
+    agent_.wait_any({&arrived, 1}, concern, {activity_of(call), child_ranks_, posted_up()});
   }
   for (const Lane& child : children_) {
     mine.ballot.add(child.letter().ballot);
@@ -51,13 +74,20 @@ void Wiring::agree(const Call& call, ByteView payload, ByteSpan result, Fold fol
   const Letter* decision = &mine;
   if (parent_) {
     parent_->post(mine, payload.size());
+    agent_.recorder().reach(posted_up());
+    const Reason reason{activity_of(call), {&parent_->partner(), 1}, posted_down()};
     const halyard_condition answered = tallies().from_parent.reaching(rounds_);
-    wait_with_grace([&](Concern about, Time deadline) { agent_.wait_any({&answered, 1}, about, deadline); }, concern);
+    wait_with_grace(
+        [&](Concern about, Time deadline) {
+          agent_.wait_any({&answered, 1}, about, reason, deadline);
+        },
+        concern);
     decision = &parent_->letter();
   }
   // Those on other hosts first, since their letters have the furthest to go.
   for (auto child = children_.rbegin(); child != children_.rend(); ++child)
     despite_failure([&] { child->post(*decision, payload.size()); });
+  agent_.recorder().reach(posted_down());
 
   decision->ballot.require_unanimous();
   std::copy_n(decision->payload.begin(), result.size(), result.begin());

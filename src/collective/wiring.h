@@ -14,6 +14,9 @@ class Wiring {
   // What the group's own puts travel on.
   Context& context() const { return context_; }
 
+  // Gives the topic under which the members show how far they have come.
+  void name(uint64_t topic) { topic_ = topic; }
+
   // Starts afresh, and swaps addresses with the partners. Nothing may be on its way here.
   void open(Meeting& meeting);
 
@@ -39,6 +42,9 @@ class Wiring {
   };
 
   Tallies& tallies() { return *reinterpret_cast<Tallies*>(block_.get()); }
+  // The two milestones of the present round.
+  Milestone posted_up() const { return {topic_, 2 * rounds_ - 1}; }
+  Milestone posted_down() const { return {topic_, 2 * rounds_}; }
 
   Agent& agent_;
   Arena& arena_;
@@ -46,6 +52,8 @@ class Wiring {
   Context& context_;
   std::optional<Lane> parent_;
   std::vector<Lane> children_;
+  const std::vector<Rank> child_ranks_;
+  uint64_t topic_ = 0;
   uint64_t rounds_ = 0;
 };
 

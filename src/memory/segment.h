@@ -25,6 +25,7 @@ class Segment {
   static Fd make_file(size_t heap_bytes);
   explicit Segment(const Fd& file, size_t heap_alignment = kAlignment);
 
+  const std::byte* start() const { return mapping_.data(); }
   Sleepers& sleepers() const { return control().sleepers; }
   Gate& gate(uint32_t index) const { return control().gates[index]; }
   ByteSpan region(uint32_t index) const { return regions_[index]; }

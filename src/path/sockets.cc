@@ -71,6 +71,7 @@ LocalName::LocalName(uint64_t token, std::string_view use) {
 Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) {
   card.pid = getpid();
   card.token = random_word();
+  card.status_port = settings.status_port;
   std::copy_n(addresses.begin(), std::min(addresses.size(), card.addresses.size()), card.addresses.begin());
 
   BoundSocket stream = bind_socket(SOCK_STREAM, addresses, settings.ports);

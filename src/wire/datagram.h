@@ -99,7 +99,7 @@ struct Datagram {
   static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
 };
 
-static_assert(sizeof(Datagram::Header) == 72 && sizeof(Verdict) == 12 && sizeof(Admission) == 48 &&
+static_assert(sizeof(Datagram::Header) == 72 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
               sizeof(Notice) == 24 && sizeof(Inquiry) == 8 && sizeof(Complaint) == 12);
 
 }  // namespace halyard

@@ -1,0 +1,77 @@
+// The status page: a file in memory, with no name, that a process only writes and that tools only read. They reach it
+// through /proc/PID/fd, which the kernel opens only to the same user, so it works while the process is stopped and
+// goes when the process does. All zeros is a valid start for every part.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/counters.h"
+#include "path/secret.h"
+#include "status/cell.h"
+#include "status/records.h"
+
+namespace halyard {
+
+// What never changes.
+struct PageFacts {
+  JobId job = 0;
+  Rank rank = 0;
+  Rank ranks = 0;
+  HostIndex host = 0;
+  HostIndex hosts = 0;
+  int32_t pid = 0;               // as the process sees it
+  int32_t segment_file = 0;      // a descriptor, through which an awaited word can be read
+  uint64_t segment_pointer = 0;  // where that is mapped
+  Time started;
+};
+
+class WaitSlot {
+ public:
+  enum State : uint64_t { kFree, kBusy, kWaiting, kLapsed };
+  static State state_of(uint64_t version) { return static_cast<State>(version % 4); }
+  static uint64_t next(uint64_t version, State state) { return (version | 3) + 1 + state; }
+
+  // Rises at every change, and ends in the state. The record is written only while that is kBusy.
+  std::atomic<uint64_t> version;
+  Cell<WaitRecord> record;
+};
+
+struct StatusPage {
+  static constexpr const char* kFileName = "halyard-status";
+  static constexpr size_t kEvents = 1024;
+  static constexpr size_t kFootprintWays = 4;
+  static constexpr size_t kFootprintSets = 128;
+  static constexpr size_t kMilestones = 256;
+  static constexpr size_t kWaits = 16;
+  static constexpr size_t kArrears = 16;
+  static constexpr size_t kVerdicts = 8;
+
+  // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
+  static constexpr uint64_t layout() {
+    constexpr uint64_t kRevision = 1;
+    return kRevision << 48 | kCounterTable.size() << 32 | sizeof(StatusPage);
+  }
+
+  static size_t bytes_for(HostIndex hosts) { return sizeof(StatusPage) + hosts * sizeof(Cell<HostRecord>); }
+  // The table that follows the page.
+  Cell<HostRecord>* hosts() { return reinterpret_cast<Cell<HostRecord>*>(this + 1); }
+  const Cell<HostRecord>* hosts() const { return reinterpret_cast<const Cell<HostRecord>*>(this + 1); }
+
+  std::atomic<uint64_t> ready;  // `layout()`, once the facts, the secret and the hosts are written
+  PageFacts facts;
+  Secret secret;
+  std::atomic<Incarnation> incarnation;
+  std::atomic<bool> joined;
+
+  alignas(kCacheLine) std::atomic<uint64_t> events_recorded;
+  Counters counters;
+
+  alignas(kCacheLine) std::array<Cell<Event>, kEvents> events;
+  std::array<std::array<Cell<Footprint>, kFootprintWays>, kFootprintSets> footprints;
+  std::array<Cell<Milestone>, kMilestones> milestones;  // by topic, modulo their number
+  std::array<WaitSlot, kWaits> waits;
+  std::array<Cell<Arrear>, kArrears> arrears;
+  std::array<Cell<HeardVerdict>, kVerdicts> verdicts;  // the latest
+};
+static_assert(sizeof(StatusPage) <= 52 * kKiB);
+
+}  // namespace halyard

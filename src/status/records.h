@@ -1,0 +1,119 @@
+// What a process says about itself. These cross the network as they are, so none has padding. Every time is on the
+// monotonic clock of the process's own host.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <span>
+
+#include "base/card.h"
+#include "base/error.h"
+#include "base/time.h"
+#include "memory/address.h"
+
+namespace halyard {
+
+// What a process is doing when it waits, or did at an event.
+enum class Activity : uint32_t {
+  // Waits that a peer's program ends.
+  kWait,  // for the program's own words
+  kPoll,  // tests of them that keep failing
+  kHalo,
+  kBarrier,
+  kCollective,
+  kAllocation,
+  kSetUp,  // of a group or a halo object
+  kRecovery,
+  kFinalize,
+  kReplacement,
+  // Waits that a peer's agent ends, whatever its program is doing.
+  kQuiet,
+  kWindow,
+  kReply,
+  kConnect,
+  kVerdict,
+  // Events that take no time.
+  kPut,
+  kPutSignal,
+  kGet,
+  kAtomic,
+  kHaloStart,
+};
+
+constexpr bool is_wait(Activity activity) { return activity < Activity::kPut; }
+constexpr bool needs_only_an_agent(Activity activity) { return activity >= Activity::kQuiet && is_wait(activity); }
+
+// How far a process has come in something that its peers take part in too, such as the steps of one halo object.
+struct Milestone {
+  uint64_t topic = 0;  // the same in each of them; 0 for none
+  uint64_t round = 0;
+};
+
+// An entry in the ring of recent operations.
+struct Event {
+  Time time;  // a wait's beginning; for the rest, which read no clock, the last reading before them
+  Address address;
+  uint64_t amount = 0;  // bytes; a wait's nanoseconds; a halo object's step
+  Rank peer = kNoRank;
+  Activity activity{};
+};
+
+// How often a process has written to one word of one peer. It shows whom a wait for that word probably depends on.
+struct Footprint {
+  static constexpr uint32_t kPartial = 1U << 31;  // in `count`: it may have been displaced once, and begun again
+
+  Address word;
+  Rank rank = 0;
+  uint32_t count = 0;  // 0 for an empty place
+};
+
+// A wait that has lasted long enough to be worth showing.
+struct WaitRecord {
+  static constexpr size_t kMaxRanks = 32;
+  // A wait that has timed out, or a test that has failed, goes on if it is made again within this time.
+  static constexpr Duration kLongestLapse = 250ms;
+
+  std::span<const Rank> named() const { return {ranks.data(), rank_count}; }
+
+  Activity activity{};
+  uint32_t rank_count = 0;  // 0 if it may depend on anyone
+  std::array<Rank, kMaxRanks> ranks{};
+  Milestone awaited;  // a named rank that has reached this has done its part
+
+  Time since;               // counting earlier tries
+  Time began;               // of this try
+  Time lapsed_at = kNever;  // when this try ended in vain
+
+  // The condition on the lowest of the words, if there are any.
+  uint32_t words = 0;
+  uint16_t compare = 0;  // a halyard_compare
+  uint16_t type = 0;     // a halyard_word_type
+  Address word;
+  Address last_word;
+  uint64_t pointer = 0;  // to `word`, in the process
+  uint64_t value = 0;
+  uint64_t seen = 0;  // when the record was written
+};
+
+// A peer that owes this process an acknowledgement, and has been silent.
+struct Arrear {
+  Time since;  // zero for an empty place
+  Rank rank = 0;
+  uint32_t paths = 0;
+};
+
+struct HeardVerdict {
+  Time time;  // zero for an empty place
+  Verdict verdict;
+  uint32_t put_out = 0;  // whether it was the reason that this process was given for being out
+};
+
+// One host of the job, and where its launcher shows its ranks to the other hosts.
+struct HostRecord {
+  Ipv4 address = 0;
+  uint32_t port = 0;  // 0 if nothing does
+  Rank first_rank = 0;
+  Rank ranks = 0;
+};
+
+}  // namespace halyard
