@@ -27,6 +27,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
   peers_[job_.rank].neighbour = &own_;
 
   recorder_.note_host(card);
+  if (!settings_.trace_file.empty()) bootstrap_->report_page(recorder_.file());
   watch_.emplace(settings_, job_, card, std::move(listeners_.datagrams), counters_,
                  static_cast<Watch::Listener&>(*this));
   card.incarnation = watch_->join(now() + settings_.startup_timeout);

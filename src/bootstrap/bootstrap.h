@@ -8,6 +8,7 @@
 
 #include "base/card.h"
 #include "base/error.h"
+#include "base/handles.h"
 #include "base/settings.h"
 #include "halyard/job.h"
 #include "path/secret.h"
@@ -52,6 +53,7 @@ class Bootstrap {
 
   // News for the launcher. These may be called from any thread, and never throw.
   virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
+  virtual void report_page(const Fd& /*status_page*/) {}
   virtual void report_verdict(const Verdict& /*verdict*/) {}
   virtual void report_out(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}

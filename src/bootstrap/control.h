@@ -20,6 +20,7 @@ struct Report {
     kOut,       // for the reason in `verdict`
     kFinalized,
     kAbort,  // `exit_status`
+    kPage,   // it carries my status page, for a trace if the job fails
   };
 
   Kind kind{};

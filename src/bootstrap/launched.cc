@@ -67,6 +67,7 @@ class Launched final : public Bootstrap {
     if (verdict.cause != HALYARD_CAUSE_LEFT) offer({.kind = Report::Kind::kVerdict, .verdict = verdict});
   }
 
+  void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
   void report_out(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
   void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
   void abort(int exit_status) override { insist({.kind = Report::Kind::kAbort, .exit_status = exit_status}); }

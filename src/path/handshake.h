@@ -16,7 +16,8 @@ namespace halyard {
 enum class Purpose : uint8_t {
   kFrames = 1,  // a path
   kAttach,      // to be handed the other's heap
-  kRendezvous,  // between launchers, and from tools to launchers
+  kRendezvous,  // between launchers
+  kStatus,      // from a tool to a launcher
 };
 
 using Nonce = std::array<std::byte, 16>;

@@ -12,6 +12,7 @@ namespace halyard {
 void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_line);
 void add_check_command(CLI::App& app, int& exit_status);
 void add_bench_command(CLI::App& app, int& exit_status, std::span<char*> command_line);
+void add_inspect_commands(CLI::App& app);  // top, why and trace
 void add_info_command(CLI::App& app);
 
 // Adds -n, --hosts and the rest, for a subcommand that launches a job. -n is required unless `options` has a default.

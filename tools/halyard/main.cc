@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
   halyard::add_check_command(app, exit_status);
   halyard::add_bench_command(app, exit_status, {argv, argv + argc});
+  halyard::add_inspect_commands(app);
   halyard::add_info_command(app);
 
   try {

@@ -41,6 +41,7 @@ int Launcher::run() {
   if (!ending) rendezvous_.report_done();
   while (!ending && !rendezvous_.finished()) loop_.turn();
   rendezvous_.leave();
+  if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   if (!ending) return 0;
   if (ending->exit_status != 0) output_.say(ending->text);
   return ending->exit_status;
@@ -49,12 +50,25 @@ int Launcher::run() {
 void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
   if (options_.hosts == 1 || settings_.interfaces.empty())
     spawner_.set_variable("HALYARD_INTERFACES", address_text(address));
+  serve_status(address);
   if (running) {
     output_.say(fmt::format("joining the running job in place of host {}", options_.host_index));
     admissions_.take_over(running->job, std::move(running->cards));
     review_vacancies();
   }
   start_some(block_.first);
+}
+
+// On the ranks' first address, which is where a tool on another host will look. The job can run without it.
+void Launcher::serve_status(Ipv4 address) {
+  try {
+    if (!settings_.interfaces.empty()) address = select_addresses(settings_.interfaces).front();
+    if (options_.hosts > 1)
+      status_server_.emplace(Secret(settings_.secret), options_.host_index, address, settings_.ports);
+  } catch (const Error& error) {
+    output_.say(fmt::format("halyard top will not see this host from the others: {}", error.what()));
+  }
+  spawner_.set_variable("HALYARD_STATUS_PORT", std::to_string(status_server_ ? status_server_->port() : 0));
 }
 
 // A few at a time, so that output and signals are seen while thousands start.
@@ -89,7 +103,7 @@ void Launcher::adopt(Spawned& spawned) {
   if (hooks_.on_start) hooks_.on_start(rank, spawned.pid);
 }
 
-void Launcher::on_report(RankProcess& process, const Report& report) {
+void Launcher::on_report(RankProcess& process, const Report& report, const Fd& attachment) {
   const Block job{0, options_.ranks};
   switch (report.kind) {
     case Report::Kind::kCard:
@@ -111,6 +125,8 @@ void Launcher::on_report(RankProcess& process, const Report& report) {
       process.heard.reset();
       admissions_.note_finalized(process.rank());
       return review_vacancies();
+    case Report::Kind::kPage:
+      return trace_.keep(attachment);
     case Report::Kind::kAbort:
       return on_abort(process.rank(), report.exit_status);
   }

@@ -4,6 +4,8 @@
 #include <memory>
 #include <unordered_map>
 
+#include "inspect/server.h"
+#include "inspect/trace.h"
 #include "launch/admissions.h"
 #include "launch/guard.h"
 #include "launch/input.h"
@@ -28,10 +30,11 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
 
   // Starting, in launcher.cc.
   void on_begin(Ipv4 address, std::optional<rendezvous::Offer> running) override;
+  void serve_status(Ipv4 address);
   void start_some(Rank first);
   void start(Block ranks);
   void adopt(Spawned& spawned);
-  void on_report(RankProcess& process, const Report& report) override;
+  void on_report(RankProcess& process, const Report& report, const Fd& attachment) override;
   void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
   void on_absence() override { review_waits(); }
   void on_barrier_entered() override { review_waits(); }
@@ -72,6 +75,8 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   PmiServer pmi_;
   Admissions admissions_;
   rendezvous::Rendezvous rendezvous_;
+  std::optional<inspect::Server> status_server_;
+  inspect::FailureTrace trace_{settings_.trace_file, options_.host_index, options_.hosts};
 
   std::map<Rank, RankProcess> processes_;
   std::unordered_map<pid_t, Rank> children_;

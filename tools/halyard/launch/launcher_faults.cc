@@ -24,6 +24,7 @@ void Launcher::on_verdict(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   admissions_.note_verdict(verdict.process);
   rendezvous_.note_verdict(roster->job(), verdict);
+  trace_.on_failure();
 
   // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
   const bool exited = verdict.cause == HALYARD_CAUSE_EXITED;
@@ -110,6 +111,7 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
       (pmi == PmiServer::Use::kUnfinished || (admissions_.replaces_ranks() && admissions_.in_job(rank))))
     account = "exited without finalizing";
   if (account.empty()) return rendezvous_.excuse(rank);
+  trace_.on_failure();
 
   // MPI has no way to take a replacement.
   const bool replaceable = pmi == PmiServer::Use::kNone && !admissions_.over() && !outcome_.first();
@@ -161,6 +163,7 @@ void Launcher::on_ending(const Ending& ending) {
 
 void Launcher::end(const Ending& ending, Tell tell) {
   if (!outcome_.consider(ending)) return;
+  if (ending.exit_status != 0) trace_.on_failure();
   if (tell == Tell::kEveryHost) rendezvous_.announce(ending);
   rendezvous_.stop_redialling();
   if (ending.kind == Ending::Kind::kFailure) kill_after(settings_.grace);

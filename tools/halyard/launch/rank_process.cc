@@ -25,16 +25,16 @@ RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener&
 void RankProcess::hear() {
   while (reports_) {
     Report report;
-    Fd member;
+    Fd attachment;
     errno = 0;
-    if (!receive_packet(control_, writable_bytes_of(report), member)) {
+    if (!receive_packet(control_, writable_bytes_of(report), attachment)) {
       // A process that exits with an answer unread causes one reset, ahead of the reports that it left.
       if (errno == ECONNRESET) continue;
       if (errno != EAGAIN) reports_.reset();
       return;
     }
-    if (report.kind == Report::Kind::kCard) adopt(member);
-    listener_.on_report(*this, report);
+    if (report.kind == Report::Kind::kCard) adopt(attachment);
+    listener_.on_report(*this, report, attachment);
   }
 }
 

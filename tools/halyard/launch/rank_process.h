@@ -15,7 +15,7 @@ class RankProcess {
  public:
   class Listener {
    public:
-    virtual void on_report(RankProcess& process, const Report& report) = 0;
+    virtual void on_report(RankProcess& process, const Report& report, const Fd& attachment) = 0;
     // Its last report has been heard, and it can run no more.
     virtual void on_member_exit(RankProcess& process) = 0;
     virtual void on_long_stop(RankProcess& process) = 0;

@@ -1,0 +1,131 @@
+// What a recorder writes, as a reader sees it.
+#include <gmock/gmock.h>
+
+#include "inspect/reader.h"
+#include "status/vigil.h"
+
+namespace halyard::inspect {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+
+class Page : public testing::Test {
+ protected:
+  Page() { regions_.add(ByteSpan(memory_.data(), memory_.size())); }
+
+  Snapshot read(Detail detail = Detail::kEvents) const { return Reader::open(recorder_.file()).value().read(detail); }
+  uint64_t& word() const { return *reinterpret_cast<uint64_t*>(memory_.data()); }
+
+  // One try at a wait for the word, which ends in vain.
+  void time_out(Time from, Time to, const Reason& reason = {}) {
+    Vigil vigil(recorder_, regions_, reason, {&condition_, 1});
+    vigil.tick(from);
+    vigil.tick(to);
+    vigil.lapse();
+  }
+
+  const Card card_{};
+  const Fd file_ = make_memory_file("test", 4 * kKiB);
+  const Mapping memory_{file_, Mapping::Access::kReadWrite};
+  Regions regions_;
+  Recorder recorder_{Job{.secret = Secret("test"), .cards = {&card_, 1}}, file_, memory_.data()};
+  const halyard_condition condition_{memory_.data(), 6, HALYARD_GE, HALYARD_WORD_U64};
+  const Reason plain_{};
+  const Time start_ = now() + 1h;  // so that nothing goes stale by the real clock
+};
+
+TEST_F(Page, AShortWaitIsNeverShownAndALongOneHasTheWordsPresentValue) {
+  {
+    Vigil vigil(recorder_, regions_, plain_, {&condition_, 1});
+    vigil.tick(start_);
+    vigil.tick(start_ + 5us);
+    EXPECT_THAT(read().waits, IsEmpty());
+    vigil.tick(start_ + 1ms);
+    word() = 5;
+    EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::seen, 5)));
+  }
+  EXPECT_THAT(read().waits, IsEmpty());
+  EXPECT_THAT(read().events, ElementsAre(Field(&Event::amount, 1'000'000)));
+}
+
+TEST_F(Page, TriesThatTimeOutMakeOneWaitAndOneEvent) {
+  for (int tries = 0; tries < 2000; ++tries) time_out(start_ + tries * 50ms, start_ + (tries + 1) * 50ms);
+  EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::since, start_)));
+  EXPECT_THAT(read().events, IsEmpty());
+
+  { const Vigil satisfied_at_once(recorder_, regions_, plain_, {&condition_, 1}); }
+  EXPECT_THAT(read().waits, IsEmpty());
+  EXPECT_THAT(read().events, ElementsAre(Field(&Event::amount, Duration(100s).count())));
+}
+
+TEST_F(Page, ATryAfterALongGapIsANewWait) {
+  time_out(start_, start_ + 1ms);
+  time_out(start_ + 1s, start_ + 2s);
+  EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::since, start_ + 1s)));
+}
+
+TEST_F(Page, PollingCountsOnlySinceTheWordLastMoved) {
+  time_out(start_, start_, {Activity::kPoll});
+  ++word();
+  time_out(start_ + 10ms, start_ + 10ms, {Activity::kPoll});
+  time_out(start_ + 20ms, start_ + 20ms, {Activity::kPoll});
+  EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::since, start_ + 10ms)));
+}
+
+TEST_F(Page, ScatteredWritesDoNotWipeOutALoopsSignals) {
+  const Address signal(Address::kHeap, 0);
+  for (uint64_t step = 0; step < 10; ++step) {
+    for (Rank rank = 0; rank < 26; ++rank)
+      for (int twice = 0; twice < 2; ++twice) recorder_.note_put(rank, signal + 64, kKiB, &signal);
+    for (uint64_t word = 1; word < 5000; ++word) recorder_.note_put(3, signal + 8 * (5000 * step + word), 8, nullptr);
+  }
+  const auto is_whole = [&](const Footprint& print) { return print.word.bits() == signal.bits() && print.count == 20; };
+  EXPECT_EQ(std::ranges::count_if(read(Detail::kFootprints).footprints, is_whole), 26);
+}
+
+TEST_F(Page, ARingThatIsBeingWrittenIsReadWithNoGapAndNothingTorn) {
+  const std::jthread writer([&](const std::stop_token& stop) {
+    for (uint64_t count = 1; !stop.stop_requested(); ++count) recorder_.note_get(0, Address(count), count);
+  });
+  for (int full_reads = 0; full_reads < 300;) {
+    const std::vector<Event> events = read().events;
+    for (size_t index = 0; index < events.size(); ++index) {
+      ASSERT_EQ(events[index].amount, events[0].amount + index);
+      ASSERT_EQ(events[index].address.bits(), events[index].amount);
+    }
+    full_reads += !events.empty();
+  }
+}
+
+TEST_F(Page, MoreWaitingThreadsThanSlotsLeaveNothingTornOrBehind) {
+  std::vector<std::jthread> threads;
+  for (uint64_t each = 1; each <= 2 * StatusPage::kWaits; ++each)
+    threads.emplace_back([&, each](const std::stop_token& stop) {
+      const halyard_condition condition{memory_.data(), each, HALYARD_GE, HALYARD_WORD_U64};
+      const Reason reason{.awaited = {each, each}};
+      while (!stop.stop_requested()) {
+        Vigil vigil(recorder_, regions_, reason, {&condition, 1});
+        vigil.tick(start_);
+        vigil.show();
+        std::this_thread::sleep_for(100us);
+      }
+    });
+  for (size_t seen = 0; seen < 5000;) {
+    for (const SeenWait& wait : read(Detail::kBrief).waits) {
+      ASSERT_EQ(wait.value, wait.awaited.topic);
+      ++seen;
+    }
+  }
+  threads.clear();
+  EXPECT_THAT(read().waits, IsEmpty());
+}
+
+TEST_F(Page, AFileThatIsNotAPageIsRefused) {
+  EXPECT_FALSE(Reader::open(file_));
+  EXPECT_FALSE(Reader::open(make_memory_file("test", StatusPage::bytes_for(1))));
+}
+
+}  // namespace
+}  // namespace halyard::inspect

@@ -1,0 +1,32 @@
+// Works out whom one wait is held up by, from what the waiter named and from what the others say they have done.
+#pragma once
+
+#include "inspect/diagnosis.h"
+
+namespace halyard::inspect {
+
+class Attribution {
+ public:
+  explicit Attribution(const Survey& survey);
+
+  Dependence of(Rank waiter, const SeenWait& wait) const;
+
+ private:
+  struct Writer {
+    uint64_t word;
+    Rank rank;
+    uint32_t count;
+  };
+
+  bool is_halted(Rank rank) const { return !survey_.ranks[rank] || survey_.ranks[rank]->halted(); }
+  std::vector<Rank> halted_among(std::span<const Rank> ranks) const;
+  std::vector<Rank> unanswered_among(std::span<const Rank> ranks, Rank waiter) const;
+  Dependence by_milestone(Rank waiter, const SeenWait& wait) const;
+  Dependence by_habit(Rank waiter, const SeenWait& wait) const;
+
+  const Survey& survey_;
+  std::vector<std::vector<Writer>> writers_;  // by the rank that they wrote to
+  std::vector<std::vector<Rank>> creditors_;  // by rank: those that it owes an acknowledgement
+};
+
+}  // namespace halyard::inspect

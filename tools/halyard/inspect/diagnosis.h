@@ -1,0 +1,51 @@
+// Follows a job's waits to their causes.
+#pragma once
+
+#include "inspect/survey.h"
+
+namespace halyard::inspect {
+
+// Whom one wait is held up by.
+struct Dependence {
+  enum class Basis {
+    kKnown,        // the library made the wait, or the program named the ranks
+    kHabit,        // they are the ones who usually write the word
+    kElimination,  // it could be anyone, and they are the only ones who are not waiting themselves
+  };
+
+  const SeenWait* wait = nullptr;
+  std::vector<Rank> on;  // empty if it could be almost anyone
+  Basis basis = Basis::kKnown;
+  bool network = false;  // they have done their part, or need do nothing, and what is missing is on its way
+};
+
+struct Finding {
+  enum class Cause {
+    kGone,
+    kHalted,
+    kUnseen,
+    kNetwork,        // `ranks` are the waiters
+    kLate,           // `ranks` are running
+    kUnknownWriter,  // `ranks` are the waiters
+    kDeadlock,       // each of `ranks` waits on the next, and the last on the first
+  };
+
+  Cause cause{};
+  std::vector<Rank> ranks;
+  // Those who wait on `ranks`, those who wait on them, and so on. All in one collective call are equally near.
+  std::vector<std::vector<Rank>> rings;
+  bool certain = true;  // every wait of the first ring is known to depend on them
+};
+
+struct Diagnosis {
+  std::vector<Finding> findings;               // the gravest first; empty if nothing is stuck
+  std::vector<std::vector<Dependence>> waits;  // by rank, the longest first; they point into the survey
+  size_t free_ranks = 0;                       // those that are running, and not stuck in a wait
+};
+
+// A wait that is shorter than `stuck_after` is part of a job's usual life, unless it leads to a rank that has halted.
+Diagnosis diagnose(const Survey& survey, Duration stuck_after);
+
+constexpr Duration kStuckAfter = 100ms;
+
+}  // namespace halyard::inspect

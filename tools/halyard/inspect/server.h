@@ -1,0 +1,40 @@
+// Shows one host's ranks to tools on the job's other hosts. It lives in the launcher, on a thread and a port of its
+// own, so that a question never holds up a restart and needs no other host to be well.
+#pragma once
+
+#include <list>
+
+#include "inspect/exchange.h"
+#include "inspect/finder.h"
+#include "path/interfaces.h"
+
+namespace halyard::inspect {
+
+class Server {
+ public:
+  Server(const Secret& secret, HostIndex host, Ipv4 address, PortRange ports);
+  ~Server();
+
+  uint16_t port() const { return listener_.port; }
+
+ private:
+  struct Caller {
+    Exchange exchange;
+    bool answered = false;
+  };
+
+  void turn();
+  void accept_one();
+  void serve(Caller& caller);
+
+  const Secret secret_;
+  const HostIndex host_;
+  BoundSocket listener_;
+  Fd bell_;
+  std::atomic<bool> stopping_{false};
+  Finder finder_;
+  std::list<Caller> callers_;  // the oldest first
+  std::jthread thread_;
+};
+
+}  // namespace halyard::inspect

@@ -1,0 +1,106 @@
+#include "inspect/snapshot.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "halyard/wait.h"
+
+namespace halyard::inspect {
+namespace {
+
+template <typename AnySnapshot, typename Visit>
+void for_each_list(AnySnapshot& snapshot, const Visit& visit) {
+  visit(snapshot.waits);
+  visit(snapshot.milestones);
+  visit(snapshot.arrears);
+  visit(snapshot.verdicts);
+  visit(snapshot.footprints);
+  visit(snapshot.events);
+}
+
+// A C enumeration may not even be loaded while it is out of range.
+bool is_cause(const halyard_cause& cause) {
+  uint32_t number = 0;
+  std::memcpy(&number, &cause, sizeof number);
+  return number <= HALYARD_CAUSE_LEFT;
+}
+
+bool is_sound(const Snapshot& snapshot, Rank ranks) {
+  const auto in_job = [&](Rank rank) { return rank >= 0 && rank < ranks; };
+  const auto sound_event = [](const Event& event) { return event.activity <= Activity::kHaloStart; };
+  const auto sound_wait = [&](const SeenWait& wait) {
+    return is_wait(wait.activity) && wait.rank_count <= WaitRecord::kMaxRanks && wait.compare <= HALYARD_LE &&
+           wait.type <= HALYARD_WORD_I16 && std::ranges::all_of(wait.named(), in_job);
+  };
+  return in_job(snapshot.facts.rank) && snapshot.condition <= Condition::kExited && snapshot.program.back() == 0 &&
+         snapshot.machine.back() == 0 && sound_event(snapshot.last_event) &&
+         std::ranges::all_of(snapshot.waits, sound_wait) && std::ranges::all_of(snapshot.events, sound_event) &&
+         std::ranges::all_of(snapshot.arrears, in_job, &Arrear::rank) &&
+         std::ranges::all_of(snapshot.footprints, in_job, &Footprint::rank) &&
+         std::ranges::all_of(snapshot.verdicts, [](const auto& heard) { return is_cause(heard.verdict.cause); });
+}
+
+}  // namespace
+
+uint64_t Snapshot::count(Counter Counters::*field) const {
+  return counters[std::ranges::find(kCounterTable, field, &CounterInfo::field) - kCounterTable.begin()];
+}
+
+bool Snapshot::has_reached(Milestone milestone) const {
+  const auto own = std::ranges::find(milestones, milestone.topic, &Milestone::topic);
+  return own != milestones.end() && own->round >= milestone.round;
+}
+
+const Arrear* Snapshot::arrear_of(Rank rank) const {
+  const auto found = std::ranges::find(arrears, rank, &Arrear::rank);
+  return found == arrears.end() ? nullptr : &*found;
+}
+
+// The page's layout, the number of snapshots, and for each its vitals and then its lists, each with a count.
+Bytes encode(std::span<const Snapshot> snapshots) {
+  Bytes bytes;
+  const auto append = [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); };
+  append(bytes_of(StatusPage::layout()));
+  append(bytes_of(uint64_t{snapshots.size()}));
+  for (const Snapshot& snapshot : snapshots) {
+    append(bytes_of<Vitals>(snapshot));
+    for_each_list(snapshot, [&](const auto& list) {
+      append(bytes_of(uint64_t{list.size()}));
+      append(std::as_bytes(std::span(list)));
+    });
+  }
+  return bytes;
+}
+
+std::optional<std::vector<Snapshot>> decode(ByteView bytes, Rank ranks) {
+  bool whole = true;
+  const auto take = [&](ByteSpan into) {
+    whole = whole && into.size() <= bytes.size();
+    if (!whole) return;
+    std::copy_n(bytes.begin(), into.size(), into.begin());
+    bytes = bytes.subspan(into.size());
+  };
+  const auto take_word = [&] {
+    uint64_t word = 0;
+    take(writable_bytes_of(word));
+    return word;
+  };
+
+  if (take_word() != StatusPage::layout()) return std::nullopt;
+  std::vector<Snapshot> snapshots;
+  for (const uint64_t count = take_word(); whole && snapshots.size() < count;) {
+    Snapshot& snapshot = snapshots.emplace_back();
+    take(writable_bytes_of<Vitals>(snapshot));
+    for_each_list(snapshot, [&](auto& list) {
+      const uint64_t length = take_word();
+      whole = whole && length <= bytes.size() / sizeof list[0];
+      if (whole) list.resize(length);
+      take(std::as_writable_bytes(std::span(list)));
+    });
+    whole = whole && is_sound(snapshot, ranks);
+  }
+  if (!whole || !bytes.empty()) return std::nullopt;
+  return snapshots;
+}
+
+}  // namespace halyard::inspect

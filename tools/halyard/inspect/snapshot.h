@@ -1,0 +1,65 @@
+// A copy of one process's status page, with what the kernel says about the process.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "status/page.h"
+
+namespace halyard::inspect {
+
+// How much to copy. Each adds one large part to the rest.
+enum class Detail : uint16_t { kBrief, kFootprints, kEvents };
+
+enum class Condition : uint32_t {
+  kRunning,
+  kJoining,
+  kStopped,   // by a signal
+  kDebugged,  // stopped by a debugger
+  kFrozen,    // it has missed its heartbeats, for some reason that the kernel does not give
+  kOut,
+  kExited,
+};
+
+struct Vitals {
+  PageFacts facts;
+  Incarnation incarnation = 0;
+  Condition condition{};
+  int32_t pid = 0;      // as the reader sees it
+  uint32_t asleep = 0;  // whether its main thread is
+  Time taken_at;
+  Duration to_unix_time{};  // what to add to any of its times
+  Duration cpu{};
+  Event last_event;
+  std::array<uint64_t, kCounterTable.size()> counters{};
+  std::array<char, 32> program{};  // both end in a zero
+  std::array<char, 64> machine{};
+};
+
+struct SeenWait : WaitRecord {
+  uint64_t seen_now = 0;  // whether `seen` was read with the snapshot, and not when the wait began
+};
+
+struct Snapshot : Vitals {
+  std::vector<SeenWait> waits;  // the longest first
+  std::vector<Milestone> milestones;
+  std::vector<Arrear> arrears;
+  std::vector<HeardVerdict> verdicts;
+  std::vector<Footprint> footprints;
+  std::vector<Event> events;  // the oldest first
+
+  uint64_t count(Counter Counters::*field) const;
+  Time last_ran() const { return Time(Duration(count(&Counters::clock_ns))); }
+  Duration age(Time time) const { return std::max(taken_at - time, Duration::zero()); }
+  // Whether it can no longer do its part, for now or for good.
+  bool halted() const { return condition > Condition::kJoining; }
+  bool has_reached(Milestone milestone) const;
+  const Arrear* arrear_of(Rank rank) const;
+};
+
+Bytes encode(std::span<const Snapshot> snapshots);
+// Nothing unless every field is in range for a job of this size.
+std::optional<std::vector<Snapshot>> decode(ByteView bytes, Rank ranks);
+
+}  // namespace halyard::inspect

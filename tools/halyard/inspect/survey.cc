@@ -1,0 +1,172 @@
+#include "inspect/survey.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cstring>
+#include <list>
+
+#include "inspect/exchange.h"
+#include "inspect/proc.h"
+#include "path/interfaces.h"
+#include "path/sockets.h"
+
+namespace halyard::inspect {
+namespace {
+
+using Jobs = std::map<JobId, const Reader*>;  // one rank of each
+
+std::string list(const Jobs& jobs) {
+  std::string text;
+  for (const auto& [id, reader] : jobs) {
+    const Snapshot rank = reader->read(Detail::kBrief);
+    text += fmt::format("\n  --job {:08x}   {}, {} ranks, for {:.0f} s", id >> 32, rank.program.data(),
+                        rank.facts.ranks, in_seconds(rank.age(rank.facts.started)));
+  }
+  return text;
+}
+
+// Someone who has set a job's secret means that job.
+void prefer_own_secret(Jobs& jobs) {
+  const char* passphrase = std::getenv("HALYARD_SECRET");
+  if (!passphrase) return;
+  const Proof proof = Secret(passphrase).prove("choice", {});
+  const auto differs = [&](const auto& job) { return !job.second->secret().verify(proof, "choice", {}); };
+  if (!std::ranges::all_of(jobs, differs)) std::erase_if(jobs, differs);
+}
+
+const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice& choice) {
+  Jobs all;
+  Jobs chosen;
+  for (const Reader* reader : readers) {
+    const JobId job = reader->facts().job;
+    all.emplace(job, reader);
+    if (!chosen.contains(job) && fmt::format("{:016x}", job).starts_with(choice.job) &&
+        (choice.pid == 0 || descends_from(reader->pid(), choice.pid)))
+      chosen.emplace(job, reader);
+  }
+  prefer_own_secret(chosen);
+  if (all.empty())
+    fail(HALYARD_NOT_STARTED,
+         "no job of yours is running on this machine; one shows once all its ranks have called halyard_init");
+  if (chosen.empty()) fail(HALYARD_INVALID_ARGUMENT, "there is no such job; these are running here:{}", list(all));
+  if (chosen.size() > 1) fail(HALYARD_INVALID_ARGUMENT, "several jobs are running here; choose one:{}", list(chosen));
+  return *chosen.begin()->second;
+}
+
+// Raises the limit on descriptors, so that hosts that do not answer are all waited for at once.
+size_t room_for_calls() {
+  constexpr rlim_t kOtherUses = 16;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  return std::max(limit.rlim_cur, kOtherUses + 1) - kOtherUses;
+}
+
+std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
+
+// Adds the answer to the survey, or says what is wrong with it.
+std::optional<std::string> accept_answer(const Exchange& call, Survey& survey) {
+  if (!call.closed()) return "did not answer in time";
+  if (call.error() != 0) return unreachable(call.error());
+  if (!call.proven()) return "did not prove the job's secret";
+  std::optional<std::vector<Snapshot>> snapshots = decode(call.answer(), survey.size());
+  if (!snapshots) return "gave an answer that was cut short, or is from another version of Halyard";
+  for (Snapshot& snapshot : *snapshots) survey.add(std::move(snapshot));
+  return std::nullopt;
+}
+
+}  // namespace
+
+const Survey::UnseenHost* Survey::unseen_host_of(Rank rank) const {
+  const auto found = std::ranges::find_if(unseen, [&](const UnseenHost& host) {
+    return rank >= host.record.first_rank && rank < host.record.first_rank + host.record.ranks;
+  });
+  if (found != unseen.end()) return &*found;
+  // Another launcher may not give a host consecutive ranks, and then only this host's are known.
+  const auto unserved = std::ranges::find_if(unseen, [](const UnseenHost& host) { return host.record.port == 0; });
+  return unserved == unseen.end() ? nullptr : &*unserved;
+}
+
+void Survey::add(Snapshot snapshot) {
+  std::optional<Snapshot>& place = ranks[snapshot.facts.rank];
+  if (snapshot.condition == Condition::kExited) return;
+  if (!place || snapshot.age(snapshot.facts.started) < place->age(place->facts.started)) place = std::move(snapshot);
+}
+
+Surveyor::Surveyor(const JobChoice& choice) : patience_(choice.patience) {
+  const Reader& reader = choose(finder_.find(), choice);
+  facts_ = reader.facts();
+  secret_ = reader.secret();
+  hosts_ = reader.hosts();
+  if (choice.pid != 0) only_host_ = facts_.host;
+}
+
+Survey Surveyor::take(Detail detail) {
+  Survey survey{.job = facts_.job, .hosts = facts_.hosts, .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
+  std::vector<bool> here(facts_.hosts);
+  here[facts_.host] = true;
+  const Reader* best_informed = nullptr;  // of which machines have been replaced
+  Time latest{};
+  for (const Reader* reader : finder_.find()) {
+    const PageFacts& facts = reader->facts();
+    if (facts.job != facts_.job || facts.host != only_host_.value_or(facts.host)) continue;
+    here[facts.host] = true;
+    Snapshot snapshot = reader->read(detail);
+    if (snapshot.condition == Condition::kRunning && snapshot.last_ran() > latest) {
+      latest = snapshot.last_ran();
+      best_informed = reader;
+    }
+    survey.add(std::move(snapshot));
+  }
+  if (best_informed) hosts_ = best_informed->hosts();
+
+  std::vector<HostIndex> others;
+  for (HostIndex host = 0; host < facts_.hosts; ++host)
+    if (!here[host]) others.push_back(host);
+  ask(std::move(others), detail, survey);
+  std::ranges::sort(survey.unseen, {}, &Survey::UnseenHost::index);
+  return survey;
+}
+
+void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) const {
+  const Hello question{.purpose = Purpose::kStatus, .ordinal = static_cast<uint16_t>(detail), .job = facts_.job};
+  const auto give_up = [&](HostIndex host, std::string trouble) {
+    survey.unseen.push_back({host, hosts_[host], std::move(trouble)});
+  };
+  std::list<std::pair<HostIndex, Exchange>> calls;
+  for (const size_t most = room_for_calls(); !hosts.empty() || !calls.empty();) {
+    for (; !hosts.empty() && calls.size() < most; hosts.pop_back()) {
+      const HostRecord& host = hosts_[hosts.back()];
+      if (host.port == 0) {
+        give_up(hosts.back(), "was not started by halyard run, so it can be seen only from there");
+      } else if (Fd socket = dial_tcp(host.address, host.port, {})) {
+        const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
+        calls.emplace_back(hosts.back(), Exchange(std::move(socket), Handshake(secret_.value(), question), longest));
+      } else {
+        give_up(hosts.back(), unreachable(errno));
+      }
+    }
+
+    std::vector<pollfd> interests;
+    Time deadline = kNever;
+    for (const auto& [host, call] : calls) {
+      interests.push_back(call.interest());
+      deadline = std::min(deadline, call.last_progress() + patience_);
+    }
+    if (!calls.empty()) await_any(interests, deadline);
+
+    const Time looked = now();  // before the work below, which is no host's fault
+    auto interest = interests.begin();
+    calls.remove_if([&](auto& entry) {
+      auto& [host, call] = entry;
+      if (interest++->revents != 0) call.pump();
+      if (!call.closed() && looked - call.last_progress() < patience_) return false;
+      if (std::optional<std::string> trouble = accept_answer(call, survey)) give_up(host, std::move(*trouble));
+      return true;
+    });
+  }
+}
+
+}  // namespace halyard::inspect

@@ -1,0 +1,43 @@
+// The whole screen, for as long as it lives. Whatever ends it, short of SIGKILL, the terminal is left as it was found.
+#pragma once
+
+#include <termios.h>
+
+#include <csignal>
+#include <span>
+#include <string>
+
+#include "base/handles.h"
+#include "base/time.h"
+
+namespace halyard::inspect {
+
+class Terminal {
+ public:
+  static bool available();
+  Terminal();
+  Terminal(const Terminal&) = delete;
+  ~Terminal();
+
+  size_t height() const;
+  // Cuts lines that are too long, and highlights the heading.
+  void draw(std::span<const std::string> lines, size_t heading) const;
+
+  // Returns a key: an arrow as j or k, a page key as space or b, and whatever means "end" as q. Returns kRedraw if the
+  // screen needs it, and kNoKey at the deadline.
+  static constexpr char kRedraw = '\f';
+  static constexpr char kNoKey = 0;
+  char await_key(Time deadline);
+
+ private:
+  void enter();
+  void leave() const;
+  char on_signal();
+
+  termios before_{};
+  sigset_t unblocked_{};
+  Fd signals_;
+  std::string typed_;
+};
+
+}  // namespace halyard::inspect

@@ -1,0 +1,56 @@
+// What `halyard top` shows: the difference between two surveys.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+
+#include "inspect/diagnosis.h"
+
+namespace halyard::inspect {
+
+// A job in lock-step goes at the pace of the rank that waits least, so that one is the slowest.
+enum class Order { kSlowest, kResends, kRank };
+
+class Top {
+ public:
+  // `after` outlives it.
+  Top(const Survey& before, const Survey& after);
+
+  void sort(Order order);
+  size_t rows() const { return rows_.size(); }
+
+  // The lines above the table, of which the last is its heading.
+  std::vector<std::string> summary() const;
+  std::string row(size_t index) const;
+  nlohmann::ordered_json in_json() const;
+
+ private:
+  // All are for a second.
+  struct Rates {
+    double waiting = 0;  // seconds, and so a share of the time
+    double cpu = 0;
+    double writes = 0;
+    double bytes_out = 0;
+    double bytes_in = 0;  // as frames: nobody counts what is stored straight into its heap
+    double resends = 0;
+  };
+  struct Row {
+    Rank rank;
+    const Snapshot* snapshot;    // null if it has gone or cannot be seen
+    std::optional<Rates> rates;  // none if it was not there before
+
+    bool running() const { return snapshot && !snapshot->halted(); }
+  };
+
+  static Rates rates_between(const Snapshot& before, const Snapshot& after);
+  std::string_view state(const Row& row) const;
+  std::string present_activity(const Row& row) const;
+  std::string spread_of_waiting() const;
+
+  const Survey& survey_;
+  Diagnosis diagnosis_;
+  std::vector<Row> rows_;
+  Rates total_;
+};
+
+}  // namespace halyard::inspect

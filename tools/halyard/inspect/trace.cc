@@ -1,0 +1,158 @@
+#include "inspect/trace.h"
+
+#include <cstdio>
+#include <filesystem>
+#include <memory>
+
+#include "inspect/wording.h"
+
+namespace halyard::inspect {
+namespace {
+
+// A rank is a process, with one track for its operations and as many for waits as it had threads waiting at once.
+// Nothing written here needs escaping.
+class TraceWriter {
+ public:
+  TraceWriter(std::FILE* file, Duration origin) : file_(file), origin_(origin) {}
+
+  void write(const Snapshot& rank);
+
+ private:
+  static constexpr size_t kOperationsTrack = 0;
+
+  void write(const Event& event);
+  void write_wait(Activity activity, Time from, Time to, std::string_view arguments);
+  void write_instant(std::string_view name, Time time, std::string_view arguments);
+  void write_label(std::string_view kind, size_t track, std::string_view arguments);
+  void write_entry(std::string_view name, size_t track, std::string_view fields, std::string_view arguments);
+  double microseconds(Time time) const {
+    return in_seconds(time.time_since_epoch() + rank_->to_unix_time - origin_) * 1e6;
+  }
+
+  std::FILE* file_;
+  const Duration origin_;
+  const char* separator_ = "";
+  const Snapshot* rank_ = nullptr;
+  Time last_instant_;
+  std::vector<Time> track_ends_;
+};
+
+void TraceWriter::write(const Snapshot& rank) {
+  rank_ = &rank;
+  last_instant_ = {};
+  track_ends_.clear();
+  write_label(
+      "process_name", kOperationsTrack,
+      fmt::format(R"~("name":"rank {} (host {}, {})")~", rank.facts.rank, rank.facts.host, name_of(rank.condition)));
+  write_label("process_sort_index", kOperationsTrack, fmt::format(R"("sort_index":{})", rank.facts.rank));
+  write_label("thread_name", kOperationsTrack, R"("name":"operations")");
+  for (const Event& event : rank.events) write(event);
+
+  const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
+  for (const SeenWait& wait : rank.waits)
+    write_wait(wait.activity, wait.since, std::max(wait.since, std::min(end, wait.lapsed_at)), R"("unfinished":true)");
+  last_instant_ = {};
+  for (const HeardVerdict& heard : rank.verdicts)
+    write_instant(fmt::format("rank {} {}", heard.verdict.process.rank, describe(heard.verdict.cause)), heard.time, "");
+  if (rank.halted()) write_instant("last seen to run", end, "");
+}
+
+void TraceWriter::write(const Event& event) {
+  const std::string peer = event.peer == kNoRank ? "" : fmt::format(R"("rank":{})", event.peer);
+  if (is_wait(event.activity)) {
+    const bool has_word = event.activity <= Activity::kPoll;
+    const std::string word = fmt::format(R"({}"word":"{}")", peer.empty() ? "" : ",", address_text(event.address));
+    return write_wait(event.activity, event.time, event.time + Duration(event.amount), has_word ? peer + word : peer);
+  }
+  write_instant(name_of(event.activity), event.time,
+                event.activity == Activity::kHaloStart
+                    ? fmt::format(R"("step":{})", event.amount)
+                    : fmt::format(R"("rank":{},"address":"{}","bytes":{})", event.peer, address_text(event.address),
+                                  event.amount));
+}
+
+void TraceWriter::write_wait(Activity activity, Time from, Time to, std::string_view arguments) {
+  const size_t lane = std::ranges::find_if(track_ends_, [&](Time end) { return end <= from; }) - track_ends_.begin();
+  if (lane == track_ends_.size()) {
+    track_ends_.emplace_back();
+    write_label("thread_name", lane + 1, R"("name":"waits")");
+  }
+  track_ends_[lane] = to;
+  write_entry(name_of(activity), lane + 1,
+              fmt::format(R"("ph":"X","ts":{:.3f},"dur":{:.3f})", microseconds(from), in_seconds(to - from) * 1e6),
+              arguments);
+}
+
+// Operations between two readings of the clock share a time, and are set a little apart to keep their order.
+void TraceWriter::write_instant(std::string_view name, Time time, std::string_view arguments) {
+  last_instant_ = std::max(time, last_instant_ + 10ns);
+  write_entry(name, kOperationsTrack, fmt::format(R"("ph":"i","s":"t","ts":{:.3f})", microseconds(last_instant_)),
+              arguments);
+}
+
+void TraceWriter::write_label(std::string_view kind, size_t track, std::string_view arguments) {
+  write_entry(kind, track, R"("ph":"M")", arguments);
+}
+
+// Viewers treat process 0 as the kernel's idle task, and take a track's number to be unique in the whole trace.
+void TraceWriter::write_entry(std::string_view name, size_t track, std::string_view fields,
+                              std::string_view arguments) {
+  const int64_t process = rank_->facts.rank + 1;
+  fmt::print(file_, R"({}{{"name":"{}","pid":{},"tid":{},{},"args":{{{}}}}})", std::exchange(separator_, ",\n"), name,
+             process, process + static_cast<int64_t>(track) * rank_->facts.ranks, fields, arguments);
+}
+
+}  // namespace
+
+size_t write_trace(const std::string& path, std::span<const Snapshot> snapshots) {
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "we"), std::fclose);
+  if (!file) fail_errno("write " + path);
+  Duration origin = Duration::max();
+  size_t operations = 0;
+  for (const Snapshot& rank : snapshots) {
+    origin = std::min(origin, rank.facts.started.time_since_epoch() + rank.to_unix_time);
+    operations += rank.events.size();
+  }
+  fmt::print(file.get(), "{{\"displayTimeUnit\":\"ns\",\"traceEvents\":[\n");
+  TraceWriter writer(file.get(), origin);
+  for (const Snapshot& rank : snapshots) writer.write(rank);
+  fmt::print(file.get(), "\n]}}\n");
+  if (std::fflush(file.get()) != 0) fail_errno("write " + path);
+  return operations;
+}
+
+FailureTrace::FailureTrace(const std::string& path, HostIndex host, HostIndex hosts) : path_(path) {
+  if (path.empty() || hosts == 1) return;
+  std::filesystem::path name(path);
+  path_ = name.replace_extension(fmt::format(".host{}{}", host, name.extension().string())).string();
+}
+
+void FailureTrace::keep(const Fd& page) {
+  if (path_.empty() || writer_.joinable() || !page) return;
+  try {
+    if (std::optional<Reader> reader = Reader::open(page))
+      readers_.insert_or_assign(reader->facts().rank, std::move(*reader));
+  } catch (const Error&) {  // the job matters more than its trace
+  }
+}
+
+void FailureTrace::on_failure() {
+  if (writer_.joinable() || readers_.empty()) return;
+  writer_ = start_thread("halyard-trace", [this] {
+    try {
+      std::vector<Snapshot> snapshots;
+      for (const auto& [rank, reader] : std::exchange(readers_, {})) snapshots.push_back(reader.read(Detail::kEvents));
+      write_trace(path_, snapshots);
+      outcome_ = fmt::format("the operations that led up to the first failure are in {}", path_);
+    } catch (const std::exception& error) {
+      outcome_ = fmt::format("HALYARD_TRACE: {}", error.what());
+    }
+  });
+}
+
+std::optional<std::string> FailureTrace::finish() {
+  if (writer_.joinable()) writer_.join();
+  return outcome_;
+}
+
+}  // namespace halyard::inspect

@@ -1,0 +1,122 @@
+#include "inspect/why.h"
+
+#include <nlohmann/json.hpp>
+
+#include "inspect/wording.h"
+#include "path/interfaces.h"
+
+namespace halyard::inspect {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using Cause = Finding::Cause;
+
+constexpr size_t kMostCulprits = 4;
+
+std::string whereabouts(const Snapshot& rank, Cause cause) {
+  std::string text = fmt::format("  rank {} is process {} on {} (host {})", rank.facts.rank, rank.pid,
+                                 rank.machine.data(), rank.facts.host);
+  if (cause == Cause::kLate && rank.waits.empty())
+    text += rank.asleep ? "; its main thread is asleep" : "; it is computing";
+  return text + "\n";
+}
+
+// What the job has made of it, by the word of any rank that is still running.
+std::string judgement(Rank rank, const Survey& survey) {
+  const Incarnation present = survey.ranks[rank] ? survey.ranks[rank]->incarnation : 0;
+  for (const std::optional<Snapshot>& witness : survey.ranks) {
+    if (!witness || witness->halted()) continue;
+    for (const HeardVerdict& heard : witness->verdicts)
+      if (heard.verdict.process.rank == rank && heard.verdict.process.incarnation >= present)
+        return fmt::format("  {} ago the job was told that rank {} {}\n", duration_text(witness->age(heard.time)), rank,
+                           describe(heard.verdict.cause));
+  }
+  return "";
+}
+
+std::string list_waits(const Finding& finding, const Diagnosis& diagnosis, const Survey& survey, size_t most) {
+  std::vector<Rank> ranks = finding.ranks;
+  std::erase_if(ranks, [&](Rank rank) { return diagnosis.waits[rank].empty(); });
+  for (const std::vector<Rank>& ring : finding.rings) ranks.insert(ranks.end(), ring.begin(), ring.end());
+  std::string text;
+  for (const Rank rank : std::span(ranks).first(std::min(most, ranks.size())))
+    for (const Dependence& dependence : diagnosis.waits[rank])
+      text += fmt::format("  rank {} {}\n", rank, account(dependence, *survey.ranks[rank]));
+  if (ranks.size() > most) text += fmt::format("  and {} more, which --all lists\n", ranks.size() - most);
+  return text;
+}
+
+std::string all_is_well(const Diagnosis& diagnosis, const Survey& survey) {
+  size_t waiting = 0;
+  Duration longest{};
+  for (const std::optional<Snapshot>& rank : survey.ranks) {
+    if (!rank || diagnosis.waits[rank->facts.rank].empty()) continue;
+    ++waiting;
+    longest = std::max(longest, rank->age(rank->waits.front().since));
+  }
+  const std::string waits = fmt::format("{} of {} waiting, for {} at most", waiting, count_text(survey.size(), "rank"),
+                                        duration_text(longest));
+  return fmt::format("no rank is stuck: {}\nhalyard top shows which are slow\n",
+                     waiting == 0 ? "none is waiting" : waits);
+}
+
+Json wait_in_json(const Dependence& dependence, const Snapshot& waiter) {
+  const SeenWait& wait = *dependence.wait;
+  Json json{
+      {"rank", waiter.facts.rank}, {"in", name_of(wait.activity)},       {"for_s", in_seconds(waiter.age(wait.since))},
+      {"on", dependence.on},       {"basis", name_of(dependence.basis)}, {"network", dependence.network}};
+  if (wait.words == 0) return json;
+  json.update({{"word", address_text(wait.word)},
+               {"pointer", fmt::format("{:#x}", wait.pointer)},
+               {"words", wait.words},
+               {"compare", symbol_of(wait.compare)},
+               {"value", Json::parse(value_text(wait.value, wait.type))},
+               {wait.seen_now ? "holds" : "held", Json::parse(value_text(wait.seen, wait.type))}});
+  return json;
+}
+
+}  // namespace
+
+std::string explain(const Diagnosis& diagnosis, const Survey& survey, size_t most_waits) {
+  if (diagnosis.findings.empty()) return all_is_well(diagnosis, survey);
+  std::string text;
+  for (const Finding& finding : diagnosis.findings) {
+    text += fmt::format("{}{}\n", text.empty() ? "" : "\n", headline(finding, diagnosis, survey));
+    for (const Rank rank : std::span(finding.ranks).first(std::min(kMostCulprits, finding.ranks.size()))) {
+      if (finding.cause == Cause::kHalted || finding.cause == Cause::kLate)
+        text += whereabouts(*survey.ranks[rank], finding.cause);
+      if (finding.cause <= Cause::kUnseen) text += judgement(rank, survey);
+    }
+    if (finding.cause == Cause::kUnseen)
+      for (const auto& host : std::span(survey.unseen).first(std::min(most_waits, survey.unseen.size())))
+        text += fmt::format("  {}\n", account(host));
+    text += list_waits(finding, diagnosis, survey, most_waits);
+  }
+  return text;
+}
+
+Json explain_in_json(const Diagnosis& diagnosis, const Survey& survey) {
+  Json json = job_in_json(survey);
+  json.update({{"findings", Json::array()}, {"waits", Json::array()}});
+  for (const Finding& finding : diagnosis.findings)
+    json["findings"].push_back({{"cause", name_of(finding.cause)},
+                                {"ranks", finding.ranks},
+                                {"rings", finding.rings},
+                                {"certain", finding.certain},
+                                {"text", headline(finding, diagnosis, survey)}});
+  for (Rank rank = 0; rank < survey.size(); ++rank)
+    for (const Dependence& dependence : diagnosis.waits[rank])
+      json["waits"].push_back(wait_in_json(dependence, *survey.ranks[rank]));
+  return json;
+}
+
+Json job_in_json(const Survey& survey) {
+  Json json{
+      {"job", job_text(survey.job)}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", Json::array()}};
+  for (const Survey::UnseenHost& host : survey.unseen)
+    json["unseen_hosts"].push_back(
+        {{"host", host.index}, {"address", halyard::address_text(host.record.address)}, {"trouble", host.trouble}});
+  return json;
+}
+
+}  // namespace halyard::inspect
