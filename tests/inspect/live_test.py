@@ -2,6 +2,7 @@
 import json
 import os
 import pty
+import random
 import re
 import select
 import signal
@@ -19,6 +20,11 @@ NEIGHBOURS_OF_17 = [8, 11, 14, 15, 16, 26]
 def tool(*arguments, **environment):
     return subprocess.run([HALYARD, *map(str, arguments)], capture_output=True, text=True, timeout=PATIENCE,
                           env=os.environ | environment)
+
+
+def signal_rank(job, rank, number):
+    (pid,) = job.pids_of(rank)
+    os.kill(pid, number)
 
 
 class InspectTest(LaunchTest):
@@ -56,11 +62,11 @@ WHOLE_CUBE = "6 ranks wait on it and 12 on them, with 8 more behind"
 class Why(InspectTest):
     def test_follows_a_halo_exchange_to_a_stopped_rank(self):
         job = self.subject(27, "halo_slow", 3)
-        job.signal_rank(17, signal.SIGSTOP)
+        signal_rank(job, 17, signal.SIGSTOP)
         answer = self.why(job, f"rank 17 {STOPPED}; {WHOLE_CUBE}")
         self.assertEqual(answer["findings"][0]["rings"][0], NEIGHBOURS_OF_17)
         self.assertIn(f"rank 17 is process {job.pids_of(17)[0]} on ", self.ask(job, "why"))
-        job.signal_rank(17, signal.SIGCONT)
+        signal_rank(job, 17, signal.SIGCONT)
         until(lambda: "no rank is stuck" in self.ask(job, "why", "--stuck-after", "60s"), "the job to run on")
 
     def test_names_only_the_neighbour_whose_strip_is_missing(self):
@@ -80,9 +86,9 @@ class Why(InspectTest):
         for scenario in "quiet", "window", "reply":
             with self.subTest(scenario):
                 job = self.subject(4, scenario, 2, PATHS="tcp")
-                job.signal_rank(2, signal.SIGSTOP)
+                signal_rank(job, 2, signal.SIGSTOP)
                 self.why(job, f"rank 2 {STOPPED}")
-                job.signal_rank(0, signal.SIGUSR1)
+                signal_rank(job, 0, signal.SIGUSR1)
                 self.assertEqual(self.wait_of(self.why(job, f"rank 2 {STOPPED}; 1 rank waits on it"), 0)["in"], scenario)
 
     def test_blames_the_network_when_both_ends_are_running(self):
@@ -140,7 +146,7 @@ class ManyHosts(InspectTest):
 
     def test_every_host_gives_the_same_answer(self):
         hosts = self.cube("halo_slow", 3)
-        hosts[1].signal_rank(17, signal.SIGSTOP)
+        signal_rank(hosts[1], 17, signal.SIGSTOP)
         for host in hosts:
             self.why(host, f"rank 17 {STOPPED}; {WHOLE_CUBE}")
 
@@ -163,6 +169,13 @@ class ManyHosts(InspectTest):
         for _ in range(100):
             self.enterContext(socket.create_connection(("127.0.0.1", port), PATIENCE)).sendall(hello[:20])
         self.why(hosts[0], f"rank 17 {IDLE}; {WHOLE_CUBE}")
+
+    def test_no_port_is_taken_that_a_rank_needs(self):
+        ports = random.sample(range(10000, 30000), 2)  # below those that the kernel hands to other tests
+        hosts = [self.host(index, 2, 2, SUBJECT, "named", 1, PORTS=str(port)) for index, port in enumerate(ports)]
+        for host in hosts:
+            host.wait_for("ready")
+        self.assertIn("host 1 (127.0.0.1) has no launcher to ask", self.ask(hosts[0], "why"))
 
     def test_a_host_that_has_been_replaced_is_found_at_its_new_port(self):
         def start(index):
@@ -196,9 +209,9 @@ class UnderFaults(InspectTest):
         incarnations = [0] * 8
         for victim in 5, 2, 5:
             until(lambda: all_are_busy(incarnations), lambda: f"{incarnations}: {hosts[0]}{hosts[1]}")
-            hosts[victim // 4].signal_rank(victim, signal.SIGSTOP)
+            signal_rank(hosts[victim // 4], victim, signal.SIGSTOP)
             self.why(hosts[0], f"rank {victim} {STOPPED}; 3 ranks wait on it and 3 on them, with 1 more behind")
-            hosts[victim // 4].signal_rank(victim, signal.SIGKILL)
+            signal_rank(hosts[victim // 4], victim, signal.SIGKILL)
             incarnations[victim] += 1
         until(lambda: all_are_busy(incarnations), lambda: f"{incarnations}: {hosts[0]}{hosts[1]}")
         self.assertEqual([host.err.count("replacing it") for host in hosts], [1, 2])
@@ -216,7 +229,7 @@ class Top(InspectTest):
         self.assertGreaterEqual(slow["counters"]["fragments_sent"], 6 * 20)
         self.assertGreaterEqual(slow["paths"], 3)
 
-        job.signal_rank(6, signal.SIGSTOP)
+        signal_rank(job, 6, signal.SIGSTOP)
         self.why(job, f"rank 6 {STOPPED}; 3 ranks wait on it and 3 on them, with 1 more behind")
         stopped, *rest = self.sample(job)
         self.assertEqual((stopped["rank"], stopped["state"], stopped["writes_per_s"]), (6, "stopped", 0))

@@ -61,14 +61,18 @@ void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
 
 // On the ranks' first address, which is where a tool on another host will look. The job can run without it.
 void Launcher::serve_status(Ipv4 address) {
+  spawner_.set_variable("HALYARD_STATUS_PORT", "0");  // and not that of a job which this one was started from
+  if (options_.hosts == 1) return;
   try {
+    const PortRange ports = settings_.ports;
+    if (ports.first != 0 && ports.last - ports.first < block_.count)
+      fail(HALYARD_NO_RESOURCES, "the ranks need all of HALYARD_PORTS");
     if (!settings_.interfaces.empty()) address = select_addresses(settings_.interfaces).front();
-    if (options_.hosts > 1)
-      status_server_.emplace(Secret(settings_.secret), options_.host_index, address, settings_.ports);
+    status_server_.emplace(Secret(settings_.secret), options_.host_index, address, ports);
+    spawner_.set_variable("HALYARD_STATUS_PORT", std::to_string(status_server_->port()));
   } catch (const Error& error) {
     output_.say(fmt::format("halyard top will not see this host from the others: {}", error.what()));
   }
-  spawner_.set_variable("HALYARD_STATUS_PORT", std::to_string(status_server_ ? status_server_->port() : 0));
 }
 
 // A few at a time, so that output and signals are seen while thousands start.
