@@ -36,7 +36,7 @@ class Neighbour {
     const bool ring = sleepers_.wake([&](const Interest& interest) {
       if (interest.kind != Interest::Kind::kWord) return agent_too || interest.kind == Interest::Kind::kAnyWrite;
       const std::byte* word = locate(interest.address, width_of(interest.condition.type));
-      return word && satisfies(load_word(word, interest.condition.type), interest.condition);
+      return word && satisfies(peek_word(word, interest.condition.type), interest.condition);
     });
     if (ring) doorbell.ring(token_);
   }

@@ -47,10 +47,16 @@ inline uint64_t update_word(std::byte* word, size_t width, halyard_atomic_op op,
 constexpr size_t width_of(halyard_word_type type) { return size_t{8} >> (type / 2); }
 
 // Acquires, pairing with update_word and store_whole_words in the writer.
-inline uint64_t load_word(const void* word, halyard_word_type type) {
+[[gnu::always_inline]] inline uint64_t load_word(const void* word, halyard_word_type type) {
   if (width_of(type) == 8) return __atomic_load_n(static_cast<const uint64_t*>(word), __ATOMIC_SEQ_CST);
   if (width_of(type) == 4) return __atomic_load_n(static_cast<const uint32_t*>(word), __ATOMIC_SEQ_CST);
   return __atomic_load_n(static_cast<const uint16_t*>(word), __ATOMIC_SEQ_CST);
+}
+
+// For a waker, which may look at a word after its waiter has gone and the program has reused it. That is a race, but
+// at worst it wakes someone for nothing.
+[[gnu::no_sanitize_thread]] inline uint64_t peek_word(const void* word, halyard_word_type type) {
+  return load_word(word, type);
 }
 
 inline bool satisfies(uint64_t seen, const halyard_condition& condition) {
