@@ -1,0 +1,115 @@
+"""A short audit, and proof that the judge objects when its record is doctored."""
+import copy
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import unittest
+
+import network
+import records
+from judge import Judge
+
+SKIPPED = 77
+
+
+class ShortRun(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        binaries, folder = pathlib.Path(os.environ["BINARIES"]), tempfile.mkdtemp(prefix="audit-")
+        run = subprocess.run([sys.executable, "-B", pathlib.Path(__file__).with_name("run.py"), folder, "--calm", "0.5",
+                              "--halyard", binaries / "halyard", "--client", binaries / "../tests/bin/audit_client",
+                              "--kinds", "kill", "long_pause", "short_pause", "cut", "restart_host",
+                              "kill_while_computing"])
+        if run.returncode != 0:
+            raise AssertionError(f"the audit failed; its records are in {folder}")
+        cls.record = records.load([folder])
+        shutil.rmtree(folder)
+
+    def setUp(self):
+        self.processes, self.faults = copy.deepcopy(self.record)
+
+    def find(self, kind):
+        return next((process, event) for process in self.processes for event in process.all(kind))
+
+    def fault(self, kind):
+        return next(fault for fault in self.faults if fault["kind"] == kind)
+
+    def assert_broken(self, promise):
+        violations = Judge(self.processes, self.faults).verdict()["violations"]
+        self.assertIn(promise, {text.split(":")[0] for text in violations})
+
+    def test_the_true_record_passes_and_is_not_empty(self):
+        verdict = Judge(self.processes, self.faults).verdict()
+        self.assertEqual(verdict["violations"], [])
+        for figure in ("Arrival checks", "Scope checks", "Release checks", "answer", "fenced desks", "recovery"):
+            self.assertGreater(verdict["seen"][figure], 0, figure)
+
+    def test_getting_what_was_not_sent_is_caught(self):
+        for promise in ("Arrival", "Once", "Scope", "Fence", "Progress", "Halo"):
+            self.find("chapter")[1]["accounts"][promise][1] += 1
+            self.assert_broken(promise)
+
+    def test_what_a_client_saw_wrong_is_reported(self):
+        self.processes[0].events.append({"event": "wrong", "at": 0, "promise": "Release"})
+        self.assert_broken("Release")
+
+    def test_a_late_answer_is_caught(self):
+        fault = self.fault("cut")
+        for process in self.processes:
+            process.events = [event for event in process.events if event["event"] != "napped"]
+            for told in process.all("told"):
+                if fault["at"] < told["at"] < fault["at"] + 3:
+                    told["at"] = fault["at"] + 3.01
+        self.assert_broken("Answer")
+
+    def test_a_failure_that_a_busy_rank_missed_is_caught(self):
+        process, computed = self.find("computed")
+        process.events.remove(process.first("told", computed["at"]))
+        self.assert_broken("Answer")
+
+    def test_a_write_from_the_failed_is_caught(self):
+        self.find("fenced")[1]["now"] += "0"
+        self.assert_broken("Fencing")
+
+    def test_outliving_a_long_pause_is_caught(self):
+        self.fault("short pause")["fails"] = "all"
+        self.assert_broken("Fencing")
+
+    def test_a_call_that_reaches_the_failed_is_caught(self):
+        self.find("tried")[1]["statuses"][0] = 0
+        self.assert_broken("Stickiness")
+
+    def test_failing_after_a_short_pause_is_caught(self):
+        self.fault("long pause")["fails"] = "none"
+        self.assert_broken("No false failure")
+
+    def test_a_nap_that_nothing_reached_is_caught(self):
+        start = self.processes[0].started
+        self.processes[0].events.append({"event": "napped", "began": start - 3, "at": start, "woken": 0})
+        self.assert_broken("Progress")
+
+    def test_a_team_that_is_told_of_another_teams_fault_is_caught(self):
+        first = self.faults[0]
+        bystander = next(p for p in self.processes if not set(p.joined["ranks"]) & set(first["ranks"]))
+        bystander.events.append(self.find("told")[1] | {"at": first["at"]})
+        self.assert_broken("Groups")
+
+    def test_a_put_that_a_recovery_lost_is_caught(self):
+        for running in (event for process in self.processes for event in process.all("running")):
+            running["partings"] = [0] * len(running["partings"])
+        self.assert_broken("Recover")
+
+    def test_a_rank_that_never_finished_is_caught(self):
+        process, finished = self.find("finished")
+        process.events.remove(finished)
+        self.assert_broken("Recover")
+
+
+if __name__ == "__main__":
+    if not network.available():
+        print("skipped: making hosts out of namespaces needs root and nftables")
+        sys.exit(SKIPPED)
+    unittest.main()

@@ -1,0 +1,130 @@
+#include "aftermath.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cinttypes>
+
+namespace audit {
+namespace {
+
+// Long enough for a replacement to have started, and short enough to be done before the launcher ends one that is out.
+constexpr double kLinger = 0.25;
+
+halyard_status test_rank(const Team& team, int member) {
+  halyard_wait_options options = team.whole();
+  options.ranks = &team.ranks[member];
+  options.rank_count = 1;
+  int met = 0;
+  uint64_t seen = 0;
+  return halyard_test(&team.commons->tally, HALYARD_GE, 0, &options, &met, &seen);
+}
+
+}  // namespace
+
+halyard_error note_error(const Ledger& ledger, const char* event) {
+  halyard_error error = *halyard_last_error();
+  std::string message = error.message;
+  std::ranges::replace_if(
+      message, [](char c) { return c == '"' || c == '\\' || c == '\n'; }, '\'');
+  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"message":"%s")", error.status, error.cause,
+              error.rank, error.incarnation, message.c_str());
+  error.message = "";
+  return error;
+}
+
+Aftermath::Aftermath(const Team& team, Ledger& ledger, Drummer& drummer)
+    : team_(team), ledger_(ledger), drummer_(drummer) {}
+
+void Aftermath::examine(Epoch* epoch) {
+  freeze(*halyard_last_error());
+  if (note_error(ledger_, "told").status != HALYARD_PEER_FAILED) throw CallFailed{};
+  find_the_failed();
+  if (mix(static_cast<uint64_t>(now() * 1e6)) % 4 == 0) sleep_for(kLinger);
+  for (const auto& [member, fenced] : fenced_) {
+    if (epoch != nullptr) epoch->post().check_in_flight(member);
+    try_calls(member);
+  }
+  exit_if_out();
+  drummer_.rest();
+  // It frees the sources of the non-blocking puts, whatever it returns.
+  halyard_quiet(team_.side);
+  if (epoch != nullptr) part(epoch->id());
+}
+
+// From now until the recovery, the desk of the process that `error` names must not change.
+void Aftermath::freeze(const halyard_error& error) {
+  const int member = static_cast<int>(std::ranges::find(team_.ranks, error.rank) - team_.ranks.begin());
+  if (error.cause == HALYARD_CAUSE_RECOVERING || member == team_.size() || member == team_.me) return;
+  if (!fenced_.contains(member)) fenced_[member] = {error, digest(&team_.desks[member], sizeof(Desk))};
+}
+
+void Aftermath::find_the_failed() {
+  for (int member = 0; member < team_.size(); ++member)
+    if (test_rank(team_, member) == HALYARD_PEER_FAILED) freeze(*halyard_last_error());
+}
+
+void Aftermath::try_calls(int member) {
+  const int rank = team_.ranks[member];
+  uint64_t word = 1;
+  uint64_t* target = &team_.my_desk().counter;
+  const halyard_wait_options whole = team_.whole();
+  const std::array statuses{halyard_put(team_.side, target, &word, 8, rank),
+                            halyard_put_signal(team_.side, nullptr, nullptr, 0, target, 1, HALYARD_SIGNAL_ADD, rank),
+                            halyard_get(team_.side, &word, target, 8, rank),
+                            halyard_atomic(team_.side, HALYARD_ATOMIC_ADD, target, 8, 1, 0, &word, rank),
+                            test_rank(team_, member),
+                            halyard_wait(target, HALYARD_GE, 0, &whole, nullptr),
+                            halyard_sync(team_.group),
+                            halyard_halo_start(team_.ring)};
+  ledger_.note("tried", R"("rank":%d,"statuses":%s)", rank, listed(statuses).c_str());
+}
+
+// Puts that nothing but the recovery completes.
+void Aftermath::part(uint64_t epoch) {
+  const std::vector<uint64_t> stamps(std::size(team_.my_desk().parting), epoch);
+  std::vector<int> accepted;
+  for (const int rank : team_.ranks)
+    if (halyard_put(team_.side, team_.my_desk().parting, stamps.data(), kStripBytes, rank) == HALYARD_OK)
+      accepted.push_back(rank);
+  ledger_.note("parted", R"("epoch":%)" PRIu64 R"(,"ranks":%s)", epoch, listed(accepted).c_str());
+}
+
+std::vector<uint64_t> Aftermath::recover() {
+  for (;;) {
+    ledger_.note("recovering", R"("team":%d)", team_.number);
+    if (halyard_recover(team_.group) == HALYARD_OK) break;
+    freeze(*halyard_last_error());
+    if (note_error(ledger_, "told").status != HALYARD_PEER_FAILED) throw CallFailed{};
+    exit_if_out();
+  }
+  std::vector<uint64_t> partings(team_.size());
+  for (int member = 0; member < team_.size(); ++member)
+    partings[member] = std::ranges::min(team_.desks[member].parting);
+  ledger_.note("recovered", R"("team":%d)", team_.number);
+  check_frozen();
+  team_.wipe();
+  return partings;
+}
+
+void Aftermath::check_frozen() {
+  for (const auto& [member, fenced] : fenced_)
+    ledger_.note("fenced", R"("rank":%d,"incarnation":%u,"cause":%d,"when_told":"%)" PRIx64 R"(","now":"%)" PRIx64 "\"",
+                 fenced.error.rank, fenced.error.incarnation, fenced.error.cause, fenced.digest,
+                 digest(&team_.desks[member], sizeof(Desk)));
+  fenced_.clear();
+}
+
+void Aftermath::exit_if_out() {
+  int out = 0;
+  must(halyard_is_out(&out));
+  if (out == 0) return;
+  ledger_.note("out", R"("team":%d)", team_.number);
+  for (int member = 0; member < team_.size(); ++member)
+    if (member != team_.me) try_calls(member);
+  sleep_for(kLinger);
+  check_frozen();
+  _exit(1);
+}
+
+}  // namespace audit

@@ -1,0 +1,41 @@
+// From a failed call until the team has recovered: what the process was told, and what it found when it tried things.
+#pragma once
+
+#include <map>
+
+#include "epoch.h"
+
+namespace audit {
+
+// Records the calling thread's last error as `event`, and returns a copy without its message.
+halyard_error note_error(const Ledger& ledger, const char* event);
+
+class Aftermath {
+ public:
+  Aftermath(const Team& team, Ledger& ledger, Drummer& drummer);
+
+  // Call it straight after the failed call. `epoch` is null if none had begun.
+  void examine(Epoch* epoch);
+  // Returns the stamp of each member's parting put. Ends the process if that is out.
+  std::vector<uint64_t> recover();
+
+ private:
+  struct Fenced {
+    halyard_error error;
+    uint64_t digest;
+  };
+
+  void freeze(const halyard_error& error);
+  void find_the_failed();
+  void try_calls(int member);
+  void part(uint64_t epoch);
+  void check_frozen();
+  void exit_if_out();
+
+  const Team& team_;
+  Ledger& ledger_;
+  Drummer& drummer_;
+  std::map<int, Fenced> fenced_;  // by member
+};
+
+}  // namespace audit

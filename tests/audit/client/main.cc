@@ -1,0 +1,63 @@
+// The audit's client, written from the public headers and documents alone. docs/promises.md says how to run it.
+//
+// SIGUSR1 asks the process's team to finish. SIGUSR2 makes the process compute for a few seconds without a call.
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <optional>
+
+#include "aftermath.h"
+
+namespace audit {
+namespace {
+
+Requests requests;
+
+void work(const Team& team, Ledger& ledger, uint64_t seed, double until) {
+  Drummer drummer(team, ledger);
+  Aftermath aftermath(team, ledger, drummer);
+  for (bool broken = team.incarnation != 0;; broken = true) {
+    const std::vector<uint64_t> partings = broken ? aftermath.recover() : std::vector<uint64_t>{};
+    std::optional<Epoch> epoch;
+    try {
+      return epoch.emplace(team, ledger, drummer, seed, partings).run(requests, until);
+    } catch (const CallFailed&) {
+      aftermath.examine(epoch ? &*epoch : nullptr);
+    }
+  }
+}
+
+void take_part(Ledger& ledger, int teams, uint64_t seed, double until) {
+  must(halyard_init(nullptr));
+  const Team team(teams);
+  int host = 0;
+  must(halyard_host_of(team.ranks[team.me], &host));
+  ledger.note("joined", R"("incarnation":%u,"host":%d,"team":%d,"ranks":%s)", team.incarnation, host, team.number,
+              listed(team.ranks).c_str());
+  work(team, ledger, seed, until);
+  uint64_t retransmits = 0;
+  must(halyard_counter("retransmits", &retransmits));
+  must(halyard_finalize());
+  ledger.note("finished", R"("retransmits":%s)", std::to_string(retransmits).c_str());
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int count, char** arguments) {
+  const char* rank = std::getenv("HALYARD_RANK");
+  if (count != 5 || rank == nullptr) {
+    std::fputs("usage: halyard run --restarts K ... -- audit_client FOLDER TEAMS SEED UNIX_TIME_TO_STOP\n", stderr);
+    return 2;
+  }
+  std::signal(SIGUSR1, [](int) { audit::requests.stop = true; });
+  std::signal(SIGUSR2, [](int) { audit::requests.compute = true; });
+  audit::Ledger ledger(arguments[1], std::atoi(rank));
+  try {
+    audit::take_part(ledger, std::atoi(arguments[2]), std::strtoull(arguments[3], nullptr, 10),
+                     std::atof(arguments[4]));
+  } catch (const audit::CallFailed&) {
+    audit::note_error(ledger, "gave up");
+    return 1;
+  }
+}

@@ -1,0 +1,60 @@
+#include "team.h"
+
+#include <cstring>
+#include <stdexcept>
+
+namespace audit {
+namespace {
+
+int team_of(int rank, int teams) {
+  int host = 0;
+  must(halyard_host_of(rank, &host));
+  return host % teams;
+}
+
+}  // namespace
+
+Team::Team(int teams) {
+  int rank = 0, job = 0;
+  must(halyard_rank(&rank));
+  must(halyard_size(&job));
+  must(halyard_incarnation(&incarnation));
+  number = team_of(rank, teams);
+  for (int other = 0; other < job; ++other)
+    if (team_of(other, teams) == number) ranks.push_back(other);
+  if (size() > kMostMembers) throw std::length_error("a team is too large; ask for more teams");
+
+  must(halyard_alloc(kMostMembers * sizeof(Desk), 0, reinterpret_cast<void**>(&desks)));
+  must(halyard_alloc(sizeof(Commons), 0, reinterpret_cast<void**>(&commons)));
+  must(halyard_context_create(&side));
+  must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
+  must(halyard_group_member(group, &me));
+  const halyard_edge edges[] = {{(me + 1) % size(), 0, 1, kStripBytes, kStripBytes},
+                                {(me + size() - 1) % size(), 1, 0, kStripBytes, kStripBytes}};
+  must(halyard_halo_create(group, edges, 2, &ring));
+}
+
+halyard_wait_options Team::whole() const {
+  halyard_wait_options options{};
+  options.size = sizeof options;
+  options.group = group;
+  return options;
+}
+
+uint64_t Team::wait(const uint64_t& word, halyard_compare compare, uint64_t value) const {
+  const halyard_wait_options options = whole();
+  uint64_t seen = 0;
+  must(halyard_wait(&word, compare, value, &options, &seen));
+  return seen;
+}
+
+void Team::signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op) const {
+  must(halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &word, value, op, ranks[member]));
+}
+
+void Team::wipe() const {
+  for (int member = 0; member < size(); ++member) std::memset(&desks[member], 0, offsetof(Desk, parting));
+  *commons = {};
+}
+
+}  // namespace audit

@@ -1,0 +1,72 @@
+// A team is a group that works and recovers by itself, and the symmetric memory that its members write to.
+#pragma once
+
+#include <halyard.h>
+
+#include <vector>
+
+#include "script.h"
+
+namespace audit {
+
+constexpr int kMostMembers = 128;
+constexpr size_t kStripBytes = 64 << 10;
+
+// Thrown when a call fails. halyard_last_error has the rest.
+struct CallFailed {};
+
+inline void must(halyard_status status) {
+  if (status != HALYARD_OK) throw CallFailed{};
+}
+
+// A look at a word that is no call to the library.
+inline uint64_t peek(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_ACQUIRE); }
+
+struct Slot {
+  uint64_t signal;
+  uint8_t bytes[kSlotBytes];
+};
+
+// All that one member writes at another, and that nobody else does. So once it has failed, its desk must lie still.
+struct Desk {
+  uint64_t drum_beat;
+  uint8_t drum[16 << 10];
+  Slot slots[2];
+  uint64_t released;                 // how many of the desk's owner's letters the writer has finished with
+  uint64_t counter;                  // for fetching atomics
+  uint64_t summons[kMostMembers];    // to witness the writer's letter to that member
+  uint64_t testimony[kMostMembers];  // that the writer has witnessed that member's letter
+  uint64_t napping, alarm;
+  uint8_t dream[kStripBytes];
+  uint64_t parting[kStripBytes / 8];  // the only part that outlasts a recovery
+};
+
+struct Commons {
+  uint64_t tally, tickets;          // every member adds to these
+  uint64_t receipts[kMostMembers];  // stored locally, and fetched by that member
+};
+
+struct Team {
+  // Hosts are dealt to the teams in turn. This is all of the set-up, which a replacement repeats.
+  explicit Team(int teams);
+
+  int size() const { return static_cast<int>(ranks.size()); }
+  // The name, here, of this member's desk at any other.
+  Desk& my_desk() const { return desks[me]; }
+  // Both depend on the whole team.
+  uint64_t wait(const uint64_t& word, halyard_compare compare, uint64_t value) const;
+  halyard_wait_options whole() const;
+  void signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op = HALYARD_SIGNAL_SET) const;
+  void wipe() const;
+
+  int number = 0, me = 0;
+  uint32_t incarnation = 0;
+  std::vector<int> ranks;
+  halyard_group group{};
+  halyard_halo ring{};
+  halyard_context side{};  // for the non-blocking calls, so that their quiet does not hurry the rest
+  Desk* desks = nullptr;
+  Commons* commons = nullptr;
+};
+
+}  // namespace audit

@@ -1,0 +1,171 @@
+"""The faults. Each public method of Faults is one kind, and returns when the harm has been undone."""
+import contextlib
+import time
+from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
+
+import records
+from job import send
+
+LONGEST_HARMLESS_PAUSE = 1.55
+
+
+@contextlib.contextmanager
+def noted(folder, kind, ranks, fails, **more):
+    """The start is taken before the harm is done, so any delay counts against the library."""
+    fault = {"kind": kind, "ranks": ranks, "fails": fails, "at": time.time(), **more}
+    try:
+        yield fault
+    finally:
+        records.note_fault(folder, {"until": time.time()} | fault)
+
+
+def pause(folder, kind, ranks, pids, seconds):
+    with noted(folder, kind, ranks, "all" if seconds > 2 else "none") as fault:
+        send(SIGSTOP, pids)
+        time.sleep(seconds)
+        send(SIGCONT, pids)
+        if seconds < 2 and time.time() - fault["at"] > LONGEST_HARMLESS_PAUSE:
+            fault["fails"] = "any"
+
+
+class Faults:
+    def __init__(self, job, random):
+        self._job, self._random = job, random
+
+    def _noted(self, kind, ranks, fails, **more):
+        return noted(self._job.folder, kind, ranks, fails, **more)
+
+    def _host(self):
+        return self._random.randrange(self._job.options.hosts)
+
+    def _team(self):
+        return self._job.hosts_of(self._random.randrange(self._job.options.teams))
+
+    def _teammates(self, count):
+        return self._random.sample(self._job.ranks_on(*self._team()), count)
+
+    def _kill(self, kind, ranks):
+        pids = self._job.pids(ranks)
+        with self._noted(kind, ranks, "all"):
+            send(SIGKILL, pids)
+
+    def _pause(self, kind, ranks, seconds):
+        pause(self._job.folder, kind, ranks, self._job.pids(ranks), seconds)
+
+    def _pause_host(self, kind, seconds):
+        host = self._host()
+        pause(self._job.folder, kind, self._job.ranks_on(host), self._job.everything_on(host), seconds)
+
+    def _long(self):
+        """Mostly so that it wakes, and writes, at about the time of its verdict."""
+        return self._random.choice([self._random.uniform(2.1, 2.8)] * 3 + [4])
+
+    def _cut(self, kind, host, fails, seconds, incoming, outgoing, others=()):
+        with self._noted(kind, self._job.ranks_on(host, *others), fails, cut=True):
+            self._job.machines[host].filter(incoming, outgoing)
+            time.sleep(seconds)
+            self._job.machines[host].filter()
+
+    def _compute(self, rank):
+        asked = time.time()
+        send(SIGUSR2, self._job.pids([rank]))
+        self._job.await_(lambda: self._job.tail.newest()[rank].first("computing", asked), "a rank to compute")
+        with self._noted("compute", [rank], "none") as fault:
+            fault["until"] = self._job.tail.newest()[rank].first("computing", asked)["until"]
+
+    def kill(self):
+        self._kill("kill", self._teammates(1))
+
+    def kill_several(self):
+        self._kill("kill several", self._random.sample(range(self._job.size), 3))
+
+    def kill_team(self):
+        self._kill("kill a team", self._job.ranks_on(*self._team()))
+
+    def kill_replacement(self):
+        [rank] = self._teammates(1)
+        old = self._job.pids([rank])
+        self._kill("kill", [rank])
+        self._job.await_(lambda: [self._job.tail.newest(joined=False)[rank].pid] != old, "a replacement")
+        with self._noted("kill a replacement", [rank], "any"):
+            send(SIGKILL, [self._job.tail.newest(joined=False)[rank].pid])
+
+    def short_pause(self):
+        self._pause("short pause", self._teammates(1), 1.5)
+
+    def long_pause(self):
+        self._pause("long pause", self._teammates(1), self._long())
+
+    def short_host_pause(self):
+        self._pause_host("host's short pause", 1.5)
+
+    def long_host_pause(self):
+        self._pause_host("host's long pause", self._long())
+
+    def compute(self):
+        self._compute(*self._teammates(1))
+
+    def kill_while_computing(self):
+        busy, victim = self._teammates(2)
+        self._compute(busy)
+        self._kill("kill while another computes", [victim])
+
+    def fault_in_recovery(self):
+        busy, first, second = self._teammates(3)
+        self._compute(busy)
+        self._kill("kill", [first])
+        time.sleep(self._random.uniform(0.3, 0.8))
+        if self._random.random() < 0.5:
+            self._kill("kill in recovery", [second])
+        else:
+            self._pause("pause in recovery", [second], self._long())
+
+    def restart_host(self):
+        host = self._host()
+        pids = self._job.everything_on(host)
+        with self._noted("restart a host", self._job.ranks_on(host), "all"):
+            send(SIGSTOP, pids)
+            send(SIGKILL, pids)
+        self._job.launchers[host].wait()
+        time.sleep(self._random.choice([0, 0.5, 3]))
+        self._job.launch(host)
+
+    def ghost(self):
+        """A stopped host is replaced by another machine, and wakes when the job is at work again."""
+        job, host = self._job, self._random.randrange(2, self._job.options.hosts)
+        pids, launcher = job.everything_on(host), job.launchers[host]
+        with self._noted("ghost", job.ranks_on(host), "all"):
+            send(SIGSTOP, pids)
+        time.sleep(3)
+        job.machines[host], job.spare = job.spare, job.machines[host]
+        job.launch(host)
+        job.settle()
+        send(SIGCONT, pids)
+        job.await_(lambda: launcher.poll() is not None, "the old launcher to stand down")
+
+    def cut(self):
+        self._cut("cut", self._host(), "all", self._random.uniform(3, 5), "drop", "drop")
+
+    def deaf(self):
+        self._cut("deaf host", self._host(), "all", 3.5, "drop", None)
+
+    def mute(self):
+        self._cut("mute host", self._host(), "all", 3.5, None, "drop")
+
+    def brief_cut(self):
+        self._cut("brief cut", self._host(), "any", self._random.uniform(0.3, 2.8), "drop", "drop")
+
+    def cut_pair(self):
+        host, other = self._random.sample(self._team(), 2)
+        address = self._job.machines[other].address
+        self._cut("cut a pair", host, "some", 3.5, f"ip saddr {address} drop", f"ip daddr {address} drop", [other])
+
+    def cut_tcp(self):
+        self._cut("cut TCP alone", self._host(), "some", 3.5, "ip protocol tcp drop", "ip protocol tcp drop")
+
+    def resets(self):
+        rule = "ip protocol tcp numgen random mod 50 == 0 reject with tcp reset"
+        self._cut("resets", self._host(), "none", 1, rule, None)
+
+
+KINDS = [name for name in vars(Faults) if not name.startswith("_")]

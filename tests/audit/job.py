@@ -1,0 +1,80 @@
+"""The audit's job on one machine: a launcher in each namespace, and a view of what its ranks are doing."""
+import contextlib
+import os
+import pathlib
+import secrets
+import signal
+import subprocess
+import time
+
+import network
+import records
+
+PATIENCE = 75  # longer than the start-up deadline, so that the library gives up first
+
+
+class Stalled(Exception):
+    pass
+
+
+def send(number, pids):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+class Job:
+    def __init__(self, options):
+        self.options, self.folder = options, pathlib.Path(options.records)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.tail = records.Tail(self.folder)
+        self.machines = [network.Machine(number, options.loss) for number in range(options.hosts)]
+        self.spare = network.Machine(options.hosts, options.loss)
+        self.rendezvous = ",".join(f"{machine.address}:7000" for machine in self.machines[:2])
+        self.environment = os.environ | {"HALYARD_SECRET": secrets.token_hex(16)}
+        self.size = options.hosts * options.ranks_per_host
+        self.launchers = {}
+        for host in range(options.hosts):
+            self.launch(host)
+
+    def launch(self, host):
+        o = self.options
+        command = [o.halyard, "run", "-n", self.size, "--hosts", o.hosts, "--host-index", host, "--rendezvous",
+                   self.rendezvous, "--restarts", 10000, "--", o.client, self.folder, o.teams, o.seed, "inf"]
+        with open(self.folder / f"host{host}.log", "a") as log:
+            self.launchers[host] = subprocess.Popen(self.machines[host].enter + list(map(str, command)), stdout=log,
+                                                    stderr=log, stdin=subprocess.DEVNULL, env=self.environment)
+
+    def ranks_on(self, *hosts):
+        return [rank for rank in range(self.size) if rank // self.options.ranks_per_host in hosts]
+
+    def hosts_of(self, team):
+        return list(range(team, self.options.hosts, self.options.teams))
+
+    def pids(self, ranks):
+        newest = self.tail.newest()
+        return [newest[rank].pid for rank in ranks]
+
+    def everything_on(self, host):
+        return [self.launchers[host].pid] + self.pids(self.ranks_on(host))
+
+    def await_(self, condition, what):
+        deadline = time.time() + PATIENCE
+        while not condition():
+            if time.time() > deadline:
+                raise Stalled(what)
+            time.sleep(0.02)
+
+    def settle(self):
+        """Waits until every rank has finished a chapter that it began after this call."""
+        since = time.time()
+
+        def working(process):
+            return [event["event"] for event in process.events[-8:] if event["at"] > since].count("chapter") >= 2
+
+        self.await_(lambda: sum(map(working, self.tail.newest().values())) == self.size, "the ranks to work again")
+
+    def finish(self):
+        send(signal.SIGUSR1, self.pids(range(self.size)))
+        self.await_(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), "the job to end")
+        return all(launcher.returncode == 0 for launcher in self.launchers.values())

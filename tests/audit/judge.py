@@ -1,0 +1,212 @@
+"""Judges the audit's records against the promises. It needs only the files, gathered from any number of machines."""
+import argparse
+import collections
+import json
+import math
+import sys
+
+import records
+
+ANSWER = 3.0
+NEXT_CALL = 0.5  # for a process that was not in a call when the answer came
+PEER_FAILED = 1
+NO_MAJORITY, RECOVERING = 5, 7
+
+
+class Judge:
+    def __init__(self, processes, faults, skew=0.0):
+        self.processes, self.faults, self.skew = processes, faults, skew
+        self.members = [process for process in processes if process.joined]
+        self.harmful = [fault for fault in faults if fault["fails"] != "none"]
+        self.teams = {tuple(process.joined["ranks"]) for process in self.members}
+        self.named = {}
+        for told in (event for process in processes for event in process.all("told")):
+            if told["cause"] not in (NO_MAJORITY, RECOVERING):
+                who = told["rank"], told["incarnation"]
+                self.named[who] = min(told["at"], self.named.get(who, math.inf))
+        self.ends = {process: self.end_of(process) for process in processes}
+        self.violations, self.seen, self.worst = [], collections.Counter(), collections.defaultdict(float)
+
+    def verdict(self):
+        for check in (self.data, self.answers, self.slow_puts, self.doomed, self.false_failures, self.stickiness,
+                      self.fencing, self.progress, self.groups, self.partings, self.recoveries):
+            check()
+        return {"ranks": sum(map(len, self.teams)), "processes": len(self.processes),
+                "faults": collections.Counter(fault["kind"] for fault in self.faults), "seen": self.seen,
+                "worst_s": {name: round(seconds, 3) for name, seconds in self.worst.items()},
+                "violations": self.violations}
+
+    def require(self, holds, promise, text):
+        if not holds:
+            self.violations.append(f"{promise}: {text}")
+
+    def measure(self, name, seconds):
+        self.seen[name] += 1
+        self.worst[name] = max(self.worst[name], seconds)
+
+    def each(self, *kinds):
+        return ((process, event) for process in self.processes for event in process.all(*kinds))
+
+    def end_of(self, process):
+        """When there was first a sign that the process had failed."""
+        incarnation = process.joined.get("incarnation", -1)
+        signs = [event["at"] for event in process.all("out", "gave up")]
+        signs += [other.joined["at"] for other in self.members if other.rank == process.rank
+                  and other.joined["incarnation"] > incarnation and other.joined["at"] > process.started]
+        return min(signs + [self.named.get((process.rank, incarnation), math.inf)])
+
+    def hitting(self, ranks, start, end, faults=None):
+        """The faults at these ranks that were in force at some time between the two."""
+        return [fault for fault in (self.harmful if faults is None else faults) if set(ranks) & set(fault["ranks"])
+                and fault["at"] - self.skew <= end and fault["until"] + self.skew >= start]
+
+    def victims(self, fault):
+        """Those that had worked with their team, and were still alive, when the fault began."""
+        return [process for process in self.members if process.rank in fault["ranks"]
+                and (process.first("running") or {"at": math.inf})["at"] < fault["at"] < self.ends[process] + self.skew]
+
+    def data(self):
+        for process, wrong in self.each("wrong"):
+            self.require(False, wrong["promise"], f"{process} saw {wrong}")
+        chapters = collections.defaultdict(list)
+        for process, chapter in self.each("chapter"):
+            chapters[tuple(process.joined["ranks"]), chapter["epoch"], chapter["number"]].append(chapter)
+            self.seen["puts"] += chapter["puts"]
+        for (team, epoch, number), pages in chapters.items():
+            if len(pages) < len(team):
+                continue
+            self.seen["chapters"] += 1
+            for promise in pages[0]["accounts"]:
+                sent, got, checks = map(sum, zip(*(page["accounts"][promise] for page in pages)))
+                self.seen[f"{promise} checks"] += checks
+                self.require((sent - got) % 2**32 == 0, promise, f"chapter {number} of {epoch} got what was not sent")
+
+    def answers(self):
+        for fault in (fault for fault in self.faults if fault["fails"] in ("all", "some")):
+            hit = {rank for victim in self.victims(fault) for rank in victim.joined["ranks"]}
+            for process in self.members:
+                if process.rank in hit and self.ends[process] + self.skew > fault["at"]:
+                    self.answer(fault, process)
+
+    def answer(self, fault, process):
+        start, state = fault["at"], process.state(fault["at"] - self.skew)["event"]
+        own = self.hitting([process.rank], start, start + ANSWER)
+        if state not in ("running", "recovering", "recovered") or not all(other.get("cut") for other in own):
+            return
+        # One that is itself cut off meanwhile has 3 s from its own cut.
+        start = max([start] + [other["at"] for other in own])
+        told = (process.first("told", fault["at"] - self.skew) or {"at": math.inf})["at"]
+        away = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped")]
+        away += [(pause["at"], pause["until"]) for pause in self.hitting([process.rank], start, told, self.faults)
+                 if pause["kind"].endswith("short pause")]
+        back = max([end for began, end in away if began < start + ANSWER and start < end <= told], default=0)
+        if back + NEXT_CALL > start + ANSWER:
+            self.measure("answer at the next call", told - back)
+        else:
+            self.measure("answer when cut off" if own else "answer", told - start)
+        self.require(told <= max(start + ANSWER + self.skew, back + NEXT_CALL), "Answer",
+                     f"{process}, {state}, was told {told - start:.2f} s after {fault}")
+
+    def slow_puts(self):
+        for process, put in self.each("slow put"):
+            if not self.hitting([process.rank], put["began"], put["at"], self.faults):
+                self.measure("blocked put", put["at"] - put["began"])
+                self.require(put["at"] - put["began"] <= ANSWER, "Answer", f"{process} had a {put}")
+
+    def doomed(self):
+        for fault in (fault for fault in self.faults if fault["fails"] == "all"):
+            for victim in self.victims(fault):
+                self.require(not victim.first("running", fault["at"] + ANSWER) and not victim.first("finished"),
+                             "Fencing", f"{victim} carried on after {fault}")
+        names = collections.Counter(map(str, self.members))
+        for name, count in names.items():
+            self.require(count == 1, "Fencing", f"{count} processes joined as {name}")
+
+    def false_failures(self):
+        for process in self.members:
+            end = self.ends[process]
+            if end == math.inf:
+                self.require(process.first("finished"), "Recover", f"{process} neither finished nor was replaced")
+                continue
+            self.seen["failed processes"] += 1
+            causes = [fault for fault in self.hitting([process.rank], process.started, end)
+                      if fault["fails"] == "all" or end <= fault["until"] + ANSWER + self.skew]
+            self.require(causes, "No false failure", f"{process} failed at {end} with no fault to explain it")
+        for (rank, incarnation), at in self.named.items():
+            self.require(self.hitting([rank], 0, at), "No false failure", f"{rank}.{incarnation} was named at {at}")
+        for process, error in self.each("gave up"):
+            # A claimant that cannot reach the job, or whose place is taken, is right to give up.
+            excused = not process.joined and self.hitting([process.rank], process.started - ANSWER, error["at"])
+            self.require(excused, "Recover", f"{process} gave up: {error}")
+
+    def stickiness(self):
+        for process, tried in self.each("tried"):
+            self.seen["calls to the failed"] += len(tried["statuses"])
+            self.require(set(tried["statuses"]) == {PEER_FAILED}, "Stickiness", f"{process} {tried}")
+
+    def fencing(self):
+        for process, desk in self.each("fenced"):
+            self.seen["fenced desks"] += 1
+            self.require(desk["when_told"] == desk["now"], "Fencing", f"{process} was written to: {desk}")
+
+    def progress(self):
+        for process, nap in self.each("napped"):
+            if not self.hitting(process.joined["ranks"], nap["began"] - ANSWER, nap["at"], self.faults):
+                self.measure("long nap", nap["at"] - nap["began"])
+                self.require(nap["woken"], "Progress", f"nothing reached {process} in {nap}")
+
+    def groups(self):
+        for process, told in self.each("told"):
+            team = process.joined["ranks"]
+            began = max([event["at"] for event in process.all("running") if event["at"] <= told["at"]], default=0)
+            self.require(self.hitting(team, began - ANSWER, told["at"]), "Groups", f"{process} was disturbed: {told}")
+        for team in self.teams:
+            closed = [chapter["at"] for process, chapter in self.each("chapter") if process.rank == team[0]]
+            for fault in self.harmful:
+                start = fault["at"]
+                brisk = sum(start - 1 < at < start for at in closed) >= 3
+                if brisk and not self.hitting(team, start - 1, start + ANSWER, self.faults):
+                    self.seen["outages that another team worked through"] += 1
+                    self.require(any(start + 0.5 < at < start + 2.3 for at in closed) or closed[-1] < start + 0.5,
+                                 "Groups", f"the team of rank {team[0]} stood still during {fault}")
+
+    def partings(self):
+        """What a survivor put before a recovery must be there when it returns."""
+        by_name = {(process.rank, process.joined["incarnation"]): process for process in self.members}
+        for receiver, running in self.each("running"):
+            team = receiver.joined["ranks"]
+            for rank, incarnation, found in zip(team, running["incarnations"], running["partings"]):
+                sender = by_name.get((rank, incarnation))
+                parted = [p for p in (sender.all("parted") if sender else []) if p["epoch"] < running["epoch"]][-1:]
+                if not parted or receiver.rank not in parted[0]["ranks"]:
+                    continue
+                then = next(event for event in sender.all("running") if event["epoch"] == parted[0]["epoch"])
+                if then["incarnations"][team.index(receiver.rank)] == receiver.joined["incarnation"]:
+                    self.seen["puts that a recovery completed"] += 1
+                    self.require(found == parted[0]["epoch"], "Recover", f"{receiver} lacks a put from {sender}")
+
+    def recoveries(self):
+        self.require(self.seen["chapters"], "Recover", "no chapter was finished")
+        for rank in (rank for team in self.teams for rank in team):
+            self.require(any(p.first("finished") for p in self.members if p.rank == rank), "Recover",
+                         f"rank {rank} did not finish")
+        self.seen["retransmits"] = sum(finished["retransmits"] for _, finished in self.each("finished"))
+        for team in self.teams:
+            epochs = {event["epoch"]: event["at"] for process, event in self.each("running") if process.rank in team}
+            for at in sorted(epochs.values())[1:]:
+                ends = [min(fault["until"], at) for fault in self.hitting(team, 0, at, self.faults)]
+                self.measure("recovery", at - max(ends, default=at))
+
+
+def report(folders, skew=0.0):
+    """Prints the verdict, and returns an exit status."""
+    verdict = Judge(*records.load(folders), skew).verdict()
+    print(*verdict["violations"][:40], json.dumps(verdict | {"violations": len(verdict["violations"])}), sep="\n")
+    return 1 if verdict["violations"] else 0
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+")
+    parser.add_argument("--skew", type=float, default=0, help="how far the machines' clocks may differ, in seconds")
+    sys.exit(report(**vars(parser.parse_args())))

@@ -1,0 +1,46 @@
+"""Machines made of network namespaces, on a bridge that reaches nothing else."""
+import os
+import subprocess
+import sys
+import time
+
+ENCLOSE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+
+
+def available():
+    return subprocess.run(["sh", "-c", " ".join(ENCLOSE) + " nft add table t"], capture_output=True).returncode == 0
+
+
+def enclose():
+    """Runs this script again in namespaces of its own, so that no process or packet outlives it or leaves it."""
+    if "AUDIT_ENCLOSED" not in os.environ:
+        os.execvpe(ENCLOSE[0], [*ENCLOSE, sys.executable, "-B", *sys.argv], os.environ | {"AUDIT_ENCLOSED": "1"})
+    subprocess.run("ip link add bridge0 up type bridge", shell=True, check=True)
+
+
+class Machine:
+    def __init__(self, number, loss):
+        self.address = f"198.18.{number // 250}.{number % 250 + 1}"
+        self.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
+        while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.005)
+        self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
+        subprocess.run(f"ip link add port{number} up master bridge0 type veth peer eth0 netns {self.holder.pid}",
+                       shell=True, check=True)
+        self.feed("ip -batch -", f"link set lo up\nlink set eth0 up\naddress add {self.address}/16 dev eth0\n")
+        self.feed("nft -f -", f"""table ip audit {{
+            chain loss {{ type filter hook input priority 0
+                          iifname eth0 numgen random mod 100000 < {round(loss * 100000)} drop; }}
+            chain in {{ type filter hook input priority 1; }}
+            chain out {{ type filter hook postrouting priority 1; }}
+        }}""")
+
+    def feed(self, command, text):
+        subprocess.run(self.enter + command.split(), input=text, text=True, check=True)
+
+    def filter(self, incoming=None, outgoing=None):
+        """Replaces the rules for packets to and from other machines. With neither, the machine is healed."""
+        rules = ["flush chain ip audit in", "flush chain ip audit out"]
+        rules += [f"add rule ip audit in iifname eth0 {incoming}"] if incoming else []
+        rules += [f"add rule ip audit out oifname eth0 {outgoing}"] if outgoing else []
+        self.feed("nft -f -", "\n".join(rules))

@@ -1,0 +1,59 @@
+"""Runs the audit on this machine, with hosts made of network namespaces, and judges it. It needs root.
+
+Each round has one fault of each kind, in an order that the seed fixes. HALYARD_* settings are passed on."""
+import argparse
+import random
+import sys
+import time
+
+import faults
+import judge
+import network
+from job import Job, Stalled
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("records", help="a new folder")
+    parser.add_argument("--halyard", default="build/bin/halyard")
+    parser.add_argument("--client", default="build/tests/bin/audit_client")
+    parser.add_argument("--hosts", type=int, default=6)
+    parser.add_argument("--ranks-per-host", type=int, default=2)
+    parser.add_argument("--teams", type=int, default=2, help="each needs three hosts or more")
+    parser.add_argument("--loss", type=float, default=0.002, help="the share of packets that is dropped")
+    parser.add_argument("--kinds", nargs="*", choices=faults.KINDS, default=faults.KINDS)
+    parser.add_argument("--rounds", type=int, default=1)
+    parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
+    parser.add_argument("--seed", type=int, default=1)
+    return parser.parse_args()
+
+
+def run(options):
+    draws = random.Random(options.seed)
+    job = Job(options)
+    harm = faults.Faults(job, draws)
+    job.settle()
+    for _ in range(options.rounds):
+        for kind in draws.sample(options.kinds, len(options.kinds)):
+            time.sleep(options.calm)
+            print(f"{time.time():.2f} {kind}", flush=True)
+            getattr(harm, kind)()
+            job.settle()
+    if not job.finish():
+        raise Stalled("every launcher to exit with 0")
+
+
+def main():
+    options = parse()
+    network.enclose()
+    try:
+        run(options)
+    except Stalled as what:
+        print(f"Recover: waited in vain for {what}")
+        judge.report([options.records])
+        return 1
+    return judge.report([options.records])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
