@@ -62,6 +62,16 @@ class Pages(unittest.TestCase):
                     whole = "".join((ROOT / block["origin"]).read_text().split())
                     self.assertTrue("".join(block["code"].split()) in whole, f"{block['origin']} no longer says this")
 
+    def test_every_link_leads_somewhere(self):
+        for page in PAGES:
+            for target in re.findall(r"\]\((?!\w+://)([^)#\s]+)", CODE.sub("", page.read_text())):
+                with self.subTest(page=page.name, target=target):
+                    self.assertTrue((page.parent / target).exists())
+
+    def test_the_readme_leads_to_every_page(self):
+        table = (ROOT / "README.md").read_text().split("## Where next")[1]
+        self.assertEqual([page.name for page in ROOT.glob("docs/*.md") if f"(docs/{page.name})" not in table], [])
+
     def test_the_api_page_names_every_call_and_no_other(self):
         headers = "".join(header.read_text() for header in ROOT.glob("include/halyard/*.h"))
         declared = set(re.findall(r"^HALYARD_API [^(]*?(halyard_\w+)\(", headers, re.M))
