@@ -1,14 +1,19 @@
-# Every room but the API goes into one archive, which the shared library, the command and the unit tests link.
+# Every room but the API is compiled once, for the shared library, the command and the unit tests to link.
 set(inner_rooms ${HALYARD_ROOMS})
 list(REMOVE_ITEM inner_rooms api)
 list(TRANSFORM inner_rooms APPEND "/*.cc")
 file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_rooms})
 
-add_library(halyard_rooms STATIC ${inner_sources})
-target_include_directories(halyard_rooms PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
-target_include_directories(halyard_rooms SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})  # the library is loaded on demand
-target_compile_definitions(halyard_rooms PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(halyard_rooms PUBLIC fmt::fmt-header-only PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
+add_library(halyard_objects OBJECT ${inner_sources})
+target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
+target_include_directories(halyard_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})  # the library is loaded on demand
+target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
+target_link_libraries(halyard_objects PUBLIC fmt::fmt-header-only PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
+
+# Not an archive: the index of one made from these objects lists inline functions that their plain code lacks, and the
+# linker may then load a member twice.
+add_library(halyard_rooms INTERFACE)
+target_link_libraries(halyard_rooms INTERFACE halyard_objects $<TARGET_OBJECTS:halyard_objects>)
 
 file(GLOB api_sources CONFIGURE_DEPENDS api/*.cc)
 add_library(halyard SHARED ${api_sources})
@@ -18,8 +23,8 @@ target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
-if(HALYARD_LTO) # only the shared library is linked that way; the archive's other users take its plain code
-  target_compile_options(halyard_rooms PRIVATE -flto=auto -ffat-lto-objects)
+if(HALYARD_LTO) # only the shared library is linked that way; the objects' other users take their plain code
+  target_compile_options(halyard_objects PRIVATE -flto=auto -ffat-lto-objects)
   target_link_options(halyard_rooms INTERFACE $<$<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,halyard>>:-fno-lto>)
   set_target_properties(halyard PROPERTIES INTERPROCEDURAL_OPTIMIZATION ON)
 endif()
