@@ -9,3 +9,6 @@ foreach(suite Startup Trap Waiting Flow Gate Descriptors Huge)
   set_tests_properties(agent.${name} PROPERTIES PROCESSORS 3 TIMEOUT 600)
 endforeach()
 set_tests_properties(agent.huge PROPERTIES LABELS unsanitized) # shadow memory for 4 GiB
+if(HALYARD_SANITIZE MATCHES undefined) # it needs a pipe to check an object's type, and without one calls the object bad
+  set_tests_properties(agent.descriptors PROPERTIES LABELS unsanitized)
+endif()

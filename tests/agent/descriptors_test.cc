@@ -70,7 +70,7 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
   }
 }
 
-TEST(Startup, WithTooFewDescriptorsSaysHowToGetMore) {
+TEST(Descriptors, TooFewToStartIsAnErrorThatSaysHowToGetMore) {
   for (rlim_t spare = 0; spare <= 20; ++spare) {
     SCOPED_TRACE(spare);
     in_a_fresh_process("", [&] {
