@@ -243,6 +243,24 @@ class Restarting(LaunchTest):
         job.wait_for("is stepping", 8)
         self.finishes(job)
 
+    def test_a_replacement_that_is_paused_before_it_joins_is_replaced(self):
+        first, second = self.folder / "first", self.folder / "second"
+        pause = f"[ $HALYARD_RANK = 1 ] && ! mkdir {first} && mkdir {second} && kill -STOP $$"
+        job = self.stepping(2, "sh", "-c", f'{pause}; exec "$@"', "wrapper")
+        job.signal_rank(1, signal.SIGKILL)
+        job.wait_for("is stepping", 8)
+        self.assertIn("rank 1 was paused for too long; replacing it (2 of 2)", job.err)
+        self.finishes(job)
+
+    def test_a_paused_rank_is_replaced_though_all_who_could_judge_it_have_exited(self):
+        job = self.stepping(4)
+        for rank in range(4):
+            job.signal_rank(rank, signal.SIGSTOP)
+        for rank in 1, 2, 3:
+            job.signal_rank(rank, signal.SIGKILL)
+        job.wait_for("rank 0 of 4 on host 0, incarnation 1")
+        self.finishes(job)
+
     def test_a_rank_that_fails_before_it_joins_starts_afresh(self):
         script = f"[ $HALYARD_RANK = 1 ] && mkdir {self.stop_file} 2>/dev/null && exit 1; exec {MEMBER}"
         job = self.run_job(3, "sh", "-c", script, options=["--restarts", 1])

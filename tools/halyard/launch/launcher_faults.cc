@@ -41,10 +41,15 @@ void Launcher::on_relayed(JobId job, const Verdict& verdict) {
   if (const Roster* roster = admissions_.roster(); roster && roster->job() == job) on_verdict(verdict);
 }
 
-// It would find itself out on waking. The verdict may never get here, if this host has no other rank and no hub.
+// A member would find itself out on waking, but its verdict may never get here: this host may have no other rank and no
+// hub, or all who could judge it may have exited. On a replacement that has not joined there is no verdict at all.
 void Launcher::on_long_stop(RankProcess& process) {
-  if (options_.hosts > 1 && admissions_.joined(process.rank()))
-    on_out(process, {{process.rank(), 0}, HALYARD_CAUSE_PAUSED});
+  const Roster* roster = admissions_.roster();
+  const Rank rank = process.rank();
+  if (!roster || !admissions_.in_job(rank)) return;
+  const bool joined = admissions_.joined(rank);
+  if (admissions_.replaces_ranks() ? joined || roster->vacant(rank) : joined && options_.hosts > 1)
+    on_out(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
 }
 
 void Launcher::on_out(RankProcess& process, const Verdict& reason) {
