@@ -29,6 +29,21 @@ Letting the higher token win would have been simple, but some processes would al
 same incarnation. So both fail, which every process can be told in the ordinary way, and they try again after a random wait.
 A sponsor that has accepted one never admits the other, so the second round nearly always settles it.
 
+## When no sponsor is left
+
+A soak test killed all four ranks of a one-host job within 0.3 s, and about one run in six waited out the start-up deadline. The
+simulator had only ever killed everyone at the same instant. Spreading the kills, with a launcher that restarts each rank at once
+(`tests/membership/founding_test.cc`), stuck in 51 seeds of 400. In between, the dying had admitted some claimants, and then:
+
+- an admitted claimant's knock no longer carried its predecessor's exit;
+- two that had been admitted each took the other for a living member, though both were knocking;
+- one remembered the admission of a process that had since died, whose launcher had never heard of it.
+
+Having the launcher declare the job empty would have been shorter, but it cannot tell: a claimant may be a member before anyone has
+said so. So the claimants work it out. That left 2 seeds in 4,000, in which the new job reused an incarnation that one claimant knew to
+be dead, and so evicted a healthy replacement. That claimant had been waiting out the random delay meant for rivals, or had never
+knocked at that door. Now it waits only after a verdict, and knocks back at anyone who asks for a used incarnation.
+
 ## Leaving
 
 4,096 `LEFT` verdicts would be 4,096 facts to flood, for no gain: the first shows that everyone has reached the final barrier. So only

@@ -1,5 +1,6 @@
 #include "membership/claim.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "membership/mix.h"
@@ -9,6 +10,7 @@ namespace halyard {
 namespace {
 
 constexpr size_t kDoorsAtOnce = 8;
+constexpr size_t kExitsAtOnce = 8;
 
 }  // namespace
 
@@ -27,11 +29,15 @@ std::vector<Claim::Door> Claim::take_doors(Time now) {
   if (now - answered_at_ < timing_.farewell) return {{sponsor_, view_.card(sponsor_)}};
 
   std::vector<Door> doors;
-  for (; !untried_.empty() && doors.size() < kDoorsAtOnce; untried_.pop_back())
-    doors.push_back({untried_.back(), view_.card(untried_.back())});
+  const auto add = [&](Rank rank) {
+    doors.push_back({rank, view_.card(rank)});
+    // The launcher may have known of a later claimant than the last sponsor did.
+    if (view_.first_card(rank).token != view_.card(rank).token) doors.push_back({rank, view_.first_card(rank)});
+  };
+  for (; !untried_.empty() && doors.size() < kDoorsAtOnce; untried_.pop_back()) add(untried_.back());
   for (Rank tried = 0; tried < view_.size() && doors.size() < kDoorsAtOnce && now > quiet_until_; ++tried) {
     sweep_ = (sweep_ + 1) % view_.size();
-    if (sweep_ != rank_) doors.push_back({sweep_, view_.card(sweep_)});
+    if (sweep_ != rank_) add(sweep_);
   }
   auto fellow = fellows_.begin();
   for (size_t count = 0; fellow != fellows_.end() && count < kDoorsAtOnce; ++fellow, ++count)
@@ -41,11 +47,10 @@ std::vector<Claim::Door> Claim::take_doors(Time now) {
 
 Admission Claim::request() const {
   Admission request{.rank = rank_, .card = card_};
-  const Identity holder = view_.holder(rank_);
-  request.card.incarnation = granted() ? holder.incarnation : 0;
-  if (const auto verdict = view_.verdict_on(holder)) {
+  const std::optional<Verdict> verdict = view_.latest_verdict(rank_);
+  if (verdict && (granted() || !view_.living(rank_))) {
     request.cause = verdict->cause;
-    request.card.incarnation = holder.incarnation + 1;
+    request.card.incarnation = verdict->process.incarnation + 1;
   }
   return request;
 }
@@ -59,6 +64,7 @@ void Claim::answered_by(Rank sponsor, Time now) {
 
 void Claim::start_over(Time now) {
   answered_at_ = kLongAgo;
+  if (granted()) return;  // only the sponsor was lost
   const uint64_t luck = mix(card_.token, view_.holder(rank_).incarnation);
   quiet_until_ = now + Duration(luck % (timing_.farewell.count() + 1));
 }
@@ -67,12 +73,32 @@ bool Claim::refused(Time now) const {
   return timing_.enforced && rival_since_ <= std::min(now, answered_at_) - 2 * timing_.linger;
 }
 
+bool Claim::holder_knocks(Rank rank) const {
+  if (rank == rank_) return granted();
+  const auto fellow = fellows_.find(rank);
+  return fellow != fellows_.end() && view_.living(rank) && view_.holder(rank).incarnation > 0 &&
+         view_.card(rank).token == fellow->second.token;
+}
+
+std::vector<Identity> Claim::exits_to_watch() const {
+  std::vector<Identity> watched;
+  for (const Rank rank : view_.ranks_on(card_.host)) {
+    if (watched.size() == kExitsAtOnce) break;
+    if (view_.living(rank) && view_.holder(rank).incarnation > 0 && !holder_knocks(rank))
+      watched.push_back(view_.holder(rank));
+  }
+  return watched;
+}
+
 bool Claim::must_found(Time now) {
-  const bool deserted = view_.living_count() == int{granted()} && now - answered_at_ > timing_.farewell &&
+  const auto knocking =
+      std::ranges::count_if(fellows_, [&](const auto& fellow) { return holder_knocks(fellow.first); });
+  const bool deserted = view_.living_count() == int{granted()} + knocking && now - answered_at_ > timing_.farewell &&
                         (fellows_.empty() || fellows_.begin()->first >= rank_);
   deserted_since_ = deserted ? std::min(deserted_since_, now) : kNever;
-  // One of the others may have been admitted just before the last sponsor went, and would answer by now.
-  return deserted && (view_.size() == 1 || now - deserted_since_ >= timing_.farewell);
+  // One of the others may have been admitted just before the last sponsor went. By now it would have answered, or have
+  // knocked again and told the rest which incarnations are used.
+  return deserted && (view_.size() == 1 || now - deserted_since_ >= timing_.farewell + 2 * timing_.beat);
 }
 
 }  // namespace halyard

@@ -26,17 +26,22 @@ class Claim {
   void answered_by(Rank sponsor, Time now);
   // Another claimant knocked here. Its card is newer than any that this process has for that rank.
   void met(const Admission& fellow) { fellows_[fellow.rank] = fellow.card; }
-  // The admission came to nothing. Waits a random while, in case a rival is about to try again too.
+  // The admission came to nothing. After a verdict, waits a random while, in case a rival is about to try again too.
   void start_over(Time now);
 
   bool granted() const { return view_.living(rank_) && view_.holder(rank_).incarnation > 0 && is_mine(); }
   // Another process holds the rank, and has outlived any doubt.
   bool refused(Time now) const;
+  // Replacements on this host that this process has heard were admitted. With no sponsor left, nobody else may know of
+  // them, so it must see their exits for itself.
+  std::vector<Identity> exits_to_watch() const;
   // Every rank is known to have exited, so there is no sponsor, and of the claimants this one is to go first.
   bool must_found(Time now);
 
  private:
   bool is_mine() const { return view_.card(rank_).token == card_.token; }
+  // The rank's holder was admitted, but lost its sponsor and is knocking again.
+  bool holder_knocks(Rank rank) const;
 
   const Timing& timing_;
   const View& view_;

@@ -28,18 +28,28 @@ void Membership::pursue_claim(Time now) {
     phase_ = Phase::kStarting;
     follow_view(now);
   } else if (now >= next_beat_) {
-    Datagram knock = draft(Datagram::Kind::kKnock, now);
-    knock.admissions = {claim_->request()};
-    if (const auto verdict = view_.verdict_on(view_.holder(self_.rank))) knock.verdicts = {*verdict};
-    for (const Claim::Door& door : claim_->take_doors(now)) send(knock, {door.rank, 0}, door.card);
+    for (const Claim::Door& door : claim_->take_doors(now)) knock_at(door, claim_->request(), now);
   }
+}
+
+// Behind the door may be another claimant, with nobody else left to tell it which incarnations have gone.
+void Membership::knock_at(const Claim::Door& door, const Admission& request, Time now) {
+  Datagram knock = draft(Datagram::Kind::kKnock, now);
+  knock.admissions = {request};
+  for (const Rank rank : {self_.rank, door.rank})
+    if (const auto verdict = view_.latest_verdict(rank)) knock.verdicts.push_back(*verdict);
+  send(knock, {door.rank, 0}, door.card);
 }
 
 void Membership::handle_knock(const Datagram& knock, Time now) {
   if (knock.admissions.size() != 1) return;
   const Admission& request = knock.admissions.front();
-  if (phase_ == Phase::kKnocking && claim_ && request.rank != self_.rank) claim_->met(request);
   for (const Verdict& verdict : knock.verdicts) view_.add(verdict);
+  if (phase_ == Phase::kKnocking && claim_ && request.rank != self_.rank) {
+    claim_->met(request);
+    const bool used = view_.verdict_on({request.rank, request.card.incarnation}).has_value();
+    if (used) knock_at({request.rank, request.card}, claim_->request(), now);
+  }
   follow_view(now);
   if (!is_member()) return;
 

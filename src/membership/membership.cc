@@ -47,7 +47,7 @@ Membership::Membership(const Setup& setup, Time now)
 }
 
 void Membership::handle_exit(Identity process) {
-  if (is_member()) view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
+  if (is_member() || phase_ == Phase::kKnocking) view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
 }
 
 void Membership::engage(Identity peer, bool lasting, Time patient_until, Time now) {
@@ -105,12 +105,10 @@ std::optional<Membership::Event> Membership::take_event() {
 
 std::vector<Identity> Membership::exits_to_watch() const {
   std::vector<Identity> watched;
-  if (!is_member()) return watched;
-  for (const Identity peer : exit_neighbours_) {
-    // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
-    const bool same_machine = view_.card(peer.rank).addresses == mine_.addresses;
-    if (same_machine) watched.push_back(peer);
-  }
+  if (is_member()) watched = exit_neighbours_;
+  if (phase_ == Phase::kKnocking && claim_) watched = claim_->exits_to_watch();
+  // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
+  std::erase_if(watched, [&](Identity peer) { return view_.card(peer.rank).addresses != mine_.addresses; });
   return watched;
 }
 

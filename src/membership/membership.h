@@ -93,6 +93,7 @@ class Membership {
 
   // joining.cc
   void pursue_claim(Time now);
+  void knock_at(const Claim::Door& door, const Admission& request, Time now);
   void handle_knock(const Datagram& knock, Time now);
   void handle_answer(const Datagram& answer, Time now);
   void knock_again(Time now);

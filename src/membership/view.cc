@@ -38,6 +38,11 @@ std::optional<Verdict> View::verdict_on(Identity process) const {
   return Verdict{process, records_.at(process.rank).cause};
 }
 
+std::optional<Verdict> View::latest_verdict(Rank rank) const {
+  if (!records_.contains(rank)) return std::nullopt;
+  return verdict_on({rank, holder(rank).incarnation - Incarnation{living(rank)}});
+}
+
 void View::add(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   if (verdict_on(verdict.process)) return;

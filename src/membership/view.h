@@ -33,7 +33,9 @@ class View {
   Rank living_on(HostIndex host) const { return living_on_[host]; }
   Identity holder(Rank rank) const;  // the newest incarnation, alive or not
   const Card& card(Rank rank) const;
+  const Card& first_card(Rank rank) const { return cards_[rank]; }  // the one that this process started with
   std::optional<Verdict> verdict_on(Identity process) const;
+  std::optional<Verdict> latest_verdict(Rank rank) const;
   // Equal in two views if they agree on every rank.
   uint64_t digest() const { return digest_; }
 

@@ -124,6 +124,8 @@ void Admissions::settle_exit(Rank rank) {
   if (!roster_ || !place(rank).exited.contains(roster_->cards()[rank].token)) return;
   const Identity process{rank, roster_->cards()[rank].incarnation};
   roster_->note_failed(process, now());
+  // Late word of a dead one's admission must not hide its successor from those who come after.
+  if (const std::optional<Card>& card = place(rank).card) roster_->note_claimant(rank, *card);
   announce_exit(secret_, roster_->job(), roster_->cards(), process, [&](Rank other) { return roster_->vacant(other); });
 }
 
