@@ -38,7 +38,8 @@ check-format:
 	@clang-format --dry-run --Werror $(SOURCES)
 
 tidy:
-	@run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) -extra-arg=-Wno-unknown-warning-option \
+	@run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) \
+	  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-ignored-optimization-argument \
 	  '$(CURDIR)/(src|tools|examples)/.*\.cc?$$' >$(BUILD)/tidy.log 2>&1 || { grep -A3 'error:' $(BUILD)/tidy.log; false; }
 
 clean:
