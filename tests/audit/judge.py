@@ -93,6 +93,9 @@ class Judge:
         own = self.hitting([process.rank], start, start + ANSWER)
         if state not in ("running", "recovering", "recovered") or not all(other.get("cut") for other in own):
             return
+        earlier = self.hitting([process.rank], process.started, start)
+        if process.events[-1]["at"] < start and any("kill" in other["kind"] for other in earlier):
+            return  # It had been killed, and nobody had said so yet.
         # One that is itself cut off meanwhile has 3 s from its own cut.
         start = max([start] + [other["at"] for other in own])
         told = (process.first("told", fault["at"] - self.skew) or {"at": math.inf})["at"]
