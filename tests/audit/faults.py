@@ -1,7 +1,8 @@
 """The faults. Each public method of Faults is one kind, and returns when the harm has been undone."""
 import contextlib
+import threading
 import time
-from signal import SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
+from signal import SIGALRM, SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
 
 import records
 from job import send
@@ -82,13 +83,24 @@ class Faults:
     def kill_team(self):
         self._kill("kill a team", self._job.ranks_on(*self._team()))
 
-    def kill_replacement(self):
+    def _hit_replacement(self, kind, signal):
         [rank] = self._teammates(1)
         old = self._job.pids([rank])
         self._kill("kill", [rank])
         self._job.await_(lambda: [self._job.tail.newest(joined=False)[rank].pid] != old, "a replacement")
-        with self._noted("kill a replacement", [rank], "any"):
-            send(SIGKILL, [self._job.tail.newest(joined=False)[rank].pid])
+        with self._noted(kind, [rank], "any"):
+            send(signal, [self._job.tail.newest(joined=False)[rank].pid])
+
+    def kill_replacement(self):
+        self._hit_replacement("kill a replacement", SIGKILL)
+
+    def stop_replacement(self):
+        self._hit_replacement("stop a replacement", SIGSTOP)
+
+    def roll_back(self):
+        ranks = self._teammates(1)
+        with self._noted("roll back", ranks, "none"):
+            send(SIGALRM, self._job.pids(ranks))
 
     def short_pause(self):
         self._pause("short pause", self._teammates(1), 1.5)
@@ -162,6 +174,40 @@ class Faults:
 
     def cut_tcp(self):
         self._cut("cut TCP alone", self._host(), "some", 3.5, "ip protocol tcp drop", "ip protocol tcp drop")
+
+    def split(self):
+        """Two hosts hear each other, and nobody else."""
+        hosts = self._random.sample(range(self._job.options.hosts), 2)
+        with self._noted("split", self._job.ranks_on(*hosts), "all", cut=True):
+            for host, other in (hosts, reversed(hosts)):
+                address = self._job.machines[other].address
+                self._job.machines[host].filter(f"ip saddr != {address} drop", f"ip daddr != {address} drop")
+            time.sleep(self._random.uniform(3.5, 6))
+            for host in hosts:
+                self._job.machines[host].filter()
+
+    def kill_during_cut(self):
+        host, other = self._random.sample(self._team(), 2)
+        kill = threading.Timer(self._random.uniform(0, 3), self._kill, ["kill during a cut", self._job.ranks_on(other)])
+        kill.start()
+        self._cut("cut", host, "all", 4, "drop", "drop")
+        kill.join()
+
+    def cut_in_recovery(self):
+        busy, victim, host = self._random.sample(self._team(), 3)
+        self._compute(self._job.ranks_on(busy)[0])
+        self._kill("kill", self._job.ranks_on(victim)[:1])
+        time.sleep(self._random.uniform(0, 0.8))
+        self._cut("cut in recovery", host, "all", 3.5, "drop", "drop")
+
+    def storm(self):
+        """Kills that do not wait for anything, so they also hit processes that are joining or recovering."""
+        for _ in range(10):
+            rank = self._random.randrange(self._job.size)
+            pid = self._job.tail.newest(joined=False)[rank].pid
+            with self._noted("kill in a storm", [rank], "any"):
+                send(SIGKILL, [pid])
+            time.sleep(self._random.expovariate(6))
 
     def resets(self):
         rule = "ip protocol tcp numgen random mod 50 == 0 reject with tcp reset"

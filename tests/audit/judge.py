@@ -18,6 +18,7 @@ class Judge:
         self.processes, self.faults, self.skew = processes, faults, skew
         self.members = [process for process in processes if process.joined]
         self.harmful = [fault for fault in faults if fault["fails"] != "none"]
+        self.rollbacks = [fault for fault in faults if fault["kind"] == "roll back"]
         self.teams = {tuple(process.joined["ranks"]) for process in self.members}
         self.named = {}
         for told in (event for process in processes for event in process.all("told")):
@@ -86,6 +87,11 @@ class Judge:
             hit = {rank for victim in self.victims(fault) for rank in victim.joined["ranks"]}
             for process in self.members:
                 if process.rank in hit and self.ends[process] + self.skew > fault["at"]:
+                    self.answer(fault, process)
+        for fault in self.rollbacks:
+            for process in self.members:
+                teammate = process.rank not in fault["ranks"] and fault["ranks"][0] in process.joined["ranks"]
+                if teammate and self.ends[process] > fault["at"]:
                     self.answer(fault, process)
 
     def answer(self, fault, process):
@@ -162,7 +168,8 @@ class Judge:
         for process, told in self.each("told"):
             team = process.joined["ranks"]
             began = max([event["at"] for event in process.all("running") if event["at"] <= told["at"]], default=0)
-            self.require(self.hitting(team, began - ANSWER, told["at"]), "Groups", f"{process} was disturbed: {told}")
+            causes = self.hitting(team, began - ANSWER, told["at"], self.harmful + self.rollbacks)
+            self.require(causes, "Groups", f"{process} was disturbed: {told}")
         for team in self.teams:
             closed = [chapter["at"] for process, chapter in self.each("chapter") if process.rank == team[0]]
             for fault in self.harmful:

@@ -24,7 +24,7 @@ def parse():
     parser.add_argument("--kinds", nargs="*", choices=faults.KINDS, default=faults.KINDS)
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
-    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
     return parser.parse_args()
 
 

@@ -46,6 +46,10 @@ void Aftermath::examine(Epoch* epoch) {
     try_calls(member);
   }
   exit_if_out();
+  leave(epoch);
+}
+
+void Aftermath::leave(const Epoch* epoch) {
   drummer_.rest();
   // It frees the sources of the non-blocking puts, whatever it returns.
   halyard_quiet(team_.side);
@@ -76,6 +80,7 @@ void Aftermath::try_calls(int member) {
                             test_rank(team_, member),
                             halyard_wait(target, HALYARD_GE, 0, &whole, nullptr),
                             halyard_sync(team_.group),
+                            halyard_sync(team_.inner),
                             halyard_halo_start(team_.ring)};
   ledger_.note("tried", R"("rank":%d,"statuses":%s)", rank, listed(statuses).c_str());
 }
@@ -93,7 +98,7 @@ void Aftermath::part(uint64_t epoch) {
 std::vector<uint64_t> Aftermath::recover() {
   for (;;) {
     ledger_.note("recovering", R"("team":%d)", team_.number);
-    if (halyard_recover(team_.group) == HALYARD_OK) break;
+    if (halyard_recover(team_.group) == HALYARD_OK && halyard_recover(team_.inner) == HALYARD_OK) break;
     freeze(*halyard_last_error());
     if (note_error(ledger_, "told").status != HALYARD_PEER_FAILED) throw CallFailed{};
     exit_if_out();

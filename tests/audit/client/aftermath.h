@@ -16,6 +16,8 @@ class Aftermath {
 
   // Call it straight after the failed call. `epoch` is null if none had begun.
   void examine(Epoch* epoch);
+  // Stops all writing, but for the parting puts. `examine` ends with it.
+  void leave(const Epoch* epoch);
   // Returns the stamp of each member's parting put. Ends the process if that is out.
   std::vector<uint64_t> recover();
 

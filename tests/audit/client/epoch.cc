@@ -46,6 +46,7 @@ void Epoch::run(Requests& requests, double until) {
     if (team_.me == waker && napper != waker) wake(key, napper);
     for (uint64_t step = 0; step < kStepsPerChapter; ++step) {
       if (requests.compute.exchange(false)) compute(kComputeSeconds);
+      if (requests.roll_back.exchange(false)) throw RollBack{};
       post_.step();
       listen_to_drums();
       if (step % 16 >= 13) exchange_halo(mix(key, step));
@@ -142,7 +143,7 @@ bool Epoch::close_chapter(uint64_t key, bool stop) {
   must(halyard_barrier(team_.group));
   post_.check_idle(static_cast<int>(chapter_ % team_.size()));
   team_.commons->tickets = 0;
-  must(halyard_allreduce(team_.group, sums.data(), sums.data(), sums.size(), HALYARD_UINT64, HALYARD_SUM));
+  must(halyard_allreduce(team_.inner, sums.data(), sums.data(), sums.size(), HALYARD_UINT64, HALYARD_SUM));
 
   uint64_t tickets = 0, shares = 0;
   for (int ticket = 0; ticket < kTicketsEach * team_.size(); ++ticket) tickets += mix(ticket);

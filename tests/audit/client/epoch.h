@@ -8,8 +8,11 @@ namespace audit {
 
 // What signals ask of the process.
 struct Requests {
-  std::atomic<bool> stop, compute;
+  std::atomic<bool> stop, compute, roll_back;
 };
+
+// Thrown when the process has been asked to recover its team although nothing has failed.
+struct RollBack {};
 
 class Epoch {
  public:

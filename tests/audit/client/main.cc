@@ -1,6 +1,7 @@
 // The audit's client, written from the public headers and documents alone. docs/promises.md says how to run it.
 //
 // SIGUSR1 asks the process's team to finish. SIGUSR2 makes the process compute for a few seconds without a call.
+// SIGALRM makes it recover its team. With an odd seed the desks are in registered memory, and otherwise in the heap.
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -23,13 +24,15 @@ void work(const Team& team, Ledger& ledger, uint64_t seed, double until) {
       return epoch.emplace(team, ledger, drummer, seed, partings).run(requests, until);
     } catch (const CallFailed&) {
       aftermath.examine(epoch ? &*epoch : nullptr);
+    } catch (const RollBack&) {
+      aftermath.leave(&*epoch);
     }
   }
 }
 
 void take_part(Ledger& ledger, int teams, uint64_t seed, double until) {
   must(halyard_init(nullptr));
-  const Team team(teams);
+  const Team team(teams, seed % 2 == 1);
   int host = 0;
   must(halyard_host_of(team.ranks[team.me], &host));
   ledger.note("joined", R"("incarnation":%u,"host":%d,"team":%d,"ranks":%s)", team.incarnation, host, team.number,
@@ -52,6 +55,7 @@ int main(int count, char** arguments) {
   }
   std::signal(SIGUSR1, [](int) { audit::requests.stop = true; });
   std::signal(SIGUSR2, [](int) { audit::requests.compute = true; });
+  std::signal(SIGALRM, [](int) { audit::requests.roll_back = true; });
   audit::Ledger ledger(arguments[1], std::atoi(rank));
   try {
     audit::take_part(ledger, std::atoi(arguments[2]), std::strtoull(arguments[3], nullptr, 10),

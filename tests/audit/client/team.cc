@@ -1,5 +1,6 @@
 #include "team.h"
 
+#include <cstdlib>
 #include <cstring>
 #include <stdexcept>
 
@@ -12,9 +13,15 @@ int team_of(int rank, int teams) {
   return host % teams;
 }
 
+void* symmetric(size_t bytes, bool registered) {
+  void* memory = registered ? std::calloc(bytes, 1) : nullptr;
+  must(registered ? halyard_register(memory, bytes) : halyard_alloc(bytes, 0, &memory));
+  return memory;
+}
+
 }  // namespace
 
-Team::Team(int teams) {
+Team::Team(int teams, bool registered) {
   int rank = 0, job = 0;
   must(halyard_rank(&rank));
   must(halyard_size(&job));
@@ -24,10 +31,11 @@ Team::Team(int teams) {
     if (team_of(other, teams) == number) ranks.push_back(other);
   if (size() > kMostMembers) throw std::length_error("a team is too large; ask for more teams");
 
-  must(halyard_alloc(kMostMembers * sizeof(Desk), 0, reinterpret_cast<void**>(&desks)));
-  must(halyard_alloc(sizeof(Commons), 0, reinterpret_cast<void**>(&commons)));
+  desks = static_cast<Desk*>(symmetric(kMostMembers * sizeof(Desk), registered));
+  commons = static_cast<Commons*>(symmetric(sizeof(Commons), false));
   must(halyard_context_create(&side));
-  must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
+  if (teams > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
+  must(halyard_group_create_within(group, ranks.data(), ranks.size(), 1, &inner));
   must(halyard_group_member(group, &me));
   const halyard_edge edges[] = {{(me + 1) % size(), 0, 1, kStripBytes, kStripBytes},
                                 {(me + size() - 1) % size(), 1, 0, kStripBytes, kStripBytes}};

@@ -48,7 +48,7 @@ struct Commons {
 
 struct Team {
   // Hosts are dealt to the teams in turn. This is all of the set-up, which a replacement repeats.
-  explicit Team(int teams);
+  Team(int teams, bool registered);
 
   int size() const { return static_cast<int>(ranks.size()); }
   // The name, here, of this member's desk at any other.
@@ -62,7 +62,8 @@ struct Team {
   int number = 0, me = 0;
   uint32_t incarnation = 0;
   std::vector<int> ranks;
-  halyard_group group{};
+  halyard_group group = HALYARD_WORLD;  // if there is only one team
+  halyard_group inner{};                // the same ranks, in a group that breaks with the first
   halyard_halo ring{};
   halyard_context side{};  // for the non-blocking calls, so that their quiet does not hurry the rest
   Desk* desks = nullptr;
