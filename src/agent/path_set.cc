@@ -1,5 +1,6 @@
 #include "agent/path_set.h"
 
+#include "base/knob.h"
 namespace halyard {
 namespace {
 
