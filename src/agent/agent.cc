@@ -1,7 +1,6 @@
 // Starting, stopping, and reaching peers.
 #include "agent/agent.h"
 
-#include "base/knob.h"
 namespace halyard {
 
 Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
@@ -44,15 +43,6 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
   }
   loop_.start();
   recorder_.note_joined(card.incarnation);
-  if (KNOB(X_BATCH, 0)) { sched_param p{}; sched_setscheduler(0, SCHED_BATCH, &p); }
-  if (KNOB(X_PIN, 0)) {
-    cpu_set_t c;
-    sched_getaffinity(0, sizeof c, &c);
-    int n = (long)self_.rank * std::min(CPU_COUNT(&c), size()) / size();
-    for (int k = 0; k < CPU_SETSIZE; k++)
-      if (CPU_ISSET(k, &c) && n-- != 0) CPU_CLR(k, &c);
-    sched_setaffinity(0, sizeof c, &c);
-  }
   bootstrap_->report_joined(self_.rank, card);
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 
@@ -123,15 +122,7 @@ Loop::Drive::~Drive() {
 }
 
 bool Loop::Drive::poll(Time now, bool look) {
-  static int hot = -1, streak = 0, tries = 0;
-  if (KNOB(X_DIRECT, 0) && look && collected_.empty() && streak > 4 && ++tries % KNOB(X_DIRECT, 0)) {
-    const epoll_event guess{EPOLLIN, {.fd = hot}};
-    const std::lock_guard guard(loop_.lock_);
-    loop_.due_ = loop_.work_.turn({&guess, 1});
-    return false;
-  }
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
-  for (auto& e : collected_) { streak = e.data.fd == hot ? streak + 1 : 0; hot = e.data.fd; }
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
   const bool alarm_near = loop_.alarm_at_.load() < now + Lease::kShort / 4;
   if (!work && !alarm_near) return false;

@@ -1,6 +1,5 @@
 #include "agent/path_set.h"
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 

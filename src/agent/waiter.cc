@@ -4,18 +4,17 @@
 
 #include "memory/words.h"
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 
 constexpr Duration kTrafficMemory = 50ms;
 constexpr int kLooksBetweenClocks = 32;
-const Duration kSpin = 1us * knob("X_SPIN", 4);
-const Duration kStayAwake = 1us * knob("X_AWAKE", 2000);
+constexpr Duration kSpin = 4us;
+constexpr Duration kStayAwake = 2ms;
 constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run
-const int kTurnsToGive = knob("X_TURNS", 3);
-const Duration kLongAbsence = 1us * knob("X_ABSENCE", 1000);
-const Duration kLongCycle = 1us * knob("X_CYCLE", 2500);
+constexpr int kTurnsToGive = 3;
+constexpr Duration kLongAbsence = 1ms;
+constexpr Duration kLongCycle = 2500us;
 
 // What a thread's recent waits say about its next.
 struct Habit {
@@ -51,7 +50,7 @@ class Waiter::Wait {
         waiter_.frames_are_flowing(began_) ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
     Time sleep_at = quick ? began_ + kStayAwake : began_;
     const Time yield_at = quick && !habit.core_is_shared ? began_ + kSpin : began_;
-    int turns_given = 0, yields = 0;
+    int turns_given = 0;
     for (;; last_clock_ = now()) {
       vigil_.tick(last_clock_);
       if (!driving() && (interest_.kind == Interest::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
@@ -66,9 +65,7 @@ class Waiter::Wait {
         yield_core(last_clock_);
         // On a shared core, yielding beats sleeping only while a look costs no system call.
         if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
-      } else if (yields++ < KNOB(X_YIELDS, 0)) {
- yield_core(last_clock_);
- } else if (sleep(deadline)) {
+      } else if (sleep(deadline)) {
         return true;
       }
     }

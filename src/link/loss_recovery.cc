@@ -1,18 +1,17 @@
 #include "link/loss_recovery.h"
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
-const Duration kCalmPatience = 1ms * knob("X_CALM", 12);
+constexpr Duration kCalmPatience = 12ms;
 constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
 constexpr Duration kLongestBackoff = 200ms;
 constexpr Duration kMemoryOfLoss = 5s;
 constexpr int64_t kStrayRepairs = 2;
 // By now even a held acknowledgement should have come.
-const Duration kAckOverdue = 1ms * knob("X_OVERDUE", 50);
+constexpr Duration kAckOverdue = 2 * kAckDelay;
 
 constexpr size_t kBytesPerHedgedByte = 16;
 constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more likely dead than the network full

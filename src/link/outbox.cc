@@ -2,9 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <immintrin.h>
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 
@@ -86,7 +84,7 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   fragment.source = operation.source.data();
   if (header.length <= fragment.tiny.size()) keep_payload(fragment, true);
   offer(fragment);
-  keep_payload(fragment, operation.copy && !(KNOB(X_NOCOPY, 0) && header.length == 65536));
+  keep_payload(fragment, operation.copy);
 
   operation.source = operation.source.subspan(header.length);
   operation.header.address += header.length;
@@ -97,11 +95,6 @@ void Outbox::keep_payload(Fragment& fragment, bool copy) {
   if (!copy || !fragment.source) return;
   const size_t length = fragment.header.length;
   if (length > fragment.tiny.size()) fragment.copy = blocks_.take(length);
-  if (KNOB(X_NT, 0) && length % 64 == 0 && length >= 4096) {
-    for (size_t i = 0; i < length; i += 16)
-      _mm_stream_si128((__m128i*)(fragment.copy.get() + i), _mm_loadu_si128((const __m128i*)(fragment.source + i)));
-    _mm_sfence();
-  } else
   std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);
   fragment.source = fragment.copy.get();
 }

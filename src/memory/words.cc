@@ -2,7 +2,6 @@
 
 #include <cstring>
 
-#include "base/knob.h"
 namespace halyard {
 namespace {
 
@@ -22,7 +21,6 @@ void step_if_misaligned(std::byte*& to, ByteView& from) {
 }
 
 void store_aligned_words(std::byte*& to, ByteView& from) {
-  if (from.size() >= 256 && KNOB(X_COPY, 0) == 1) { size_t n = from.size() / 8 * 8; memcpy(to, from.data(), n); to += n; from = from.subspan(n); }
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
   // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
   constexpr size_t kWorthStarting = 256;
