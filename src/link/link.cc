@@ -12,6 +12,8 @@ Link::Link(Carrier& carrier, Target& target, Commons& commons, Sequence first)
       receiver_(first, target, requests_, *this, commons) {}
 
 Ticket Link::issue(StreamId stream, Operation operation, Time now) {
+  constexpr Duration kCacheMemory = 2ms;
+  operation.cold = now - std::exchange(issued_at_, now) > kCacheMemory;
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

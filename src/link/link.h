@@ -80,6 +80,7 @@ class Link final : private Receiver::Replies {
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
   Time ack_due_ = kNever;
+  Time issued_at_{};
   std::array<Inlet, kMaxPaths> inlets_;
 };
 

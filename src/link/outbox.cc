@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "link/cold_copy.h"
+
 namespace halyard {
 namespace {
 
@@ -82,20 +84,23 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   Fragment& fragment = window_.push(header, stream, operation.ticket);
   stream.end = window_.end();
   fragment.source = operation.source.data();
-  if (header.length <= fragment.tiny.size()) keep_payload(fragment, true);
+  if (header.length <= fragment.tiny.size()) keep_payload(fragment, false);
   offer(fragment);
-  keep_payload(fragment, operation.copy);
+  if (operation.copy) keep_payload(fragment, operation.cold);
 
   operation.source = operation.source.subspan(header.length);
   operation.header.address += header.length;
   return last ? Step::kDone : Step::kMore;
 }
 
-void Outbox::keep_payload(Fragment& fragment, bool copy) {
-  if (!copy || !fragment.source) return;
+void Outbox::keep_payload(Fragment& fragment, bool cold) {
+  if (!fragment.source) return;
   const size_t length = fragment.header.length;
   if (length > fragment.tiny.size()) fragment.copy = blocks_.take(length);
-  std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);
+  if (cold && length > kSmallPayload)
+    cold_copy(fragment.copy.get(), {fragment.source, length});
+  else
+    std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);
   fragment.source = fragment.copy.get();
 }
 

@@ -43,7 +43,7 @@ class Outbox {
 
   Stream& stream(StreamId id);
   Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
-  void keep_payload(Fragment& fragment, bool copy);
+  void keep_payload(Fragment& fragment, bool cold);
 
   SendWindow& window_;
   Requests& requests_;
