@@ -10,6 +10,7 @@ namespace {
 constexpr Duration kTrafficMemory = 50ms;
 constexpr int kLooksBetweenClocks = 32;
 constexpr Duration kSpin = 4us;
+constexpr Duration kSpinForFrames = 30us;  // covers a round trip through the kernel
 constexpr Duration kStayAwake = 2ms;
 constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run
 constexpr int kTurnsToGive = 3;
@@ -46,10 +47,12 @@ class Waiter::Wait {
 
   bool run(Time deadline) {
     // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
-    const bool quick =
-        waiter_.frames_are_flowing(began_) ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
+    const bool frames = waiter_.frames_are_flowing(began_);
+    const bool quick = frames ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
     Time sleep_at = quick ? began_ + kStayAwake : began_;
-    const Time yield_at = quick && !habit.core_is_shared ? began_ + kSpin : began_;
+    const Time yield_at = quick && !habit.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
+    // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
+    if (frames && !quick) sched_yield();
     int turns_given = 0;
     for (;; last_clock_ = now()) {
       vigil_.tick(last_clock_);
