@@ -57,7 +57,8 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
-  paths_.add(Path(std::move(socket), tcp, shared_.impairment, salt), order, link_, !shared_.impairment.any(), now);
+  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt), order, link_, !shared_.settings.impairment.any(),
+             now);
 }
 
 void Connection::on_dial_failed(Time now) {
@@ -93,7 +94,7 @@ void Connection::service(Time now) {
 Time Connection::due() const {
   const Time batch = holds_batch() ? held_since_ + Batching::kLongestHold : kNever;
   return std::min(
-      {link_.due(), shared_.impairment.any() ? paths_.due() : kNever, batch, wants_path_ ? dial_at_ : kNever});
+      {link_.due(), shared_.settings.impairment.any() ? paths_.due() : kNever, batch, wants_path_ ? dial_at_ : kNever});
 }
 
 Time Connection::host_last_heard(Time now) const {

@@ -30,7 +30,7 @@ class Connection final : private Poller::Handler, private Target {
     Commons& commons;
     const Regions& regions;
     Mailbox& mailbox;
-    const Impairment& impairment;
+    const Settings& settings;
     Rank self;
     const Time& turn_began;
   };

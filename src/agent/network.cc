@@ -25,8 +25,7 @@ Network::Network(Setup setup)
       max_paths_(descriptor_limit() / 2),
       commons_(setup_.counters),
       quay_{setup_.poller, setup_.counters},
-      shared_{*this,      quay_, commons_, setup_.regions, setup_.mailbox, setup_.settings.impairment, setup_.self.rank,
-              turn_began_},
+      shared_{*this, quay_, commons_, setup_.regions, setup_.mailbox, setup_.settings, setup_.self.rank, turn_began_},
       switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                    setup_.listeners, setup_.poller, setup_.counters, *this),
       entries_(setup_.job.size()) {
@@ -176,9 +175,8 @@ void Network::attach(Identity owner) {
 
 Fd Network::open_socket(const Card& card, size_t address) {
   try {
-    Fd socket = is_local(card)
-                    ? dial_local(card.token)
-                    : dial_tcp(card.addresses[address % card.address_count()], card.stream_port, setup_.settings);
+    Fd socket = is_local(card) ? dial_local(card.token)
+                               : dial_tcp(card.addresses[address % card.address_count()], card.stream_port);
     short_since_ = kNever;
     return socket;
   } catch (const Error&) {

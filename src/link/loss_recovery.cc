@@ -116,7 +116,11 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
     vigil.delivered_before = now;
     if (!awaited() && now < overdue) return schedule(vigil, overdue);
   }
-  if (moving && vigil.reliable) vigil.strikes = 0;
+  if (moving && vigil.reliable) {
+    vigil.strikes = 0;
+    // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
+    if (now >= commons_.lossy_until && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
+  }
   strike(path, now, probe);
 }
 

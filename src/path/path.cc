@@ -32,8 +32,9 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 
 }  // namespace
 
-Path::Path(Fd socket, bool tcp, const Impairment& impairment, uint64_t salt) : socket_(std::move(socket)), tcp_(tcp) {
-  if (impairment.any()) impairer_ = std::make_unique<Impairer>(impairment, salt);
+Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt)
+    : socket_(std::move(socket)), tcp_(tcp), short_rto_(settings.short_rto) {
+  if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
   const int room = 1 * kMiB;  // TCP sizes its own buffers
   if (!tcp_) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
 }
@@ -123,7 +124,7 @@ Receipt Path::receipt() {
   const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
   if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out &&
       !std::exchange(lossy_, true))
-    tune_for_loss(socket_);
+    tune_for_loss(socket_, short_rto_);
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .progress = info.tcpi_bytes_acked,

@@ -12,7 +12,7 @@ namespace halyard {
 
 class Path {
  public:
-  Path(Fd socket, bool tcp, const Impairment& impairment, uint64_t salt);
+  Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt);
 
   const Fd& socket() const { return socket_; }
   // A broken path swallows what it is given, until its owner closes it.
@@ -48,6 +48,7 @@ class Path {
 
   Fd socket_;
   bool tcp_;
+  bool short_rto_;
   bool lossy_ = false;
   bool broken_ = false;
   bool blocked_ = false;

@@ -40,12 +40,9 @@ bool machine_uses_bbr() {
 }
 
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
-void tune(const Fd& socket, const Settings& settings) {
+void tune(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
-  if (!settings.short_rto) return;
-  set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
-  set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
 }
 
 Fd open_stream(int family) {
@@ -77,7 +74,7 @@ Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) 
   BoundSocket stream = bind_socket(SOCK_STREAM, addresses, settings.ports);
   tcp = std::move(stream.socket);
   card.stream_port = stream.port;
-  tune(tcp, settings);
+  tune(tcp);
   set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT,
              kSilentCallerSeconds);  // a caller that says nothing costs no descriptor
 
@@ -91,9 +88,9 @@ Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) 
     fail_errno("listen for processes on this host");
 }
 
-Fd dial_tcp(Ipv4 to, uint16_t port, const Settings& settings) {
+Fd dial_tcp(Ipv4 to, uint16_t port) {
   Fd socket = open_stream(AF_INET);
-  tune(socket, settings);
+  tune(socket);
   const sockaddr_in address = socket_address(to, port);
   if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 || errno == EINPROGRESS)
     return socket;
@@ -108,7 +105,11 @@ Fd dial_local(uint64_t token) {
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
 }
 
-void tune_for_loss(const Fd& socket) {
+void tune_for_loss(const Fd& socket, bool short_rto) {
+  if (short_rto) {  // on a network that only queues, these would resend strips for nothing
+    set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
+    set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
+  }
   if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
 

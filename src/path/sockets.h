@@ -36,11 +36,11 @@ struct Listeners {
 
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
 // throws.
-Fd dial_tcp(Ipv4 to, uint16_t port, const Settings& settings);
+Fd dial_tcp(Ipv4 to, uint16_t port);
 Fd dial_local(uint64_t token);
 
 // For a TCP connection that has turned out to lose packets.
-void tune_for_loss(const Fd& socket);
+void tune_for_loss(const Fd& socket, bool short_rto);
 
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);

@@ -40,7 +40,7 @@ class Switchboards : public testing::Test {
  protected:
   Fd connect(bool tcp) {
     const Card& card = host.listeners.card;
-    return tcp ? dial_tcp(card.addresses[0], card.stream_port, Settings::parse()) : dial_local(card.token);
+    return tcp ? dial_tcp(card.addresses[0], card.stream_port) : dial_local(card.token);
   }
 
   void run_until(const std::function<bool()>& done) {

@@ -141,7 +141,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
       const HostRecord& host = hosts_[hosts.back()];
       if (host.port == 0) {
         give_up(hosts.back(), "has no launcher to ask, so it can be seen only from there");
-      } else if (Fd socket = dial_tcp(host.address, host.port, {})) {
+      } else if (Fd socket = dial_tcp(host.address, host.port)) {
         const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
         calls.emplace_back(hosts.back(), Exchange(std::move(socket), Handshake(secret_.value(), question), longest));
       } else {
