@@ -1,7 +1,24 @@
 // Contexts, quiet, and waiting for words.
 #include "agent/agent.h"
 
+#ifdef __SANITIZE_THREAD__
+#include <sanitizer/tsan_interface.h>
+#endif
+
 namespace halyard {
+namespace {
+
+// The kernel may be reading a put into the word, which `look` finds out afterwards. The thread sanitizer cannot follow
+// that, so it is shown only that the load acquires.
+uint64_t glimpse(const halyard_condition& condition) {
+  const uint64_t seen = peek_word(condition.word, condition.type);
+#ifdef __SANITIZE_THREAD__
+  __tsan_acquire(const_cast<void*>(condition.word));
+#endif
+  return seen;
+}
+
+}  // namespace
 
 Context& Agent::create_context() {
   const std::lock_guard guard(loop_.lock());
@@ -115,9 +132,7 @@ void Agent::wait_for(FunctionRef<bool()> done, Concern concern, const Reason& re
 inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> conditions) {
   const auto first_met = [&]() -> std::optional<Met> {
     for (size_t index = 0; index < conditions.size(); ++index)
-      if (const uint64_t seen = load_word(conditions[index].word, conditions[index].type);
-          satisfies(seen, conditions[index]))
-        return Met{index, seen};
+      if (const uint64_t seen = glimpse(conditions[index]); satisfies(seen, conditions[index])) return Met{index, seen};
     return std::nullopt;
   };
   const uint64_t landings = network_->landings().load();

@@ -53,8 +53,8 @@ constexpr size_t width_of(halyard_word_type type) { return size_t{8} >> (type / 
   return __atomic_load_n(static_cast<const uint16_t*>(word), __ATOMIC_SEQ_CST);
 }
 
-// For a waker, which may look at a word after its waiter has gone and the program has reused it. That is a race, but
-// at worst it wakes someone for nothing.
+// For a reader that races on purpose. A waker may look at a word after its waiter has gone and the program has reused
+// it, which at worst wakes someone for nothing.
 [[gnu::no_sanitize_thread]] inline uint64_t peek_word(const void* word, halyard_word_type type) {
   return load_word(word, type);
 }
