@@ -231,6 +231,15 @@ class Failing(LaunchTest):
         first.process.kill()
         self.expect(second, 1, "rank 1 was paused for too long")
 
+    def test_every_host_has_the_status_though_the_verdict_outruns_it(self):
+        first, second = self.running(2, 4, "fragile")
+        second.process.send_signal(signal.SIGSTOP)
+        second.signal_rank(3, signal.SIGKILL)
+        until(lambda: not first.pids_of(0) and not first.pids_of(1), "the first host's ranks to exit")
+        time.sleep(0.1)
+        second.process.send_signal(signal.SIGCONT)
+        self.expect([first, second], 137, "rank 3 was killed by SIGKILL")
+
     def test_short_pauses_do_not_add_up(self):
         launchers = self.running(2, 2, "steps", self.stop_file)
         for _ in range(5):

@@ -40,6 +40,7 @@ int Launcher::run() {
   // Waiting for the other hosts gives them all one exit status, and keeps a hub here until it is no longer needed.
   if (!ending) rendezvous_.report_done();
   while (!ending && !rendezvous_.finished()) loop_.turn();
+  while (ending && !ending->firsthand && account_due_ && now() < *account_due_) loop_.turn(*account_due_);
   rendezvous_.leave();
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   if (!ending) return 0;

@@ -85,6 +85,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   bool someone_cut_off_ = false;
   Time interrupted_at_ = kNever;
   Outcome outcome_;
+  std::optional<Time> account_due_;  // from the launcher of a rank that was heard to have exited
   Time kill_time_ = kNever;
   Timer starter_{loop_};
   Timer vacancy_timer_{loop_};

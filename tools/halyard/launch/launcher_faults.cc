@@ -8,6 +8,7 @@ namespace {
 constexpr Duration kAfterInterrupt = 3s;
 constexpr Duration kSameSignal = 300ms;  // as when one is sent to the launcher and then to its group
 constexpr Duration kAfterAbort = 1s;
+constexpr Duration kForAnAccount = 2s;
 constexpr Duration kBeforeExplaining = 1s;  // most jobs have ended by then, and the last line says why
 
 Ending hearsay(const Verdict& verdict, int exit_status = 1) {
@@ -127,7 +128,12 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
   if (replaceable && admissions_.replaces_ranks()) account += ", and no restarts are left";
   const int exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status);
   const Tell tell = process.cut_off ? Tell::kNobody : Tell::kEveryHost;
-  if (process.heard && !admissions_.replaces_ranks()) end(hearsay(*process.heard, exit_status), tell);
+  if (process.heard && !admissions_.replaces_ranks()) {
+    // A verdict can outrun the exit status, which only that rank's launcher has.
+    if (process.heard->cause == HALYARD_CAUSE_EXITED && !block_.holds(process.heard->process.rank))
+      account_due_ = now() + kForAnAccount;
+    end(hearsay(*process.heard, exit_status), tell);
+  }
   end({.rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, account)}, tell);
 }
 
