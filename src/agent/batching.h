@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdlib>
+
 #include "base/time.h"
 
 namespace halyard {
@@ -14,7 +16,9 @@ class Batching {
     burst_ = now - last_ < kBurstGap ? burst_ + 1 : 0;
     last_ = now;
     if (burst_ > kLongBurst) prompt_ = 1;
-    return burst_ >= prompt_;
+    static const bool never = getenv("X_NEVER_BATCH") != nullptr;
+    static const bool always = getenv("X_ALWAYS_BATCH") != nullptr;
+    return always || (!never && burst_ >= prompt_);
   }
 
   // The time spent in the kernel is not part of the gap between operations.
