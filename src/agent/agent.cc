@@ -58,8 +58,7 @@ void Agent::leave() {
 }
 
 bool Agent::is_nearby(const Card& card) const {
-  return !getenv("X_ALWAYS_FRAME") && settings_.use_shm && !settings_.impairment.any() &&
-         card.host == listeners_.card.host;
+  return settings_.use_shm && !settings_.impairment.any() && card.host == listeners_.card.host;
 }
 
 Time Agent::turn(std::span<const epoll_event> events) {

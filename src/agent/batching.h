@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstdlib>
-
 #include "base/time.h"
 
 namespace halyard {
@@ -16,9 +14,7 @@ class Batching {
     burst_ = now - last_ < kBurstGap ? burst_ + 1 : 0;
     last_ = now;
     if (burst_ > kLongBurst) prompt_ = 1;
-    static const bool never = getenv("X_NEVER_BATCH") != nullptr;
-    static const bool always = getenv("X_ALWAYS_BATCH") != nullptr;
-    return always || (!never && burst_ >= prompt_);
+    return burst_ >= prompt_;
   }
 
   // The time spent in the kernel is not part of the gap between operations.

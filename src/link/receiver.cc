@@ -142,8 +142,6 @@ void Receiver::apply(const Header& header, ByteView payload) {
 }
 
 void Receiver::record(const Header& header) {
-  static const bool at_once = getenv("X_ACK_AT_ONCE") != nullptr;
-  ack_now_ |= at_once;
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
   // A fragment that fills a gap may be what a quiet has been kept waiting for.
