@@ -1,0 +1,68 @@
+# What to do about a late fragment
+
+## The problem
+
+The job runs in lock-step, so one lost packet stops everyone. A strip is the last thing that its sender says for a while, so TCP
+often has no later packet by which to notice the loss, and waits for its timer: 200 ms on most kernels. On sixteen machines, 1% loss
+takes bare sockets from about 180 steps a second to 62.
+
+The plan was to send a late fragment again on another path, within a budget. But on those machines the network is the limit, and
+most late strips are only queueing. A copy of one makes the queue longer.
+
+## The choice: probe first, copy last
+
+A 64-byte frame on the *same* path is the later packet that TCP lacks. The far kernel acknowledges it selectively, and ours resends
+exactly the lost packet, at once. So [loss recovery](../src/link/loss_recovery.h) climbs three steps: ask the kernel (`TCP_INFO`),
+probe the path, and probe the other paths. It copies only when another path answers first, which shows that the peer is awake and
+that this path is at fault.
+
+Sixteen 2-core machines, 64 ranks, 1% real loss, six runs of 400 steps each, taking turns. The variants are in commit `e4b58fd`; these
+runs used a slightly earlier form of it. "Short" is `TCP_RTO_MIN_US` at 5 ms.
+
+| Design | Steps a second: median (range) | Probes | Bytes copied again |
+|---|---|---|---|
+| Bare sockets, CUBIC | 62 (53 to 68) | | |
+| Bare sockets, CUBIC, short | 131 (80 to 148) | | |
+| Ours, CUBIC, short | 141 (101 to 149) | 29,900 | 0.27% |
+| Ours, BBR, short | 138 (102 to 152) | 28,200 | 0.18% |
+| Ours, BBR | 130 (118 to 150) | 25,000 | 0.19% |
+| Ours, CUBIC | 122 (78 to 147) | 25,800 | 0.28% |
+| The same, probing every path at the first sign | 126 (89 to 138) | 60,700 | 2.65% |
+| The same, probing at 0.7 round trips, not 1.25 | 127 (103 to 134) | 88,000 | 0.76% |
+| The same, three paths | 129 (100 to 134) | 26,900 | 0.30% |
+| The same, one path | 137 (114 to 153) | 25,700 | 0.24% |
+
+Being more eager buys nothing there, and costs ten times the copies. On loopback at MTU 1,500 it did buy about 8% (345 against 317
+steps a second), which we gave up.
+
+**How many paths are worth their sockets?** For loss, one: the probes do the work, and a link dials another by itself when all that it
+has are stuck for 40 ms. The default stays at two because a black-holed path is then survived without a dial, and a dial is what may
+take seconds on a large network.
+
+## Calm and lossy weather
+
+On a network that loses nothing, lateness means a busy peer. A process therefore waits 12 ms before it asks, until one of its paths has
+really had to resend something. For the next 5 s it waits only 1.25 round trips.
+
+On 300 1-core machines with no loss, we made two changes together: no probe while the kernel still reports progress, and the short
+timeout only on a connection that has lost packets. Steps a second went from 42.9 and 41.9 to 46.6 and 51.9, probes from 140,000 to
+78,000, and the slowest step from 1 s to under 0.5 s. Bare sockets did 55.3 and 57.0. We did not separate the two changes.
+
+## Congestion control
+
+With no loss CUBIC was ahead of BBR on the sixteen machines (163 against 143 steps a second, medians of five, with ranges that overlap),
+and used a quarter less CPU: BBR's pacing splits a strip and sets a timer for the second half. With 1% loss at MTU 1,500 on loopback,
+BBR was ahead (474 against 377). So where BBR is the machine's default, a connection starts on CUBIC and goes back to BBR once it
+has lost packets. Any other default is left alone.
+
+## Wrong guesses
+
+- That the second path would be what beats bare sockets under loss. It is the probe.
+- That any retransmit by the kernel means loss. With no loss at all, over 95% of them were tail probes that the far end reported as
+  duplicates, and they kept every process in lossy weather. Counting only those not so reported, against a high-water mark, took probes
+  from about 15,000 in 400 steps to 3,000 in 300.
+- That the algorithm can be changed on an open connection. Going from BBR to CUBIC after connecting cut a crowded exchange from 375
+  steps a second to 225, probably because the pacing stays on. It must be chosen before `connect`.
+- That silence on the data paths means a cut. Under heavy overload a peer's agent can go without a core for seconds while its heartbeats
+  flow, and it was evicted. A stall now counts only from when the peer's *kernel* last answered.
+- That a path probed only as a scout needs no timer. The simulator found the hang.
