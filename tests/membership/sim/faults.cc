@@ -52,20 +52,23 @@ void kill_ranks(Trial& trial) {
 void dwindle(Trial& trial) {
   trial.world.weather.loss = 0;
   trial.start_job();
-  for (Process* process : trial.some_ranks(trial.size() - 1)) {
+  const Processes doomed = trial.some_ranks(trial.size() - 1);
+  for (Process* process : doomed) {
     trial.fault({process});
     trial.world.kill(*process);
     trial.world.announce_exit(*process, trial.world.first_cards());
     trial.world.run_for(trial.dice.up_to(200ms));
   }
   trial.await_answers();
+  Process& last = *trial.everyone().front();
+  if (!last.out) return trial.expect_told({&last}, doomed);
 
   // On a cold network, every word of an exit can be held for longer than the last rank may wait before it answers.
-  Process& last = *trial.everyone().front();
-  trial.world.run_for(trial.world.weather.cold_hold);
-  if (trial.world.weather.cold_hold > 0s && last.out && last.out->verdict.cause == HALYARD_CAUSE_NO_MAJORITY &&
-      trial.world.processes[last.out->verdict.process.rank].dead)
-    trial.fault({&last});
+  // Only then may it go out, and it must blame a rank on another host whose exit it has not heard of.
+  if (trial.world.weather.cold_hold == 0s || last.out->verdict.cause != HALYARD_CAUSE_NO_MAJORITY) return;
+  const Process& blamed = trial.world.processes[last.out->verdict.process.rank];
+  const bool unheard = last.verdicts.count(blamed.rank) == 0;
+  if (blamed.dead && unheard && blamed.card.host != last.card.host) trial.fault({&last});
 }
 
 void pause_for_long(Trial& trial, const Processes& paused, bool keeps_mail) {
