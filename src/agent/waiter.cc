@@ -58,7 +58,8 @@ class Waiter::Wait {
       vigil_.tick(last_clock_);
       if (!driving() && (interest_.kind == Interest::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         drive_.emplace(waiter_.loop_);
-      const bool busy = driving() && drive_->poll(last_clock_, last_clock_ < sleep_at);
+      // A sleep looks for events itself. But a wait that ends without one renews the lease, and so must have looked.
+      const bool busy = driving() && drive_->poll(last_clock_, last_clock_ < sleep_at || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) return vigil_.lapse(), false;
       if (busy && last_clock_ < sleep_at) continue;

@@ -147,6 +147,8 @@ void ForkedJob::resume(int rank) const { kill(pid(rank), SIGCONT); }
 
 void ForkedJob::next_stage() const { ++shared_->stage; }
 
+int ForkedJob::stage() const { return shared_->stage; }
+
 void ForkedJob::await_stage(int stage) const {
   await_that([&] { return shared_->stage >= stage; });
 }

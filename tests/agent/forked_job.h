@@ -49,6 +49,7 @@ class ForkedJob {
   void await_pause(int rank) const;
   void resume(int rank) const;
   void next_stage() const;  // stages count from 0
+  int stage() const;
   void await_stage(int stage) const;
 
  private:

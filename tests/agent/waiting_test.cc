@@ -67,6 +67,31 @@ TEST_P(Waiting, EndsAtAStoreThroughARawPointer) {
   });
 }
 
+// Each of these waits keeps the background thread away, so it has to read what has come, however soon it gives up.
+TEST(Trap, BriefWaitsBetweenSpellsOfWorkDoNotKeepWritesOut) {
+  constexpr uint64_t kSignals = 20;
+  constexpr int kMostSteps = 20;  // between a signal's leaving and its being seen
+  ForkedJob job(2, kTcp.settings);
+  job.run([&](int rank) {
+    auto* words = allocate<uint64_t>(2);
+    const halyard_wait_options brief{.size = sizeof brief, .timeout_ns = 1};
+    for (uint64_t count = 1; count <= kSignals; ++count) {
+      if (rank == 1) {
+        std::this_thread::sleep_for(100ms);
+        signal_to(0, words);
+        job.next_stage();
+        continue;
+      }
+      for (int late = 0; halyard_wait(words, HALYARD_GE, count, &brief, nullptr) != HALYARD_OK;) {
+        late += job.stage() >= static_cast<int>(count);
+        ASSERT_LT(late, kMostSteps);
+        signal_to(1, &words[1]);
+        std::this_thread::sleep_for(3ms);
+      }
+    }
+  });
+}
+
 // The calling thread's next attempt to wake another process, by futex or by doorbell, kills this one instead.
 bool die_on_waking() {
   sock_filter rules[] = {
