@@ -99,6 +99,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Standing standing(Rank rank) const { return bulletin_.standing(rank); }
   // Throws if this process is out, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
   void check(FunctionRef<bool(Rank)> chosen) const { bulletin_.check(chosen); }
+  // For a call that began at `news`. Its thread may have slept through a failure and another thread's recovery.
+  void check_since(uint64_t news, FunctionRef<bool(Rank)> chosen) const { bulletin_.check_since(news, chosen); }
   std::optional<Verdict> out() const { return bulletin_.out(); }
   // Lets calls reach `replacement`, unless it too has failed by now. Contexts forget what they lost to that rank.
   void forgive(Identity replacement);
@@ -130,12 +132,13 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Neighbour* route_slowly(Context& context, Rank rank);
   template <typename Access>
   void visit(Neighbour& neighbour, const Access& access);
-  void send(Context& context, Rank rank, Operation operation, Until until);
+  // If it is one of several parts of a call, `began` is the news from before the first.
+  void send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began = {});
   void issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream, const Operation& operation,
              Until until);
 
   // completion.cc
-  void settle(FunctionRef<bool(StreamId, Rank)> chosen);
+  std::optional<Identity> settle(FunctionRef<bool(StreamId, Rank)> chosen);
   bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
 

@@ -19,7 +19,7 @@ Standing Bulletin::standing(Rank rank) const {
 Standing Bulletin::standing_locked(Rank rank) const {
   const auto changed = changes_.find(rank);
   if (changed == changes_.end()) return {first_cards_[rank].incarnation};
-  const auto& [card, latest] = changed->second;
+  const auto& [card, latest, failed_at] = changed->second;
   if (!latest) return {card.incarnation};
   const bool unforgiven = std::count(unforgiven_.begin(), unforgiven_.end(), *latest) != 0;
   return {std::max(card.incarnation, latest->process.incarnation), card.incarnation > latest->process.incarnation,
@@ -58,6 +58,13 @@ void Bulletin::check(FunctionRef<bool(Rank)> chosen) const {
     if (chosen(verdict.process.rank)) throw Error(verdict);
 }
 
+void Bulletin::check_since(uint64_t news, FunctionRef<bool(Rank)> chosen) const {
+  if (news_ == news) return;
+  const std::lock_guard guard(lock_);
+  for (const auto& [rank, change] : changes_)
+    if (change.latest && change.failed_at > news && chosen(rank)) throw Error(*change.latest);
+}
+
 void Bulletin::check(Identity process) const {
   if (is_current(process)) return;
   const std::lock_guard guard(lock_);
@@ -69,10 +76,11 @@ void Bulletin::check(Identity process) const {
 
 void Bulletin::record(const Verdict& verdict) {
   const std::lock_guard guard(lock_);
-  std::optional<Verdict>& latest = change(verdict.process.rank).latest;
+  auto& [card, latest, failed_at] = change(verdict.process.rank);
   verdicts_.push_back(verdict);
   if (!latest || latest->process < verdict.process) {
     latest = verdict;
+    failed_at = news_ + 1;
     unforgiven_.push_back(verdict);
   }
   ++news_;

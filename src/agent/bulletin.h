@@ -37,6 +37,8 @@ class Bulletin {
 
   // Throws if this process has stopped, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
   void check(FunctionRef<bool(Rank)> chosen) const;
+  // Throws if `chosen` picks a rank that has failed since `news` was read, even if that has been forgiven.
+  void check_since(uint64_t news, FunctionRef<bool(Rank)> chosen) const;
   // Throws if this process has stopped, or if that incarnation is not the living one.
   void check(Identity process) const;
 
@@ -52,6 +54,7 @@ class Bulletin {
   struct Change {
     Card card;
     std::optional<Verdict> latest;
+    uint64_t failed_at = 0;  // the news that `latest` made
   };
 
   Standing standing_locked(Rank rank) const;

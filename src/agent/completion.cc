@@ -45,7 +45,8 @@ void Agent::destroy_context(Context& context) {
 void Agent::fence(Context& context) { context.fence(); }
 
 void Agent::quiet(Context& context) {
-  if (context.has_sent_frames()) settle([&](StreamId stream, Rank) { return stream == context.stream(); });
+  std::optional<Identity> lost;
+  if (context.has_sent_frames()) lost = settle([&](StreamId stream, Rank) { return stream == context.stream(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (news() != 0) {
     const std::lock_guard guard(loop_.lock());
@@ -53,14 +54,17 @@ void Agent::quiet(Context& context) {
       return context.touched(rank) || std::count(context.lost.begin(), context.lost.end(), rank) != 0;
     });
   }
+  if (lost) bulletin_.check(*lost);  // another thread may have forgiven it already
   context.untouch_all();
 }
 
 void Agent::quiet(Context& context, FunctionRef<bool(Rank)> chosen) {
+  const uint64_t began = news();
   if (context.has_sent_frames())
     settle([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   check(chosen);
+  check_since(began, chosen);
 }
 
 void Agent::drain(FunctionRef<bool(Rank)> chosen) {
@@ -70,8 +74,8 @@ void Agent::drain(FunctionRef<bool(Rank)> chosen) {
 }
 
 // Waits until what the chosen streams have issued so far is complete, or its peer is cut off. Operations that other
-// threads issue meanwhile do not hold it up.
-void Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
+// threads issue meanwhile do not hold it up. Returns a peer that was cut off, if any was.
+std::optional<Identity> Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
   struct Mark {
     Identity peer;
     StreamId stream;
@@ -90,12 +94,16 @@ void Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
         network_->used(connection);
       }
     });
-    if (marks.empty()) return;
+    if (marks.empty()) return std::nullopt;
     loop_.attend(present, network_->due());
   }
+  std::optional<Identity> lost;
   const auto settled = [&](const Mark& mark) {
     const Connection* connection = network_->find(mark.peer.rank);
-    return !connection || connection->peer() != mark.peer || connection->link().outbox().settled(mark.stream, mark.end);
+    if (connection && connection->peer() == mark.peer)
+      return connection->link().outbox().settled(mark.stream, mark.end);
+    lost = mark.peer;
+    return true;
   };
   Rank slowest = marks.back().peer.rank;
   await({Activity::kQuiet, {&slowest, 1}}, [&] {
@@ -103,6 +111,7 @@ void Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
     if (!marks.empty()) slowest = marks.back().peer.rank;
     return marks.empty();
   });
+  return lost;
 }
 
 // Tries `done_under_lock` after each turn. False at the deadline.

@@ -124,6 +124,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
 
   // Small blocks are packed into scatters, a row at a time. A block that fills one goes as a plain write.
   const size_t batch = std::max<size_t>(1, 64 * kKiB / block);
+  const uint64_t began = news();
   Bytes packed;
   for (size_t j = 0; j < strides.count[1]; ++j) {
     for (size_t first = 0; first < strides.count[0]; first += batch) {
@@ -139,10 +140,10 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
                             .extra = strides.remote_stride[0]};
         operation.source = packed;
       }
-      send(context, rank, operation, Until::kAdmitted);
+      send(context, rank, operation, Until::kAdmitted, began);
     }
   }
-  if (signal) send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted);
+  if (signal) send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted, began);
 }
 
 void Agent::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) {
@@ -151,7 +152,9 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
     const ByteView from(place(*neighbour, target, destination.size()), destination.size());
     return visit(*neighbour, [&] { store_whole_words(destination.data(), from); });
   }
-  if (destination.empty()) return check([&](Rank failed) { return failed == rank; });
+  const auto is_target = [&](Rank each) { return each == rank; };
+  if (destination.empty()) return check(is_target);
+  const uint64_t began = news();
   const bool one_request = destination.size() <= kMaxPayload;
   const bool blocking = buffer == Buffer::kReleased;
   for (size_t done = 0; done < destination.size(); done += kMaxPayload) {
@@ -161,7 +164,9 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
           .destination = part},
          blocking && one_request ? Until::kAnswered : Until::kAccepted);
   }
-  if (blocking && !one_request) quiet(context, [&](Rank each) { return each == rank; });
+  if (!blocking || one_request) return;
+  quiet(context, is_target);
+  check_since(began, is_target);
 }
 
 void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
@@ -185,10 +190,11 @@ void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetc
        fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kAccepted);
 }
 
-void Agent::send(Context& context, Rank rank, Operation operation, Until until) {
+void Agent::send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began) {
   std::unique_lock lock(loop_.lock());
   Peer& peer = peers_[rank];
   if (peer.barred.load(std::memory_order_relaxed)) check([&](Rank failed) { return failed == rank; });
+  if (began) check_since(*began, [&](Rank failed) { return failed == rank; });
   peer.framed.store(true, std::memory_order_relaxed);
   context.note_frames();
   operation.epoch = context.epoch();

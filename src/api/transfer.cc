@@ -160,11 +160,14 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     const Address address = checked_target(agent, target, destination, extent);
     checked_rank(agent, rank);
     if (extent == 0) return;
+    const uint64_t began = agent.news();
     for_each_block(*strides, [&](size_t local, size_t remote) {
       agent.get(stream, rank, address + remote, {static_cast<std::byte*>(destination) + local, strides->block_bytes},
                 Buffer::kLent);
     });
-    agent.quiet(stream, [&](Rank each) { return each == rank; });
+    const auto is_target = [&](Rank each) { return each == rank; };
+    agent.quiet(stream, is_target);
+    agent.check_since(began, is_target);
   });
 }
 

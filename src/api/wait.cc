@@ -26,9 +26,11 @@ class Request {
 
   // Throws if what the wait depends on has failed.
   auto concern() const {
-    return [this, on_group = process_.group(options_.group).concern()] {
+    return [this, on_group = process_.group(options_.group).concern(), began = process_.agent().news()] {
       if (!options_.ranks) return on_group();
-      process_.agent().check([&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); });
+      const auto listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
+      process_.agent().check(listed);
+      process_.agent().check_since(began, listed);
     };
   }
 
