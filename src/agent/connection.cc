@@ -84,7 +84,7 @@ void Connection::service(Time now) {
   if (holds_batch())
     now - held_since_ >= Batching::kLongestHold / 2 ? batching_.on_left_behind() : batching_.on_program_waits();
   held_since_ = kNever;
-  if (!link_.in_flight()) owed_since_ = now;
+  if (std::exchange(owed_, link_.oldest()) != link_.oldest() || !link_.in_flight()) owed_since_ = now;
   do link_.service(now);
   while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
@@ -130,6 +130,7 @@ void Connection::dial(Time now) {
 }
 
 void Connection::on_ready(int descriptor, uint32_t events) {
+  if (!link_.in_flight()) owed_since_ = shared_.turn_began;  // what is read may draw a reply
   paths_.on_ready(descriptor, events, link_, shared_.turn_began);
   shared_.owner.needs_service(*this);
 }

@@ -63,7 +63,9 @@ class Connection final : private Poller::Handler, private Target {
   Time last_heard() const { return paths_.last_heard(); }
   Time last_used() const { return std::max(last_issued_, last_heard()); }
   // Since when the peer has owed an answer and given none; kNever if it owes none.
-  Time silent_since() const { return link_.in_flight() ? std::max(owed_since_, last_heard()) : kNever; }
+  Time silent_since() const { return std::max(stuck_since(), last_heard()); }
+  // The same for its oldest fragment, whatever else has come meanwhile.
+  Time stuck_since() const { return link_.in_flight() ? owed_since_ : kNever; }
   // When its machine last answered on any path, which shows that the fault is not the network's.
   Time host_last_heard(Time now) const;
 
@@ -90,6 +92,7 @@ class Connection final : private Poller::Handler, private Target {
   Time held_since_ = kNever;
   Time last_issued_{};
   Time owed_since_{};
+  Sequence owed_ = 0;  // the oldest fragment in flight, when the link was last served
 
   bool opening_ = false;
   bool wants_path_ = false;

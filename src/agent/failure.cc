@@ -13,7 +13,8 @@ void Agent::on_verdict(const Verdict& verdict) {
     gatehouse_.shut_out(verdict.process);
   } catch (const Error& error) {
     const std::lock_guard guard(loop_.lock());
-    return stop(error);
+    stop(error);
+    return watch_->resign();
   }
   const std::lock_guard guard(loop_.lock());
   if (bulletin_.standing(rank).incarnation <= verdict.process.incarnation) cut_off(rank);

@@ -102,12 +102,16 @@ void Network::turn(std::span<const epoll_event> events) {
   }
   queued_.clear();
   holds_batch_.store(false, std::memory_order_relaxed);
+  if (const std::optional<Error> error = std::exchange(shortage_, std::nullopt)) throw Error(*error);
   if (!timers) return;
   due_ = kNever;
   for_each_active([&](Connection& each) { due_ = std::min(due_, each.due()); });
 }
 
 void Network::review(Time now) {
+  switchboard_.for_each_ringing(now - kReviewPeriod, [&](Rank rank) {
+    if (entries_[rank]) entries_[rank]->host_heard = now;
+  });
   for (Entry* entry : active_) {
     report(*entry, now);
     const size_t paths = entry->connection.path_count();
@@ -136,18 +140,25 @@ void Network::show_arrears(Time now) {
 
 void Network::report(Entry& entry, Time now) {
   const Connection& connection = entry.connection;
+  const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
-  if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
+  Time since = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
+  // Signs of life excuse a stall, but not for ever: some networks pass every probe and no strip.
+  const bool excusable = since > now - setup_.settings.startup_timeout;
+
+  if (excusable && ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.watch.heard(connection.peer(), connection.last_heard());
   if (now - entry.engaged_at >= kEngagePeriod) {
     setup_.watch.engage(connection.peer(), false, entry.patient_until);
     entry.engaged_at = now;
   }
-  const Duration timeout = setup_.settings.failure_timeout;
-  Time since = std::max(connection.silent_since(), ever_heard ? Time() : entry.patient_until - timeout);
+
+  if (excusable) since = std::max(since, connection.last_heard());
   if (timeout == Duration::zero() || since >= now - timeout / 2) return;
-  // If its machine answers, the peer is only starved, or else its heartbeats will stop too. But not for ever.
-  if (now - since < setup_.settings.startup_timeout) since = std::max(since, connection.host_last_heard(now));
+  // If its machine answers, the peer is only starved, or else its heartbeats will stop too.
+  entry.host_heard =
+      connection.card().host == host_ ? now : std::max(entry.host_heard, connection.host_last_heard(now));
+  if (excusable) since = std::max(since, entry.host_heard);
   if (since < now - timeout / 2) setup_.watch.stalled(connection.peer(), since);
 }
 
@@ -179,9 +190,13 @@ Fd Network::open_socket(const Card& card, size_t address) {
                                : dial_tcp(card.addresses[address % card.address_count()], card.stream_port);
     short_since_ = kNever;
     return socket;
-  } catch (const Error&) {
+  } catch (const Error& error) {
     short_since_ = std::min(short_since_, now());
-    if (!close_least_used(nullptr, false) && now() - short_since_ > kShortageTooLong) throw;
+    if (!close_least_used(nullptr, false) && now() - short_since_ > kShortageTooLong) {
+      // Thrown from here, it could end a call whose operation is already queued, and which still has its buffer.
+      shortage_ = error;
+      due_ = {};
+    }
     return {};
   }
 }

@@ -75,6 +75,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
     bool queued = false;  // for service at the end of the turn
     Time patient_until{};
     Time engaged_at{};
+    Time host_heard{};  // the peer's machine, on a path or on a call that the peer has yet to pick up
   };
 
   Connection::Dialled dial(const Connection& connection, uint16_t ordinal) override;
@@ -108,7 +109,8 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   std::set<Rank> attaching_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
-  Time short_since_ = kNever;  // of descriptors
+  Time short_since_ = kNever;      // of descriptors
+  std::optional<Error> shortage_;  // one that has lasted too long, for the next turn to throw
   std::atomic<bool> holds_batch_{false};
   std::atomic<Time> last_traffic_{};
 };

@@ -132,20 +132,12 @@ class Watch::Running {
 
     const Time time = now();
     for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
-    if (!inbox.stalled.empty() && machine_is_crowded()) crowded_at_ = time;
-    for (const auto& [peer, stall] : inbox.stalled)
-      membership.stalled(peer, excuse_crowding(peer, stall.since), stall.reported);
+    for (const auto& [peer, stall] : inbox.stalled) membership.stalled(peer, stall.since, stall.reported);
     for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
     for (const Notice& notice : inbox.notices) membership.proclaim(notice);
     if (inbox.leave) membership.leave(time);
     if (inbox.resign || inbox.stop) membership.resign(time);
     return inbox.stop;
-  }
-
-  // Nothing can cut two ranks of one host apart, but on a crowded one their agents may wait seconds for a core.
-  Time excuse_crowding(Identity peer, Time since) const {
-    if (setup_.cards[peer.rank].host != setup_.cards[setup_.rank].host) return since;
-    return std::clamp(crowded_at_, since, since + setup_.startup_timeout);
   }
 
   // Returns whether there were any, in which case membership has more to do.
@@ -191,7 +183,6 @@ class Watch::Running {
   Listener& listener_;
   WatchSocket socket_;
   Fd bell_;
-  Time crowded_at_ = kLongAgo;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;

@@ -49,8 +49,7 @@ class Watch {
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
   // No path to `peer` has carried anything since `since`, though one was needed all that time. Repeated about ten times
-  // a second while that holds, from half the failure timeout on. It counts even if heartbeats get through, except
-  // between two ranks of a machine that is crowded.
+  // a second while that holds, from half the failure timeout on. It counts even if heartbeats get through.
   void stalled(Identity peer, Time since);
   void proclaim(const Notice& notice);
   // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.

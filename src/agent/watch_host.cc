@@ -1,20 +1,13 @@
 #include "agent/watch_host.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <cstdio>
 
 namespace halyard {
-namespace {
-
-constexpr long kCrowdPerCore = 16;
-
-}  // namespace
 
 std::vector<Identity> Exits::follow(const std::vector<Identity>& processes, const View& view) {
   std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
@@ -42,15 +35,6 @@ std::vector<Identity> Exits::sleep(std::initializer_list<int> others, Time deadl
   for (const auto& [process, pidfd] : pidfds_)
     if (result++->revents & POLLIN) exited.push_back(process);
   return exited;
-}
-
-bool machine_is_crowded() {
-  const Fd file(open("/proc/loadavg", O_RDONLY | O_CLOEXEC));
-  std::array<char, 128> text{};
-  long runnable = 0;
-  return read(file.get(), text.data(), text.size() - 1) > 0 &&
-         std::sscanf(text.data(), "%*s %*s %*s %ld", &runnable) == 1 &&
-         runnable > kCrowdPerCore * sysconf(_SC_NPROCESSORS_ONLN);
 }
 
 }  // namespace halyard

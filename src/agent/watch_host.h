@@ -22,7 +22,4 @@ class Exits {
   std::map<Identity, Fd> pidfds_;
 };
 
-// Whether so many threads want each core that one can wait seconds for its turn.
-bool machine_is_crowded();
-
 }  // namespace halyard

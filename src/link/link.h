@@ -40,6 +40,7 @@ class Link final : private Receiver::Replies {
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
+  Sequence oldest() const { return window_.begin(); }  // of those in flight
   bool backlogged() const { return window_.due() != 0 || outbox_.has_queue(); }
   bool unfinished() const { return in_flight() || !requests_.empty(); }
   const Outbox& outbox() const { return outbox_; }

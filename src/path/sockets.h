@@ -39,6 +39,9 @@ struct Listeners {
 Fd dial_tcp(Ipv4 to, uint16_t port);
 Fd dial_local(uint64_t token);
 
+// Whether a TCP connection is open, and the far machine has acknowledged every byte.
+bool is_caught_up(const Fd& socket);
+
 // For a TCP connection that has turned out to lose packets.
 void tune_for_loss(const Fd& socket, bool short_rto);
 

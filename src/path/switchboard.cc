@@ -33,6 +33,12 @@ void Switchboard::hang_up(Rank rank) {
     at = at->second.dialled && at->second.handshake.hello().to.rank == rank ? end(at, Outcome::kDone) : std::next(at);
 }
 
+void Switchboard::for_each_ringing(Time before, FunctionRef<void(Rank)> visit) const {
+  for (const auto& [descriptor, call] : calls_)
+    if (call.dialled && call.tcp && call.began < before && is_caught_up(call.socket))
+      visit(call.handshake.hello().to.rank);
+}
+
 void Switchboard::on_timer(Time now) {
   due_ = kNever;
   listen(true);

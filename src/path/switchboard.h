@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/counters.h"
+#include "base/function_ref.h"
 #include "path/handshake.h"
 #include "path/poller.h"
 #include "path/sockets.h"
@@ -42,6 +43,8 @@ class Switchboard final : private Poller::Handler {
   // The client hears how it ends, unless it is hung up.
   void dial(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
   void hang_up(Rank rank);
+  // Whom this process dialled before `before`, and whose machine has since taken all that the call has sent it.
+  void for_each_ringing(Time before, FunctionRef<void(Rank)> visit) const;
 
   Time due() const { return due_; }
   void on_timer(Time now);

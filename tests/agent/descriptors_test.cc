@@ -52,8 +52,6 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
         job.next_stage();
       }
       job.await_stage(1);
-      // A call that cannot dial may fail by itself and leave its process in the job, so the others are owed nothing.
-      if (poor_dials && rank != kPoor) return job.await_stage(2);
       halyard_status status = HALYARD_OK;
       uint64_t old = 0;
       for (int to = 0; to < kRanks && status == HALYARD_OK; ++to)
@@ -64,10 +62,35 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
       EXPECT_THAT(last_message(), testing::HasSubstr(rank == kPoor ? "ulimit -n" : "rank 11"));
       // Nobody exits before all have their answer: not the poor rank, whose exit would give it, nor any other.
       job.next_stage();
-      job.await_stage(poor_dials ? 2 : 1 + kRanks);
+      job.await_stage(1 + kRanks);
     });
     job.expect_all_to_succeed();
   }
+}
+
+// The second call dials once the shortage has lasted too long, and before the loop next tries the first.
+TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
+  ForkedJob job(4, kTcp.settings);
+  job.start([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    if (rank != 3) return job.await_stage(1);
+    std::this_thread::sleep_for(100ms);
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    const rlimit none{3, limit.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &none);
+    signal_to(1, word);
+    std::this_thread::sleep_for(1100ms);
+    uint64_t old = 7;
+    ASSERT_STATUS(halyard_atomic(kDefault, HALYARD_ATOMIC_READ, word, 8, 0, 0, &old, 2), HALYARD_NO_RESOURCES);
+    setrlimit(RLIMIT_NOFILE, &limit);
+    halyard_put(kDefault, word, word, 8, 2);
+    halyard_quiet(kDefault);
+    EXPECT_EQ(old, 7U);
+    job.next_stage();
+  });
+  job.expect_all_to_succeed();
 }
 
 TEST(Descriptors, TooFewToStartIsAnErrorThatSaysHowToGetMore) {

@@ -1,0 +1,106 @@
+// Heartbeats pass and data does not. Whether that is a failure depends on who is at fault.
+#include <linux/filter.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "agent/forked_job.h"
+
+namespace {
+
+int own_host = 0;
+
+}  // namespace
+
+// The library tells hosts apart by name, so this is enough to make several of one machine.
+extern "C" [[gnu::visibility("default")]] int gethostname(char* name, size_t bytes) noexcept {
+  return std::snprintf(name, bytes, "host%d", own_host) < 0;
+}
+
+namespace halyard::test {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr const char* kLoopback = "HALYARD_PATHS=tcp HALYARD_INTERFACES=127.0.0.1 ";
+
+void on_one_host(int /*rank*/) {}
+void on_a_host_each(int rank) { own_host = rank; }
+
+// On every TCP socket of this process, and so on those that its listener will accept.
+void drop_segments_over(uint32_t bytes) {
+  sock_filter rules[] = {
+      BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+      BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, bytes, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+  };
+  const sock_fprog program{std::size(rules), rules};
+  for (int descriptor = 0; descriptor < 256; ++descriptor) {
+    int protocol = 0;
+    socklen_t size = sizeof protocol;
+    if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == IPPROTO_TCP &&
+        setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) != 0)
+      ADD_FAILURE() << "cannot filter a socket";
+  }
+}
+
+// Ranks 1 and 2 have not met. Rank 1 puts to rank 2, and must get a failure for an answer.
+void expect_answer_within(Clock::duration limit, uint32_t largest_segment, const std::string& settings) {
+  constexpr size_t kBytes = 100'000;
+  ForkedJob job(3, kLoopback + settings);
+  const auto body = [&](int rank) {
+    auto* buffer = allocate<uint8_t>(kBytes);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.next_stage();
+    job.await_stage(3);
+    if (rank == 2) drop_segments_over(largest_segment), job.next_stage();
+    job.await_stage(4);
+    if (rank == 1) {
+      const auto began = Clock::now();
+      ASSERT_OK(halyard_put_nbi(kDefault, buffer, buffer, kBytes, 2));
+      ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+      EXPECT_LT(Clock::now() - began, limit);
+      job.next_stage();
+    }
+    job.await_stage(5);
+  };
+  job.start(body, on_a_host_each);
+  job.expect_all_to_succeed();
+}
+
+TEST(Stall, OfEveryPathBetweenTwoHostsIsAnsweredInThreeSeconds) { expect_answer_within(3s, 0, ""); }
+
+// As when two machines disagree about the largest packet. Every new path opens, and every probe is answered.
+TEST(Stall, OfLargePacketsAloneIsAnsweredAtTheStartUpTimeout) {
+  expect_answer_within(13s, 500, "HALYARD_STARTUP_TIMEOUT=10s");
+}
+
+// Rank 2 runs its loop while it waits for rank 0, and a signal keeps that thread away for longer than the 3 s.
+TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
+  for (const auto placement : {on_one_host, on_a_host_each}) {
+    ForkedJob job(3, kLoopback);
+    const auto body = [&](int rank) {
+      std::signal(SIGUSR1, [](int) { sleep(4); });
+      auto* word = allocate<uint64_t>(1);
+      ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+      if (rank == 1) {
+        std::this_thread::sleep_for(300ms);
+        kill(job.pid(2), SIGUSR1);
+        signal_to(2, word);
+        ASSERT_OK(halyard_quiet(kDefault));
+        return job.next_stage();
+      }
+      if (rank == 0) job.await_stage(1);
+      const int pair[] = {0, 2};
+      halyard_group group = nullptr;
+      ASSERT_OK(halyard_group_create(pair, 2, 0, &group));
+    };
+    job.run(body, placement);
+  }
+}
+
+}  // namespace
+}  // namespace halyard::test
