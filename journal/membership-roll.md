@@ -57,7 +57,7 @@ would need summarizing.
 
 One scenario was wrong. When nine ranks of ten exit within a second, on a network that holds first packets for 4 s, every word
 of one exit can be held, and the last rank rightly finds no majority. The scenario now allows that on such a network alone, and
-only if the rank that it blames is dead.
+only if the rank that it blames is dead. A second reader found that still too loose, and [tightened it](attacking-the-code.md).
 
 ## Can the simulator fail?
 

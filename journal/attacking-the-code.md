@@ -1,0 +1,47 @@
+# Reading the code as an attacker
+
+## The problem
+
+Each room had been tested by its author, against the faults that its author had thought of. So someone who wrote none of
+it read the link, the agent, memory, recovery and membership, looking for an order of events that breaks a promise.
+
+## What broke
+
+Each test failed before its cure. Nothing was found in the link's ledger, its fences, the peeked header or the gates;
+all five are in the agent, where it meets something else.
+
+| What happened | Why | Cure | Test |
+|---|---|---|---|
+| A long get returned `HALYARD_OK` with nothing fetched, a quiet vouched for a lost put, and a wait on a list of ranks hung. | They asked whether the rank *is* failed. Their thread had slept while another recovered and forgave it. | They ask whether it has failed *since the call began*. | `Oversleep.*` |
+| A failed atomic later wrote its result to the caller's stack. | A dial threw for want of descriptors, after the operation had been queued. | The next turn throws instead, which stops the agent and drops the queue. | `ACallThatRanOut…` |
+| Writes did not land at a rank that sent, and waited with a tiny timeout, between spells of work. | Each wait renewed the lease, and gave up before it had looked at a socket. | A wait that is past its deadline looks once. | `BriefWaits…` |
+| A put hung for ever on a network that drops only large packets. | Each new path's handshake, and each probe's echo, counted as a sign of life. | Signs of life excuse one fragment for the start-up timeout at most. | `Stall.OfLargePackets…` |
+| A starved rank was evicted at a first contact. | Its machine's answers counted only on an open path. | They count on a call too. | `Stall.OfAFirstContact…` |
+
+The last cure replaced a rule that read the machine's load, and excused a stall between two ranks of one host above 16
+threads for each core. That rule had no test, was blind to `taskset`, and did nothing for other hosts. Nothing can cut
+two ranks of one host apart, so they are now excused at any load.
+
+We did not try to answer the loss of large packets in 3 s. For that long it looks just like a slow, lossy link, which must
+not cost a rank.
+
+## A wrong guess
+
+The first test of brief waits passed without the cure. It allowed 300 steps for a signal to be seen, and on a busy machine
+some step overran the lease and let the background thread in. It now times twenty signals, each from when it left.
+
+## Tests that had been changed after they failed
+
+- **`dwindle`** lets the last rank go out on a cold network. That is right: no word of the exits can reach it, and it must
+  answer. But it could blame any dead rank, had 4 s more to do so, and nothing held it to the 3 s. Now it must within 3 s
+  have heard of every exit, or be out and blame a rank on another host that it has not heard of.
+- **`Doomed.NoReplacementComes`** has its survivors wait for each other. One survivor's exit rightly fails another's
+  recovery, so the first form asked for more than is promised. The defect that it had exposed, a deadline that began anew
+  with each call, was cured, and has its own test in which the survivors do exit.
+- **The judge's 3 s from a rank's own cut** applies only to a rank that a later cut hits before its answer is due, and
+  only if that cut is total and lasts more than 3 s. No design can do better without a majority, so it stands.
+
+## Left as it is
+
+Members that give `halyard_group_create` different lists hang. A rank that waits in one group while its partner first makes
+another, with the same tag, looks exactly the same, and is correct.
