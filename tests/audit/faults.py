@@ -1,5 +1,6 @@
 """The faults. Each public method of Faults is one kind, and returns when the harm has been undone."""
 import contextlib
+import functools
 import threading
 import time
 from signal import SIGALRM, SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
@@ -53,13 +54,13 @@ class Faults:
     def _pause(self, kind, ranks, seconds):
         pause(self._job.folder, kind, ranks, self._job.pids(ranks), seconds)
 
-    def _pause_host(self, kind, seconds):
-        host = self._host()
-        pause(self._job.folder, kind, self._job.ranks_on(host), self._job.everything_on(host), seconds)
+    def _host_pause(self, kind, hosts, seconds):
+        pids = [pid for host in hosts for pid in self._job.everything_on(host)]
+        return functools.partial(pause, self._job.folder, kind, self._job.ranks_on(*hosts), pids, seconds)
 
     def _long(self):
         """Mostly so that it wakes, and writes, at about the time of its verdict."""
-        return self._random.choice([self._random.uniform(2.1, 2.8)] * 3 + [4])
+        return self._random.choice([self._random.uniform(2.02, 2.8)] * 3 + [4])
 
     def _cut(self, kind, host, fails, seconds, incoming, outgoing, others=()):
         with self._noted(kind, self._job.ranks_on(host, *others), fails, cut=True):
@@ -109,10 +110,27 @@ class Faults:
         self._pause("long pause", self._teammates(1), self._long())
 
     def short_host_pause(self):
-        self._pause_host("host's short pause", 1.5)
+        self._host_pause("host's short pause", [self._host()], 1.5)()
 
     def long_host_pause(self):
-        self._pause_host("host's long pause", self._long())
+        self._host_pause("host's long pause", [self._host()], self._long())()
+
+    def stutter(self):
+        """Short pauses, with just time to say a few words between them."""
+        stop = self._host_pause("repeated short pause", [self._host()], 1.5)
+        for _ in range(3):
+            stop()
+            time.sleep(self._random.uniform(0.05, 0.3))
+
+    def relay(self):
+        """Some hosts pause, and the rest do so just before those wake. For nearly 3 s, the two sides never meet."""
+        hosts = self._random.sample(range(self._job.options.hosts), self._job.options.hosts)
+        side = self._random.randrange(1, len(hosts))
+        first, second = (self._host_pause("relayed short pause", some, 1.5) for some in (hosts[:side], hosts[side:]))
+        later = threading.Timer(self._random.uniform(1.0, 1.5), second)
+        later.start()
+        first()
+        later.join()
 
     def compute(self):
         self._compute(*self._teammates(1))

@@ -24,12 +24,12 @@ def send(number, pids):
 
 
 class Job:
-    def __init__(self, options):
-        self.options, self.folder = options, pathlib.Path(options.records)
+    def __init__(self, options, restarts=10000):
+        self.options, self.restarts, self.folder = options, restarts, pathlib.Path(options.records)
         self.folder.mkdir(parents=True, exist_ok=True)
         self.tail = records.Tail(self.folder)
-        self.machines = [network.Machine(number, options.loss) for number in range(options.hosts)]
-        self.spare = network.Machine(options.hosts, options.loss)
+        self.machines = [network.Machine(options.loss) for _ in range(options.hosts)]
+        self.spare = network.Machine(options.loss)
         self.rendezvous = ",".join(f"{machine.address}:7000" for machine in self.machines[:2])
         self.environment = os.environ | {"HALYARD_SECRET": secrets.token_hex(16)}
         self.size = options.hosts * options.ranks_per_host
@@ -40,7 +40,7 @@ class Job:
     def launch(self, host):
         o = self.options
         command = [o.halyard, "run", "-n", self.size, "--hosts", o.hosts, "--host-index", host, "--rendezvous",
-                   self.rendezvous, "--restarts", 10000, "--", o.client, self.folder, o.teams, o.seed, "inf"]
+                   self.rendezvous, "--restarts", self.restarts, "--", o.client, self.folder, o.teams, o.seed, "inf"]
         with open(self.folder / f"host{host}.log", "a") as log:
             self.launchers[host] = subprocess.Popen(self.machines[host].enter + list(map(str, command)), stdout=log,
                                                     stderr=log, stdin=subprocess.DEVNULL, env=self.environment)

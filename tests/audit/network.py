@@ -1,4 +1,5 @@
 """Machines made of network namespaces, on a bridge that reaches nothing else."""
+import itertools
 import os
 import subprocess
 import sys
@@ -19,7 +20,10 @@ def enclose():
 
 
 class Machine:
-    def __init__(self, number, loss):
+    numbers = itertools.count()
+
+    def __init__(self, loss):
+        number = next(self.numbers)
         self.address = f"198.18.{number // 250}.{number % 250 + 1}"
         self.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):

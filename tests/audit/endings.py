@@ -1,0 +1,69 @@
+"""Faults that a job cannot outlive. Everyone must still be told in time, nobody may carry on, and it must end.
+
+It takes the options of run.py, and needs root."""
+import os
+import pathlib
+import signal
+import sys
+import time
+
+import faults
+import network
+import records
+import run
+from job import Job, send
+from judge import Judge
+
+# A job that ends does not recover, and loses ranks that no fault hit.
+EXPECTED = ("Recover", "No false failure")
+
+
+def halves(job):
+    """Neither half has a majority. Each is cut off for good."""
+    hosts = list(range(job.options.hosts))
+    sides = hosts[::2], hosts[1::2]
+    with faults.noted(job.folder, "halves", job.ranks_on(*hosts), "all", cut=True):
+        for side, others in (sides, reversed(sides)):
+            addresses = ",".join(job.machines[other].address for other in others)
+            for host in side:
+                job.machines[host].filter(f"ip saddr {{ {addresses} }} drop")
+
+
+def no_restarts(job):
+    with faults.noted(job.folder, "kill with no restarts", [1], "all"):
+        send(signal.SIGKILL, job.pids([1]))
+
+
+def lost_for_good(job):
+    """Nobody starts the rendezvous's host again."""
+    with faults.noted(job.folder, "lost host", job.ranks_on(0), "all"):
+        send(signal.SIGKILL, job.everything_on(0))
+
+
+def attempt(job, ending):
+    job.settle()
+    began = time.time()
+    ending(job)
+    job.await_(lambda: all(launcher.poll() is not None for launcher in job.launchers.values()), "the job to end")
+    processes, noted = records.load([job.folder])
+    verdict = Judge(processes, noted).verdict()
+    violations = [text for text in verdict["violations"] if not text.startswith(EXPECTED)]
+    violations += [f"{process} carried on" for process in processes if process.first("running", began)]
+    violations += [f"host {host} exited with 0" for host, launcher in job.launchers.items() if launcher.returncode == 0]
+    print(f"{ending.__name__}: ended after {time.time() - began:.1f} s; {verdict['worst_s']}", *violations, sep="\n")
+    return not violations
+
+
+def main():
+    options = run.parse()
+    network.enclose()
+    os.environ |= {"HALYARD_STARTUP_TIMEOUT": "8s", "HALYARD_GRACE": "4s"}
+    folder, passed = pathlib.Path(options.records), []
+    for ending in (halves, no_restarts, lost_for_good):
+        options.records, options.teams = folder / ending.__name__, 1
+        passed.append(attempt(Job(options, restarts=0 if ending is no_restarts else 100), ending))
+    return 0 if all(passed) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
