@@ -12,7 +12,7 @@ waiter, pays for two wake-ups. And the moments between a program's calls are jus
 3. **A lease.** The background thread watches the sockets through an outer epoll, which a calling thread can switch off without waking it.
    A timer switches it back on if the caller does not return within 1 ms.
 4. **A lease that can cover a whole step.** At 200 steps a second, the third option still woke the background thread in each step, for
-   its timer or for an early strip: 10% of all CPU samples.
+   its timer or for an early strip: 7% of all CPU samples.
 
 We kept the fourth: [8 ms](../src/agent/lease.h), until someone depends on promptness. That is a probe, a request, a quiet, bulk data, a
 backlog, a held batch, lossy weather, another sleeping thread, or a lease that ran out with data waiting. It then drops to 1 ms, for twice

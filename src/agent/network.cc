@@ -1,6 +1,7 @@
 #include "agent/network.h"
 
 #include <sys/resource.h>
+#include <xxhash.h>
 
 namespace halyard {
 namespace {
@@ -170,7 +171,10 @@ Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal
   if (!room || !switchboard_.can_dial()) return Connection::Dialled::kPostponed;
 
   // Different pairs start on different interfaces, and each further path takes the next.
-  Fd socket = open_socket(connection.card(), setup_.self.rank + connection.peer().rank + ordinal);
+  // A grid's neighbours differ by even numbers, so the ranks' sum would not do.
+  const std::array<Rank, 2> pair{std::min(setup_.self.rank, connection.peer().rank),
+                                 std::max(setup_.self.rank, connection.peer().rank)};
+  Fd socket = open_socket(connection.card(), XXH32(pair.data(), sizeof pair, 0) + size_t{ordinal});
   if (!socket) return Connection::Dialled::kRefused;
   switchboard_.dial(std::move(socket), !is_local(connection.card()), connection.peer(), Purpose::kFrames, ordinal);
   return Connection::Dialled::kStarted;

@@ -17,5 +17,6 @@ halyard_fault_test(lost_hosts hosts --hosts 4 --ranks 8 --kinds host-gone,host-0
 halyard_fault_test(second_faults hosts --hosts 6 --ranks 8 --kinds brief-cut,cut-in-recovery,kill-storm)
 halyard_fault_test(even_split even-split --hosts 4 --ranks 8)
 halyard_fault_test(dead_path calm --cause dead-path --seconds 5 --hosts 4 --ranks 8)
+halyard_fault_test(two_interfaces two-interfaces)
 halyard_fault_test(lossy lossy --percent 5 --seconds 5 --hosts 4 --ranks 8)
 halyard_fault_test(stranger stranger)

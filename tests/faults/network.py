@@ -66,6 +66,14 @@ class Network:
         self._firewall.run("add table bridge faults\n"
                            "add chain bridge faults forward { type filter hook forward priority 0; }")
 
+    def add_second_interfaces(self):
+        """Gives each machine an eth1, in 198.19.0.0/16."""
+        for machine in range(self.machines):
+            _batch([f"link add spare{machine} type veth peer name eth1 netns m{machine}",
+                    f"link set spare{machine} master switch up"])
+            address = self.address(machine).replace("198.18.", "198.19.")
+            _batch([f"addr add {address}/16 dev eth1", "link set eth1 up"], *self.enter(machine))
+
     @staticmethod
     def address(machine):
         return f"198.18.{machine // 250}.{machine % 250 + 1}"

@@ -246,6 +246,36 @@ def black_hole(setting, seconds=10, hosts=4, ranks=8):
     return report
 
 
+@scenario()
+def two_interfaces(setting, hosts=4, ranks=8):
+    """Traffic spreads over two networks, and goes on with no verdict while first one and then the other is dead."""
+    network = Network(hosts)
+    network.add_second_interfaces()
+    job = Launchers(setting, network, hosts, ranks, {"HALYARD_INTERFACES": "eth0,198.19.0.0/16"})
+    for host in range(hosts):
+        job.launch(host, "bench", "halo", "--json", "--rate", 50, "--seconds", 16)
+
+    def bytes_sent(prefix):
+        return sum(sent for host in range(hosts) for (_, _, far, _), sent in network.connections(host).items()
+                   if far.startswith(prefix))
+
+    prefixes = ("198.18.", "198.19.")
+    deadline = time.time() + 20
+    while min(map(bytes_sent, prefixes)) < 10_000_000:
+        expect(time.time() < deadline, "one of the networks carries next to nothing")
+        time.sleep(0.2)
+    for prefix in prefixes:
+        network.drop(f"ip daddr {prefix}0.0/16")
+        time.sleep(4)
+        network.heal()
+        time.sleep(1)
+    expect(all(process.poll() is None for process, _ in job.running.values()), "the job ended before the faults did")
+    job.await_exit(60)
+    report = report_of(job.running[0][1].read_text())
+    expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
+    return report
+
+
 def _overhear_another_job(setting, network, hosts, ranks, environment):
     """It has the same secret, the same ports, and real verdicts."""
     heard = attacks.Eavesdropper(1)
