@@ -93,7 +93,7 @@ void Process::deliver(uint64_t tag, ByteView body) { world_.judge.deliver(tag, b
 PathId World::open(const Nature& nature, uint32_t order) {
   const PathId path = (std::find(wires_.begin(), wires_.end(), std::nullopt) - wires_.begin()) % kMaxPaths;
   for (const int index : {0, 1}) close(path, index);
-  wires_[path].emplace();
+  wires_[path] = Wire{};
   for (const int index : {0, 1}) {
     pipe(path, index).nature = nature;
     side(index).link().on_path_up(path, order, nature.reliable());

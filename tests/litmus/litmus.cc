@@ -15,7 +15,7 @@ std::map<std::string_view, void (*)()>& tests() {
   return all;
 }
 
-[[noreturn]] void fail(const char* why, std::source_location where) {
+[[noreturn]] void fail(const char* why, Place where) {
   std::fprintf(stderr, "%s:%u: rank %d: VIOLATION: %s\n", where.file_name(), where.line(), rank, why);
   _exit(1);
 }
@@ -24,20 +24,20 @@ std::map<std::string_view, void (*)()>& tests() {
 
 int rank = -1;
 
-void require(bool holds, std::source_location where) {
+void require(bool holds, Place where) {
   if (!holds) fail("this does not hold", where);
 }
 
-void must(halyard_status status, std::source_location where) {
+void must(halyard_status status, Place where) {
   if (status != HALYARD_OK) fail(halyard_last_error()->message, where);
 }
 
-void must_blame(int culprit, halyard_status status, std::source_location where) {
+void must_blame(int culprit, halyard_status status, Place where) {
   if (status == HALYARD_OK) fail("the call succeeded", where);
   if (status != HALYARD_PEER_FAILED || halyard_last_error()->rank != culprit) must(status, where);
 }
 
-[[gnu::noinline, gnu::no_sanitize("thread")]] uint64_t peek(const uint64_t& word) {
+[[gnu::noinline, gnu::no_sanitize_thread]] uint64_t peek(const uint64_t& word) {
   return static_cast<const volatile uint64_t&>(word);
 }
 

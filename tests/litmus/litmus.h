@@ -6,21 +6,22 @@
 
 #include <array>
 #include <chrono>
-#include <source_location>
+#include <experimental/source_location>
 #include <span>
 
 namespace litmus {
 
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
+using Place = std::experimental::source_location;  // clang 14 lacks the standard one
 
 constexpr halyard_context kContext = nullptr;
 extern int rank;
 
-void require(bool holds, std::source_location where = std::source_location::current());
-void must(halyard_status status, std::source_location where = std::source_location::current());
+void require(bool holds, Place where = Place::current());
+void must(halyard_status status, Place where = Place::current());
 // The call failed because `culprit` did.
-void must_blame(int culprit, halyard_status status, std::source_location where = std::source_location::current());
+void must_blame(int culprit, halyard_status status, Place where = Place::current());
 
 // Large enough to travel as several fragments.
 using Strip = std::array<uint64_t, 40'000>;
