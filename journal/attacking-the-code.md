@@ -25,6 +25,17 @@ two ranks of one host apart, so they are now excused at any load.
 We did not try to answer the loss of large packets in 3 s. For that long it looks just like a slow, lossy link, which must
 not cost a rank.
 
+## Losing every rank of several hosts
+
+The audit killed them all, and no replacement was ever let in: each knew only the cards of the dead, and those of its own
+host. Putting claimants' cards in every launcher's table would not do, since two that start at once are each handed the
+table before the other's card has come. Only the lowest claimant has to be found, so only rank 0's card is passed round,
+and a launcher hands it on as a knock, which can come at any time.
+
+That passed with every rank killed at once, and still failed when they died a few milliseconds apart: 7 jobs of 24, with three
+such storms in each. A claimant that had a dying sponsor just then ignored the knock. Once it kept it, 1 job of 72 failed,
+because rank 0's own host had been left out. With both cured, 144 of 144 passed.
+
 ## A wrong guess
 
 The first test of brief waits passed without the cure. It allowed 300 steps for a signal to be seen, and on a busy machine
@@ -40,6 +51,8 @@ some step overran the lease and let the background thread in. It now times twent
   with each call, was cured, and has its own test in which the survivors do exit.
 - **The judge's 3 s from a rank's own cut** applies only to a rank that a later cut hits before its answer is due, and
   only if that cut is total and lasts more than 3 s. No design can do better without a majority, so it stands.
+- **`RunningOutIsAnErrorThatSaysSo…`** had stopped expecting anything of the other ranks when the poor one dials. That hid
+  the second defect above. It is as it first was.
 
 ## Left as it is
 

@@ -12,6 +12,7 @@
 #include "base/handles.h"
 #include "base/settings.h"
 #include "path/secret.h"
+#include "wire/datagram.h"
 
 namespace halyard {
 
@@ -66,5 +67,7 @@ class WatchSocket {
 // Who those watchers are depends on which ranks have `failed`, as far as the launcher knows.
 void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited,
                    FunctionRef<bool(Rank)> failed) noexcept;
+// For a launcher: knocks at `door` in a claimant's name, asking for nothing, so that the two find each other.
+void knock_for(const Secret& secret, JobId job, const Admission& claimant, Rank rank, const Card& door) noexcept;
 
 }  // namespace halyard

@@ -45,10 +45,10 @@ void Membership::handle_knock(const Datagram& knock, Time now) {
   if (knock.admissions.size() != 1) return;
   const Admission& request = knock.admissions.front();
   for (const Verdict& verdict : knock.verdicts) view_.add(verdict);
-  if (phase_ == Phase::kKnocking && claim_ && request.rank != self_.rank) {
-    claim_->met(request);
+  if (claim_ && request.rank != self_.rank) {
+    claim_->met(request);  // even with a sponsor, which may yet be lost: a launcher's introduction comes only once
     const bool used = view_.verdict_on({request.rank, request.card.incarnation}).has_value();
-    if (used) knock_at({request.rank, request.card}, claim_->request(), now);
+    if (used && phase_ == Phase::kKnocking) knock_at({request.rank, request.card}, claim_->request(), now);
   }
   follow_view(now);
   if (!is_member()) return;

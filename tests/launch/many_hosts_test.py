@@ -292,6 +292,24 @@ class Replacing(LaunchTest):
             self.replace(index, signal.SIGKILL)
         self.finishes()
 
+    def test_every_rank_of_every_host_can_exit_at_once(self):
+        self.running()
+        for _ in range(2):
+            ranks = [pid for rank in range(8) for pid in self.launchers[rank // 2].pids_of(rank)]
+            for blow in (signal.SIGSTOP, signal.SIGKILL):  # so that none lives to sponsor another's replacement
+                for pid in ranks:
+                    os.kill(pid, blow)
+            self.steps_again()
+        self.finishes()
+
+    def test_every_rank_of_every_host_can_exit_while_sponsoring_the_first_replacements(self):
+        self.running()
+        for pid in [pid for rank in (2, 4, 1, 0, 6, 3, 7, 5) for pid in self.launchers[rank // 2].pids_of(rank)]:
+            os.kill(pid, signal.SIGKILL)
+            time.sleep(0.003)
+        self.steps_again()
+        self.finishes()
+
     def test_a_host_that_wakes_brings_its_ranks_back(self):
         self.running()
         self.launchers[0].signal_all(signal.SIGSTOP)

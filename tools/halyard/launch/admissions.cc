@@ -58,6 +58,7 @@ void Admissions::admit(ByteView gathered) {
   std::ranges::copy(gathered, std::as_writable_bytes(std::span(cards)).begin());
   Roster& roster = roster_.emplace(std::move(cards));
   gathering_ = over_ = false;
+  founder_.reset();
   for (Rank rank = block_.first; rank < block_.end(); ++rank) settle_exit(rank);
   for (const auto& [rank, waiter] : std::exchange(waiting_, {})) answer(roster, rank, waiter);
 }
@@ -73,6 +74,23 @@ void Admissions::answer(Roster& roster, Rank rank, const Waiter& waiter) {
   send_packet(*waiter.control, bytes_of(ticket), &roster.table());
   const std::optional<Card>& card = place(rank).card;
   if (ticket.saw_exit && card) roster.note_claimant(rank, *card);
+  introduce(rank);
+}
+
+std::optional<Card> Admissions::successor(Rank rank) const {
+  return roster_ && !place(rank).exited.empty() ? place(rank).card : std::nullopt;
+}
+
+void Admissions::note_founder(JobId job, const Card& card) {
+  if (!roster_ || roster_->job() != job) return;
+  founder_ = card;
+  for (Rank rank = block_.first; rank < block_.end(); ++rank) introduce(rank);
+}
+
+// One that has joined already is told too, since the founder may have no other card for a living rank.
+void Admissions::introduce(Rank rank) const {
+  const std::optional<Card> card = rank != 0 ? successor(rank) : std::nullopt;
+  if (roster_ && founder_ && card) knock_for(secret_, roster_->job(), {.rank = 0, .card = *founder_}, rank, *card);
 }
 
 void Admissions::refuse(const Error& error) {
@@ -98,6 +116,7 @@ bool Admissions::joined(Rank rank) const {
 }
 
 void Admissions::note_joined(Rank rank, const Card& card) {
+  if (founder_ && founder_->token == card.token) founder_.reset();
   // A replacement can be let in, and die, before it has said so itself.
   if (roster_ && roster_->note_joined(rank, card) && block_.holds(rank)) settle_exit(rank);
 }

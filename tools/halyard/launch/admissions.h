@@ -28,6 +28,8 @@ class Admissions {
 
   void note_joined(Rank rank, const Card& card);
   void note_verdict(Identity process);
+  // Rank 0's replacement. If every rank has exited, the replacements here may have no other way to find it.
+  void note_founder(JobId job, const Card& card);
   void note_finalized(Rank rank);
   // The process that last gave a card for `rank` has exited. Unless it had finalized, the job is told.
   void note_exit(Rank rank);
@@ -38,6 +40,8 @@ class Admissions {
   bool in_job(Rank rank) const { return place(rank).in_job; }
   // The job counts on the process that is running as `rank`, and knows it.
   bool joined(Rank rank) const;
+  // The card of the process that is running as `rank`, if one before it was seen to exit.
+  std::optional<Card> successor(Rank rank) const;
   // A rank here has finalized, so the job has passed its last barrier.
   bool over() const { return over_; }
   // Null until a job has started.
@@ -58,6 +62,7 @@ class Admissions {
   const Place& place(Rank rank) const { return places_[rank - block_.first]; }
   void answer(Roster& roster, Rank rank, const Waiter& waiter);
   void settle_exit(Rank rank);
+  void introduce(Rank rank) const;
 
   const JobOptions& options_;
   Block block_;
@@ -69,6 +74,7 @@ class Admissions {
   bool gathering_ = false;
   bool over_ = false;
   std::optional<Roster> roster_;
+  std::optional<Card> founder_;  // until a rank here has heard that it joined
 };
 
 }  // namespace halyard::launcher

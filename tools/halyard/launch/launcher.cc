@@ -114,6 +114,8 @@ void Launcher::on_report(RankProcess& process, const Report& report, const Fd& a
     case Report::Kind::kCard:
       if (std::optional<Bytes> cards = admissions_.request(process.rank(), report.card, process.control()))
         rendezvous_.contribute(Topic::kCards, std::move(*cards));
+      if (const std::optional<Card> card = process.rank() == 0 ? admissions_.successor(0) : std::nullopt)
+        rendezvous_.announce(rendezvous::Founder{admissions_.roster()->job(), *card});
       return review_waits();
     case Report::Kind::kOverdue:
       return admissions_.refuse_as_overdue(process.rank());

@@ -195,6 +195,8 @@ void Hub::on(CallerId /*id*/, Relay& relay) {
   if (const std::optional<CallerId> caller = meeting_.seats[relay.host].caller) send(*caller, relay);
 }
 
+void Hub::on(CallerId /*id*/, Founder& founder) { broadcast(founder); }
+
 void Hub::on(CallerId /*id*/, End& end) {
   if (meeting_.outcome.consider(end.ending)) broadcast(std::move(end));
 }

@@ -78,6 +78,7 @@ class Hub {
   void on(CallerId id, Offer& offer);
   void on(CallerId id, Absence& absence);
   void on(CallerId id, Relay& relay);
+  void on(CallerId id, Founder& founder);
   void on(CallerId id, End& end);
   void on(CallerId id, Done& done);
   void on(CallerId /*id*/, auto& /*only_from_a_hub*/) {}

@@ -107,6 +107,13 @@ struct Relay {
   HALYARD_FIELDS(host, job, process, cause)
 };
 
+// Both ways: rank 0 was seen to exit, and this is its replacement, which leads the rest back if they all have too.
+struct Founder {
+  JobId job = 0;
+  Card card;
+  HALYARD_FIELDS(job, card)
+};
+
 // Both ways: the job is to end.
 struct End {
   Ending ending;
@@ -126,7 +133,8 @@ struct Done {
 
 #undef HALYARD_FIELDS
 
-using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done>;
+using Message =
+    std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done, Founder>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 

@@ -82,6 +82,8 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
   } else if (const Relay* relay = std::get_if<Relay>(&message)) {
     if (options_.block_of(options_.host_index).holds(relay->process.rank) && relay->cause < HALYARD_CAUSE_LEFT)
       listener_.on_relayed(relay->job, {relay->process, static_cast<halyard_cause>(relay->cause)});
+  } else if (const Founder* founder = std::get_if<Founder>(&message)) {
+    listener_.on_founder(*founder);
   } else if (const End* end = std::get_if<End>(&message)) {
     listener_.on_ending(end->ending);
   }

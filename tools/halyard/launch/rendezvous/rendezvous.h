@@ -21,6 +21,7 @@ class Rendezvous final : Dialler::Owner {
     // `absent` may have a new answer.
     virtual void on_absence() = 0;
     virtual void on_relayed(JobId job, const Verdict& verdict) = 0;
+    virtual void on_founder(const Founder& founder) = 0;
     virtual void on_ending(const Ending& ending) = 0;
     // `hosts_lost` may have a new answer.
     virtual void on_hosts_lost() = 0;
@@ -46,6 +47,7 @@ class Rendezvous final : Dialler::Owner {
   // A rank here has heard this. The rank's own launcher may need telling, and a hub there may have failed too.
   void note_verdict(JobId job, const Verdict& verdict);
 
+  void announce(const Founder& founder) { send(founder); }
   void announce(const Ending& ending);
   // This launcher is ending, and must not turn up at the next job to use the address.
   void stop_redialling();
