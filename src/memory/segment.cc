@@ -1,6 +1,7 @@
 #include "memory/segment.h"
 
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/error.h"
@@ -8,10 +9,8 @@
 namespace halyard {
 namespace {
 
-void* map_zeros(void* place, size_t bytes) {
-  const int flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (place ? MAP_FIXED : 0);
-  return mmap(place, bytes, PROT_READ | PROT_WRITE, flags, -1, 0);
-}
+constexpr long kReadWrite = PROT_READ | PROT_WRITE;
+constexpr long kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 }  // namespace
 
@@ -28,10 +27,14 @@ Segment::Segment(const Fd& file, size_t heap_alignment)
   madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);  // a core dump would fill in every hole
 }
 
-void Segment::abandon() { map_zeros(contents().data(), contents().size()); }
+// The kernel swaps the pages safely under a thread that is using them. The thread sanitizer would take the C library's
+// mmap for a write that races with that thread.
+void Segment::abandon() {
+  syscall(SYS_mmap, contents().data(), contents().size(), kReadWrite, kZeros | MAP_FIXED, -1L, 0L);
+}
 
 void Segment::withdraw(const Fd& file) {
-  auto* copy = static_cast<std::byte*>(map_zeros(nullptr, contents().size()));
+  auto* copy = static_cast<std::byte*>(mmap(nullptr, contents().size(), kReadWrite, kZeros, -1, 0));
   if (copy == MAP_FAILED) fail_errno("copy the heap");
   for (off_t from = kControlBytes, to = 0; (from = lseek(file.get(), from, SEEK_DATA)) >= 0; from = to) {
     to = lseek(file.get(), from, SEEK_HOLE);

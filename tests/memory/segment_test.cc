@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <thread>
 
 #include "memory/gatehouse.h"
 
@@ -29,6 +30,22 @@ class SharedSegment : public testing::Test {
   Segment theirs{file};
   Gatehouse gatehouse{own, file};
 };
+
+TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
+  std::byte& written = theirs.region(Address::kArena)[0];  // the thread sanitizer follows only the ends of a mapping
+  std::atomic<bool> abandoned = false;
+  std::jthread writer([&] {
+    for (bool last = false; !last;) {
+      last = abandoned.load(std::memory_order_relaxed);  // a real writer is not ordered after it either
+      written = last ? std::byte{2} : std::byte{1};
+    }
+  });
+  theirs.abandon();
+  abandoned.store(true, std::memory_order_relaxed);
+  writer.join();
+  EXPECT_EQ(written, std::byte{2});
+  EXPECT_NE(own.region(Address::kArena)[0], std::byte{2});
+}
 
 TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
   const uint32_t failed = *gatehouse.admit({1, 0}, getpid());
