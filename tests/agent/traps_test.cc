@@ -94,7 +94,8 @@ TEST(Trap, ADirectStoreAfterAFenceWaitsForTheFramedPutBeforeIt) {
     void* theirs = nullptr;
     if (rank == 1) {
       await(direct, 1);
-      EXPECT_EQ(framed, 1U);
+      // Atomic only because the order runs through the other process, where the thread sanitizer cannot follow it.
+      EXPECT_EQ(__atomic_load_n(&framed, __ATOMIC_RELAXED), 1U);
       return;
     }
     ASSERT_OK(halyard_pointer_to(direct, 1, &theirs));
