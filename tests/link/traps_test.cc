@@ -33,6 +33,8 @@ class Trap : public testing::Test {
     stall(path);
   }
 
+  void TearDown() override { world.judge.check_untouched(); }
+
   World world;
   Process& sender = world.side(0);
   Process& receiver = world.side(1);
