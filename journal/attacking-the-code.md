@@ -36,6 +36,14 @@ That passed with every rank killed at once, and still failed when they died a fe
 such storms in each. A claimant that had a dying sponsor just then ignored the knock. Once it kept it, 1 job of 72 failed,
 because rank 0's own host had been left out. With both cured, 144 of 144 passed.
 
+## A link that stood still
+
+With a reset for every 500 frames, the audit saw links between healthy ranks stop for up to 24 s. A broken path's fragments
+all went again at once, and a window of 4,096 meets another reset before its first frame is out 9,997 times in 10,000. We
+could have made the impairment let earlier frames through, but that would have cured the test and not the link. Now the
+link starts again with 32 fragments in flight, and adds one for each that is applied. `AFullWindowGetsThrough…` had not ended
+after 15 s, and now takes 3.5 s.
+
 ## A wrong guess
 
 The first test of brief waits passed without the cure. It allowed 300 steps for a signal to be seen, and on a busy machine

@@ -2,6 +2,11 @@
 #include "link/link.h"
 
 namespace halyard {
+namespace {
+
+constexpr size_t kFirstFlight = 32;
+
+}  // namespace
 
 Link::Link(Carrier& carrier, Target& target, Commons& commons, Sequence first)
     : carrier_(carrier),
@@ -29,6 +34,7 @@ void Link::on_path_up(PathId path, uint32_t order, bool reliable) {
 }
 
 void Link::on_path_down(PathId path) {
+  if (window_.sent_on(path) > kFirstFlight) restarted_at_ = window_.begin();
   choice_.remove(path);
   recovery_.on_path_down(path);
   inlets_[path] = {};
@@ -43,9 +49,20 @@ void Link::service(Time now) {
   send_acks(now);
 }
 
-// False if it must wait for a path.
+// After a path has taken many fragments down with it, they go again a few at a time, and one more for each that is
+// applied. All at once, they might break every new path before the first of them had arrived.
+size_t Link::flight_room() const {
+  if (!restarted_at_) return kWindowFragments;
+  const size_t limit = kFirstFlight + (window_.begin() - *restarted_at_);
+  return limit - std::min(limit, window_.sent());
+}
+
+// False if it must wait for a path, or for room in the flight.
 bool Link::transmit(Fragment& fragment, Time now) {
   Header& header = fragment.header;
+  const size_t room = flight_room();
+  if (room == 0) return false;
+  if (room == 1) header.flags |= Header::kAckNow;
   // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
   const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
   if (!path) return false;

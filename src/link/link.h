@@ -64,6 +64,7 @@ class Link final : private Receiver::Replies {
   void reply(uint32_t token, ByteView payload) override;
   void reply_word(uint32_t token, uint64_t value, size_t width) override;
 
+  size_t flight_room() const;
   bool transmit(Fragment& fragment, Time now);
   void transmit_due(Time now);
   void send_probe(PathId path, Time now);
@@ -81,6 +82,7 @@ class Link final : private Receiver::Replies {
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
   Time ack_due_ = kNever;
+  std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};
   std::array<Inlet, kMaxPaths> inlets_;
 };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <numeric>
 #include <vector>
 
 #include "base/time.h"
@@ -53,6 +54,7 @@ class SendWindow {
 
   size_t due() const { return due_; }
   size_t sent_on(PathId path) const { return sent_on_[path]; }
+  size_t sent() const { return std::accumulate(sent_on_.begin(), sent_on_.end(), size_t{0}); }
   bool none_sent() const { return sent_on_ == decltype(sent_on_){}; }
   void mark_sent(Fragment& fragment, PathId path, Time now);
   void mark_due(Fragment& fragment);

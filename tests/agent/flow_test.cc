@@ -100,6 +100,18 @@ TEST_P(Flow, OneContextsQuietDoesNotWaitForAnothersLongPutToTheSameRank) {
   });
 }
 
+// A whole window that is sent at once is all but sure to meet a reset before any of it has arrived.
+TEST(Trap, AFullWindowGetsThroughPathsThatBreakOftenerThanOnceAWindow) {
+  constexpr uint64_t kSignals = 6000;
+  ForkedJob job(2, "HALYARD_IMPAIR=delay=20ms,reset=0.005,seed=1 HALYARD_FAILURE_TIMEOUT=off");
+  job.run([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    if (rank == 1) return await(word, kSignals);
+    for (uint64_t count = 0; count < kSignals; ++count) signal_to(1, word);
+    ASSERT_OK(halyard_quiet(kDefault));
+  });
+}
+
 // The source is mostly the kernel's page of zeros, with a mark in every megabyte.
 TEST(Huge, APutBeyondFourGibibytesLandsWholeBeforeItsSignal) {
   constexpr size_t kBytes = 4096 * kMiB + 3 * kMiB + 5;
