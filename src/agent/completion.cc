@@ -1,9 +1,6 @@
 // Contexts, quiet, and waiting for words.
 #include "agent/agent.h"
-
-#ifdef __SANITIZE_THREAD__
-#include <sanitizer/tsan_interface.h>
-#endif
+#include "base/sanitizer.h"
 
 namespace halyard {
 namespace {
@@ -12,9 +9,7 @@ namespace {
 // that, so it is shown only that the load acquires.
 uint64_t glimpse(const halyard_condition& condition) {
   const uint64_t seen = peek_word(condition.word, condition.type);
-#ifdef __SANITIZE_THREAD__
-  __tsan_acquire(const_cast<void*>(condition.word));
-#endif
+  sanitizer::acquire(condition.word);
   return seen;
 }
 
@@ -146,6 +141,7 @@ inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> 
   };
   const uint64_t landings = network_->landings().load();
   const std::optional<Met> met = first_met();
+  if (met) sanitizer::heard_from_others();
   if (!met || (landings % 2 == 0 && network_->landings().load() == landings)) return met;
   const std::lock_guard guard(loop_.lock());  // the word may have been half written, but between reads none is
   return first_met();

@@ -2,6 +2,7 @@
 #include <cstring>
 
 #include "agent/agent.h"
+#include "base/sanitizer.h"
 
 namespace halyard {
 namespace {
@@ -75,7 +76,9 @@ Neighbour* Agent::route_slowly(Context& context, Rank rank) {
 // `access` must not throw.
 template <typename Access>
 void Agent::visit(Neighbour& neighbour, const Access& access) {
+  sanitizer::telling_others();
   if (neighbour.gate().enter()) access();
+  sanitizer::heard_from_others();
   if (!neighbour.gate().leave()) await_failure_of(neighbour.identity());
 }
 

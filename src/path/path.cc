@@ -9,6 +9,8 @@
 
 #include "path/sockets.h"
 
+#include "base/sanitizer.h"
+
 namespace halyard {
 namespace {
 
@@ -69,6 +71,7 @@ void Path::flush() {
 void Path::push(ByteView head, ByteView body) {
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  sanitizer::telling_others();
   const ssize_t result = head.empty() && body.empty()
                              ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
                              : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
@@ -91,8 +94,10 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
   std::array parts{part(seen), part(first), part(second)};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const bool plain = seen.empty() && second.empty();
+  sanitizer::heard_from_others();  // for what is read straight into place
   const size_t count =
       outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
+  sanitizer::heard_from_others();
   broken_ |= count < seen.size();
   return count - std::min(count, seen.size());
 }

@@ -83,7 +83,7 @@ WaitRecord Vigil::describe() const {
   record.last_word = regions_.find(highest.word, 1).value_or(Address());
   record.pointer = reinterpret_cast<uintptr_t>(lowest.word);
   record.value = lowest.value;
-  record.seen = load_word(lowest.word, lowest.type);
+  record.seen = peek_word(lowest.word, lowest.type);
   return record;
 }
 
