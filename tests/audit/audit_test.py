@@ -65,6 +65,11 @@ class ShortRun(unittest.TestCase):
                     told["at"] = fault["at"] + 3.01
         self.assert_broken("Answer")
 
+    def test_a_late_answer_on_another_thread_is_caught(self):
+        for wait in (event for process in self.processes for event in process.all("stood")):
+            wait["at"] += 3
+        self.assert_broken("Answer")
+
     def test_a_failure_that_a_busy_rank_missed_is_caught(self):
         process, computed = self.find("computed")
         process.events.remove(process.first("told", computed["at"]))

@@ -44,7 +44,7 @@ def attempt(job, ending):
     job.settle()
     began = time.time()
     ending(job)
-    job.await_(lambda: all(launcher.poll() is not None for launcher in job.launchers.values()), "the job to end")
+    job.await_end()
     processes, noted = records.load([job.folder])
     verdict = Judge(processes, noted).verdict()
     violations = [text for text in verdict["violations"] if not text.startswith(EXPECTED)]

@@ -24,8 +24,9 @@ def send(number, pids):
 
 
 class Job:
-    def __init__(self, options, restarts=10000):
+    def __init__(self, options, restarts=10000, wrapper=()):
         self.options, self.restarts, self.folder = options, restarts, pathlib.Path(options.records)
+        self.program = [*wrapper, options.client, self.folder, options.teams, options.seed, "inf"]
         self.folder.mkdir(parents=True, exist_ok=True)
         self.tail = records.Tail(self.folder)
         self.machines = [network.Machine(options.loss) for _ in range(options.hosts)]
@@ -40,7 +41,7 @@ class Job:
     def launch(self, host):
         o = self.options
         command = [o.halyard, "run", "-n", self.size, "--hosts", o.hosts, "--host-index", host, "--rendezvous",
-                   self.rendezvous, "--restarts", self.restarts, "--", o.client, self.folder, o.teams, o.seed, "inf"]
+                   self.rendezvous, "--restarts", self.restarts, "--", *self.program]
         with open(self.folder / f"host{host}.log", "a") as log:
             self.launchers[host] = subprocess.Popen(self.machines[host].enter + list(map(str, command)), stdout=log,
                                                     stderr=log, stdin=subprocess.DEVNULL, env=self.environment)
@@ -74,7 +75,10 @@ class Job:
 
         self.await_(lambda: sum(map(working, self.tail.newest().values())) == self.size, "the ranks to work again")
 
+    def await_end(self):
+        self.await_(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), "the job to end")
+
     def finish(self):
         send(signal.SIGUSR1, self.pids(range(self.size)))
-        self.await_(lambda: all(launcher.poll() is not None for launcher in self.launchers.values()), "the job to end")
+        self.await_end()
         return all(launcher.returncode == 0 for launcher in self.launchers.values())

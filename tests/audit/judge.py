@@ -105,16 +105,23 @@ class Judge:
         # One that is itself cut off meanwhile has 3 s from its own cut.
         start = max([start] + [other["at"] for other in own])
         told = (process.first("told", fault["at"] - self.skew) or {"at": math.inf})["at"]
-        away = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped")]
-        away += [(pause["at"], pause["until"]) for pause in self.hitting([process.rank], start, told, self.faults)
-                 if pause["kind"].endswith("short pause")]
+        busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped")]
+        self.in_time("answer when cut off" if own else "answer", fault, process, start, told, busy)
+        for wait in process.all("stood"):
+            if wait["began"] < fault["at"] < wait["at"] and (wait["in_group"] or fault not in self.rollbacks):
+                name = "answer on another thread" if wait["status"] == PEER_FAILED else "relief of another thread"
+                self.in_time(name, fault, process, start, wait["at"], [])
+
+    def in_time(self, name, fault, process, start, told, busy):
+        away = busy + [(pause["at"], pause["until"]) for pause in self.hitting([process.rank], start, told, self.faults)
+                       if pause["kind"].endswith("short pause")]
         back = max([end for began, end in away if began < start + ANSWER and start < end <= told], default=0)
         if back + NEXT_CALL > start + ANSWER:
             self.measure("answer at the next call", told - back)
         else:
-            self.measure("answer when cut off" if own else "answer", told - start)
+            self.measure(name, told - start)
         self.require(told <= max(start + ANSWER + self.skew, back + NEXT_CALL), "Answer",
-                     f"{process}, {state}, was told {told - start:.2f} s after {fault}")
+                     f"{process} had its {name} {told - start:.2f} s after {fault}")
 
     def slow_puts(self):
         for process, put in self.each("slow put"):

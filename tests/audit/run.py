@@ -12,11 +12,11 @@ import network
 from job import Job, Stalled
 
 
-def parse():
+def parse(client="build/tests/bin/audit_client"):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", help="a new folder")
     parser.add_argument("--halyard", default="build/bin/halyard")
-    parser.add_argument("--client", default="build/tests/bin/audit_client")
+    parser.add_argument("--client", default=client)
     parser.add_argument("--hosts", type=int, default=6)
     parser.add_argument("--ranks-per-host", type=int, default=2)
     parser.add_argument("--teams", type=int, default=2, help="each needs three hosts or more")

@@ -11,6 +11,8 @@ namespace {
 // Long enough for a replacement to have started, and short enough to be done before the launcher ends one that is out.
 constexpr double kLinger = 0.25;
 
+bool one_in(uint64_t times) { return mix(static_cast<uint64_t>(now() * 1e6)) % times == 0; }
+
 halyard_status test_rank(const Team& team, int member) {
   halyard_wait_options options = team.whole();
   options.ranks = &team.ranks[member];
@@ -20,27 +22,32 @@ halyard_status test_rank(const Team& team, int member) {
   return halyard_test(&team.commons->tally, HALYARD_GE, 0, &options, &met, &seen);
 }
 
-}  // namespace
-
-halyard_error note_error(const Ledger& ledger, const char* event) {
-  halyard_error error = *halyard_last_error();
+// Records the calling thread's last error as `event`, and returns its status.
+halyard_status note_error(const Ledger& ledger, const char* event) {
+  const halyard_error& error = *halyard_last_error();
   std::string message = error.message;
   std::ranges::replace_if(
       message, [](char c) { return c == '"' || c == '\\' || c == '\n'; }, '\'');
   ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"message":"%s")", error.status, error.cause,
               error.rank, error.incarnation, message.c_str());
-  error.message = "";
-  return error;
+  return error.status;
 }
 
-Aftermath::Aftermath(const Team& team, Ledger& ledger, Drummer& drummer)
-    : team_(team), ledger_(ledger), drummer_(drummer) {}
+}  // namespace
+
+void give_up(const Ledger& ledger) {
+  note_error(ledger, "gave up");
+  _exit(1);
+}
+
+Aftermath::Aftermath(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries)
+    : team_(team), ledger_(ledger), drummer_(drummer), sentries_(sentries) {}
 
 void Aftermath::examine(Epoch* epoch) {
   freeze(*halyard_last_error());
-  if (note_error(ledger_, "told").status != HALYARD_PEER_FAILED) throw CallFailed{};
+  if (note_error(ledger_, "told") != HALYARD_PEER_FAILED) give_up(ledger_);
   find_the_failed();
-  if (mix(static_cast<uint64_t>(now() * 1e6)) % 4 == 0) sleep_for(kLinger);
+  if (one_in(4)) sleep_for(kLinger);
   for (const auto& [member, fenced] : fenced_) {
     if (epoch != nullptr) epoch->post().check_in_flight(member);
     try_calls(member);
@@ -58,9 +65,8 @@ void Aftermath::leave(const Epoch* epoch) {
 
 // From now until the recovery, the desk of the process that `error` names must not change.
 void Aftermath::freeze(const halyard_error& error) {
-  const int member = static_cast<int>(std::ranges::find(team_.ranks, error.rank) - team_.ranks.begin());
-  if (error.cause == HALYARD_CAUSE_RECOVERING || member == team_.size() || member == team_.me) return;
-  if (!fenced_.contains(member)) fenced_[member] = {error, digest(&team_.desks[member], sizeof(Desk))};
+  const int member = team_.failed_member(error);
+  if (member >= 0 && !fenced_.contains(member)) fenced_[member] = {error, digest(&team_.desks[member], sizeof(Desk))};
 }
 
 void Aftermath::find_the_failed() {
@@ -81,7 +87,7 @@ void Aftermath::try_calls(int member) {
                             halyard_wait(target, HALYARD_GE, 0, &whole, nullptr),
                             halyard_sync(team_.group),
                             halyard_sync(team_.inner),
-                            halyard_halo_start(team_.ring)};
+                            halyard_halo_start(team_.halo)};
   ledger_.note("tried", R"("rank":%d,"statuses":%s)", rank, listed(statuses).c_str());
 }
 
@@ -95,18 +101,23 @@ void Aftermath::part(uint64_t epoch) {
   ledger_.note("parted", R"("epoch":%)" PRIu64 R"(,"ranks":%s)", epoch, listed(accepted).c_str());
 }
 
+bool Aftermath::try_to_recover() {
+  ledger_.note("recovering", R"("team":%d)", team_.number);
+  if (halyard_recover(team_.group) == HALYARD_OK && halyard_recover(team_.inner) == HALYARD_OK) return true;
+  freeze(*halyard_last_error());
+  if (note_error(ledger_, "told") != HALYARD_PEER_FAILED) give_up(ledger_);
+  return false;
+}
+
 std::vector<uint64_t> Aftermath::recover() {
-  for (;;) {
-    ledger_.note("recovering", R"("team":%d)", team_.number);
-    if (halyard_recover(team_.group) == HALYARD_OK && halyard_recover(team_.inner) == HALYARD_OK) break;
-    freeze(*halyard_last_error());
-    if (note_error(ledger_, "told").status != HALYARD_PEER_FAILED) throw CallFailed{};
+  // Half of the attempts are made on a thread that has made no other call.
+  while (!std::async(one_in(2) ? std::launch::async : std::launch::deferred, [this] { return try_to_recover(); }).get())
     exit_if_out();
-  }
   std::vector<uint64_t> partings(team_.size());
   for (int member = 0; member < team_.size(); ++member)
     partings[member] = std::ranges::min(team_.desks[member].parting);
   ledger_.note("recovered", R"("team":%d)", team_.number);
+  sentries_.debrief(!fenced_.empty());
   check_frozen();
   team_.wipe();
   return partings;
@@ -128,6 +139,7 @@ void Aftermath::exit_if_out() {
   for (int member = 0; member < team_.size(); ++member)
     if (member != team_.me) try_calls(member);
   sleep_for(kLinger);
+  sentries_.debrief(true);
   check_frozen();
   _exit(1);
 }

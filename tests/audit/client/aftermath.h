@@ -7,12 +7,12 @@
 
 namespace audit {
 
-// Records the calling thread's last error as `event`, and returns a copy without its message.
-halyard_error note_error(const Ledger& ledger, const char* event);
+// Records the calling thread's last error, and ends the process.
+[[noreturn]] void give_up(const Ledger& ledger);
 
 class Aftermath {
  public:
-  Aftermath(const Team& team, Ledger& ledger, Drummer& drummer);
+  Aftermath(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries);
 
   // Call it straight after the failed call. `epoch` is null if none had begun.
   void examine(Epoch* epoch);
@@ -31,12 +31,14 @@ class Aftermath {
   void find_the_failed();
   void try_calls(int member);
   void part(uint64_t epoch);
+  bool try_to_recover();
   void check_frozen();
   void exit_if_out();
 
   const Team& team_;
   Ledger& ledger_;
   Drummer& drummer_;
+  Sentries& sentries_;
   std::map<int, Fenced> fenced_;  // by member
 };
 

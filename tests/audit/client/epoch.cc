@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cinttypes>
-#include <cstring>
 
 namespace audit {
 namespace {
@@ -12,15 +11,18 @@ constexpr int kTicketsEach = 2;
 
 }  // namespace
 
-Epoch::Epoch(const Team& team, Ledger& ledger, Drummer& drummer, uint64_t seed, const std::vector<uint64_t>& partings)
+Epoch::Epoch(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries, uint64_t seed,
+             const std::vector<uint64_t>& partings)
     : team_(team),
       ledger_(ledger),
       drummer_(drummer),
+      sentries_(sentries),
       incarnations_(team.size()),
       beats_(team.size()),
       id_(meet()),
       key_(mix(seed, id_)),
-      post_(team, ledger, key_) {
+      post_(team, ledger, key_),
+      exchange_(team, ledger) {
   ledger_.drop_chapter();
   ledger_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":%s,"partings":%s)", id_,
                listed(incarnations_).c_str(), listed(partings).c_str());
@@ -38,6 +40,7 @@ uint64_t Epoch::meet() {
 
 void Epoch::run(Requests& requests, double until) {
   drummer_.play();
+  post_sentries();
   for (bool stop = false; !stop; ++chapter_) {
     const uint64_t key = mix(~key_, chapter_);
     const int napper = static_cast<int>(mix(key, 1) % team_.size());
@@ -49,31 +52,18 @@ void Epoch::run(Requests& requests, double until) {
       if (requests.roll_back.exchange(false)) throw RollBack{};
       post_.step();
       listen_to_drums();
-      if (step % 16 >= 13) exchange_halo(mix(key, step));
+      if (step % 16 >= 13) exchange_.step(mix(key, step));
     }
     stop = close_chapter(key, requests.stop || now() > until);
   }
   drummer_.rest();
+  sentries_.relieve();
   must(halyard_barrier(team_.group));
 }
 
-void Epoch::exchange_halo(uint64_t key) {
-  for (int edge = 0; edge < 2; ++edge) {
-    void* outbox = nullptr;
-    must(halyard_halo_outbox(team_.ring, edge, &outbox));
-    std::memcpy(outbox, noise(mix(key, 2 * team_.me + edge), kStripBytes).data(), kStripBytes);
-    ledger_.sent(Promise::Halo, digest(outbox, kStripBytes));
-    ledger_.count_put();
-  }
-  must(halyard_halo_start(team_.ring));
-  must(halyard_halo_wait(team_.ring));
-  for (int edge = 0; edge < 2; ++edge) {
-    const void* inbox = nullptr;
-    must(halyard_halo_inbox(team_.ring, edge, &inbox));
-    const uint64_t found = digest(inbox, kStripBytes);
-    const int neighbour = (team_.me + (edge == 0 ? 1 : team_.size() - 1)) % team_.size();
-    ledger_.got(Promise::Halo, found, digest(noise(mix(key, 2 * neighbour + 1 - edge), kStripBytes)), "a strip");
-  }
+// Only in half of the members, since a waiting thread changes who moves the data.
+void Epoch::post_sentries() {
+  if (mix(key_, team_.me) % 2 == 0) sentries_.post();
 }
 
 void Epoch::listen_to_drums() {
@@ -89,6 +79,7 @@ void Epoch::listen_to_drums() {
 // Makes no call, on any thread, until the waker has had a put, a quiet, a get and a signal go through.
 void Epoch::nap(uint64_t key, int waker) {
   drummer_.rest();
+  sentries_.relieve();
   team_.signal(waker, team_.my_desk().napping, chapter_ + 1);
   const Desk& desk = team_.desks[waker];
   const double began = now();
@@ -98,6 +89,7 @@ void Epoch::nap(uint64_t key, int waker) {
   if (!woken) team_.wait(desk.alarm, HALYARD_GT, chapter_);
   ledger_.got(Promise::Progress, digest(desk.dream), digest(noise(key, kStripBytes)), "a put to a napping member");
   drummer_.play();
+  post_sentries();
 }
 
 void Epoch::wake(uint64_t key, int napper) {
@@ -138,6 +130,21 @@ uint64_t Epoch::draw_tickets(uint64_t key) {
   return sum;
 }
 
+void Epoch::check_collectives(uint64_t key) {
+  const int root = static_cast<int>(key % team_.size());
+  const Bytes news = noise(key, 1 + key % kStripBytes);
+  Bytes heard = team_.me == root ? news : Bytes(news.size());
+  must(halyard_broadcast(team_.group, heard.data(), heard.size(), root));
+  ledger_.expect(Promise::Collectives, digest(heard), digest(news), "a broadcast");
+
+  // These terms round differently in each order.
+  double sum = 1 / static_cast<double>(1 + mix(key, team_.me) % 1000);
+  std::vector<double> sums(team_.size());
+  must(halyard_allreduce(team_.group, &sum, &sum, 1, HALYARD_DOUBLE, HALYARD_SUM));
+  must(halyard_allgather(team_.group, &sum, sums.data(), sizeof sum));
+  ledger_.expect(Promise::Collectives, std::ranges::count(sums, sum), sums.size(), "members with the same bits");
+}
+
 bool Epoch::close_chapter(uint64_t key, bool stop) {
   std::array<uint64_t, 3> sums{stop, draw_tickets(key), mix(key, team_.me)};
   must(halyard_barrier(team_.group));
@@ -150,6 +157,7 @@ bool Epoch::close_chapter(uint64_t key, bool stop) {
   for (int member = 0; member < team_.size(); ++member) shares += mix(key, member);
   ledger_.expect(Promise::Once, sums[1], tickets, "tickets drawn from one word");
   ledger_.expect(Promise::Collectives, sums[2], shares, "a reduction");
+  check_collectives(key);
   ledger_.close_chapter(id_, chapter_);
   return sums[0] != 0;
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include "drummer.h"
+#include "exchange.h"
 #include "post.h"
+#include "sentries.h"
 
 namespace audit {
 
@@ -17,7 +19,8 @@ struct RollBack {};
 class Epoch {
  public:
   // Collective. `partings` is what this member found when it last recovered, for the record.
-  Epoch(const Team& team, Ledger& ledger, Drummer& drummer, uint64_t seed, const std::vector<uint64_t>& partings);
+  Epoch(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries, uint64_t seed,
+        const std::vector<uint64_t>& partings);
 
   // Returns when some member has been asked to stop, or has seen the time `until`.
   void run(Requests& requests, double until);
@@ -27,20 +30,23 @@ class Epoch {
 
  private:
   uint64_t meet();
-  void exchange_halo(uint64_t key);
+  void post_sentries();
   void listen_to_drums();
   void nap(uint64_t key, int waker);
   void wake(uint64_t key, int napper);
   void compute(double seconds);
   uint64_t draw_tickets(uint64_t key);
+  void check_collectives(uint64_t key);
   bool close_chapter(uint64_t key, bool stop);
 
   const Team& team_;
   Ledger& ledger_;
   Drummer& drummer_;
+  Sentries& sentries_;
   std::vector<uint64_t> incarnations_, beats_;
   uint64_t id_, key_, chapter_ = 0;
   Post post_;
+  Exchange exchange_;
 };
 
 }  // namespace audit

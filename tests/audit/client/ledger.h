@@ -11,7 +11,19 @@ namespace audit {
 double now();
 void sleep_for(double seconds);
 
-enum class Promise : uint8_t { Arrival, Once, Scope, Fence, Release, Progress, Fencing, Halo, Collectives, Count };
+enum class Promise : uint8_t {
+  Arrival,
+  Once,
+  Scope,
+  Fence,
+  Release,
+  Progress,
+  Answer,
+  Fencing,
+  Halo,
+  Collectives,
+  Count
+};
 
 class Ledger {
  public:

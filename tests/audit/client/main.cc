@@ -16,12 +16,13 @@ Requests requests;
 
 void work(const Team& team, Ledger& ledger, uint64_t seed, double until) {
   Drummer drummer(team, ledger);
-  Aftermath aftermath(team, ledger, drummer);
+  Sentries sentries(team, ledger);
+  Aftermath aftermath(team, ledger, drummer, sentries);
   for (bool broken = team.incarnation != 0;; broken = true) {
     const std::vector<uint64_t> partings = broken ? aftermath.recover() : std::vector<uint64_t>{};
     std::optional<Epoch> epoch;
     try {
-      return epoch.emplace(team, ledger, drummer, seed, partings).run(requests, until);
+      return epoch.emplace(team, ledger, drummer, sentries, seed, partings).run(requests, until);
     } catch (const CallFailed&) {
       aftermath.examine(epoch ? &*epoch : nullptr);
     } catch (const RollBack&) {
@@ -61,7 +62,6 @@ int main(int count, char** arguments) {
     audit::take_part(ledger, std::atoi(arguments[2]), std::strtoull(arguments[3], nullptr, 10),
                      std::atof(arguments[4]));
   } catch (const audit::CallFailed&) {
-    audit::note_error(ledger, "gave up");
-    return 1;
+    audit::give_up(ledger);
   }
 }

@@ -1,5 +1,6 @@
 #include "team.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <stdexcept>
@@ -37,9 +38,15 @@ Team::Team(int teams, bool registered) {
   if (teams > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
   must(halyard_group_create_within(group, ranks.data(), ranks.size(), 1, &inner));
   must(halyard_group_member(group, &me));
-  const halyard_edge edges[] = {{(me + 1) % size(), 0, 1, kStripBytes, kStripBytes},
-                                {(me + size() - 1) % size(), 1, 0, kStripBytes, kStripBytes}};
-  must(halyard_halo_create(group, edges, 2, &ring));
+  std::vector<halyard_edge> edges;
+  for (int edge = 0; edge < std::ssize(kEdges); ++edge)
+    edges.push_back({neighbour(edge), edge, edge ^ 1, kEdges[edge].bytes, kEdges[edge ^ 1].bytes});
+  must(halyard_halo_create(group, edges.data(), edges.size(), &halo));
+}
+
+int Team::failed_member(const halyard_error& error) const {
+  const int member = static_cast<int>(std::ranges::find(ranks, error.rank) - ranks.begin());
+  return error.cause == HALYARD_CAUSE_RECOVERING || member == size() || member == me ? -1 : member;
 }
 
 halyard_wait_options Team::whole() const {

@@ -3,6 +3,7 @@
 
 #include <halyard.h>
 
+#include <array>
 #include <vector>
 
 #include "script.h"
@@ -11,6 +12,13 @@ namespace audit {
 
 constexpr int kMostMembers = 128;
 constexpr size_t kStripBytes = 64 << 10;
+
+// The halo object's edges, in pairs that answer each other: a ring, a ring that sends one way, and a member to itself.
+struct Edge {
+  int distance;
+  size_t bytes;  // sent along it
+};
+constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes}, {-1, kStripBytes}, {2, 3001}, {-2, 0}, {0, 7}, {0, 4096}}};
 
 // Thrown when a call fails. halyard_last_error has the rest.
 struct CallFailed {};
@@ -43,6 +51,7 @@ struct Desk {
 
 struct Commons {
   uint64_t tally, tickets;          // every member adds to these
+  uint64_t reliefs;                 // ends the sentries' waits
   uint64_t receipts[kMostMembers];  // stored locally, and fetched by that member
 };
 
@@ -53,6 +62,9 @@ struct Team {
   int size() const { return static_cast<int>(ranks.size()); }
   // The name, here, of this member's desk at any other.
   Desk& my_desk() const { return desks[me]; }
+  int neighbour(size_t edge) const { return (me + 2 * size() + kEdges[edge].distance) % size(); }
+  // The other member whose failure `error` reports, or -1.
+  int failed_member(const halyard_error& error) const;
   // Both depend on the whole team.
   uint64_t wait(const uint64_t& word, halyard_compare compare, uint64_t value) const;
   halyard_wait_options whole() const;
@@ -64,7 +76,7 @@ struct Team {
   std::vector<int> ranks;
   halyard_group group = HALYARD_WORLD;  // if there is only one team
   halyard_group inner{};                // the same ranks, in a group that breaks with the first
-  halyard_halo ring{};
+  halyard_halo halo{};
   halyard_context side{};  // for the non-blocking calls, so that their quiet does not hurry the rest
   Desk* desks = nullptr;
   Commons* commons = nullptr;
