@@ -240,9 +240,7 @@ class Top(InspectTest):
         job = self.subject(27, "halo_hang", 17)
         for ending in "q", "signal", "job":
             with self.subTest(ending):
-                master, slave = pty.openpty()
-                self.addCleanup(lambda *both: list(map(os.close, both)), master, slave)
-                termios.tcsetwinsize(slave, (15, 80))
+                master, slave = self.terminal(15, 80)
                 before = termios.tcgetattr(slave)
                 top = self.start(["env", "TERM=xterm", HALYARD, "top", "--pid", job.process.pid], {"stdin": slave, "stdout": slave})
                 self.read_until(master, rb"1-\d of 27")
@@ -252,6 +250,18 @@ class Top(InspectTest):
                 self.read_until(master, rb"\033\[\?1049l")
                 self.assertEqual(top.wait(), 0)
                 self.assertEqual(termios.tcgetattr(slave), before)
+
+    def test_eighty_columns_show_the_whole_finding_and_whom_each_rank_waits_on(self):
+        job = self.subject(27, "halo_hang", 17)
+        master, slave = self.terminal(40, 80)
+        self.start(["env", "TERM=xterm", HALYARD, "top", "--pid", job.process.pid], {"stdin": slave, "stdout": slave})
+        self.read_until(master, rb"(?s)behind.*halo [\d.]+ m?s on 17")
+
+    def terminal(self, *size):
+        master, slave = pty.openpty()
+        self.addCleanup(lambda: list(map(os.close, (master, slave))))
+        termios.tcsetwinsize(slave, size)
+        return master, slave
 
     def read_until(self, terminal, pattern):
         shown = bytearray()

@@ -89,6 +89,7 @@ bool print_top(Sampler& sampler, const Options& options) {
     } else {
       if (done > 0) fmt::print("\n");
       for (const std::string& line : top->summary()) fmt::print("{}\n", line);
+      fmt::print("{}\n", Top::heading());
       for (size_t row = 0; row < top->rows(); ++row) fmt::print("{}\n", top->row(row));
     }
     std::fflush(stdout);
@@ -98,8 +99,9 @@ bool print_top(Sampler& sampler, const Options& options) {
 
 // Brings `first` into range, and returns how many rows fit.
 ptrdiff_t draw_top(const Terminal& terminal, const Top& top, ptrdiff_t& first) {
-  std::vector<std::string> lines = top.summary();
-  const size_t heading = lines.size() - 1;
+  std::vector<std::string> lines = terminal.wrap(top.summary());
+  const size_t heading = lines.size();
+  lines.push_back(Top::heading());
   const auto rows = static_cast<ptrdiff_t>(top.rows());
   const ptrdiff_t room = std::max<ptrdiff_t>(static_cast<ptrdiff_t>(terminal.height()) - std::ssize(lines) - 1, 1);
   first = std::max<ptrdiff_t>(std::min(first, rows - room), 0);

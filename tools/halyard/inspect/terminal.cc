@@ -70,6 +70,19 @@ void Terminal::leave() const {
 
 size_t Terminal::height() const { return screen().ws_row; }
 
+std::vector<std::string> Terminal::wrap(std::span<const std::string> lines) const {
+  const size_t width = screen().ws_col;
+  std::vector<std::string> wrapped;
+  for (std::string_view line : lines) {
+    for (size_t space; line.size() > width && (space = line.rfind(' ', width)) != line.npos;) {
+      wrapped.emplace_back(line.substr(0, space));
+      line.remove_prefix(space + 1);
+    }
+    wrapped.emplace_back(line);
+  }
+  return wrapped;
+}
+
 void Terminal::draw(std::span<const std::string> lines, size_t heading) const {
   const winsize size = screen();
   std::string text;

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/handles.h"
 #include "base/time.h"
@@ -20,6 +21,8 @@ class Terminal {
   ~Terminal();
 
   size_t height() const;
+  // Breaks lines that are too long, between words.
+  std::vector<std::string> wrap(std::span<const std::string> lines) const;
   // Cuts lines that are too long, and highlights the heading.
   void draw(std::span<const std::string> lines, size_t heading) const;
 

@@ -10,7 +10,8 @@ namespace halyard::inspect {
 namespace {
 
 constexpr size_t kMostHeadlines = 3;
-constexpr const char* kColumns = "{:>6} {:>4} {:>7} {:>4} {:>8} {:>6} {:>6} {:>8} {:>5}  {}";
+// In 80 columns, this leaves room for the wait and for whom it is on.
+constexpr const char* kColumns = "{:>4} {:>4} {:>4} {:>4} {:>8} {:>6} {:>6} {:>8} {:>5}  {}";
 
 std::string percent(double share) { return fmt::format("{:.0f}%", 100 * share); }
 
@@ -85,9 +86,11 @@ std::vector<std::string> Top::summary() const {
     lines.push_back(account(survey_.unseen.front()) +
                     (unseen > 1 ? fmt::format("; {} unseen in all", count_text(unseen, "host")) : ""));
   lines.emplace_back();
-  lines.push_back(
-      fmt::format(kColumns, "RANK", "HOST", "WAITING", "CPU", "WRITES/s", "OUT/s", "IN/s", "RESENT/s", "PATHS", "NOW"));
   return lines;
+}
+
+std::string Top::heading() {
+  return fmt::format(kColumns, "RANK", "HOST", "WAIT", "CPU", "WRITES/s", "OUT/s", "IN/s", "RESENT/s", "PATHS", "NOW");
 }
 
 std::string Top::spread_of_waiting() const {
@@ -122,7 +125,7 @@ std::string Top::present_activity(const Row& row) const {
   const Dependence& dependence = diagnosis_.waits[row.rank].front();
   const std::string wait = fmt::format("{} {}", name_of(dependence.wait->activity),
                                        duration_text(row.snapshot->age(dependence.wait->since)));
-  return dependence.on.empty() ? wait : fmt::format("{} on {}", wait, ranks_text(dependence.on));
+  return dependence.on.empty() ? wait : fmt::format("{} on {}", wait, numbers_text(dependence.on));
 }
 
 nlohmann::ordered_json Top::in_json() const {

@@ -19,8 +19,9 @@ class Top {
   void sort(Order order);
   size_t rows() const { return rows_.size(); }
 
-  // The lines above the table, of which the last is its heading.
+  // The lines above the table.
   std::vector<std::string> summary() const;
+  static std::string heading();
   std::string row(size_t index) const;
   nlohmann::ordered_json in_json() const;
 

@@ -182,7 +182,7 @@ std::string count_text(size_t count, std::string_view noun) {
   return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
 }
 
-std::string ranks_text(std::span<const Rank> unordered) {
+std::string numbers_text(std::span<const Rank> unordered) {
   constexpr size_t kMostRuns = 6;
   std::vector<Rank> ranks(unordered.begin(), unordered.end());
   std::ranges::sort(ranks);
@@ -196,10 +196,14 @@ std::string ranks_text(std::span<const Rank> unordered) {
     runs.push_back(next == first ? std::to_string(ranks[first]) : fmt::format("{}-{}", ranks[first], ranks[next]));
   }
   if (next < ranks.size()) runs.push_back(fmt::format("{} more", ranks.size() - next));
-  std::string text = ranks.size() == 1 ? "rank " : "ranks ";
+  std::string text;
   for (size_t index = 0; index < runs.size(); ++index)
     text += (index == 0 ? "" : index + 1 == runs.size() ? " and " : ", ") + runs[index];
   return text;
+}
+
+std::string ranks_text(std::span<const Rank> ranks) {
+  return (ranks.size() == 1 ? "rank " : "ranks ") + numbers_text(ranks);
 }
 
 std::string address_text(Address address) {

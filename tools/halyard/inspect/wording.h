@@ -17,6 +17,7 @@ std::string_view symbol_of(uint16_t compare);
 std::string duration_text(Duration span);                     // 1.2 s
 std::string quantity_text(double amount);                     // 4.9M
 std::string count_text(size_t count, std::string_view noun);  // 6 ranks
+std::string numbers_text(std::span<const Rank> ranks);        // 3-5, 7 and 9
 std::string ranks_text(std::span<const Rank> ranks);          // ranks 4-7, 9 and 12 more
 std::string address_text(Address address);                    // heap+0x40
 std::string value_text(uint64_t value, uint16_t type);        // as a word of that type
