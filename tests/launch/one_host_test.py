@@ -104,6 +104,13 @@ class Running(LaunchTest):
             self.assertIn(f"halyard {name}", subprocess.check_output([HALYARD, name, "--help"], text=True)
                           .partition("Example")[2])
 
+    def test_a_missing_subcommand_gets_the_list_and_a_misspelt_one_the_near_match(self):
+        bare = self.start([HALYARD])
+        self.expect(bare, 2)
+        self.assertIn("Run a program as a job", bare.err)
+        self.expect(self.start([HALYARD, "rnu"]), 2, "did you mean run")
+        self.expect(self.start([HALYARD, "bench", "hallo", "-n", "2"]), 2, "did you mean halo")
+
     def test_info_lists_the_settings_and_hides_the_secret(self):
         info = self.start([HALYARD, "info"], SECRET=self.secret)
         self.expect(info, 0)

@@ -1,6 +1,25 @@
-#include <fmt/core.h>
+#include <fmt/ranges.h>
 
+#include "base/text.h"
 #include "commands.h"
+
+namespace {
+
+// CLI11 says only that a subcommand is required, even when one is misspelt.
+std::string explain(const CLI::App* command, const CLI::Error& error) {
+  std::string above;
+  for (; !command->get_subcommands().empty(); command = command->get_subcommands().front())
+    above += command->get_name();
+  std::vector<std::string_view> choices;
+  for (const CLI::App* choice : command->get_subcommands(nullptr)) choices.emplace_back(choice->get_name());
+  if (choices.empty()) return CLI::FailureMessage::simple(command, error);
+  const std::vector<std::string> words = command->remaining();
+  if (words.empty()) return command->help(above);
+  return fmt::format("halyard: '{}' is not one of {}{}\n", words.front(), fmt::join(choices, ", "),
+                     halyard::suggestion(words.front(), choices));
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   constexpr int kUsageError = 2;
@@ -8,6 +27,7 @@ int main(int argc, char** argv) {
   CLI::App app("Starts, measures and inspects Halyard jobs.", "halyard");
   app.set_version_flag("--version", "halyard " HALYARD_VERSION);
   app.require_subcommand(1);
+  app.failure_message(explain);
 
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
   halyard::add_check_command(app, exit_status);
