@@ -23,7 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Arguments {
-  JobOptions job{.ranks = 8, .restarts = 1'000'000};
+  JobOptions job{.ranks = 8, .restarts = JobOptions::kEndlessRestarts};
   Workload workload{.groups = 0};
   std::string bytes = "4MiB";
   std::vector<std::string> faults = default_fault_kinds();

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <limits>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -22,6 +23,8 @@ struct Block {
 };
 
 struct JobOptions {
+  static constexpr unsigned kEndlessRestarts = std::numeric_limits<unsigned>::max();
+
   Rank ranks = 0;  // in the whole job
   HostIndex hosts = 1;
   HostIndex host_index = 0;

@@ -122,7 +122,9 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
   // MPI has no way to take a replacement.
   const bool replaceable = pmi == PmiServer::Use::kNone && !admissions_.over() && !outcome_.first();
   if (replaceable && restarts_used_ < options_.restarts) {
-    output_.say(fmt::format("rank {} {}; replacing it ({} of {})", rank, account, ++restarts_used_, options_.restarts));
+    const std::string tally = fmt::format(" ({} of {})", ++restarts_used_, options_.restarts);
+    const bool endless = options_.restarts == JobOptions::kEndlessRestarts;
+    output_.say(fmt::format("rank {} {}; replacing it{}", rank, account, endless ? "" : tally));
     return start({rank, 1});
   }
   if (replaceable && admissions_.replaces_ranks()) account += ", and no restarts are left";
