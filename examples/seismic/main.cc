@@ -63,8 +63,7 @@ class Shot {
 
   void step_from(int step) {
     while (step < survey_.steps) {
-      if (self_.incarnation == 0 && std::ranges::count(survey_.crashes, fmt::format("{}@{}", self_.rank, step)))
-        raise(SIGKILL);
+      if (self_.incarnation == 0 && std::ranges::count(survey_.crashes, Crash{self_.rank, step})) raise(SIGKILL);
       solver_.step(step++);
       if (step % survey_.checkpoint_every == 0) checkpoints_.save(step);
       if (const int tenths = 10L * step / survey_.steps; tenths > 10L * (step - 1) / survey_.steps)
@@ -143,6 +142,9 @@ int main(int argc, char** argv) try {
   // This shot's results are written. A rank that failed in another shot, or just now, does not spoil them.
   if (const halyard_status left = halyard_finalize(); left != HALYARD_PEER_FAILED) must(left);
   return status;
+} catch (const std::bad_alloc&) {
+  fmt::print(stderr, "halyard-seismic: this rank's block does not fit in memory; use a smaller model or more hosts\n");
+  return 1;
 } catch (const std::exception& error) {
   fmt::print(stderr, "halyard-seismic: {}\n", error.what());
   return 1;

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <filesystem>
+#include <sstream>
 
 #include "errors.h"
 #include "segy.h"
@@ -44,10 +45,15 @@ double choose_time_step(const Survey& survey, double wanted) {
   return wanted > 0 ? wanted : std::min(limit, std::max(1.0, std::floor(0.9 * limit * 1e6)) / 1e6);
 }
 
-std::string is_crash(const std::string& text) {
-  const bool valid = std::ranges::count(text, '@') == 1 && text.front() != '@' && text.back() != '@' &&
-                     text.find_first_not_of("0123456789@") == std::string::npos;
-  return valid ? "" : text + " is not a rank and a step, such as 5@450";
+Crash read_crash(const std::string& text, int ranks, int steps) {
+  Crash crash{-1, -1};
+  char between = 0;
+  std::istringstream in(text);
+  in >> crash.rank >> between >> crash.step;
+  if (!in || !in.eof() || between != '@' || crash.rank < 0 || crash.rank >= ranks || crash.step < 0 ||
+      crash.step >= steps)
+    fail("--crash {} is not RANK@STEP, with a rank below {} and a step below {}", text, ranks, steps);
+  return crash;
 }
 
 // Better now than after the run.
@@ -62,6 +68,7 @@ void check_writable(const std::string& file) {
 std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string& help) {
   Survey survey;
   std::vector<int> size{240, 40, 120};
+  std::vector<std::string> crashes;
   std::string model_file;
   double speed = 0, milliseconds = 0;
   const auto some = CLI::Range(1, 1'000'000'000).description(""), positive = CLI::Range(1e-6, 1e6).description("");
@@ -75,8 +82,7 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
   auto* cells = app.add_option("--size", size, "Cells along x, y and depth, where a file does not say");
   cells->delimiter('x')->expected(3)->check(CLI::Range(1, 20000))->option_text("XxYxZ=240x40x120");
   app.add_option("--dt", milliseconds, "The time step, in ms; by default 0.9 of the stable limit")->check(positive);
-  auto* crashes = app.add_option("--crash", survey.crashes, "Kill a rank once, to see the recovery");
-  crashes->check(is_crash)->option_text("RANK@STEP ...");
+  app.add_option("--crash", crashes, "Kill a rank once, to see the recovery")->option_text("RANK@STEP ...");
   app.option_defaults()->always_capture_default();
   app.add_option("--steps", survey.steps, "Time steps")->check(some);
   app.add_option("--spacing", survey.spacing, "A cell's size, in metres")->check(positive);
@@ -90,6 +96,7 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
     return std::nullopt;
   }
 
+  for (const std::string& crash : crashes) survey.crashes.push_back(read_crash(crash, ranks, survey.steps));
   const Point extent{size[0], size[1], size[2]};
   survey.model = !model_file.empty() ? read_model(model_file, extent[1])
                  : speed > 0         ? uniform_model(extent, speed)

@@ -12,6 +12,12 @@ namespace seismic {
 constexpr int kReach = 4;    // cells that the stencil reads on each side: 8th order
 constexpr int kSponge = 24;  // absorbing cells beyond each side of the model
 
+struct Crash {
+  int rank;
+  int step;
+  bool operator==(const Crash&) const = default;
+};
+
 struct Survey {
   Model model;
   double spacing = 10;    // metres
@@ -22,7 +28,7 @@ struct Survey {
   Point shape{};  // the blocks that one shot's grid is cut into, one for each rank
 
   int checkpoint_every = 100;
-  std::vector<std::string> crashes;  // each RANK@STEP
+  std::vector<Crash> crashes;
   std::string image_file;
   std::string traces_file;
 

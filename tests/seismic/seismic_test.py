@@ -165,6 +165,10 @@ class Complaints(WithFolder):
     def test_an_output_that_cannot_be_written(self):
         self.assert_refused("cannot write", "--image", self.folder / "none" / "shot.png")
 
+    def test_a_crash_that_could_never_happen(self):
+        for crash in "3@1", "1@99999", "1", "1@2x":
+            self.assert_refused("with a rank below 3", "--crash", crash)
+
     def test_an_unknown_option(self):
         self.assert_refused("--step", "--step", 5)
 
