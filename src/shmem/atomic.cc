@@ -100,3 +100,4 @@ template <typename T> constexpr auto& generic_atomic_compare_swap_nbi =
 using namespace halyard::shmem;
 
 SHMEMI_AMO_CALLS(SHMEMI_DEFINE_ON_DEFAULT, SHMEMI_DEFINE_WITH_CTX)
+SHMEMI_OLD_NAME(shmem_swap, shmem_long_swap)

@@ -76,6 +76,7 @@
   F(void*, shmemalign, (size_t alignment, size_t size)) \
   F(void*, shrealloc, (void* ptr, size_t size)) \
   F(void, shfree, (void* ptr)) \
+  F(long, shmem_swap, (long* dest, long value, int pe)) \
   F(void, shmem_wait, (long* ivar, long cmp_value)) \
   F(void, shmem_wait_until, (long* ivar, int cmp, long cmp_value)) \
   F(void, shmem_barrier, (SHMEMI_SET_PARAMETERS, long* pSync)) \

@@ -72,6 +72,11 @@ FOR_EACH(SHMEMI_BITWISE_AMO_TYPES, BITWISE, )
   }
 FOR_EACH(SHMEMI_SIGNED, DEPRECATED, )
 
+TEST(shmem_swap_is_a_function_on_longs_for_programs_older_than_c11) {
+  static long word = 1;
+  CHECK((shmem_swap)(&word, 2, right) == 1 && shmem_g(&word, right) == 2);
+}
+
 TEST(a_blocking_fetch_follows_the_callers_own_updates_without_a_fence) {
   static long word;
   for (long i = 1; i <= 100; ++i) {
