@@ -29,8 +29,7 @@ constexpr const char* kLoopback = "HALYARD_PATHS=tcp HALYARD_INTERFACES=127.0.0.
 void on_one_host(int /*rank*/) {}
 void on_a_host_each(int rank) { own_host = rank; }
 
-// On every TCP socket of this process, and so on those that its listener will accept.
-void drop_segments_over(uint32_t bytes) {
+bool drop_segments_over(uint32_t bytes, int socket) {
   sock_filter rules[] = {
       BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, bytes, 0, 1),
@@ -38,17 +37,30 @@ void drop_segments_over(uint32_t bytes) {
       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
   };
   const sock_fprog program{std::size(rules), rules};
+  return setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) == 0;
+}
+
+bool may_filter_tcp() {
+  const int probe = socket(AF_INET, SOCK_STREAM, 0);
+  const bool refused = !drop_segments_over(0, probe) && errno == EPERM;
+  close(probe);
+  return !refused;
+}
+
+// On every TCP socket of this process, and so on those that its listener will accept.
+void drop_segments_over(uint32_t bytes) {
   for (int descriptor = 0; descriptor < 256; ++descriptor) {
     int protocol = 0;
     socklen_t size = sizeof protocol;
     if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == IPPROTO_TCP &&
-        setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program) != 0)
+        !drop_segments_over(bytes, descriptor))
       ADD_FAILURE() << "cannot filter a socket";
   }
 }
 
 // Ranks 1 and 2 have not met. Rank 1 puts to rank 2, and must get a failure for an answer.
 void expect_answer_within(Clock::duration limit, uint32_t largest_segment, const std::string& settings) {
+  if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
   constexpr size_t kBytes = 100'000;
   ForkedJob job(3, kLoopback + settings);
   const auto body = [&](int rank) {
