@@ -29,6 +29,8 @@ test:
 	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
 
 install: all
+	@mkdir -p $(PREFIX) 2>/dev/null && test -w $(PREFIX) || \
+	  { echo "Cannot write to $(PREFIX). Use sudo, or: make install PREFIX=~/.local" >&2; false; }
 	@cmake --install $(BUILD) --prefix $(PREFIX)
 
 format:

@@ -32,6 +32,4 @@ endif()
 install(TARGETS halyard EXPORT halyard)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
 
-if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/shmem/CMakeLists.txt)
-  add_subdirectory(shmem)
-endif()
+add_subdirectory(shmem)

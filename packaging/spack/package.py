@@ -30,8 +30,9 @@ class Halyard(CMakePackage):
     requires("platform=linux", msg="Halyard uses epoll, memfd and pidfd")
 
     def cmake_args(self):
-        # The tests need two MPI libraries and more, which `make test` installs from Debian.
-        return [self.define("HALYARD_TESTS", False)]
+        # The tests need two MPI libraries and more, which `make test` installs from Debian. The seismic example
+        # needs segyio, which Spack lacks.
+        return [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False)]
 
     def test_openshmem(self):
         """Builds an OpenSHMEM program with oshcc and runs it on two PEs."""
