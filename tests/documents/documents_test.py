@@ -28,6 +28,11 @@ def blocks():
             yield f"{page.relative_to(ROOT)}:{text.count(chr(10), 0, block.start()) + 1}", block
 
 
+def anchors(page):
+    headings = re.findall(r"(?m)^#+ (.*)", page.read_text())
+    return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+
 class Programs(unittest.TestCase):
     def test_each_prints_what_its_page_says(self):
         home = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -64,9 +69,12 @@ class Pages(unittest.TestCase):
 
     def test_every_link_leads_somewhere(self):
         for page in PAGES:
-            for target in re.findall(r"\]\((?!\w+://)([^)#\s]+)", CODE.sub("", page.read_text())):
-                with self.subTest(page=page.name, target=target):
-                    self.assertTrue((page.parent / target).exists())
+            for name, anchor in re.findall(r"\]\((?!\w+://)([^)#\s]*)#?([^)\s]*)\)", CODE.sub("", page.read_text())):
+                with self.subTest(page=page.name, name=name, anchor=anchor):
+                    target = page.parent / name if name else page
+                    self.assertTrue(target.exists())
+                    if anchor:
+                        self.assertIn(anchor, anchors(target))
 
     def test_the_readme_leads_to_every_page(self):
         table = (ROOT / "README.md").read_text().split("## Where next")[1]
