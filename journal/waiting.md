@@ -35,6 +35,9 @@ Also tried, and not kept:
 
 ## Wrong guesses
 
+- A wait that followed one that had timed out looked like the next step of a quick rhythm, and stayed awake afresh. OpenSHMEM's waits
+  are loops of such, so in 4 s `shmem_wait_until` used 173 ms of CPU, and all 4 s once its PE had called `shmem_ptr`. The next wait now
+  carries on where the last left off, which makes those 17 and 322 ms.
 - The first rule looked only at how long the caller had been away. A rank on a slow network comes straight back, and so yielded through
   every 5 ms wait.
 - The second rule, the length of the whole cycle, had a trap of its own. Crowded TCP ran at 374 steps a second whatever else we changed,

@@ -23,6 +23,7 @@ struct Habit {
   Duration cycle;  // from the end of one wait to the end of the next, smoothed
   bool core_is_shared;
   unsigned failed_tests;
+  Time sleep_at = kNever;  // of a wait that timed out, which the next one carries on
 };
 [[gnu::tls_model("initial-exec")]] thread_local Habit habit;
 
@@ -49,7 +50,7 @@ class Waiter::Wait {
     // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
     const bool frames = waiter_.frames_are_flowing(began_);
     const bool quick = frames ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
-    Time sleep_at = quick ? began_ + kStayAwake : began_;
+    Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + kStayAwake : began_);
     const Time yield_at = quick && !habit.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
     // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
     if (frames && !quick) sched_yield();
@@ -61,7 +62,10 @@ class Waiter::Wait {
       // A sleep looks for events itself. But a wait that ends without one renews the lease, and so must have looked.
       const bool busy = driving() && drive_->poll(last_clock_, last_clock_ < sleep_at || last_clock_ >= deadline);
       if (over()) return true;
-      if (last_clock_ >= deadline) return vigil_.lapse(), false;
+      if (last_clock_ >= deadline) {
+        habit.sleep_at = sleep_at;
+        return vigil_.lapse(), false;
+      }
       if (busy && last_clock_ < sleep_at) continue;
       if (last_clock_ < yield_at) {
         if (!driving() && spin()) return true;

@@ -32,6 +32,20 @@ TEST_P(Waiting, ForLongUsesNextToNoCpu) {
   });
 }
 
+// OpenSHMEM's waits are such loops, since they look for plain stores.
+TEST_P(Waiting, InALoopOfShortTimeoutsSleepsAsOneLongWaitWould) {
+  ForkedJob(1, GetParam().settings).run([](int) {
+    constexpr uint64_t kRounds = 400;
+    auto* word = allocate<uint64_t>(1);
+    const halyard_wait_options brief{.size = sizeof brief, .timeout_ns = 500'000};
+    for (uint64_t round = 0; round < kRounds; ++round)
+      ASSERT_STATUS(halyard_wait(word, HALYARD_EQ, 1, &brief, nullptr), HALYARD_TIMED_OUT);
+    uint64_t sleeps = 0;
+    ASSERT_OK(halyard_counter("sleeps", &sleeps));
+    EXPECT_GT(sleeps, kRounds / 2);
+  });
+}
+
 TEST_P(Waiting, IsNotNeededAtEitherEndForAPutToLandAndItsSignalToFire) {
   constexpr size_t kBytes = 20'000'000;  // several windows, so the sender's agent must work too
   ForkedJob job(2, GetParam().settings);
