@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <sys/mman.h>
+
 #include <bit>
 
 #include "collective/digest.h"
@@ -40,6 +42,12 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
     fail(HALYARD_HEAP_FULL, "the heap of {} bytes has no room for {} more, its largest gap being {}; raise {}",
          region_.size(), bytes, allocator_.largest_gap(), "HALYARD_HEAP_SIZE");
   allocator_.take(*offset, bytes);
+  if (getenv("TRY_HUGE") && bytes >= kMiB) {
+    for (size_t at = *offset / (2 * kMiB) * (2 * kMiB); at < *offset + bytes; at += 2 * kMiB) {
+      madvise(region_.data() + at, 4096, 23);
+      if (madvise(region_.data() + at, 2 * kMiB, 25) != 0) perror("collapse");
+    }
+  }
   return region_.data() + *offset;
 }
 
