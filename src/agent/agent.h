@@ -50,6 +50,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Counters& counters() { return counters_; }
   Recorder& recorder() { return recorder_; }
   Regions& regions() { return regions_; }
+  const Segment& segment() const { return segment_; }
   // Null if the rank is not on this host, or the address is not in its heap.
   std::byte* pointer_to(Rank rank, Address address);
 
@@ -129,11 +130,15 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   // transfers.cc
   Neighbour* route(Context& context, Rank rank, bool shareable);
-  Neighbour* route_slowly(Context& context, Rank rank);
+  [[gnu::noinline]] Neighbour* route_slowly(Context& context, Rank rank);
   template <typename Access>
   void visit(Neighbour& neighbour, const Access& access);
+  void after_put(Neighbour& neighbour, const Signal* signal, size_t bytes);
+  [[gnu::noinline]] void put_as_frames(Context& context, Rank rank, Address target, ByteView source,
+                                       const Signal* signal, Buffer buffer);
   // If it is one of several parts of a call, `began` is the news from before the first.
-  void send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began = {});
+  [[gnu::noinline]] void send(Context& context, Rank rank, Operation operation, Until until,
+                              std::optional<uint64_t> began = {});
   void issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream, const Operation& operation,
              Until until);
 
@@ -150,7 +155,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void cut_off(Rank rank);
   void stop(const Error& reason);
   void wake_everyone();
-  [[noreturn]] void await_failure_of(Identity neighbour);
+  [[noreturn, gnu::noinline]] void await_failure_of(Identity neighbour);
 
   Settings settings_;
   std::unique_ptr<Bootstrap> bootstrap_;

@@ -155,17 +155,8 @@ Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concer
                 conditions[0]};
   std::optional<Met> met;
   Vigil vigil(recorder_, regions_, reason, conditions);
-  static const uint64_t kMost = getenv("TRY_BACK") ? atoi(getenv("TRY_BACK")) : 0;
-  uint64_t last = conditions[0].value;
-  const auto done = [&] {
-    if ((met = look(conditions))) return true;
-    const uint64_t seen = glimpse(conditions[0]);
-    if (seen > last && seen < conditions[0].value)
-      for (uint64_t n = std::min(kMost, (conditions[0].value - seen) / 2); n > 0; --n) relax();
-    last = seen;
-    return false;
-  };
-  if (!waiter_->wait(interest, done, concern, vigil, deadline))
+  if (!waiter_->wait(
+          interest, [&] { return (met = look(conditions)).has_value(); }, concern, vigil, deadline))
     fail(HALYARD_TIMED_OUT, "the wait timed out");
   return *met;
 }

@@ -30,15 +30,13 @@ class Neighbour {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
   }
 
+  void note_busy(const std::byte* place) const {
+    if (mapped_) mapped_->note_busy(place);
+  }
+
   // Wakes the sleepers whose words may now hold what they wait for; and, if asked, those who wait for the agent.
   void wake(const Doorbell& doorbell, bool agent_too) const {
-    if (!sleepers_.any()) return;
-    const bool ring = sleepers_.wake([&](const Interest& interest) {
-      if (interest.kind != Interest::Kind::kWord) return agent_too || interest.kind == Interest::Kind::kAnyWrite;
-      const std::byte* word = locate(interest.address, width_of(interest.condition.type));
-      return word && satisfies(peek_word(word, interest.condition.type), interest.condition);
-    });
-    if (ring) doorbell.ring(token_);
+    if (sleepers_.any()) wake_some(doorbell, agent_too);
   }
 
   // It has failed. Closing our own gate tells any thread that is still inside that what it read is worthless.
@@ -48,6 +46,15 @@ class Neighbour {
   }
 
  private:
+  [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool agent_too) const {
+    const bool ring = sleepers_.wake([&](const Interest& interest) {
+      if (interest.kind != Interest::Kind::kWord) return agent_too || interest.kind == Interest::Kind::kAnyWrite;
+      const std::byte* word = locate(interest.address, width_of(interest.condition.type));
+      return word && satisfies(peek_word(word, interest.condition.type), interest.condition);
+    });
+    if (ring) doorbell.ring(token_);
+  }
+
   Gate own_gate_;
   Identity identity_;
   std::optional<Segment> mapped_;

@@ -9,6 +9,8 @@ namespace {
 
 // A stream that has queued this many operations makes its caller wait.
 constexpr size_t kMaxQueued = 256;
+// One byte in this many marks the places that it is copied from and to as busy.
+constexpr size_t kBytesPerSample = 8 * kMiB;
 
 static_assert(int{HALYARD_SIGNAL_SET} == HALYARD_ATOMIC_SET && int{HALYARD_SIGNAL_ADD} == HALYARD_ATOMIC_ADD &&
               HALYARD_ATOMIC_READ == Header::kLastOp);
@@ -77,28 +79,47 @@ Neighbour* Agent::route_slowly(Context& context, Rank rank) {
 template <typename Access>
 void Agent::visit(Neighbour& neighbour, const Access& access) {
   sanitizer::telling_others();
-  if (neighbour.gate().enter()) access();
+  Gate& gate = neighbour.gate();
+  const Gate::Place place = gate.enter();
+  if (gate.is_open()) [[likely]]
+    access();
   sanitizer::heard_from_others();
-  if (!neighbour.gate().leave()) await_failure_of(neighbour.identity());
+  gate.leave(place);
+  std::atomic_thread_fence(std::memory_order_acquire);  // what was read is good only if Neighbour::abandon came later
+  if (!gate.is_open()) await_failure_of(neighbour.identity());
+}
+
+void Agent::after_put(Neighbour& neighbour, const Signal* signal, size_t bytes) {
+  // The writes must come before the look for sleepers. Updating a signal has seen to that already.
+  if (!signal) std::atomic_thread_fence(std::memory_order_seq_cst);
+  neighbour.wake(loop_.doorbell(), false);
+  counters_.direct_writes.add();
+  counters_.direct_bytes.add(bytes);
 }
 
 void Agent::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
   recorder_.note_put(rank, target, source.size(), signal ? &signal->word : nullptr);
   Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()));
-  if (!neighbour) {
-    const bool copy = buffer == Buffer::kReleased;
-    return send(context, rank, {.header = write_header(target, signal), .source = source, .copy = copy},
-                copy ? Until::kAdmitted : Until::kAccepted);
-  }
+  if (!neighbour) return put_as_frames(context, rank, target, source, signal, buffer);
   std::byte* to = place(*neighbour, target, source.size());
   std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
   visit(*neighbour, [&] {
     store_whole_words(to, source);
     raise(word, signal);
   });
-  neighbour->wake(loop_.doorbell(), false);
-  counters_.direct_writes.add();
-  counters_.direct_bytes.add(source.size());
+  after_put(*neighbour, signal, source.size());
+  if (const size_t after = counters_.direct_bytes.get() % kBytesPerSample;
+      after < source.size() && !getenv("TRY_SMALL")) [[unlikely]] {
+    neighbour->note_busy(to + after);
+    segment_.note_busy(&source[after]);
+  }
+}
+
+void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
+                          Buffer buffer) {
+  const bool copy = buffer == Buffer::kReleased;
+  send(context, rank, {.header = write_header(target, signal), .source = source, .copy = copy},
+       copy ? Until::kAdmitted : Until::kAccepted);
 }
 
 void Agent::put_strided(Context& context, Rank rank, Address target, const std::byte* source,
@@ -120,9 +141,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
         for (size_t i = 0; i < strides.count[0]; ++i) store_whole_words(to + remote(i, j), local(i, j));
       raise(word, signal);
     });
-    neighbour->wake(loop_.doorbell(), false);
-    counters_.direct_writes.add();
-    return counters_.direct_bytes.add(block * strides.count[0] * strides.count[1]);
+    return after_put(*neighbour, signal, block * strides.count[0] * strides.count[1]);
   }
 
   // Small blocks are packed into scatters, a row at a time. A block that fills one goes as a plain write.

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "agent/approach.h"
 #include "memory/words.h"
 
 namespace halyard {
@@ -84,7 +85,16 @@ class Waiter::Wait {
 
   bool over() {
     if (const uint64_t news = waiter_.bulletin_.news(); std::exchange(news_, news) != news) concern_();
-    return done_();
+    if (done_()) return true;
+    static const bool kEager = getenv("TRY_EAGER");
+    if (interest_.kind == Interest::Kind::kWord && !driving() && !kEager) look_away();
+    return false;
+  }
+
+  void look_away() {
+    if (!approach_.rose_to(peek_word(interest_.condition.word, interest_.condition.type))) return;
+    const Time present = now();
+    for (const Time end = present + approach_.pause(present); now() < end;) relax();
   }
 
   bool spin() {
@@ -112,6 +122,7 @@ class Waiter::Wait {
   Concern concern_;
   Vigil& vigil_;
   uint64_t news_;
+  Approach approach_{interest_.condition};
   Time began_ = now();
   Time last_clock_ = began_;
   std::optional<Loop::Drive> drive_;

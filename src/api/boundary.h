@@ -8,7 +8,7 @@
 
 namespace halyard {
 
-halyard_status record_current_exception() noexcept;
+[[gnu::noinline]] halyard_status record_current_exception() noexcept;
 
 template <typename Body>
 halyard_status guarded(const Body& body) {

@@ -50,7 +50,9 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
             i * strides.remote_stride[0] + j * strides.remote_stride[1]);
 }
 
-halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank, Buffer buffer) {
+// A small put costs little more than its calls, so these three take in all that is not marked noinline.
+[[gnu::flatten]] halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank,
+                                    Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
     agent.put(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, source, bytes),
@@ -58,9 +60,9 @@ halyard_status put(halyard_context context, void* target, const void* source, si
   });
 }
 
-[[gnu::always_inline]] inline halyard_status put_signal(halyard_context context, void* target, const void* source,
-                                                        size_t bytes, uint64_t* word, uint64_t value,
-                                                        const halyard_signal_op& op, int rank, Buffer buffer) {
+[[gnu::flatten]] halyard_status put_signal(halyard_context context, void* target, const void* source, size_t bytes,
+                                           uint64_t* word, uint64_t value, const halyard_signal_op& op, int rank,
+                                           Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
     const Signal signal = checked_signal(agent, word, value, op);
@@ -79,8 +81,8 @@ halyard_status get(halyard_context context, void* destination, const void* targe
   });
 }
 
-halyard_status atomic(halyard_context context, const halyard_atomic_op& op, void* word, size_t width, uint64_t operand,
-                      uint64_t expected, void* fetched, int rank, Buffer buffer) {
+[[gnu::flatten]] halyard_status atomic(halyard_context context, const halyard_atomic_op& op, void* word, size_t width,
+                                       uint64_t operand, uint64_t expected, void* fetched, int rank, Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
     if (width != 4 && width != 8) fail(HALYARD_INVALID_ARGUMENT, "an atomic word has 4 or 8 bytes, not {}", width);

@@ -38,11 +38,12 @@ class Error : public std::runtime_error {
 // Completes "rank 3 ...", as in "exited".
 std::string_view describe(halyard_cause cause);
 
-[[noreturn]] void throw_formatted(halyard_status status, fmt::string_view format, fmt::format_args arguments);
+[[noreturn, gnu::noinline]] void throw_formatted(halyard_status status, fmt::string_view format,
+                                                 fmt::format_args arguments);
 
 template <typename... Arguments>
-[[noreturn, gnu::cold]] void fail(halyard_status status, fmt::format_string<const Arguments&...> format,
-                                  const Arguments&... arguments) {
+[[noreturn, gnu::cold, gnu::noinline]] void fail(halyard_status status, fmt::format_string<const Arguments&...> format,
+                                                 const Arguments&... arguments) {
   throw_formatted(status, format, fmt::make_format_args(arguments...));
 }
 

@@ -8,6 +8,7 @@
 #include "halyard/wait.h"
 #include "memory/address.h"
 #include "memory/allocator.h"
+#include "memory/segment.h"
 
 namespace halyard {
 
@@ -32,7 +33,7 @@ class Arena {
   // It starts on a page, and is zero. Let go of it only when nothing more can land in it.
   using Block = std::unique_ptr<std::byte, Release>;
 
-  explicit Arena(ByteSpan region) : region_(region), allocator_(region.size()) {}
+  explicit Arena(const Segment& segment) : segment_(segment), allocator_(region_.size()) {}
 
   Block allocate(size_t bytes);
   // For a block that a late write may still reach: frees its pages, but never hands its addresses out again.
@@ -45,7 +46,8 @@ class Arena {
   size_t offset_of(const void* memory) const { return static_cast<const std::byte*>(memory) - region_.data(); }
   void release(std::byte* block, bool reusable);
 
-  const ByteSpan region_;
+  const Segment& segment_;
+  const ByteSpan region_ = segment_.region(Address::kArena);
   std::mutex mutex_;
   Allocator allocator_;
 };

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <sys/mman.h>
-
 #include <bit>
 
 #include "collective/digest.h"
@@ -34,7 +32,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   const std::optional<size_t> offset = allocator_.find(bytes, alignment);
   lock.unlock();
   // No peer can leave the call, and write here, until this rank has joined in.
-  if (offset) wipe(region_.subspan(*offset, bytes));
+  if (offset) world_.agent().segment().wipe(region_.subspan(*offset, bytes));
   agree({Call::kAlloc, {bytes, alignment, region_.size()}});
 
   lock.lock();
@@ -42,12 +40,6 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
     fail(HALYARD_HEAP_FULL, "the heap of {} bytes has no room for {} more, its largest gap being {}; raise {}",
          region_.size(), bytes, allocator_.largest_gap(), "HALYARD_HEAP_SIZE");
   allocator_.take(*offset, bytes);
-  if (getenv("TRY_HUGE") && bytes >= kMiB) {
-    for (size_t at = *offset / (2 * kMiB) * (2 * kMiB); at < *offset + bytes; at += 2 * kMiB) {
-      madvise(region_.data() + at, 4096, 23);
-      if (madvise(region_.data() + at, 2 * kMiB, 25) != 0) perror("collapse");
-    }
-  }
   return region_.data() + *offset;
 }
 
@@ -58,7 +50,7 @@ void Heap::free(const void* memory) {
   if (!world_.alone()) agent.quiet(agent.default_context());
   agree({Call::kFree, {offset}});
 
-  wipe(region_.subspan(offset, bytes));
+  agent.segment().wipe(region_.subspan(offset, bytes));
   const std::lock_guard lock(mutex_);
   allocator_.release(offset);
 }

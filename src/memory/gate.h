@@ -7,22 +7,37 @@
 
 namespace halyard {
 
-// Stands between one writer process and the heap that it stores into, and lives beside that heap. The count of threads
-// inside and the closed mark share a word, so of an entry and a closing, the later always sees the earlier.
+// Stands between one writer process and the heap that it stores into, and lives beside that heap. A writer enters and
+// then looks whether the gate is closed; the owner closes it and then looks whether anyone is inside. All four steps
+// are sequentially consistent, so at least one of the two sees the other.
 class alignas(kCacheLine) Gate {
  public:
-  // Each call must be followed by leave. False if the gate is closed, and then nothing may be written.
-  bool enter() { return !(state_.fetch_add(1) & kClosed); }
-  // A full barrier, which orders the writes before the look for sleepers. False if the gate has been closed.
-  bool leave() { return !(state_.fetch_sub(1) & kClosed); }
+  // A thread that finds the seat free can give it up with a plain store, which spares a put one locked instruction.
+  enum class Place { kSeat, kCrowd };
 
-  void close() { state_.fetch_or(kClosed); }
+  // Nothing may be written unless `is_open` holds after this.
+  [[nodiscard]] Place enter() {
+    if (!seat_taken_.exchange(true)) [[likely]]
+      return Place::kSeat;
+    crowd_.fetch_add(1);
+    return Place::kCrowd;
+  }
+  void leave(Place place) {
+    if (place == Place::kSeat) [[likely]]
+      seat_taken_.store(false, std::memory_order_release);  // pairs with the load in `occupied`
+    else
+      crowd_.fetch_sub(1);
+  }
+  bool is_open() const { return !closed_.load(); }
+
+  void close() { closed_.store(true); }
   // Once this is false for a closed gate, that writer will never store again.
-  bool occupied() const { return (state_.load() & ~kClosed) != 0; }
+  bool occupied() const { return seat_taken_.load() || crowd_.load() != 0; }
 
  private:
-  static constexpr uint64_t kClosed = uint64_t{1} << 63;
-  std::atomic<uint64_t> state_;
+  std::atomic<bool> seat_taken_;
+  std::atomic<uint32_t> crowd_;
+  std::atomic<bool> closed_;
 };
 
 }  // namespace halyard

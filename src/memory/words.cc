@@ -67,9 +67,7 @@ void store_aligned_words(std::byte*& to, ByteView& from) {
   while (from.size() >= 8) step<uint64_t>(to, from);
 }
 
-}  // namespace
-
-void store_whole_words(std::byte* to, ByteView from) {
+[[gnu::noinline]] void store_any_range(std::byte* to, ByteView from) {
   step_if_misaligned<uint8_t>(to, from);
   step_if_misaligned<uint16_t>(to, from);
   step_if_misaligned<uint32_t>(to, from);
@@ -77,6 +75,13 @@ void store_whole_words(std::byte* to, ByteView from) {
   if (from.size() >= 4) step<uint32_t>(to, from);
   if (from.size() >= 2) step<uint16_t>(to, from);
   if (!from.empty()) step<uint8_t>(to, from);
+}
+
+}  // namespace
+
+void store_whole_words(std::byte* to, ByteView from) {
+  if (from.size() == 8 && reinterpret_cast<uintptr_t>(to) % 8 == 0) return step<uint64_t>(to, from);
+  store_any_range(to, from);
 }
 
 }  // namespace halyard

@@ -70,7 +70,7 @@ class Recorder {
     place.set(&Footprint::count, place.get(&Footprint::count) + 1);
     return true;
   }
-  static void tread_further(FootprintSet& set, Rank rank, Address word);
+  [[gnu::noinline]] static void tread_further(FootprintSet& set, Rank rank, Address word);
 
   Fd file_;
   Mapping mapping_;

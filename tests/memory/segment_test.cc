@@ -21,7 +21,7 @@ class SharedSegment : public testing::Test {
   pid_t stuck_writer(Identity identity) {
     const pid_t child = fork();
     if (child == 0) alarm(60), pause(), _exit(0);
-    EXPECT_TRUE(theirs.gate(*gatehouse.admit(identity, child)).enter());
+    EXPECT_EQ(theirs.gate(*gatehouse.admit(identity, child)).enter(), Gate::Place::kSeat);
     return child;
   }
 
@@ -52,12 +52,11 @@ TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
   const uint32_t other = *gatehouse.admit({2, 0}, getpid());
   EXPECT_EQ(gatehouse.admit({1, 0}, getpid()), failed);
   gatehouse.shut_out({1, 1});
-  EXPECT_FALSE(theirs.gate(failed).enter());
-  EXPECT_FALSE(theirs.gate(failed).leave());
-  EXPECT_TRUE(theirs.gate(other).enter());
+  EXPECT_FALSE(theirs.gate(failed).is_open());
+  EXPECT_TRUE(theirs.gate(other).is_open());
   EXPECT_FALSE(gatehouse.admit({1, 0}, getpid()));
   EXPECT_FALSE(gatehouse.admit({1, 1}, getpid()));
-  EXPECT_TRUE(theirs.gate(*gatehouse.admit({1, 2}, getpid())).enter());
+  EXPECT_TRUE(theirs.gate(*gatehouse.admit({1, 2}, getpid())).is_open());
 }
 
 TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
