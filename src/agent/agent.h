@@ -16,6 +16,7 @@
 #include "halyard/transfer.h"
 #include "halyard/wait.h"
 #include "memory/address.h"
+#include "memory/working_set.h"
 
 namespace halyard {
 
@@ -50,7 +51,6 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Counters& counters() { return counters_; }
   Recorder& recorder() { return recorder_; }
   Regions& regions() { return regions_; }
-  const Segment& segment() const { return segment_; }
   // Null if the rank is not on this host, or the address is not in its heap.
   std::byte* pointer_to(Rank rank, Address address);
 
@@ -171,6 +171,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Bulletin bulletin_;
   std::vector<Peer> peers_;
   Neighbour own_;
+  WorkingSet working_set_;
   Context default_context_;
   std::atomic<uint64_t> turns_{0};  // rises whenever what the lock guards may have changed for a waiter
 

@@ -40,6 +40,7 @@ void Agent::destroy_context(Context& context) {
 void Agent::fence(Context& context) { context.fence(); }
 
 void Agent::quiet(Context& context) {
+  working_set_.end_round();
   std::optional<Identity> lost;
   if (context.has_sent_frames()) lost = settle([&](StreamId stream, Rank) { return stream == context.stream(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
@@ -54,6 +55,7 @@ void Agent::quiet(Context& context) {
 }
 
 void Agent::quiet(Context& context, FunctionRef<bool(Rank)> chosen) {
+  working_set_.end_round();
   const uint64_t began = news();
   if (context.has_sent_frames())
     settle([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
@@ -149,6 +151,7 @@ inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> 
 
 Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concern concern, const Reason& reason,
                            Time deadline) {
+  working_set_.end_round();
   Interest interest{Interest::Kind::kAnyWrite};
   if (conditions.size() == 1)
     interest = {Interest::Kind::kWord, regions_.address_of(conditions[0].word, width_of(conditions[0].type)),
@@ -164,6 +167,7 @@ Agent::Met Agent::wait_any(std::span<const halyard_condition> conditions, Concer
 std::optional<Agent::Met> Agent::test_any(std::span<const halyard_condition> conditions, Concern concern,
                                           const Reason& reason) {
   Vigil vigil(recorder_, regions_, reason, conditions);
+  working_set_.end_round();
   if (network_->holds_batch()) loop_.flush();
   if (news() != 0) concern();
   if (const std::optional<Met> met = look(conditions)) return met;

@@ -30,10 +30,6 @@ class Neighbour {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
   }
 
-  void note_busy(const std::byte* place) const {
-    if (mapped_) mapped_->note_busy(place);
-  }
-
   // Wakes the sleepers whose words may now hold what they wait for; and, if asked, those who wait for the agent.
   void wake(const Doorbell& doorbell, bool agent_too) const {
     if (sleepers_.any()) wake_some(doorbell, agent_too);

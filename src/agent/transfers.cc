@@ -9,8 +9,6 @@ namespace {
 
 // A stream that has queued this many operations makes its caller wait.
 constexpr size_t kMaxQueued = 256;
-// One byte in this many marks the places that it is copied from and to as busy.
-constexpr size_t kBytesPerSample = 8 * kMiB;
 
 static_assert(int{HALYARD_SIGNAL_SET} == HALYARD_ATOMIC_SET && int{HALYARD_SIGNAL_ADD} == HALYARD_ATOMIC_ADD &&
               HALYARD_ATOMIC_READ == Header::kLastOp);
@@ -104,15 +102,10 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
   std::byte* to = place(*neighbour, target, source.size());
   std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
   visit(*neighbour, [&] {
-    store_whole_words(to, source);
+    working_set_.outgrows_cache(to, source.size()) ? stream_whole_words(to, source) : store_whole_words(to, source);
     raise(word, signal);
   });
   after_put(*neighbour, signal, source.size());
-  if (const size_t after = counters_.direct_bytes.get() % kBytesPerSample;
-      after < source.size() && !getenv("TRY_SMALL")) [[unlikely]] {
-    neighbour->note_busy(to + after);
-    segment_.note_busy(&source[after]);
-  }
 }
 
 void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kTrafficMemory = 50ms;
 constexpr int kLooksBetweenClocks = 32;
-constexpr Duration kSpin = 4us;
+const Duration kSpin = 1us * (getenv("TRY_SPIN") ? atoi(getenv("TRY_SPIN")) : 4);
 constexpr Duration kSpinForFrames = 30us;  // covers a round trip through the kernel
 const Duration kStayAwake = 1us * (getenv("TRY_AWAKE") ? atoi(getenv("TRY_AWAKE")) : 2000);
 constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run

@@ -22,7 +22,7 @@ Arena::Block Arena::allocate(size_t bytes) {
 
 void Arena::release(std::byte* block, bool reusable) {
   const std::lock_guard lock(mutex_);
-  segment_.wipe({block, allocator_.blocks().at(offset_of(block))});
+  wipe({block, allocator_.blocks().at(offset_of(block))});
   if (reusable) allocator_.release(offset_of(block));
 }
 

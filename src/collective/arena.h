@@ -8,7 +8,6 @@
 #include "halyard/wait.h"
 #include "memory/address.h"
 #include "memory/allocator.h"
-#include "memory/segment.h"
 
 namespace halyard {
 
@@ -33,7 +32,7 @@ class Arena {
   // It starts on a page, and is zero. Let go of it only when nothing more can land in it.
   using Block = std::unique_ptr<std::byte, Release>;
 
-  explicit Arena(const Segment& segment) : segment_(segment), allocator_(region_.size()) {}
+  explicit Arena(ByteSpan region) : region_(region), allocator_(region.size()) {}
 
   Block allocate(size_t bytes);
   // For a block that a late write may still reach: frees its pages, but never hands its addresses out again.
@@ -46,8 +45,7 @@ class Arena {
   size_t offset_of(const void* memory) const { return static_cast<const std::byte*>(memory) - region_.data(); }
   void release(std::byte* block, bool reusable);
 
-  const Segment& segment_;
-  const ByteSpan region_ = segment_.region(Address::kArena);
+  const ByteSpan region_;
   std::mutex mutex_;
   Allocator allocator_;
 };

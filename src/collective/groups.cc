@@ -8,7 +8,7 @@
 
 namespace halyard {
 
-Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.segment()) {
+Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Address::kArena)) {
   std::vector<Rank> everyone(agent.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   const Members& members = intern(Members(agent, std::move(everyone)));

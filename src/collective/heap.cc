@@ -32,7 +32,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   const std::optional<size_t> offset = allocator_.find(bytes, alignment);
   lock.unlock();
   // No peer can leave the call, and write here, until this rank has joined in.
-  if (offset) world_.agent().segment().wipe(region_.subspan(*offset, bytes));
+  if (offset) wipe(region_.subspan(*offset, bytes));
   agree({Call::kAlloc, {bytes, alignment, region_.size()}});
 
   lock.lock();
@@ -50,7 +50,7 @@ void Heap::free(const void* memory) {
   if (!world_.alone()) agent.quiet(agent.default_context());
   agree({Call::kFree, {offset}});
 
-  agent.segment().wipe(region_.subspan(offset, bytes));
+  wipe(region_.subspan(offset, bytes));
   const std::lock_guard lock(mutex_);
   allocator_.release(offset);
 }

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include "base/error.h"
-#include "memory/allocator.h"
 
 namespace halyard {
 namespace {
@@ -26,11 +25,6 @@ Segment::Segment(const Fd& file, size_t heap_alignment)
   regions_[Address::kArena] = contents().first(kArenaBytes);
   regions_[Address::kHeap] = contents().subspan(kArenaBytes);
   madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);  // a core dump would fill in every hole
-}
-
-void Segment::wipe(ByteSpan memory) const {
-  halyard::wipe(memory);
-  control().huge_pages.forget(offset_of(memory.data()), memory.size());
 }
 
 // The kernel swaps the pages safely under a thread that is using them. The thread sanitizer would take the C library's

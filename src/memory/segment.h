@@ -1,6 +1,6 @@
 // The one file that holds everything a process shares with others on its host:
 //
-//   | sleepers, huge pages, gates | the arena | the symmetric heap |
+//   | sleepers, gates | the arena | the symmetric heap |
 //
 // It is sparse, and all zeros is a valid start for every part.
 #pragma once
@@ -10,7 +10,6 @@
 #include "base/handles.h"
 #include "memory/address.h"
 #include "memory/gate.h"
-#include "memory/huge_pages.h"
 #include "memory/regions.h"
 #include "memory/sleepers.h"
 
@@ -18,7 +17,7 @@ namespace halyard {
 
 class Segment {
  public:
-  static constexpr size_t kAlignment = HugePages::kPageBytes;
+  static constexpr size_t kAlignment = 2 * kMiB;
   static constexpr size_t kOwnHeapAlignment = kGiB;  // the most that an allocation may ask for
   static constexpr size_t kArenaBytes = 4 * kGiB;
   static constexpr uint32_t kGates = 1 << 17;  // one for each incarnation on this host that ever writes here
@@ -37,11 +36,6 @@ class Segment {
     return region(address.region()).data() + address.offset();
   }
 
-  // Much is being copied to or from `place`, which need not be in this segment.
-  void note_busy(const std::byte* place) const { control().huge_pages.consider(contents(), offset_of(place)); }
-  // Zeroes part of the heap or the arena, and gives its pages back.
-  void wipe(ByteSpan memory) const;
-
   // Gives up a dead peer's pages. The addresses stay valid, since another thread may be half way through a copy.
   void abandon();
   // Moves this process's own heap and arena to private memory, out of reach of a writer that cannot be stopped.
@@ -50,16 +44,12 @@ class Segment {
  private:
   struct Control {
     Sleepers sleepers;
-    HugePages huge_pages;
     std::array<Gate, kGates> gates;
   };
   static constexpr size_t kControlBytes = round_up(sizeof(Control), kAlignment);
 
   Control& control() const { return *reinterpret_cast<Control*>(mapping_.data()); }
   ByteSpan contents() const { return {mapping_.data() + kControlBytes, mapping_.size() - kControlBytes}; }
-  size_t offset_of(const std::byte* place) const {
-    return reinterpret_cast<uintptr_t>(place) - reinterpret_cast<uintptr_t>(contents().data());
-  }
 
   Mapping mapping_;
   std::array<ByteSpan, Address::kFirstRegistered> regions_;

@@ -1,9 +1,12 @@
 #include "memory/words.h"
 
-#include <immintrin.h>
-
-#include <cstdlib>
+#include <algorithm>
 #include <cstring>
+
+#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+#define HALYARD_WIDE_STORES
+#include <emmintrin.h>
+#endif
 
 namespace halyard {
 namespace {
@@ -23,40 +26,10 @@ void step_if_misaligned(std::byte*& to, ByteView& from) {
   if (reinterpret_cast<uintptr_t>(to) & sizeof(Word) && from.size() >= sizeof(Word)) step<Word>(to, from);
 }
 
-const int kCopy = getenv("TRY_COPY") ? atoi(getenv("TRY_COPY")) : 0;
-
-template <bool kStream, size_t kAhead>
-[[gnu::target("avx2,prfchw")]] void store_lines(std::byte*& place, ByteView& source) {
-  while (reinterpret_cast<uintptr_t>(place) % 64) step<uint64_t>(place, source);
-  std::byte* to = place;
-  const std::byte* from = source.data();
-  const size_t bytes = source.size() / 64 * 64;
-  for (size_t at = 0; at < bytes; at += 64) {
-    if (kAhead && at + kAhead < bytes) {
-      __builtin_prefetch(from + at + kAhead);
-      if (!kStream) __builtin_prefetch(to + at + kAhead, 1);
-    }
-    for (size_t half : {0, 32}) {
-      const __m256i value = _mm256_loadu_si256(reinterpret_cast<const __m256i*>(from + at + half));
-      auto* line = reinterpret_cast<__m256i*>(to + at + half);
-      kStream ? _mm256_stream_si256(line, value) : _mm256_store_si256(line, value);
-    }
-  }
-  if (kStream) _mm_sfence();
-  place += bytes;
-  source = source.subspan(bytes);
-}
-
 void store_aligned_words(std::byte*& to, ByteView& from) {
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+#ifdef HALYARD_WIDE_STORES
   // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
   constexpr size_t kWorthStarting = 256;
-  if (from.size() >= 4096) {
-    if (kCopy == 1) store_lines<false, 0>(to, from);
-    if (kCopy == 2) store_lines<false, 2048>(to, from);
-    if (kCopy == 3) store_lines<true, 0>(to, from);
-    if (kCopy == 4) store_lines<true, 2048>(to, from);
-  }
   if (from.size() >= kWorthStarting) {
     const std::byte* source = from.data();
     size_t words = from.size() / 8;
@@ -82,6 +55,28 @@ void store_aligned_words(std::byte*& to, ByteView& from) {
 void store_whole_words(std::byte* to, ByteView from) {
   if (from.size() == 8 && reinterpret_cast<uintptr_t>(to) % 8 == 0) return step<uint64_t>(to, from);
   store_any_range(to, from);
+}
+
+void stream_whole_words(std::byte* to, ByteView from) {
+  size_t done = 0;
+#ifdef HALYARD_WIDE_STORES
+  static const size_t kAhead = getenv("TRY_AHEAD")
+                                   ? atoi(getenv("TRY_AHEAD"))
+                                   : 2 * kKiB;  // the processor's own prefetching stops at the end of each page
+  done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLine);
+  store_any_range(to, from.first(done));
+  _mm_sfence();  // streamed stores keep no order of their own, with those before or those after
+  for (const size_t ahead = kAhead; from.size() - done >= kCacheLine; done += kCacheLine) {
+    if (from.size() - done > ahead) __builtin_prefetch(&from[done + ahead]);
+    const auto* source = reinterpret_cast<const __m128i*>(&from[done]);
+    auto* line = reinterpret_cast<__m128i*>(to + done);
+#pragma GCC unroll 4
+    for (size_t part = 0; part < kCacheLine / sizeof *line; ++part)
+      _mm_stream_si128(line + part, _mm_loadu_si128(source + part));
+  }
+  _mm_sfence();
+#endif
+  store_any_range(to + done, from.subspan(done));
 }
 
 }  // namespace halyard

@@ -14,6 +14,8 @@ namespace halyard {
 // stores overlap, so that a flag which its waiter has already cleared could be set again. It uses no non-temporal
 // stores, so a release store that follows it cannot pass it.
 void store_whole_words(std::byte* to, ByteView from);
+// The same promises, but round the cache where the processor can: the lines are neither fetched nor kept.
+[[gnu::noinline]] void stream_whole_words(std::byte* to, ByteView from);
 
 // Returns the word's old value. It is a full barrier, so it also releases the data that a signal stands for.
 template <typename Word>
