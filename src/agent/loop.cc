@@ -85,7 +85,6 @@ void Loop::note_return(Time now) {
 
 void Loop::hand_over() {
   listen(true);
-  if (!poller_.arm()) doorbell_.ring(token_);
   if (alarm_at_.load() != due_.load()) set_alarm(due_);
 }
 

@@ -22,7 +22,6 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   if (open_.has(id)) close(id, link);
 
   quay_.poller.watch(path.socket(), EPOLLIN, handler_);
-  if (path.rings()) quay_.poller.add_source(path.socket(), *path.rings());
   slot->emplace(Slot{std::move(path), order, now});
   open_.add(id);
   ++quay_.open_paths;
@@ -47,9 +46,6 @@ void PathSet::release(PathId path) {
 void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
   for (const PathId path : open_) {
     if (slots_[path]->path.socket().get() != descriptor) continue;
-    Rings* rings = slots_[path]->path.rings();
-    if (rings && !(events & Poller::kFromSource)) rings->on_bell(slots_[path]->path.socket());
-    if (rings && slots_[path]->path.blocked()) events |= EPOLLOUT;
     if (events & EPOLLOUT) slots_[path]->path.flush();
     try {
       if (events & ~EPOLLOUT) read(path, link, now);
@@ -104,7 +100,7 @@ bool PathSet::flush(Link& link, Time now) {
     if (slot.path.broken()) {
       close(id, link);
       closed = true;
-    } else if (!slot.path.rings() && std::exchange(slot.awaits_room, slot.path.blocked()) != slot.path.blocked()) {
+    } else if (std::exchange(slot.awaits_room, slot.path.blocked()) != slot.path.blocked()) {
       quay_.poller.watch(slot.path.socket(), slot.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
     }
   }

@@ -37,7 +37,6 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt)
     : socket_(std::move(socket)), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
-  if (!tcp_ && getenv("TRY_RING")) rings_ = std::make_unique<Rings>(socket_);
   const int room = 1 * kMiB;  // TCP sizes its own buffers
   if (!tcp_) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
 }
@@ -73,8 +72,7 @@ void Path::push(ByteView head, ByteView body) {
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   sanitizer::telling_others();
-  const ssize_t result = rings_ ? static_cast<ssize_t>(rings_->write(parts))
-                         : head.empty() && body.empty()
+  const ssize_t result = head.empty() && body.empty()
                              ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
                              : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
   broken_ |= result < 0 && !would_block();
@@ -97,17 +95,14 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const bool plain = seen.empty() && second.empty();
   sanitizer::heard_from_others();  // for what is read straight into place
-  broken_ |= rings_ && rings_->broken();
-  const size_t count = rings_ ? rings_->read(parts)
-                              : outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0)
-                                              : recvmsg(socket_.get(), &message, 0));
+  const size_t count =
+      outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
   sanitizer::heard_from_others();
   broken_ |= count < seen.size();
   return count - std::min(count, seen.size());
 }
 
 size_t Path::peek(ByteSpan header) {
-  if (rings_) return (peeked_ = header.first(rings_->read(std::array{part(header)}, false))).size();
   peeked_ = header.first(outcome(recv(socket_.get(), header.data(), header.size(), MSG_PEEK)));
   return peeked_.size();
 }
@@ -119,7 +114,7 @@ size_t Path::outcome(ssize_t result) {
 
 size_t Path::readable() const {
   int count = 0;
-  rings_ ? count = static_cast<int>(rings_->readable()) : ioctl(socket_.get(), FIONREAD, &count);
+  ioctl(socket_.get(), FIONREAD, &count);
   return count - std::min<size_t>(count, peeked_.size());
 }
 

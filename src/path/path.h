@@ -7,7 +7,6 @@
 #include "base/handles.h"
 #include "base/receipt.h"
 #include "path/impairer.h"
-#include "path/rings.h"
 
 namespace halyard {
 
@@ -16,7 +15,6 @@ class Path {
   Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt);
 
   const Fd& socket() const { return socket_; }
-  Rings* rings() const { return rings_.get(); }
   // A broken path swallows what it is given, until its owner closes it.
   bool broken() const { return broken_; }
   // The socket is full, and the path holds bytes for it.
@@ -58,7 +56,6 @@ class Path {
   Bytes pending_;
   size_t sent_ = 0;  // of pending_
   std::unique_ptr<Impairer> impairer_;
-  std::unique_ptr<Rings> rings_;
 };
 
 }  // namespace halyard

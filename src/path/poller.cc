@@ -22,41 +22,10 @@ void Poller::watch(const Fd& descriptor, uint32_t events, Handler& handler) {
 
 // Closing would not be enough, if the program had forked.
 void Poller::forget(const Fd& descriptor) {
-  const std::lock_guard guard(sources_lock_);
-  std::erase_if(sources_, [&](const auto& each) { return each.first == descriptor.get(); });
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr) == 0) handlers_[descriptor.get()] = nullptr;
 }
 
-void Poller::add_source(const Fd& descriptor, Source& source) {
-  const std::lock_guard guard(sources_lock_);
-  sources_.emplace_back(descriptor.get(), &source);
-}
-
-bool Poller::arm() const {
-  const std::lock_guard guard(sources_lock_);
-  looks_ = 0;
-  bool idle = true;
-  for (const auto& [descriptor, source] : sources_) {
-    source->want_bell(true);
-    idle &= !source->ready();
-  }
-  return idle;
-}
-
 std::span<const epoll_event> Poller::collect(Events& storage, Time deadline) const {
-  constexpr unsigned kLooksPerCall = 32;
-  size_t count = 0;
-  if (deadline != Time() ? arm() : looks_++ % kLooksPerCall == 0 || sources_.empty())
-    count = ask_kernel(storage, deadline).size();
-  const std::lock_guard guard(sources_lock_);
-  for (const auto& [descriptor, source] : sources_) {
-    source->want_bell(false);
-    if (count < storage.size() && source->ready()) storage[count++] = {EPOLLIN | kFromSource, {.fd = descriptor}};
-  }
-  return std::span(storage).first(count);
-}
-
-std::span<const epoll_event> Poller::ask_kernel(Events& storage, Time deadline) const {
   const auto wait_ms = [&](int milliseconds) {
     return epoll_wait(epoll_.get(), storage.data(), storage.size(), milliseconds);
   };
