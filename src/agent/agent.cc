@@ -16,8 +16,7 @@ Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
       bulletin_(job_.cards),
       peers_(job_.size()),
       own_(segment_, regions_, listeners_.card.token),
-      working_set_((getenv("TRY_CACHE") ? atol(getenv("TRY_CACHE")) * kMiB : last_level_cache_bytes()) /
-                   std::ranges::count(job_.cards, job_.cards[job_.rank].host, &Card::host)),
+      working_set_(last_level_cache_bytes() / std::ranges::count(job_.cards, job_.cards[job_.rank].host, &Card::host)),
       default_context_(kFirstContextStream, job_.size()),
       loop_(*this, listeners_.card.token) {
   regions_.add(segment_.region(Address::kHeap));

@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-#include "agent/approach.h"
+#include "memory/approach.h"
 #include "memory/words.h"
 
 namespace halyard {
@@ -10,9 +10,9 @@ namespace {
 
 constexpr Duration kTrafficMemory = 50ms;
 constexpr int kLooksBetweenClocks = 32;
-const Duration kSpin = 1us * (getenv("TRY_SPIN") ? atoi(getenv("TRY_SPIN")) : 4);
+constexpr Duration kSpin = 4us;
 constexpr Duration kSpinForFrames = 30us;  // covers a round trip through the kernel
-const Duration kStayAwake = 1us * (getenv("TRY_AWAKE") ? atoi(getenv("TRY_AWAKE")) : 2000);
+constexpr Duration kStayAwake = 2ms;
 constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run
 constexpr int kTurnsToGive = 3;
 constexpr Duration kLongAbsence = 1ms;
@@ -86,8 +86,7 @@ class Waiter::Wait {
   bool over() {
     if (const uint64_t news = waiter_.bulletin_.news(); std::exchange(news_, news) != news) concern_();
     if (done_()) return true;
-    static const bool kEager = getenv("TRY_EAGER");
-    if (interest_.kind == Interest::Kind::kWord && !driving() && !kEager) look_away();
+    if (interest_.kind == Interest::Kind::kWord && !driving()) look_away();
     return false;
   }
 

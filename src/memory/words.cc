@@ -60,14 +60,12 @@ void store_whole_words(std::byte* to, ByteView from) {
 void stream_whole_words(std::byte* to, ByteView from) {
   size_t done = 0;
 #ifdef HALYARD_WIDE_STORES
-  static const size_t kAhead = getenv("TRY_AHEAD")
-                                   ? atoi(getenv("TRY_AHEAD"))
-                                   : 2 * kKiB;  // the processor's own prefetching stops at the end of each page
+  constexpr size_t kAhead = 2 * kKiB;  // the processor's own prefetching stops at the end of each page
   done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLine);
   store_any_range(to, from.first(done));
   _mm_sfence();  // streamed stores keep no order of their own, with those before or those after
-  for (const size_t ahead = kAhead; from.size() - done >= kCacheLine; done += kCacheLine) {
-    if (from.size() - done > ahead) __builtin_prefetch(&from[done + ahead]);
+  for (; from.size() - done >= kCacheLine; done += kCacheLine) {
+    if (from.size() - done > kAhead) __builtin_prefetch(&from[done + kAhead]);
     const auto* source = reinterpret_cast<const __m128i*>(&from[done]);
     auto* line = reinterpret_cast<__m128i*>(to + done);
 #pragma GCC unroll 4

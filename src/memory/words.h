@@ -11,8 +11,8 @@
 namespace halyard {
 
 // Like memcpy, but each aligned word of up to 8 bytes is written whole and only once. memcpy promises neither: its
-// stores overlap, so that a flag which its waiter has already cleared could be set again. It uses no non-temporal
-// stores, so a release store that follows it cannot pass it.
+// stores overlap, so that a flag which its waiter has already cleared could be set again. A release store that
+// follows it cannot pass it.
 void store_whole_words(std::byte* to, ByteView from);
 // The same promises, but round the cache where the processor can: the lines are neither fetched nor kept.
 [[gnu::noinline]] void stream_whole_words(std::byte* to, ByteView from);

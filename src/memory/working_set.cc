@@ -15,6 +15,7 @@ size_t last_level_cache_bytes() {
 
   size_t sharers = 0;
   std::ifstream map("/sys/devices/system/cpu/cpu0/cache/index3/shared_cpu_map");
+  map.imbue(std::locale::classic());  // the program's might take the commas for part of a number
   for (uint32_t cores = 0; map >> std::hex >> cores; map.ignore()) sharers += std::popcount(cores);
 
   const long online = sysconf(_SC_NPROCESSORS_ONLN);

@@ -1,5 +1,5 @@
 // Tells whether a put should go round the cache. If the strips that this host's ranks write in one round cannot all
-// stay in it, fetching the lines that they overwrite is wasted, and takes a third of the memory's bandwidth.
+// stay in it, fetching the lines that they overwrite is wasted, and is a third of what goes to and from memory.
 //
 // A round runs from one wait to the next, and the other ranks are taken to write as much as this one.
 #pragma once

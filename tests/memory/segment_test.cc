@@ -59,6 +59,17 @@ TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
   EXPECT_TRUE(theirs.gate(*gatehouse.admit({1, 2}, getpid())).is_open());
 }
 
+TEST_F(SharedSegment, KeepsAGateOccupiedUntilTheLastThreadHasLeftInEitherOrder) {
+  Gate& gate = theirs.gate(0);
+  for (const int first : {0, 1}) {
+    const std::array places{gate.enter(), gate.enter()};
+    gate.leave(places[first]);
+    EXPECT_TRUE(own.gate(0).occupied());
+    gate.leave(places[1 - first]);
+    EXPECT_FALSE(own.gate(0).occupied());
+  }
+}
+
 TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
   const pid_t writer = stuck_writer({1, 0});
   gatehouse.shut_out({1, 0});

@@ -10,27 +10,31 @@
 namespace halyard {
 namespace {
 
-TEST(StoreWholeWords, CopiesExactlyItsRangeAtEveryAlignmentAndLength) {
+using WholeWords = testing::TestWithParam<decltype(&store_whole_words)>;
+INSTANTIATE_TEST_SUITE_P(, WholeWords, testing::Values(store_whole_words, stream_whole_words),
+                         [](const auto& each) { return each.index == 0 ? "stored" : "streamed"; });
+
+TEST_P(WholeWords, CopiesExactlyItsRangeAtEveryAlignmentAndLength) {
   const auto source = test::pattern(1, 700);
-  for (size_t start = 0; start < 16; ++start) {
+  for (size_t start = 0; start < 72; ++start) {
     for (size_t length = 0; length < 600; ++length) {
       std::vector<uint8_t> memory(700);
       std::vector<uint8_t> expected(700);
       std::copy_n(&source[length % 8], length, &expected[start]);
-      store_whole_words(std::as_writable_bytes(std::span(memory)).data() + start,
-                        std::as_bytes(std::span(source)).subspan(length % 8, length));
+      GetParam()(std::as_writable_bytes(std::span(memory)).data() + start,
+                 std::as_bytes(std::span(source)).subspan(length % 8, length));
       ASSERT_EQ(memory, expected) << length << " bytes from " << start;
     }
   }
 }
 
-TEST(StoreWholeWords, NeverShowsAReaderHalfOfAWord) {
+TEST_P(WholeWords, NeverShowsAReaderHalfOfAWord) {
   alignas(64) std::array<uint64_t, 80> words{};
   std::atomic<bool> done = false;
   const std::jthread writer([&] {
     const std::array sources{Bytes(610, std::byte{0}), Bytes(610, std::byte{0xff})};
     for (size_t round = 0; round < 200'000; ++round)
-      store_whole_words(writable_bytes_of(words).data() + 3, ByteView(sources[round % 2]).subspan(1));
+      GetParam()(writable_bytes_of(words).data() + 3, ByteView(sources[round % 2]).subspan(1));
     done = true;
   });
   while (!done) {
@@ -38,6 +42,25 @@ TEST(StoreWholeWords, NeverShowsAReaderHalfOfAWord) {
       const uint64_t seen = load_word(&words[index], HALYARD_WORD_U64);
       ASSERT_TRUE(seen == 0 || seen == UINT64_MAX) << std::hex << seen;
     }
+  }
+}
+
+// The design's eighth trap.
+TEST_P(WholeWords, IsNotPassedByAReleaseStoreThatFollowsIt) {
+  constexpr uint64_t kRounds = 100'000;
+  alignas(kCacheLine) std::array<uint64_t, 32> words{};
+  alignas(kCacheLine) std::atomic<uint64_t> signal = 0;
+  const std::jthread writer([&] {
+    std::array<uint64_t, 32> source{};
+    for (uint64_t round = 1; round <= kRounds; ++round) {
+      source.fill(round);
+      GetParam()(writable_bytes_of(words).data(), bytes_of(source));
+      signal.store(round, std::memory_order_release);
+    }
+  });
+  for (uint64_t round = 0; round < kRounds;) {
+    round = signal;
+    ASSERT_GE(load_word(&words.back(), HALYARD_WORD_U64), round);
   }
 }
 

@@ -1,11 +1,13 @@
 /* The shared-memory gate: memory/gate.h, memory/gatehouse.cc, and Agent::visit and on_verdict.
  *
  * The promise: once the owner has been told that a writer failed, no store of that writer's reaches the owner's heap.
- * Every access to the gate is a read-modify-write or a sequentially consistent load, so interleaving is exact.
+ * Every access to the gate is sequentially consistent, except the store that frees the seat. That one releases, so it
+ * can only be late, as it is when its thread is not scheduled.
  * A writer that is stopped is one that is not scheduled, which Spin tries at every step. */
 
-byte inside;   /* Gate::state_: the count of threads, */
-bool closed;   /* and the mark, in one word */
+bool seat_taken; /* Gate */
+byte crowd;
+bool closed;
 bool admitted; /* Gatehouse::writers_ */
 bool barred;   /* Gatehouse::barred_ */
 bool killed;   /* SIGKILL is pending; threads that are on a core run on until they meet it */
@@ -17,7 +19,7 @@ inline store() { assert(!told || withdrawn) }
 
 /* Two threads of the writer, each making two puts of two stores. */
 active [2] proctype writer() provided (!dead) {
-  bool open;
+  bool open, seated;
   byte puts;
   atomic { /* Gatehouse::admit */
     if
@@ -28,15 +30,27 @@ active [2] proctype writer() provided (!dead) {
   for (puts : 1 .. 2) {
 #ifdef LOOK_BEFORE_ENTERING
     open = !closed;
-    inside++;
-#else
-    atomic { inside++; open = !closed } /* Gate::enter */
+#endif
+    atomic { seated = !seat_taken; seat_taken = true } /* Gate::enter */
+#ifdef ONE_SEAT_FOR_ALL
+    seated = true;
+#endif
+    if
+    :: !seated -> crowd++
+    :: else
+    fi;
+#ifndef LOOK_BEFORE_ENTERING
+    open = !closed;
 #endif
     if
     :: open -> store(); store()
     :: else
     fi;
-    atomic { inside--; open = !closed } /* Gate::leave */
+    if /* Gate::leave */
+    :: seated -> seat_taken = false
+    :: else -> crowd--
+    fi;
+    open = !closed;
     if
     :: !open -> goto refused
     :: else
@@ -53,7 +67,7 @@ end:
 
 /* Gatehouse::shut_out, or shut_out_everyone if the owner is out; then the verdict is recorded. */
 active proctype owner() {
-  bool known;
+  bool known, occupied;
   atomic {
 #ifndef NO_BAR
     barred = true;
@@ -63,9 +77,11 @@ active proctype owner() {
   if
   :: known ->
     closed = true;
+    occupied = seat_taken; /* Gate::occupied, in two loads */
+    occupied = occupied || crowd != 0;
     if
-    :: inside == 0
-    :: inside != 0 -> /* empties_by has timed out */
+    :: !occupied
+    :: occupied -> /* empties_by has timed out */
       if
       :: true -> /* stop_for_good */
 #ifndef NO_KILL
