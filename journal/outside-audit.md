@@ -14,6 +14,13 @@ Fencing is judged without knowing how it is done. Each member writes only to its
 failed member's desk, taken when the error comes, must equal the one taken when the recovery returns. A second thread writes
 all the time, whatever its calls return, so a victim always has something on its way.
 
+## When did a fault from outside begin?
+
+On real machines the faults come from whoever runs the machines, whose commands took about 0.3 s to return. That is most of the
+margin between a verdict and the 3 s. So a witness on each machine calls all the others 40 times a second, and the faults are
+deduced from the silences. In a rehearsal with eight known faults it had each start within 30 ms. It also shows that a machine
+did *not* stall, which is what made the evictions below a finding.
+
 ## Can it fail?
 
 Doctored records test the judge, in `make test`. To test the clients, the library was broken from outside with `LD_PRELOAD`:
@@ -26,6 +33,9 @@ Doctored records test the judge, in `make test`. To test the clients, the librar
 | One add in 1,000 is made twice | Once. A first run, of three chapters, passed, and probably drew none. |
 | A process that is out stores through `halyard_pointer_to` | **Not caught**, in 13 faults: the stores did not show at the target. |
 | The same, through a second mapping of those pages | Fencing |
+| A wait on another thread ignores the failure, and sleeps through the recovery | Answer |
+| A wait on another thread reports it 1 s late | Answer |
+| A halo's inbox is spoilt before the next start | Halo |
 
 The fifth looked like a blind spot in the audit. The sixth suggests that the library takes those mappings away from a
 process that is out, which is more than it promises.
@@ -35,6 +45,10 @@ process that is out, which is more than it promises.
 - Killing every rank of a job on several hosts, with the launchers alive, ended the job after 60 s. No replacement was let
   in, although the documents said that the lowest would admit itself. On one host it worked. It took a run with a single team to see
   it, because with two, the other team sponsors the replacements.
+- On sixteen machines, a host whose link was capped far below the load lost healthy ranks, and cost other hosts theirs. Three
+  tries to repeat that on one machine failed. Their queue was counted in bytes, so beats and acknowledgements slipped in when it
+  was full. With a queue counted in packets it came at once. Losing 45% of only UDP, or of only TCP, at random did not do it.
+- Behind the same link, a quiet reported a failure 10 s late, having first completed its writes to the living.
 
 ## Wrong guesses
 
@@ -43,5 +57,9 @@ process that is out, which is more than it promises.
 - Two pauses of 1.5 s in relay, one side of the job after the other, keep the sides apart for up to 3 s. That was expected to give
   a false verdict. It gave none in 12 tries, nor did three pauses in a row with as little as 50 ms between them.
 - The audit passed on a build in which [reading the code](attacking-the-code.md) then found five faults, among them a call
-  that slept through a recovery. Its clients wait on one thread only, and recover on that thread, so they could not meet that
-  one. A clean audit says that the common paths hold, and no more.
+  that slept through a recovery. Its clients then waited on one thread only, and recovered on that thread, so they could not
+  meet that one. Now they do both on others. A clean audit says that the common paths hold, and no more.
+- The judge takes any put that blocks for 3 s, and any member that is told late, for a violation. Behind a saturated link that
+  is too strict, since a call to a living rank may take any time. So `saturated.py` judges no times.
+- The judge blamed a put for blocking for 3.9 s in a host that was stopped all that while: a *ghost*, whose fault is noted as an
+  instant. It now excuses the stopped process, and not its replacement.

@@ -70,6 +70,11 @@ class ShortRun(unittest.TestCase):
             wait["at"] += 3
         self.assert_broken("Answer")
 
+    def test_a_put_that_blocks_is_caught(self):
+        start = self.processes[0].started
+        self.processes[0].events.append({"event": "slow put", "began": start - 3.1, "at": start})
+        self.assert_broken("Answer")
+
     def test_a_failure_that_a_busy_rank_missed_is_caught(self):
         process, computed = self.find("computed")
         process.events.remove(process.first("told", computed["at"]))

@@ -125,7 +125,10 @@ class Judge:
 
     def slow_puts(self):
         for process, put in self.each("slow put"):
-            if not self.hitting([process.rank], put["began"], put["at"], self.faults):
+            # A ghost's fault is noted when it is stopped, and it stays stopped for long after that.
+            ghost = any(fault["kind"] == "ghost" and process.started < fault["at"] < put["at"]
+                        for fault in self.harmful if process.rank in fault["ranks"])
+            if not ghost and not self.hitting([process.rank], put["began"], put["at"], self.faults):
                 self.measure("blocked put", put["at"] - put["began"])
                 self.require(put["at"] - put["began"] <= ANSWER, "Answer", f"{process} had a {put}")
 

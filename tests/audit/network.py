@@ -25,11 +25,12 @@ class Machine:
     def __init__(self, loss):
         number = next(self.numbers)
         self.address = f"198.18.{number // 250}.{number % 250 + 1}"
+        self.port = f"port{number}"
         self.holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"])
         while os.readlink(f"/proc/{self.holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
             time.sleep(0.005)
         self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
-        subprocess.run(f"ip link add port{number} up master bridge0 type veth peer eth0 netns {self.holder.pid}",
+        subprocess.run(f"ip link add {self.port} up master bridge0 type veth peer eth0 netns {self.holder.pid}",
                        shell=True, check=True)
         self.feed("ip -batch -", f"link set lo up\nlink set eth0 up\naddress add {self.address}/16 dev eth0\n")
         self.feed("nft -f -", f"""table ip audit {{
@@ -41,6 +42,15 @@ class Machine:
 
     def feed(self, command, text):
         subprocess.run(self.enter + command.split(), input=text, text=True, check=True)
+
+    def throttle(self, rate):
+        """Caps the link each way. Its queue is counted in packets, as many a switch's is, so small ones are lost too."""
+        def queue(device):
+            return (f"qdisc add dev {device} root handle 1: tbf rate {rate} burst 32k latency 50ms\n"
+                    f"qdisc add dev {device} parent 1:1 pfifo limit 100\n")
+
+        subprocess.run("tc -batch -".split(), input=queue(self.port), text=True, check=True)
+        self.feed("tc -batch -", queue("eth0"))
 
     def filter(self, incoming=None, outgoing=None):
         """Replaces the rules for packets to and from other machines. With neither, the machine is healed."""
