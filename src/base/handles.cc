@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -23,6 +24,9 @@ Fd Fd::checked(long result, const char* doing) {
 }
 
 Fd make_memory_file(const char* name, size_t bytes) {
+  // The kernel would not return an error, but kill the process.
+  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes)
+    fail(HALYARD_NO_RESOURCES, "cannot make {} bytes of shared memory; raise the limit with ulimit -f", bytes);
   Fd file = Fd::checked(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory");
   if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) fail_errno("size shared memory");
   fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW);
@@ -36,7 +40,11 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
   const size_t pages = round_up(size, getpagesize());
 
   void* room = mmap(nullptr, pages + alignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (room == MAP_FAILED) fail_errno("reserve addresses for shared memory");
+  if (room == MAP_FAILED)
+    fail(HALYARD_NO_RESOURCES,
+         "cannot reserve {} bytes of addresses for shared memory; raise the limit with ulimit -v, or lower "
+         "HALYARD_HEAP_SIZE",
+         size);
   const auto start = reinterpret_cast<uintptr_t>(room) + aligned_offset;
   const size_t before = alignment ? round_up(start, alignment) - start : 0;
   std::byte* place = static_cast<std::byte*>(room) + before;

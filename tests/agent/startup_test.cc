@@ -1,3 +1,5 @@
+#include <sys/resource.h>
+
 #include "agent/forked_job.h"
 
 namespace halyard::test {
@@ -41,6 +43,17 @@ TEST(Startup, ACallBeforeInitOrAfterFinalizeIsRefused) {
     ASSERT_OK(halyard_finalize());
     expect_every_call_refused("halyard_finalize");
   });
+}
+
+TEST(Huge, HeapsThatPassALimitAreRefusedAndTheLimitIsNamed) {
+  for (const auto& limit : {std::pair{RLIMIT_FSIZE, "ulimit -f"}, std::pair{RLIMIT_AS, "ulimit -v"}}) {
+    in_a_fresh_process("", [&] {
+      const rlimit four_gib{rlim_t{4} << 30, rlim_t{4} << 30};
+      ASSERT_EQ(setrlimit(limit.first, &four_gib), 0);
+      ASSERT_STATUS(halyard_init(nullptr), HALYARD_NO_RESOURCES);
+      EXPECT_THAT(last_message(), testing::HasSubstr(limit.second));
+    });
+  }
 }
 
 TEST(Startup, AMisspeltSettingIsNamedWithItsNearMatchAndCanBePutRight) {
