@@ -139,7 +139,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   // If it is one of several parts of a call, `began` is the news from before the first.
   [[gnu::noinline]] void send(Context& context, Rank rank, Operation operation, Until until,
                               std::optional<uint64_t> began = {});
-  void issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream, const Operation& operation,
+  void issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream, const Operation& operation,
              Until until);
 
   // completion.cc

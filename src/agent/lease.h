@@ -13,11 +13,12 @@ class Lease {
  public:
   static constexpr Duration kShort = 1ms;
 
-  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
+  Duration length(Time now) const { return now < short_until_ ? (TRIAL(LEASE) ? TRIAL(LEASE) * 1us : kShort) : TRIAL(LONG) ? TRIAL(LONG) * 1ms : kLong; }
 
   // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
   void on_needed(Time now) {
-    if (now >= short_until_) caution_ = std::min(2 * caution_, kMostCaution);
+    if (now >= short_until_)
+      caution_ = TRIAL(FORGIVE) ? (now < short_until_ + 4 * kLong ? std::min<Duration>(2 * caution_, 1s) : 25ms) : std::min(2 * caution_, kMostCaution);
     short_until_ = now + caution_;
   }
 

@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "agent/fair_lock.h"
 #include "agent/lease.h"
 #include "path/doorbell.h"
 #include "path/poller.h"
@@ -44,6 +45,7 @@ class Loop final : private Poller::Handler {
    private:
     Loop& loop_;
     bool driving_ = false;
+    unsigned looks_ = 0;
     Poller::Events storage_;
     std::span<const epoll_event> collected_;
   };
@@ -54,7 +56,7 @@ class Loop final : private Poller::Handler {
   void stop();
 
   // Guards everything that a turn touches.
-  std::mutex& lock() { return lock_; }
+  FairLock& lock() { return lock_; }
   Poller& poller() { return poller_; }
   const Doorbell& doorbell() const { return doorbell_; }
 
@@ -67,7 +69,7 @@ class Loop final : private Poller::Handler {
     if (!driven_) hand_over();
   }
   // With the lock held: a peer depends on this process reading promptly.
-  void on_needed(Time now) { lease_.on_needed(now); }
+  void on_needed(Time now) { if (!TRIAL(NOPRESS)) lease_.on_needed(now); }
   // Takes a turn now, without looking for events.
   void flush();
 
@@ -81,7 +83,7 @@ class Loop final : private Poller::Handler {
 
   Work& work_;
   uint64_t token_;
-  std::mutex lock_;
+  FairLock lock_;
   Poller poller_;
   Doorbell doorbell_;
   Fd background_epoll_;  // holds the alarm, and the poller while the background thread listens
@@ -89,9 +91,12 @@ class Loop final : private Poller::Handler {
 
   Lease lease_;
   bool driven_ = false;
+  int favourite_ = -1;
+  unsigned streak_ = 0;
   bool listening_ = false;
   bool stopping_ = false;
   Duration absence_{};     // how long the program took to come back last time
+  Time seen_at_{};
   Time left_at_ = kNever;  // when the last drive ended, until the program is next seen
   // Written with the lock held, and read without it by the driver, which is woken if `due_` comes forward.
   std::atomic<Time> due_{kNever};

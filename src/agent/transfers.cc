@@ -216,7 +216,7 @@ void Agent::send(Context& context, Rank rank, Operation operation, Until until, 
   issue(lock, network_->connection(rank), context.stream(), operation, until);
 }
 
-void Agent::issue(std::unique_lock<std::mutex>& lock, Connection& connection, StreamId stream,
+void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream,
                   const Operation& operation, Until until) {
   const Time present = now();
   const Ticket ticket = connection.issue(stream, operation, present);

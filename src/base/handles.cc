@@ -5,12 +5,14 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <cstdint>
 
 #include "base/error.h"
+#include "base/trial.h"
 
 namespace halyard {
 
@@ -77,6 +79,21 @@ std::jthread start_thread(const char* name, std::function<void()> body) {
     pthread_setname_np(pthread_self(), name);
     body();
   });
+}
+
+// Since Linux 6.12 a thread that asks for shorter turns gets them sooner. Its share stays the same, so it needs no
+// privilege. Older kernels ignore the request.
+void ask_for_prompt_wakeups() {
+  struct {  // the kernel's sched_attr, which the C library lacks
+    uint32_t size, policy;
+    uint64_t flags;
+    int32_t nice;
+    uint32_t priority;
+    uint64_t turn_ns, deadline, period;
+  } manner{};
+  if (syscall(SYS_sched_getattr, 0, &manner, sizeof manner, 0) != 0 || manner.policy != SCHED_OTHER) return;
+  manner.turn_ns = TRIAL(SLICE) * 1000;
+  syscall(SYS_sched_setattr, 0, &manner, 0);
 }
 
 }  // namespace halyard

@@ -36,7 +36,7 @@ class Link final : private Receiver::Replies {
 
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
   void service(Time now);
-  Time due() const { return std::min(ack_due_, recovery_.due()); }
+  Time due() const { return outbox_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
@@ -84,6 +84,7 @@ class Link final : private Receiver::Replies {
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};
+  Sequence served_from_ = 0;
   std::array<Inlet, kMaxPaths> inlets_;
 };
 

@@ -45,7 +45,7 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
     if (replies && replies->queue.size() > kMaxRequests) throw MalformedFrame{"is one request too many"};
   }
   window_.acknowledge(header.ack);
-  commons_.pressed |= header.kind == FrameKind::kProbe || header.is_request() || (header.flags & Header::kAckNow) ||
+  commons_.pressed |= (header.kind == FrameKind::kProbe && !TRIAL(URGENT)) || header.is_request() || (header.flags & Header::kAckNow) ||
                       header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
@@ -81,6 +81,7 @@ ByteView Link::read_payload(PathId path, ByteView bytes, Time now) {
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
+  if (header.flags & Header::kTwice) recovery_.on_needless_copy(now);
   if (!(header.flags & Header::kEcho)) return;
   if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"echoes no probe"};
   recovery_.on_echo(path, Time(Duration(header.operand)), now);

@@ -49,13 +49,15 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   const bool first = echo_time_ == Duration::zero();
   echo_deviation_ = first ? sample / 4 : (3 * echo_deviation_ + std::chrono::abs(sample - echo_time_)) / 4;
   echo_time_ = first ? sample : (7 * echo_time_ + sample) / 8;
+  least_echo_ = first ? sample : std::min(least_echo_, sample);
 
   Vigil& vigil = vigils_[path];
   if (std::exchange(vigil.strikes, 0) > 0) read_receipt(path, now);
   choice_.clear(path);
   if (window_.sent_on(path) > 0) {
     // An unreliable path may reorder too, so the probe proves nothing about what left only just before it.
-    resend(path, vigil.reliable ? asked : std::min(asked, now - patience(vigil, now)), false, now);
+    const bool in_order = vigil.reliable || (TRIAL(TRUST) && now >= commons_.reordering_until);
+    resend(path, in_order ? asked : std::min(asked, now - patience(vigil, now)), false, now);
     schedule(vigil, now + patience(vigil, now));
   }
 
@@ -63,6 +65,18 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
     if (vigils_[other].strikes < 2 || vigils_[other].first_strike >= asked) continue;
     choice_.suspect(other, now);
     resend(other, asked, true, now);
+  }
+}
+
+void LossRecovery::on_needless_copy(Time now) { commons_.reordering_until = now + kMemoryOfLoss; }
+
+void LossRecovery::on_progress(Time now) {
+  due_ = kNever;
+  for (const PathId path : choice_.up()) {
+    Vigil& vigil = vigils_[path];
+    if (vigil.strikes == 0 && !choice_.is_suspect(path))
+      vigil.check_at = window_.sent_on(path) == 0 ? kNever : std::max(vigil.check_at, window_[window_.begin()].sent + patience(vigil, now));
+    due_ = std::min(due_, vigil.check_at);
   }
 }
 
@@ -83,13 +97,15 @@ bool LossRecovery::all_stuck(Time since) const {
 }
 
 Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
-  if (!vigil.reliable)
-    return echo_time_ == Duration::zero()
-               ? kFirstEchoGuess
-               : std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, kLongestBackoff);
+  if (!vigil.reliable && TRIAL(CAP)) return TRIAL(CAP) * 1us;
+  if (!vigil.reliable) {
+    if (echo_time_ == Duration::zero()) return kFirstEchoGuess;
+    const bool eager = TRIAL(EAGER) && vigil.strikes == 0 && now >= commons_.reordering_until;
+    return std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, eager ? least_echo_ + TRIAL(EAGER) * 1us : kLongestBackoff);
+  }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
   if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
-  return std::max(kCalmPatience, 2 * round_trip);
+  return std::max(TRIAL(CALM) ? TRIAL(CALM) * 1ms : kCalmPatience, 2 * round_trip);
 }
 
 void LossRecovery::check(PathId path, Time now, Probe probe) {

@@ -31,10 +31,14 @@ class LossRecovery {
   void on_sent(const Fragment& fragment, bool first_time, Time now);
   // A probe that left on `path` at `asked` has been answered, and the window knows what the answer said.
   void on_echo(PathId path, Time asked, Time now);
+  void on_needless_copy(Time now);
   // Someone is waiting for what has been sent so far.
   void hurry(Time now, Probe probe);
 
   bool awaited() const { return window_.holds(awaited_end_ - 1); }
+  bool urgent(Time now) const { return awaited() || now < commons_.lossy_until; }
+  // Something has been acknowledged, so the next look can be put off.
+  void on_progress(Time now);
 
   Time due() const { return due_; }
   void on_timer(Time now, Probe probe);
@@ -70,6 +74,7 @@ class LossRecovery {
   Sequence awaited_end_;  // someone waits for the fragments before this
   Duration echo_time_{};  // smoothed, as TCP smooths its round trip
   Duration echo_deviation_{};
+  Duration least_echo_{};
   size_t hedge_budget_ = kMaxPayload;
 };
 

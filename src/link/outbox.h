@@ -28,6 +28,7 @@ class Outbox {
   void refill(Offer offer);
 
   Ticket next_ticket() const { return next_ticket_; }
+  bool paused() const { return paused_; }
   bool has_queue() const { return queued_ != 0; }
   const std::vector<std::unique_ptr<Stream>>& streams() const { return streams_; }
   Stream* find(StreamId id) const;
@@ -51,6 +52,7 @@ class Outbox {
   std::vector<std::unique_ptr<Stream>> streams_;
   size_t turn_ = 0;
   size_t queued_ = 0;
+  bool paused_ = false;
   Ticket next_ticket_ = 0;
 };
 

@@ -55,7 +55,7 @@ void Receiver::landed(Sequence sequence, size_t count) {
 bool Receiver::is_wanted(const Header& header) {
   if (ledger_.has_arrived(header.sequence)) {
     commons_.counters.duplicates.add();
-    ack_now_ = true;
+    ack_now_ = duplicate_ = true;
     return false;
   }
   return header.kind != FrameKind::kMessage || target_.has_room_for_message();  // if not, it will be sent again

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include <vector>
 
 #include "link/arrival.h"
@@ -40,6 +41,8 @@ class Receiver {
   bool owes_ack_now() const {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
   }
+  // Whether a fragment has come twice since this was last asked.
+  bool take_duplicate() { return std::exchange(duplicate_, false); }
   void acked() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false; }
 
  private:
@@ -61,6 +64,7 @@ class Receiver {
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
+  bool duplicate_ = false;
   ReceiveLedger ledger_;
 };
 

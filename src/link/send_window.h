@@ -52,6 +52,7 @@ class SendWindow {
   // Numbers the fragment, and counts it against its stream. It is due.
   Fragment& push(const Header& header, Stream& stream, Ticket ticket);
 
+  size_t bytes() const { return bytes_; }
   size_t due() const { return due_; }
   size_t sent_on(PathId path) const { return sent_on_[path]; }
   size_t sent() const { return std::accumulate(sent_on_.begin(), sent_on_.end(), size_t{0}); }

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "base/function_ref.h"
 #include "base/settings.h"
 
 namespace halyard {
@@ -17,16 +18,20 @@ class Impairer {
   Impairer(const Impairment& impairment, uint64_t salt)
       : impairment_(impairment), state_(impairment.seed * 0x9e3779b97f4a7c15 + salt) {}
 
-  // False if the path is to be reset.
-  bool take(ByteView head, ByteView body, Time now) {
+  // Calls `pass` for each copy that goes on at once. False if the path is to be reset.
+  bool take(ByteView head, ByteView body, Time now, FunctionRef<void()> pass) {
     if (draw() < impairment_.reset) return false;
     for (int copies = draw() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
       if (draw() < impairment_.drop) continue;
+      const Duration delay = impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * draw());
+      if (delay == Duration::zero() && TRIAL(PASS)) {
+        pass();
+        continue;
+      }
       Bytes frame;
       frame.reserve(head.size() + body.size());
       for (const ByteView part : {head, body}) frame.insert(frame.end(), part.begin(), part.end());
-      held_.emplace(now + impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * draw()),
-                    std::move(frame));
+      held_.emplace(now + delay, std::move(frame));
     }
     return true;
   }

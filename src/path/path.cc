@@ -45,7 +45,7 @@ void Path::send(ByteView head, ByteView body) {
   if (broken_) return;
   if (!impairer_) return write(head, body);
   const Time present = now();
-  if (impairer_->take(head, body, present)) return on_timer(present);
+  if (impairer_->take(head, body, present, [&] { write(head, body); })) return on_timer(present);
   const linger abortive{1, 0};
   setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
   broken_ = true;
