@@ -8,25 +8,26 @@ namespace halyard {
 // back. Waking the background thread instead costs about as much as moving a strip.
 //
 // While peers only send strips and never wait for an answer, the lease covers a whole step. Once someone has been kept
-// waiting it is short; and it stays short for twice as long each time that the hope has proved false.
+// waiting it is short; and it stays short for twice as long each time that the hope proves false at once.
 class Lease {
  public:
   static constexpr Duration kShort = 1ms;
 
-  Duration length(Time now) const { return now < short_until_ ? (TRIAL(LEASE) ? TRIAL(LEASE) * 1us : kShort) : TRIAL(LONG) ? TRIAL(LONG) * 1ms : kLong; }
+  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
 
   // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
   void on_needed(Time now) {
     if (now >= short_until_)
-      caution_ = TRIAL(FORGIVE) ? (now < short_until_ + 4 * kLong ? std::min<Duration>(2 * caution_, 1s) : 25ms) : std::min(2 * caution_, kMostCaution);
+      caution_ = now < short_until_ + 4 * kLong ? std::min(2 * caution_, kMostCaution) : kLeastCaution;
     short_until_ = now + caution_;
   }
 
  private:
   static constexpr Duration kLong = 8ms;
-  static constexpr Duration kMostCaution = 60s;
+  static constexpr Duration kLeastCaution = 50ms;
+  static constexpr Duration kMostCaution = 2s;
 
-  Duration caution_ = 25ms;
+  Duration caution_ = kLeastCaution;
   Time short_until_{};
 };
 

@@ -50,7 +50,6 @@ void Loop::attend(Time now, Time due) {
     return;
   }
   note_return(now);
-  seen_at_ = halyard::now();
   // Sending does not renew a lease, or a program that only sent would never receive.
   if (const Time end = now + lease_.length(now); alarm_at_.load() > end) set_alarm(end);
 }
@@ -65,21 +64,19 @@ void Loop::flush() {
 void Loop::on_ready(int /*descriptor*/, uint32_t /*events*/) { doorbell_.silence(); }
 
 void Loop::run_in_background() {
-  if (TRIAL(SLICE)) ask_for_prompt_wakeups();
+  ask_for_prompt_wakeups();  // every core may be computing
   for (Poller::Events storage;;) {
     if (epoll_wait(background_epoll_.get(), storage.data(), 2, -1) <= 0) continue;
-    if (TRIAL(FAIR)) lock_.give_way();
+    lock_.give_way();
     const std::lock_guard guard(lock_);
     if (stopping_) return;
-    const Time alarm = alarm_at_;
-    const bool rang = alarm <= now();
+    const bool rang = alarm_at_.load() <= now();
     if (rang) alarm_at_ = kNever;
     if (driven_ || (!listening_ && !rang)) continue;
     const auto events = poller_.collect(storage, {});
-    const bool around = TRIAL(SEEN) && !listening_ && seen_at_ > alarm - lease_.length(alarm) / 2;
-    if (!listening_ && !events.empty() && !around && !TRIAL(NOEXP)) lease_.on_needed(now());
+    if (!listening_ && !events.empty()) lease_.on_needed(now());
     due_ = work_.turn(events);
-    around ? set_alarm(now() + lease_.length(now())) : hand_over();
+    hand_over();
   }
 }
 
@@ -122,32 +119,23 @@ Loop::Drive::~Drive() {
   const Time end = present + loop_.lease_.length(present);
   if (present + loop_.absence_ >= end)
     loop_.hand_over();
-  else if (alarm > end || (TRIAL(REARM) ? alarm < std::min(end - Lease::kShort / 2, present + 2 * loop_.absence_ + Lease::kShort / 2) : alarm < end - Lease::kShort / 2))
+  else if (alarm > end || alarm < end - Lease::kShort / 2)
     loop_.set_alarm(end);
 }
 
 bool Loop::Drive::poll(Time now, bool look) {
-  if (TRIAL(DIRECT) && look && collected_.empty() && loop_.streak_ > 8 && ++looks_ % 8 != 0) {
-    storage_[0] = {EPOLLIN, {.fd = loop_.favourite_}};
-    const std::lock_guard guard(loop_.lock_);
-    if (loop_.alarm_at_.load() < now + Lease::kShort / 4) loop_.set_alarm(kNever);
-    loop_.due_ = loop_.work_.turn(std::span(storage_).first(1));
-    return false;
-  }
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
   const bool alarm_near = loop_.alarm_at_.load() < now + Lease::kShort / 4;
   if (!work && !alarm_near) return false;
   const std::lock_guard guard(loop_.lock_);
   if (alarm_near) loop_.set_alarm(kNever);
-  for (const epoll_event& event : collected_)
-    loop_.streak_ = std::exchange(loop_.favourite_, event.data.fd) == event.data.fd ? loop_.streak_ + 1 : 0;
   if (work) loop_.due_ = loop_.work_.turn(std::exchange(collected_, {}));
   return work;
 }
 
 void Loop::Drive::sleep(Time deadline) {
-  if (TRIAL(DISARM) ? loop_.alarm_at_.load() != kNever : loop_.alarm_at_.load() < now() + 2 * Lease::kShort) {
+  if (loop_.alarm_at_.load() != kNever) {  // or it would wake the background thread for nothing
     const std::lock_guard guard(loop_.lock_);
     loop_.set_alarm(kNever);
   }

@@ -45,7 +45,6 @@ class Loop final : private Poller::Handler {
    private:
     Loop& loop_;
     bool driving_ = false;
-    unsigned looks_ = 0;
     Poller::Events storage_;
     std::span<const epoll_event> collected_;
   };
@@ -69,7 +68,7 @@ class Loop final : private Poller::Handler {
     if (!driven_) hand_over();
   }
   // With the lock held: a peer depends on this process reading promptly.
-  void on_needed(Time now) { if (!TRIAL(NOPRESS)) lease_.on_needed(now); }
+  void on_needed(Time now) { lease_.on_needed(now); }
   // Takes a turn now, without looking for events.
   void flush();
 
@@ -91,12 +90,9 @@ class Loop final : private Poller::Handler {
 
   Lease lease_;
   bool driven_ = false;
-  int favourite_ = -1;
-  unsigned streak_ = 0;
   bool listening_ = false;
   bool stopping_ = false;
   Duration absence_{};     // how long the program took to come back last time
-  Time seen_at_{};
   Time left_at_ = kNever;  // when the last drive ended, until the program is next seen
   // Written with the lock held, and read without it by the driver, which is woken if `due_` comes forward.
   std::atomic<Time> due_{kNever};

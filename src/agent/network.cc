@@ -104,7 +104,7 @@ void Network::turn(std::span<const epoll_event> events) {
   queued_.clear();
   holds_batch_.store(false, std::memory_order_relaxed);
   if (const std::optional<Error> error = std::exchange(shortage_, std::nullopt)) throw Error(*error);
-  if (!timers && !(TRIAL(TIMERS) && due_ < present + 8ms && active_.size() <= 32)) return;
+  if (!timers) return;
   due_ = kNever;
   for_each_active([&](Connection& each) { due_ = std::min(due_, each.due()); });
 }

@@ -63,7 +63,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
   Header header;
   if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
-  for (int reads = 0; reads < (TRIAL(READS) ? TRIAL(READS) : kReadsAtOnce); ++reads) {
+  for (int reads = 0; reads < kReadsAtOnce; ++reads) {
     const ByteSpan place =
         link.payload_to_come(id) >= kWorthLanding ? (++quay_.landings, link.landing(id, path.readable())) : ByteSpan();
     const ByteSpan scratch(quay_.scratch.get(), place.empty() ? appetite : kFirstRead);

@@ -216,8 +216,8 @@ void Agent::send(Context& context, Rank rank, Operation operation, Until until, 
   issue(lock, network_->connection(rank), context.stream(), operation, until);
 }
 
-void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream,
-                  const Operation& operation, Until until) {
+void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream, const Operation& operation,
+                  Until until) {
   const Time present = now();
   const Ticket ticket = connection.issue(stream, operation, present);
   network_->used(connection);

@@ -54,8 +54,11 @@ class Waiter::Wait {
     Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + kStayAwake : began_);
     const Time yield_at = quick && !habit.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
     // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
-    if (frames && !quick && TRIAL(YD)) drive_.emplace(waiter_.loop_);
-    if (frames && !quick && TRIAL(YD) < 2) sched_yield();
+    // It takes the loop first, or its lease would run out while it stood in line.
+    if (frames && !quick) {
+      drive_.emplace(waiter_.loop_);
+      sched_yield();
+    }
     int turns_given = 0;
     for (;; last_clock_ = now()) {
       vigil_.tick(last_clock_);

@@ -12,7 +12,6 @@
 #include <cstdint>
 
 #include "base/error.h"
-#include "base/trial.h"
 
 namespace halyard {
 
@@ -92,7 +91,7 @@ void ask_for_prompt_wakeups() {
     uint64_t turn_ns, deadline, period;
   } manner{};
   if (syscall(SYS_sched_getattr, 0, &manner, sizeof manner, 0) != 0 || manner.policy != SCHED_OTHER) return;
-  manner.turn_ns = TRIAL(SLICE) * 1000;
+  manner.turn_ns = 100'000;  // the least allowed
   syscall(SYS_sched_setattr, 0, &manner, 0);
 }
 

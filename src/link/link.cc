@@ -43,7 +43,6 @@ void Link::on_path_down(PathId path) {
 
 void Link::service(Time now) {
   const auto probe = [&](PathId path) { send_probe(path, now); };
-  if (TRIAL(TIMERS) && std::exchange(served_from_, window_.begin()) != window_.begin()) recovery_.on_progress(now);
   if (recovery_.due() <= now) recovery_.on_timer(now, probe);
   if (window_.due() != 0) transmit_due(now);
   outbox_.refill([&](Fragment& fragment) { transmit(fragment, now); });
@@ -65,11 +64,8 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (room == 0) return false;
   if (room == 1) header.flags |= Header::kAckNow;
   // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
-  auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
+  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
   if (!path) return false;
-  if (TRIAL(LANE) && header.length <= Outbox::kSmallPayload && header.behind == 0 && window_.bytes() > kWindowBytes / 4)
-    for (const PathId other : choice_.up())
-      if (!choice_.is_suspect(other) && window_.sent_on(other) < window_.sent_on(*path)) path = other;
 
   const bool first_time = !fragment.ever_sent;
   (first_time ? commons_.counters.fragments_sent : commons_.counters.retransmits).add();
@@ -107,9 +103,9 @@ void Link::send_probe(PathId path, Time now) {
 void Link::send_ack(PathId path, std::optional<uint64_t> probe) {
   ReceiveLedger::Bitmap storage;
   const ByteView bitmap = receiver_.ledger().describe(storage);
+  const uint8_t flags = (probe ? Header::kEcho : 0) | (receiver_.take_duplicate() ? Header::kTwice : 0);
   const Header ack{.kind = FrameKind::kAck,
-                   .flags = static_cast<uint8_t>((probe ? Header::kEcho : 0) |
-                                                 (receiver_.take_duplicate() ? Header::kTwice : 0)),
+                   .flags = flags,
                    .length = static_cast<uint32_t>(bitmap.size()),
                    .ack = receiver_.ledger().next(),
                    .operand = probe.value_or(0)};

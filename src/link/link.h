@@ -84,7 +84,6 @@ class Link final : private Receiver::Replies {
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};
-  Sequence served_from_ = 0;
   std::array<Inlet, kMaxPaths> inlets_;
 };
 

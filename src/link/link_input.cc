@@ -45,8 +45,7 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
     if (replies && replies->queue.size() > kMaxRequests) throw MalformedFrame{"is one request too many"};
   }
   window_.acknowledge(header.ack);
-  commons_.pressed |= (header.kind == FrameKind::kProbe && !TRIAL(URGENT)) || header.is_request() || (header.flags & Header::kAckNow) ||
-                      header.length >= kMaxPayload / 2;
+  commons_.pressed |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
     inlet.payload_bytes = 0;

@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kCalmPatience = 12ms;
 constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
+// Slow echoes mostly mean a peer that was computing. That is no reason to put off a first probe, which can wait for it.
+constexpr Duration kMostSlack = 700us;
 constexpr Duration kLongestBackoff = 200ms;
 constexpr Duration kMemoryOfLoss = 5s;
 constexpr int64_t kStrayRepairs = 2;
@@ -55,9 +57,8 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   if (std::exchange(vigil.strikes, 0) > 0) read_receipt(path, now);
   choice_.clear(path);
   if (window_.sent_on(path) > 0) {
-    // An unreliable path may reorder too, so the probe proves nothing about what left only just before it.
-    const bool in_order = vigil.reliable || (TRIAL(TRUST) && now >= commons_.reordering_until);
-    resend(path, in_order ? asked : std::min(asked, now - patience(vigil, now)), false, now);
+    // On a path that reorders, the probe proves nothing about what left only just before it.
+    resend(path, keeps_order(vigil, now) ? asked : std::min(asked, now - patience(vigil, now)), false, now);
     schedule(vigil, now + patience(vigil, now));
   }
 
@@ -69,16 +70,6 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
 }
 
 void LossRecovery::on_needless_copy(Time now) { commons_.reordering_until = now + kMemoryOfLoss; }
-
-void LossRecovery::on_progress(Time now) {
-  due_ = kNever;
-  for (const PathId path : choice_.up()) {
-    Vigil& vigil = vigils_[path];
-    if (vigil.strikes == 0 && !choice_.is_suspect(path))
-      vigil.check_at = window_.sent_on(path) == 0 ? kNever : std::max(vigil.check_at, window_[window_.begin()].sent + patience(vigil, now));
-    due_ = std::min(due_, vigil.check_at);
-  }
-}
 
 void LossRecovery::on_timer(Time now, Probe probe) {
   due_ = kNever;
@@ -97,15 +88,14 @@ bool LossRecovery::all_stuck(Time since) const {
 }
 
 Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
-  if (!vigil.reliable && TRIAL(CAP)) return TRIAL(CAP) * 1us;
   if (!vigil.reliable) {
     if (echo_time_ == Duration::zero()) return kFirstEchoGuess;
-    const bool eager = TRIAL(EAGER) && vigil.strikes == 0 && now >= commons_.reordering_until;
-    return std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, eager ? least_echo_ + TRIAL(EAGER) * 1us : kLongestBackoff);
+    const Duration usual = std::clamp(echo_time_ + 2 * echo_deviation_, kLeastPatience, kLongestBackoff);
+    return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
   if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
-  return std::max(TRIAL(CALM) ? TRIAL(CALM) * 1ms : kCalmPatience, 2 * round_trip);
+  return std::max(kCalmPatience, 2 * round_trip);
 }
 
 void LossRecovery::check(PathId path, Time now, Probe probe) {

@@ -31,14 +31,14 @@ class LossRecovery {
   void on_sent(const Fragment& fragment, bool first_time, Time now);
   // A probe that left on `path` at `asked` has been answered, and the window knows what the answer said.
   void on_echo(PathId path, Time asked, Time now);
+  // The peer has had some fragment twice.
   void on_needless_copy(Time now);
   // Someone is waiting for what has been sent so far.
   void hurry(Time now, Probe probe);
 
   bool awaited() const { return window_.holds(awaited_end_ - 1); }
+  // Whether a slow echo would hold anyone up.
   bool urgent(Time now) const { return awaited() || now < commons_.lossy_until; }
-  // Something has been acknowledged, so the next look can be put off.
-  void on_progress(Time now);
 
   Time due() const { return due_; }
   void on_timer(Time now, Probe probe);
@@ -57,6 +57,7 @@ class LossRecovery {
     Receipt receipt;
   };
 
+  bool keeps_order(const Vigil& vigil, Time now) const { return vigil.reliable || now >= commons_.reordering_until; }
   Duration patience(const Vigil& vigil, Time now) const;
   void check(PathId path, Time now, Probe probe);
   void strike(PathId path, Time now, Probe probe);

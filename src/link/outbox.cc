@@ -9,6 +9,7 @@ namespace halyard {
 namespace {
 
 constexpr size_t kFewOperations = 8;
+constexpr size_t kBytesAtOnce = 512 * kKiB;  // meanwhile the process reads nothing, and its waits cannot end
 
 }  // namespace
 
@@ -33,11 +34,11 @@ Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
 
   const bool may_go = own.queue.empty() || (operation.epoch == own.queue.front().epoch && !operation.ordered &&
                                             operation.source.size() <= kSmallPayload);
-  Step step = may_go ? Step::kMore : Step::kNoRoom;
-  // One that would have to wait for the window anyway starts with a fragment, and lets its caller go.
-  const bool long_haul = TRIAL(QUANTUM) && operation.source.size() > kWindowBytes;
-  if (long_haul && may_go) step = admit_fragment(own, operation, offer), paused_ = true;
-  while (step == Step::kMore && !long_haul) step = admit_fragment(own, operation, offer);
+  // One that must wait for the window anyway only makes a start, so that its caller can get on.
+  const bool fits = operation.source.size() <= kWindowBytes;
+  Step step = may_go ? admit_fragment(own, operation, offer) : Step::kNoRoom;
+  while (step == Step::kMore && fits) step = admit_fragment(own, operation, offer);
+  paused_ |= step == Step::kMore;
   if (step != Step::kDone) {
     operation.header.flags |= Header::kAckNow;  // a quiet may begin while it is queued, and could not ask for it
     own.queue.push_back(operation);
@@ -48,10 +49,11 @@ Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
 }
 
 void Outbox::refill(Offer offer) {
-  const size_t enough = window_.bytes() + TRIAL(QUANTUM) * kMaxPayload;
+  const size_t enough = window_.bytes() + kBytesAtOnce;
   paused_ = false;
   for (size_t idle = 0; queued_ != 0 && idle < streams_.size();) {
-    if ((paused_ = TRIAL(QUANTUM) && window_.bytes() >= enough)) return;
+    paused_ = window_.bytes() >= enough;
+    if (paused_) return;
     Stream& next = *streams_[turn_++ % streams_.size()];
     const Step step = next.queue.empty() ? Step::kNoRoom : admit_fragment(next, next.queue.front(), offer);
     idle = step == Step::kNoRoom ? idle + 1 : 0;

@@ -26,9 +26,10 @@ class Outbox {
   Ticket issue(StreamId id, Operation& operation, Offer offer);
   // Admits queued operations, a fragment from each stream in turn.
   void refill(Offer offer);
+  // It stopped to let other work in, and should be refilled again at once.
+  bool paused() const { return paused_; }
 
   Ticket next_ticket() const { return next_ticket_; }
-  bool paused() const { return paused_; }
   bool has_queue() const { return queued_ != 0; }
   const std::vector<std::unique_ptr<Stream>>& streams() const { return streams_; }
   Stream* find(StreamId id) const;

@@ -48,7 +48,7 @@ struct Commons {
   bool pressed = false;  // a peer has been waiting on this process; whoever cares resets it
   int64_t repairs = 0;   // over all paths; it falls again when a retransmit proves needless
   int64_t most_repairs = 0;
-  Time lossy_until{};  // some path has lost something lately, so lateness on any of them probably means loss
+  Time lossy_until{};       // some path has lost something lately, so lateness on any of them probably means loss
   Time reordering_until{};  // a copy has been needless lately, so a frame that a later one passed may yet arrive
 };
 

@@ -24,7 +24,7 @@ class Impairer {
     for (int copies = draw() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
       if (draw() < impairment_.drop) continue;
       const Duration delay = impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * draw());
-      if (delay == Duration::zero() && TRIAL(PASS)) {
+      if (delay == Duration::zero()) {
         pass();
         continue;
       }

@@ -27,7 +27,6 @@ void Poller::forget(const Fd& descriptor) {
 
 std::span<const epoll_event> Poller::collect(Events& storage, Time deadline) const {
   const auto wait_ms = [&](int milliseconds) {
-    if (TRIAL(RAW)) return (int)syscall(SYS_epoll_pwait, epoll_.get(), storage.data(), storage.size(), milliseconds, nullptr, 0);
     return epoll_wait(epoll_.get(), storage.data(), storage.size(), milliseconds);
   };
   long count = 0;

@@ -1,0 +1,53 @@
+// How soon a link acts, in simulated time, and how much it does at once.
+#include <gtest/gtest.h>
+
+#include "link/world.h"
+
+namespace halyard::sim {
+namespace {
+
+constexpr StreamId kStream = kFirstContextStream;
+constexpr Intent kStrip{.bytes = 64 * kKiB, .width = 8};
+
+class Pacing : public testing::Test {
+ protected:
+  // One step of a paced exchange. Returns how long its strip took.
+  Duration send_strip(FunctionRef<void()> meanwhile) {
+    const Time began = world.now;
+    const Record& strip = sender.issue(kStream, 0, kStrip);
+    meanwhile();
+    EXPECT_TRUE(world.run([&] { return strip.updated; }, began + 10s));
+    const Duration took = world.now - began;
+    world.run_for(5ms);
+    const Ticket end = sender.begin_quiet(kStream);
+    EXPECT_TRUE(world.run([&] { return sender.settled(kStream, end); }, began + 10s));
+    return took;
+  }
+
+  World world{1, 0};
+  Process& sender = world.side(0);
+};
+
+TEST_F(Pacing, APeerThatIsOftenBusyDoesNotSlowTheRepairOfALoss) {
+  const PathId path = world.open({.jitter = 1ns}, 0);
+  send_strip([] {});
+  for (int step = 0; step < 20; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
+  EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 1ms);
+}
+
+TEST_F(Pacing, APathThatReordersIsNotTakenForOneThatLoses) {
+  world.open({.jitter = 5ms}, 0);
+  for (int step = 0; step < 300; ++step) send_strip([] {});
+  EXPECT_LT(sender.counters().retransmits.get(), 10U);
+}
+
+TEST_F(Pacing, ASmallPutDoesNotQueueBehindAWindowOfALongOne) {
+  world.open({.capacity = kWindowBytes}, 0);
+  const Record& large = sender.issue(kStream, 0, {.bytes = kWindowBytes + 8, .width = 8});
+  sender.issue(kStream, 0, {.bytes = 8, .width = 8});
+  EXPECT_EQ(sender.counters().bytes_sent.get() / kMaxPayload, 1U);
+  EXPECT_TRUE(world.run([&] { return large.updated; }, world.now + 10s));
+}
+
+}  // namespace
+}  // namespace halyard::sim
