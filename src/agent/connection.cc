@@ -57,8 +57,8 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
-  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt), order, link_, !shared_.settings.impairment.any(),
-             now);
+  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.quay.depot), order, link_,
+             !shared_.settings.impairment.any(), now);
 }
 
 void Connection::on_dial_failed(Time now) {

@@ -12,6 +12,7 @@ constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the othe
 
 PathSet::~PathSet() {
   for (const PathId path : open_) release(path);
+  quay_.depot.retire();  // the link's blocks have come back unacknowledged, and the peer may yet read them
 }
 
 void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now) {
@@ -83,6 +84,10 @@ void PathSet::read(PathId id, Link& link, Time now) {
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
   slots_[path]->path.send(bytes_of(header), payload);
+}
+
+Block PathSet::stage(size_t bytes) {
+  return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? quay_.depot.take(bytes) : Block();
 }
 
 bool PathSet::blocked() const {

@@ -15,6 +15,7 @@ namespace halyard {
 struct Quay {
   Poller& poller;
   Counters& counters;
+  Depot depot;
   size_t open_paths = 0;
   // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
   std::atomic<uint64_t> landings{0};
@@ -48,6 +49,7 @@ class PathSet final : public Carrier {
 
   bool ready(PathId path) const override { return !slots_[path]->path.blocked(); }
   void send(PathId path, const Header& header, ByteView payload) override;
+  Block stage(size_t bytes) override;
   Receipt receipt(PathId path) override { return slots_[path]->path.receipt(); }
 
  private:

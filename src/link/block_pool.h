@@ -3,22 +3,15 @@
 
 #include <array>
 #include <bit>
-#include <memory>
 #include <vector>
 
+#include "base/block.h"
 #include "wire/frame.h"
 
 namespace halyard {
 
-class BlockPool {
+class BlockPool final : private BlockOwner {
  public:
-  struct GiveBack {
-    BlockPool* pool;
-    unsigned size_class;
-    void operator()(std::byte* block) const { pool->give_back(block, size_class); }
-  };
-  using Block = std::unique_ptr<std::byte[], GiveBack>;
-
   BlockPool() = default;
   BlockPool(const BlockPool&) = delete;
   ~BlockPool() {
@@ -27,13 +20,12 @@ class BlockPool {
   }
 
   Block take(size_t bytes) {
-    const unsigned size_class = std::bit_width(std::max(bytes, kCacheLine) - 1);
-    auto& blocks = free_[size_class];
-    if (blocks.empty())
-      return {static_cast<std::byte*>(operator new (size_t{1} << size_class, kAlignment)), {this, size_class}};
-    Block block(blocks.back(), {this, size_class});
+    const size_t size = std::bit_ceil(std::max(bytes, kCacheLine));
+    auto& blocks = free_[std::countr_zero(size)];
+    if (blocks.empty()) return {static_cast<std::byte*>(operator new(size, kAlignment)), {this, size}};
+    Block block(blocks.back(), {this, size});
     blocks.pop_back();
-    kept_bytes_ -= size_t{1} << size_class;
+    kept_bytes_ -= size;
     return block;
   }
 
@@ -41,16 +33,14 @@ class BlockPool {
   static constexpr size_t kMaxKeptBytes = 4 * kWindowBytes;
   static constexpr std::align_val_t kAlignment{kCacheLine};
 
-  void give_back(std::byte* block, unsigned size_class) {
+  void give_back(std::byte* block, size_t size) override {
     if (kept_bytes_ >= kMaxKeptBytes) return operator delete(block, kAlignment);
-    free_[size_class].push_back(block);
-    kept_bytes_ += size_t{1} << size_class;
+    free_[std::countr_zero(size)].push_back(block);
+    kept_bytes_ += size;
   }
 
   std::array<std::vector<std::byte*>, std::bit_width(kMaxPayload)> free_;
   size_t kept_bytes_ = 0;
 };
-
-using Block = BlockPool::Block;
 
 }  // namespace halyard

@@ -1,5 +1,5 @@
-// A copy that will probably never be read. It goes round the cache, so it neither fetches the lines that it overwrites
-// nor pushes out the program's.
+// A copy that this core will probably never read. It goes round the cache, so it neither fetches the lines that it
+// overwrites nor pushes out the program's.
 #pragma once
 
 #include <cstring>

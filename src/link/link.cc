@@ -12,7 +12,7 @@ Link::Link(Carrier& carrier, Target& target, Commons& commons, Sequence first)
     : carrier_(carrier),
       commons_(commons),
       window_(first),
-      outbox_(window_, requests_, commons.blocks),
+      outbox_(window_, requests_, commons.blocks, carrier),
       recovery_(window_, choice_, carrier, commons),
       receiver_(first, target, requests_, *this, commons) {}
 

@@ -92,9 +92,11 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   Fragment& fragment = window_.push(header, stream, operation.ticket);
   stream.end = window_.end();
   fragment.source = operation.source.data();
-  if (header.length <= fragment.tiny.size()) keep_payload(fragment, false);
+  if (operation.copy && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
+  const bool copy_first = fragment.copy || header.length <= fragment.tiny.size();
+  if (copy_first) keep_payload(fragment, operation.cold);
   offer(fragment);
-  if (operation.copy) keep_payload(fragment, operation.cold);
+  if (operation.copy && !copy_first) keep_payload(fragment, operation.cold);
 
   operation.source = operation.source.subspan(header.length);
   operation.header.address += header.length;
@@ -104,7 +106,7 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
 void Outbox::keep_payload(Fragment& fragment, bool cold) {
   if (!fragment.source) return;
   const size_t length = fragment.header.length;
-  if (length > fragment.tiny.size()) fragment.copy = blocks_.take(length);
+  if (length > fragment.tiny.size() && !fragment.copy) fragment.copy = blocks_.take(length);
   if (cold && length > kSmallPayload)
     cold_copy(fragment.copy.get(), {fragment.source, length});
   else

@@ -16,11 +16,11 @@ class Outbox {
   // Larger payloads are bulk: they wait for a path with no backlog, and for their turn in the stream.
   static constexpr size_t kSmallPayload = 4 * kKiB;
 
-  // Offered each new fragment while its payload is still the caller's, so that sending does not wait for the copy.
+  // Offered each new fragment as soon as it can go, which is before any copy that sending does not need.
   using Offer = FunctionRef<void(Fragment&)>;
 
-  Outbox(SendWindow& window, Requests& requests, BlockPool& blocks)
-      : window_(window), requests_(requests), blocks_(blocks) {}
+  Outbox(SendWindow& window, Requests& requests, BlockPool& blocks, Carrier& carrier)
+      : window_(window), requests_(requests), blocks_(blocks), carrier_(carrier) {}
 
   // Admits as much of the operation as the window has room for, and queues the rest.
   Ticket issue(StreamId id, Operation& operation, Offer offer);
@@ -50,6 +50,7 @@ class Outbox {
   SendWindow& window_;
   Requests& requests_;
   BlockPool& blocks_;
+  Carrier& carrier_;
   std::vector<std::unique_ptr<Stream>> streams_;
   size_t turn_ = 0;
   size_t queued_ = 0;

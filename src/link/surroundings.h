@@ -18,6 +18,9 @@ class Carrier {
   virtual bool ready(PathId path) const = 0;
   // Takes the whole frame, and keeps no reference to the payload: its source may be freed at any time after this.
   virtual void send(PathId path, const Header& header, ByteView payload) = 0;
+  // A block that costs less to send from than other memory does, or null. It is the one exception to the above: a path
+  // may read it late, and so it must be kept until the peer has the fragment.
+  virtual Block stage(size_t bytes) = 0;
   virtual Receipt receipt(PathId path) = 0;
 
  protected:

@@ -34,8 +34,8 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 
 }  // namespace
 
-Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt)
-    : socket_(std::move(socket)), tcp_(tcp), short_rto_(settings.short_rto) {
+Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot)
+    : socket_(std::move(socket)), depot_(&depot), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
   const int room = 1 * kMiB;  // TCP sizes its own buffers
   if (!tcp_) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
@@ -69,15 +69,17 @@ void Path::flush() {
 
 // Gives the socket what is pending and then this frame, and keeps what it does not take.
 void Path::push(ByteView head, ByteView body) {
-  std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(body)};
+  const bool in_place = depot_->holds(body);
+  std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(in_place ? ByteView() : body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   sanitizer::telling_others();
   const ssize_t result = head.empty() && body.empty()
                              ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
-                             : sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+                             : sendmsg(socket_.get(), &message, MSG_NOSIGNAL | (in_place ? MSG_MORE : 0));
   broken_ |= result < 0 && !would_block();
 
   size_t taken = std::max<ssize_t>(result, 0);
+  if (in_place && taken == parts[0].iov_len + head.size()) taken += depot_->send(socket_, body);
   const auto take_from = [&](size_t size) {
     return std::min(size, std::exchange(taken, taken - std::min(size, taken)));
   };

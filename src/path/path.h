@@ -6,15 +6,17 @@
 
 #include "base/handles.h"
 #include "base/receipt.h"
+#include "path/depot.h"
 #include "path/impairer.h"
 
 namespace halyard {
 
 class Path {
  public:
-  Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt);
+  Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot);
 
   const Fd& socket() const { return socket_; }
+  bool is_tcp() const { return tcp_; }
   // A broken path swallows what it is given, until its owner closes it.
   bool broken() const { return broken_; }
   // The socket is full, and the path holds bytes for it.
@@ -47,6 +49,7 @@ class Path {
   void push(ByteView head, ByteView body);
 
   Fd socket_;
+  const Depot* depot_;
   bool tcp_;
   bool short_rto_;
   bool lossy_ = false;

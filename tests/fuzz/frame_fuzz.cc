@@ -119,6 +119,7 @@ class Victim final : private Carrier, private Target {
     const Bytes copy(payload.begin(), payload.end());
     bytes_ += sizeof header + copy.size();
   }
+  Block stage(size_t) override { return {}; }
   Receipt receipt(PathId /*path*/) override {
     return {.delivered = (moods_ & 8) != 0, .in_flight = (moods_ & 16) != 0};
   }

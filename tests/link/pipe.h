@@ -5,6 +5,7 @@
 
 #include "base/receipt.h"
 #include "link/dice.h"
+#include "link/stage.h"
 #include "wire/frame.h"
 
 namespace halyard::sim {
@@ -25,33 +26,37 @@ class Pipe {
   Nature nature;
   Time stalled_until{};  // kNever for a black hole
 
-  void send(const Header& header, ByteView payload, Time now, Dice& dice) {
+  void send(const Header& header, ByteView payload, const Stage::Reused& reused, Time now, Dice& dice) {
     for (int copies = dice.chance(nature.duplicate) ? 2 : 1; copies > 0; --copies) {
       if (dice.chance(nature.drop)) continue;
       Bytes frame;
       frame.reserve(sizeof header + payload.size());
       for (const ByteView part : {bytes_of(header), payload}) frame.insert(frame.end(), part.begin(), part.end());
       unread_ += frame.size();
-      travelling_.emplace(now + nature.latency + dice.up_to(nature.jitter), std::move(frame));
+      travelling_.emplace(now + nature.latency + dice.up_to(nature.jitter), Frame{std::move(frame), reused});
     }
   }
 
   // When there will next be something to read.
   Time due() const {
     if (unread_ == 0) return kNever;
-    return std::max(stalled_until, offset_ < front_.size() ? Time() : travelling_.begin()->first);
+    return std::max(stalled_until, offset_ < front_.bytes.size() ? Time() : travelling_.begin()->first);
   }
 
   // Up to `most` bytes of what has arrived, whatever frames they belong to.
   Bytes read(size_t most, Time now) {
     Bytes bytes;
     while (bytes.size() < most && due() <= now) {
-      if (offset_ == front_.size()) {
+      if (offset_ == front_.bytes.size()) {
         front_ = std::move(travelling_.extract(travelling_.begin()).mapped());
         offset_ = 0;
       }
-      const size_t count = std::min(most - bytes.size(), front_.size() - offset_);
-      bytes.insert(bytes.end(), front_.begin() + offset_, front_.begin() + offset_ + count);
+      if (front_.reused && *front_.reused) {
+        std::fill(front_.bytes.begin() + sizeof(Header), front_.bytes.end(), std::byte{0xee});
+        front_.reused.reset();
+      }
+      const size_t count = std::min(most - bytes.size(), front_.bytes.size() - offset_);
+      bytes.insert(bytes.end(), front_.bytes.begin() + offset_, front_.bytes.begin() + offset_ + count);
       offset_ += count;
       unread_ -= count;
       progress_ += count;
@@ -62,7 +67,7 @@ class Pipe {
   // Frames that have not begun to be read are lost.
   void lose_frames() {
     travelling_.clear();
-    unread_ = front_.size() - offset_;
+    unread_ = front_.bytes.size() - offset_;
   }
 
   size_t unread() const { return unread_; }
@@ -78,8 +83,13 @@ class Pipe {
   }
 
  private:
-  std::multimap<Time, Bytes> travelling_;
-  Bytes front_;
+  struct Frame {
+    Bytes bytes;
+    Stage::Reused reused;
+  };
+
+  std::multimap<Time, Frame> travelling_;
+  Frame front_;
   size_t offset_ = 0;
   size_t unread_ = 0;
   uint64_t progress_ = 0;

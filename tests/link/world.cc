@@ -75,7 +75,7 @@ bool Process::ready(PathId path) const { return !world_.pipe(path, side_).blocke
 void Process::send(PathId path, const Header& header, ByteView payload) {
   if (!link_.paths().up().has(path)) throw Violation("a frame was given to a path that is down");
   Pipe& pipe = world_.pipe(path, side_);
-  pipe.send(header, payload, world_.now, world_.dice);
+  pipe.send(header, payload, stage_.fate_of(payload.data()), world_.now, world_.dice);
   if (pipe.unread() > kMaxBacklog) throw Violation("Memory: a path's backlog keeps growing");
 }
 

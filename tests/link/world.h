@@ -38,6 +38,7 @@ class Process final : private Carrier, private Target {
  private:
   bool ready(PathId path) const override;
   void send(PathId path, const Header& header, ByteView payload) override;
+  Block stage(size_t bytes) override { return stage_.take(bytes); }
   Receipt receipt(PathId path) override;
   std::byte* locate(uint64_t address, uint64_t bytes) override;
   void store(std::byte* to, ByteView from) override;
@@ -49,6 +50,7 @@ class Process final : private Carrier, private Target {
   int side_;
   Counters counters_;
   Commons commons_{counters_};
+  Stage stage_;
   Link link_;
   std::map<StreamId, std::deque<Record*>> incomplete_;
   size_t copied_bytes_ = 0;
