@@ -68,7 +68,7 @@ class Pages(unittest.TestCase):
                     self.assertTrue("".join(block["code"].split()) in whole, f"{block['origin']} no longer says this")
 
     def test_every_link_leads_somewhere(self):
-        for page in PAGES:
+        for page in [*PAGES, *ROOT.glob("journal/*.md")]:
             for name, anchor in re.findall(r"\]\((?!\w+://)([^)#\s]*)#?([^)\s]*)\)", CODE.sub("", page.read_text())):
                 with self.subTest(page=page.name, name=name, anchor=anchor):
                     target = page.parent / name if name else page
