@@ -33,6 +33,7 @@ Membership::Membership(const Setup& setup, Time now)
       view_(setup.cards, setup.rank),
       clock_(now, timing_.grain),
       edges_(timing_, view_, setup.rank),
+      crowding_(timing_),
       roll_(timing_, view_, clock_, setup.rank),
       disputes_(timing_, view_, clock_, roll_),
       judge_(timing_, view_, clock_, edges_, roll_, disputes_, setup.rank),
@@ -140,6 +141,7 @@ void Membership::follow_view(Time now) {
 void Membership::hold_court(Time now) {
   if (!timing_.enforced) return;
   roll_.witness(self_.rank, clock_.stamp(now));
+  if (crowding_.crowded(now)) roll_.witness_crowding(self_.rank, clock_.stamp(now));
   for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
     judge_.suspect(now);
     const std::vector<Verdict> verdicts = judge_.rule(now);

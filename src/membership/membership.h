@@ -110,6 +110,7 @@ class Membership {
   void send(Datagram& datagram, Identity to, const Card& card, bool urgent = true);
   void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
+  void send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
   void send_due(bool beat, bool urgent, Time now);
   void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
@@ -127,6 +128,7 @@ class Membership {
   View view_;
   JobClock clock_;
   Edges edges_;
+  Crowding crowding_;
   Roll roll_;
   Disputes disputes_;
   Judge judge_;

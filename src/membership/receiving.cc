@@ -44,12 +44,14 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.beat) roll_.discount(jump, now);
   roll_.witness(from.rank, header.stamp);
+  if (datagram.has(Datagram::kCrowded)) roll_.witness_crowding(from.rank, header.stamp);
 
   Edge* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
   if (!edge) {
     if (datagram.has(Datagram::kAnswerMe)) send_probe(from, 0, now);
     return;
   }
+  if (view_.host_of(from.rank) != mine_.host) crowding_.count(header, header.stamp > edge->stamp, edge->scores, now);
   const bool newest = header.stamp >= edge->stamp;
   if (header.stamp > edge->stamp) {  // not a copy, nor a replay
     edge->stamp = header.stamp;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "membership/membership.h"
+#include "membership/mix.h"
 
 namespace halyard {
 
@@ -9,6 +10,7 @@ using Kind = Datagram::Kind;
 
 Datagram Membership::draft(Kind kind, Time now) const {
   return {.header = {.kind = kind,
+                     .flags = crowding_.crowded(now) ? uint8_t{Datagram::kCrowded} : uint8_t{0},
                      .depth = wired_digest_ == view_.digest() ? depth_ : uint8_t{0},
                      .from = self_,
                      .token = mine_.token,
@@ -32,27 +34,35 @@ void Membership::send_obituary(Identity to, const Card& card, std::vector<Verdic
 
 void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   Datagram probe = draft(Kind::kProbe, now);
-  probe.header.flags = flags;
+  probe.header.flags |= flags;
+  if (const Edge* edge = edges_.find(to)) edge->scores.fill(probe.header);
   send(probe, to, view_.card(to.rank));
 }
 
 void Membership::send_due(bool beat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   const std::vector<Datagram> notes = beat ? write_notes(now) : std::vector<Datagram>();
-  for (auto& [rank, edge] : edges_) {
-    const bool owed = std::exchange(edge.owed_answer, false);
-    const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
-    const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
-    edge.unanswered += missed && edge.suspicion;
-    if (edge.gossips(now)) {
-      if (beat || owed || edge.feed.due(view_) <= now) send_beat(edge, ask, urgent || owed || missed, notes, now);
-    } else if (owed || (missed && timing_.enforced)) {
-      send_probe(edge.peer, ask, now);
-    }
-  }
+  // A full queue takes the head of a burst and drops the rest, so no edge may always come last.
+  const size_t count = std::distance(edges_.begin(), edges_.end());
+  const auto first =
+      std::next(edges_.begin(), count == 0 ? 0 : mix(self_.rank, now.time_since_epoch().count()) % count);
+  for (auto at = first; at != edges_.end(); ++at) send_along(at->second, beat, urgent, notes, now);
+  for (auto at = edges_.begin(); at != first; ++at) send_along(at->second, beat, urgent, notes, now);
   for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
   if (beat) tell_condemned(now);
   if (!beat && outgoing_.size() > sent_before) next_flush_ = now + timing_.flush;
+}
+
+void Membership::send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now) {
+  const bool owed = std::exchange(edge.owed_answer, false);
+  const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
+  const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
+  edge.unanswered += missed && edge.suspicion;
+  const bool gossips = edge.gossips(now);
+  const bool due = gossips ? beat || edge.feed.due(view_) <= now : missed && timing_.enforced;
+  if (!due && !owed) return;
+  ++edge.scores.serial;
+  gossips ? send_beat(edge, ask, urgent || owed || missed, notes, now) : send_probe(edge.peer, ask, now);
 }
 
 // The roll and the disputes, which are the same for every edge.
@@ -74,7 +84,8 @@ std::vector<Datagram> Membership::write_notes(Time now) {
 void Membership::send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
   if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
   const auto post = [&](Datagram& datagram) {
-    datagram.header.flags = flags;
+    datagram.header.flags |= flags;
+    edge.scores.fill(datagram.header);
     datagram.header.log_acked = edge.feed.received();
     send(datagram, edge.peer, view_.card(edge.peer.rank), urgent || datagram.header.log_next > 0);
   };

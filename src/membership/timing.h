@@ -33,6 +33,7 @@ struct Timing {
   Duration evict_after = percent(120);    // 2.4 s
   Duration stalled_after = percent(125);  // 2.5 s
   Duration strand_after = percent(125);   // 2.5 s without word from a majority
+  Duration crowded_after = percent(500);  // 10 s: `evict_after` behind a full queue, and TCP's time to get over one
   Duration linger = percent(200);         // 4 s: how long an edge outlives its reason
 
   // Hearsay.

@@ -36,6 +36,7 @@ PARTS = {
         (4, "calm --cause busy-cores --seconds 90"),
         (2, "calm --cause loss --seconds 120"),
         (2, "calm --cause saturated-link --seconds 90"),
+        (2, "calm --cause full-queue --seconds 90"),
         (2, "calm --cause dead-path --seconds 90"),
         (2, "calm --cause compute-60s --seconds 125"),
         (2, "calm --cause pause-1.5s --seconds 60"),

@@ -115,11 +115,13 @@ class Network:
     def heal(self):
         self._firewall.run("flush chain bridge faults forward")
 
-    def throttle(self, machine, megabits):
-        """Both ways, behind a queue that holds 100 ms."""
-        shaper = f"root tbf rate {megabits}mbit burst 128kb latency 100ms".split()
-        subprocess.run(["tc", "qdisc", "add", "dev", f"port{machine}", *shaper], check=True)
-        self.output(machine, "tc", "qdisc", "add", "dev", "eth0", *shaper)
+    def throttle(self, machine, megabits, packets=0):
+        """Both ways, behind a queue that holds 100 ms, and so has room for a small packet; or else so many packets."""
+        for prefix, device in (([], f"port{machine}"), (self.enter(machine), "eth0")):
+            add = [*prefix, "tc", "qdisc", "add", "dev", device]
+            subprocess.run(add + f"root handle 1: tbf rate {megabits}mbit burst 128kb latency 100ms".split(), check=True)
+            if packets:
+                subprocess.run(add + f"parent 1:1 pfifo limit {packets}".split(), check=True)
 
     def packets_over_limit(self, machine):
         """How often the throttle on the way to this machine has held a packet back."""

@@ -158,13 +158,13 @@ def _spin_on_each(cores, each):
             for core in cores for _ in range(each)]
 
 
-def _saturate(network, machine, seconds):
+def _saturate(network, machine, seconds, megabits=100, packets=0):
     """Eight TCP streams each way, for as long as it takes."""
     sink = ("import socket, threading\n"
             "def drain(c):\n    while c.recv(1 << 20): pass\n"
             "s = socket.create_server(('', 6000))\n"
             "while True: threading.Thread(target=drain, args=s.accept()[:1]).start()")
-    network.throttle(machine, 100)
+    network.throttle(machine, megabits, packets)
     pairs = [(machine, machine ^ 1), (machine ^ 1, machine)]
     processes = [subprocess.Popen([*network.enter(target), sys.executable, "-c", sink]) for _, target in pairs]
     time.sleep(1)
@@ -203,6 +203,8 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
         _repeat(seconds, 2, lambda: network.black_hole(_busiest_path(network, any_host())))
     elif cause == "saturated-link":
         _saturate(network, any_host(), seconds)
+    elif cause == "full-queue":
+        _saturate(network, any_host(), seconds, megabits=30, packets=100)
     elif cause == "busy-cores":
         spinners = _spin_on_each(crowded, 8)
         time.sleep(seconds)

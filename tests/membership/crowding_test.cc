@@ -1,0 +1,123 @@
+// One host's link is full. Its queue is counted in packets, so it drops beats too, and TCP backs off for seconds.
+#include <gtest/gtest.h>
+
+#include "membership/sim/trial.h"
+
+namespace halyard::sim {
+namespace {
+
+constexpr Duration kDropped = 1h;
+constexpr HostIndex kHosts = 8;
+
+struct Crowded : Trial {
+  HostIndex host;
+
+  explicit Crowded(uint64_t seed) : Trial(seed, placement(1 + seed % 3)), host(dice.between(0, kHosts - 1)) {
+    start_job();
+    for (Process* near : on_hosts({host}))
+      for (Process* far : all_but(on_hosts({host}))) world.converse(*near, *far);
+    world.run_for(500ms);
+  }
+
+  static std::vector<HostIndex> placement(size_t ranks_each) {
+    std::vector<HostIndex> hosts;
+    for (HostIndex each = 0; each < kHosts; ++each) hosts.insert(hosts.end(), ranks_each, each);
+    return hosts;
+  }
+
+  Process& near() { return *on_hosts({host}).front(); }
+  Process& far() { return *on_hosts({(host + 1) % kHosts}).front(); }
+
+  void lose(double inward, double outward) {
+    world.queueing = [=, this](HostIndex from, HostIndex to) -> Duration {
+      if (from != host && to != host) return {};
+      return dice.chance(to == host ? inward : outward) ? kDropped : 50ms;
+    };
+  }
+  void stall() { world.black_holes.insert(std::minmax(near().rank, far().rank)); }
+  void stall_everything() {
+    for (const Process* one : on_hosts({host}))
+      for (const Process* other : all_but(on_hosts({host})))
+        world.black_holes.insert(std::minmax(one->rank, other->rank));
+  }
+  void expect_either_end_out() { expect(near().out || far().out, "the two ends still wait for each other"); }
+};
+
+void for_each_seed(const std::function<void(Crowded&)>& play) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    Crowded job(seed);
+    play(job);
+    job.finish();
+    EXPECT_EQ(job.world.violations, std::vector<std::string>()) << "seed " << seed;
+  }
+}
+
+TEST(FullLink, IsNoFailureThoughDataStallsUntilAfterItHasDrained) {
+  for (const auto& losses : {std::pair(0.5, 0.5), std::pair(0.5, 0.0), std::pair(0.0, 0.5)}) {
+    for_each_seed([&](Crowded& job) {
+      job.lose(losses.first, losses.second);
+      job.stall_everything();
+      job.world.run_for(8s);
+      job.lose(0, 0);
+      job.world.run_for(4s);
+    });
+  }
+}
+
+TEST(FullLink, IsNoFailureThoughTwoRanksHearNothingOfEachOtherForSeconds) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.world.run_for(5s);
+  });
+}
+
+TEST(FullLink, ThatTakesOnlyTheHeadOfEachBurstShutsNobodyOut) {
+  for_each_seed([](Crowded& job) {
+    job.world.queueing = [&job, burst = Time(), length = 0](HostIndex from, HostIndex) mutable -> Duration {
+      if (from != job.host) return {};
+      length = std::exchange(burst, job.world.now()) == job.world.now() ? length + 1 : 1;
+      return length > 3 ? kDropped : 50ms;
+    };
+    job.stall_everything();
+    job.world.run_for(15s);
+  });
+}
+
+TEST(FullLink, DoesNotDelayTheAnswerForALostHost) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.world.run_for(3s);
+    const Processes lost = job.on_hosts({job.host});
+    job.fault(lost);
+    for (Process* process : lost) job.world.kill(*process);
+    job.await_answers();
+    job.expect_told(job.everyone(), lost);
+  });
+}
+
+TEST(FullLink, DelaysTheAnswerForACutButNotForEver) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.fault(job.on_hosts({job.host, job.far().card.host}));
+    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.world.run_for(12s);
+    job.expect_either_end_out();
+  });
+}
+
+TEST(FullLink, ExcusesNoStallThatBeginsAfterItHasDrained) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.world.run_for(3s);
+    job.lose(0, 0);
+    job.world.run_for(1s);
+    job.fault({&job.near(), &job.far()});
+    job.stall();
+    job.await_answers();
+    job.expect_either_end_out();
+  });
+}
+
+}  // namespace
+}  // namespace halyard::sim
