@@ -18,6 +18,11 @@ typedef struct halyard_init_options {
   void* allgather_argument;
   int rank;
   int ranks;
+  /* Global variables that will be passed to halyard_register. If they take at most 64 MiB and the process has one
+   * thread, their pages move to shared memory for good, where ranks on this host reach them as fast as the heap. A
+   * child of fork() gets a copy as usual; one made by _Fork() or a bare system call would share them. */
+  void* variables;
+  size_t variables_bytes;
 } halyard_init_options;
 
 /* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the

@@ -3,11 +3,11 @@
 
 namespace halyard {
 
-Agent::Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
+Agent::Agent(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap)
     : settings_(std::move(settings)),
       bootstrap_(std::move(bootstrap)),
-      heap_(Segment::make_file(settings_.heap_bytes)),
-      segment_(heap_, Segment::kOwnHeapAlignment),
+      heap_(std::move(heap)),
+      segment_(heap_, Segment::kOwnHeapAlignment, annex),
       gatehouse_(segment_, heap_),
       listeners_(settings_, bootstrap_->addresses()),
       job_(bootstrap_->exchange(listeners_.card, now() + settings_.startup_timeout)),
@@ -129,8 +129,13 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
   }
 }
 
+void Agent::add_region(ByteSpan memory) {
+  regions_.add(memory);
+  segment_.on_registered(regions_.count() - 1, memory);
+}
+
 std::byte* Agent::pointer_to(Rank rank, Address address) {
-  const bool mappable = settings_.use_shm && address.shareable() && host_of(rank) == listeners_.card.host;
+  const bool mappable = settings_.use_shm && segment_.holds(address) && host_of(rank) == listeners_.card.host;
   if (rank != self_.rank && !mappable) return nullptr;
   check([&](Rank failed) { return failed == rank; });
   if (!peers_[rank].neighbour) reach({&rank, 1}, true);

@@ -39,8 +39,8 @@ enum class Buffer { kReleased, kLent };
 
 class Agent final : private Watch::Listener, private Loop::Work {
  public:
-  // Joins the job.
-  Agent(Settings settings, std::unique_ptr<Bootstrap> bootstrap);
+  // Joins the job. `heap` is a segment's file, which `annex` is part of.
+  Agent(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap);
   ~Agent();
 
   Identity self() const { return self_; }
@@ -51,7 +51,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Counters& counters() { return counters_; }
   Recorder& recorder() { return recorder_; }
   Regions& regions() { return regions_; }
-  // Null if the rank is not on this host, or the address is not in its heap.
+  void add_region(ByteSpan memory);
+  // Null if the rank is not on this host, or the address is not in its segment.
   std::byte* pointer_to(Rank rank, Address address);
 
   Context& default_context() { return default_context_; }
@@ -129,7 +130,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void reach(std::span<const Rank> ranks, bool heaps_only);
 
   // transfers.cc
-  Neighbour* route(Context& context, Rank rank, bool shareable);
+  Neighbour* route(Context& context, Rank rank, Address target, const Signal* signal = nullptr);
   [[gnu::noinline]] Neighbour* route_slowly(Context& context, Rank rank);
   template <typename Access>
   void visit(Neighbour& neighbour, const Access& access);

@@ -26,6 +26,7 @@ class Neighbour {
   Gate& gate() const { return gate_; }
   Sleepers& sleepers() const { return sleepers_; }
 
+  bool holds(Address address) const { return address.shareable() || own_regions_ || mapped_->holds(address); }
   std::byte* locate(Address address, uint64_t bytes) const {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
   }

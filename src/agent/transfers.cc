@@ -42,16 +42,19 @@ size_t remote_extent(const halyard_strides& strides) {
 }  // namespace
 
 // The neighbour to store into, or null if the operation must go as frames.
-inline Neighbour* Agent::route(Context& context, Rank rank, bool shareable) {
+inline Neighbour* Agent::route(Context& context, Rank rank, Address target, const Signal* signal) {
+  const auto is_in = [&](const auto& memory) {
+    return memory.holds(target) && (!signal || memory.holds(signal->word));
+  };
   context.touch(rank);
   const Peer& peer = peers_[rank];
   Neighbour* neighbour = peer.neighbour.load(std::memory_order_acquire);  // pairs with the store in on_granted
   // If either flag is being set just now, the gate or the program's own ordering covers for it.
-  const bool usual = peer.nearby.load(std::memory_order_relaxed) && shareable;
-  if (usual && neighbour && !peer.barred.load(std::memory_order_relaxed) &&
-      !peer.framed.load(std::memory_order_relaxed)) [[likely]]
-    return neighbour;
-  return usual || rank == self_.rank ? route_slowly(context, rank) : nullptr;
+  const bool usual = peer.nearby.load(std::memory_order_relaxed) && is_in(segment_);
+  if (!usual || !neighbour || peer.barred.load(std::memory_order_relaxed) ||
+      peer.framed.load(std::memory_order_relaxed)) [[unlikely]]
+    neighbour = usual || rank == self_.rank ? route_slowly(context, rank) : nullptr;
+  return neighbour && is_in(*neighbour) ? neighbour : nullptr;  // a peer need not have an annex because this one has
 }
 
 Neighbour* Agent::route_slowly(Context& context, Rank rank) {
@@ -97,7 +100,7 @@ void Agent::after_put(Neighbour& neighbour, const Signal* signal, size_t bytes) 
 
 void Agent::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
   recorder_.note_put(rank, target, source.size(), signal ? &signal->word : nullptr);
-  Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()));
+  Neighbour* neighbour = route(context, rank, target, signal);
   if (!neighbour) return put_as_frames(context, rank, target, source, signal, buffer);
   std::byte* to = place(*neighbour, target, source.size());
   std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
@@ -126,7 +129,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
   const auto remote = [&](size_t i, size_t j) { return i * strides.remote_stride[0] + j * strides.remote_stride[1]; };
 
   recorder_.note_put(rank, target, block * strides.count[0] * strides.count[1], signal ? &signal->word : nullptr);
-  if (Neighbour* neighbour = route(context, rank, target.shareable() && (!signal || signal->word.shareable()))) {
+  if (Neighbour* neighbour = route(context, rank, target, signal)) {
     std::byte* to = place(*neighbour, target, remote_extent(strides));
     std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
     visit(*neighbour, [&] {
@@ -163,7 +166,7 @@ void Agent::put_strided(Context& context, Rank rank, Address target, const std::
 
 void Agent::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) {
   recorder_.note_get(rank, target, destination.size());
-  if (Neighbour* neighbour = route(context, rank, target.shareable())) {
+  if (Neighbour* neighbour = route(context, rank, target)) {
     const ByteView from(place(*neighbour, target, destination.size()), destination.size());
     return visit(*neighbour, [&] { store_whole_words(destination.data(), from); });
   }
@@ -186,7 +189,7 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
 
 void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
   recorder_.note_atomic(rank, atomic.word, atomic.width, atomic.op != HALYARD_ATOMIC_READ);
-  if (Neighbour* neighbour = route(context, rank, atomic.word.shareable())) {
+  if (Neighbour* neighbour = route(context, rank, atomic.word)) {
     std::byte* word = place(*neighbour, atomic.word, atomic.width);
     uint64_t old = 0;
     visit(*neighbour, [&] { old = update_word(word, atomic.width, atomic.op, atomic.operand, atomic.expected); });

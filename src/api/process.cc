@@ -30,8 +30,10 @@ void fail_not_started() {
   fail(HALYARD_NOT_STARTED, "{}", finalized ? "halyard_finalize has been called" : "call halyard_init first");
 }
 
-Process::Process(Settings settings, std::unique_ptr<Bootstrap> bootstrap)
-    : agent_(std::move(settings), std::move(bootstrap)), groups_(agent_), heap_(groups_.world()) {}
+Process::Process(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap)
+    : agent_(std::move(settings), std::move(heap), annex, std::move(bootstrap)),
+      groups_(agent_),
+      heap_(groups_.world()) {}
 
 void Process::leave() { bid_farewell(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0); }
 
@@ -47,8 +49,13 @@ halyard_status halyard_init(const halyard_init_options* given) {
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
+    Fd heap = Segment::make_file(settings.heap_bytes);
+    const ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
+    // Before the bootstrap, which may start threads.
+    const Annex annex = settings.use_shm && settings.share_variables ? Segment::make_annex(variables, heap) : Annex();
     std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
-    running_process.store(new Process(std::move(settings), std::move(bootstrap)), std::memory_order_release);
+    running_process.store(new Process(std::move(settings), std::move(heap), annex, std::move(bootstrap)),
+                          std::memory_order_release);
   });
 }
 

@@ -8,7 +8,6 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstdint>
 
 #include "base/error.h"
@@ -64,16 +63,16 @@ Mapping::~Mapping() {
   if (bytes_.data()) munmap(bytes_.data(), bytes_.size());
 }
 
+SignalsBlocked::SignalsBlocked() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before_);
+}
+
+SignalsBlocked::~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
 std::jthread start_thread(const char* name, std::function<void()> body) {
-  struct BlockSignals {  // a new thread inherits its maker's mask
-    sigset_t before{};
-    BlockSignals() {
-      sigset_t all;
-      sigfillset(&all);
-      pthread_sigmask(SIG_SETMASK, &all, &before);
-    }
-    ~BlockSignals() { pthread_sigmask(SIG_SETMASK, &before, nullptr); }
-  } blocked;
+  const SignalsBlocked blocked;  // a new thread inherits its maker's mask
   return std::jthread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     body();

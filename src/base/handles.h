@@ -1,6 +1,7 @@
 // Owners of descriptors, mappings and threads.
 #pragma once
 
+#include <csignal>
 #include <functional>
 #include <thread>
 #include <utility>
@@ -52,6 +53,17 @@ class Mapping {
 
  private:
   ByteSpan bytes_;
+};
+
+// While it lives, this thread takes no signals.
+class SignalsBlocked {
+ public:
+  SignalsBlocked();
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked();
+
+ private:
+  sigset_t before_{};
 };
 
 // Starts a thread that takes none of the program's signals.

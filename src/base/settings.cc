@@ -68,6 +68,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.tcp_paths = parse_integer(text, 1, 4); }},
     {"HALYARD_SHORT_RTO", "on", "shorten TCP's minimum retransmit timeout, on kernels that allow it",
      [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
+    {"HALYARD_SHARE_VARIABLES", "on", "move OpenSHMEM's global variables to shared memory, where puts are faster",
+     [](Settings& s, Text text) { s.share_variables = parse_switch(text); }},
     {"HALYARD_INTERFACES", "",
      "names or CIDR blocks of the interfaces to use; by default, the one that reaches the rendezvous",
      parse_interfaces},

@@ -31,6 +31,7 @@ struct PortRange {
 struct Settings {
   bool use_shm{};
   bool use_tcp{};
+  bool share_variables{};
   size_t tcp_paths{};
   bool short_rto{};
   std::vector<std::string> interfaces;

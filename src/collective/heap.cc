@@ -64,14 +64,14 @@ size_t Heap::size_of(const void* memory) const {
 }
 
 void Heap::add_region(ByteSpan memory) {
-  Regions& regions = world_.agent().regions();
+  const Regions& regions = world_.agent().regions();
   for (uint32_t index = 0; index < regions.count(); ++index)
     if (overlap(memory, regions.region(index)))
       fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
            fmt::ptr(memory.data()));
   const Call call{Call::kRegister, {memory.size(), Regions::skew(memory)}};
   agree(call);
-  regions.add(memory);
+  world_.agent().add_region(memory);
   agree(call);  // nobody writes to it before everyone has added it
 }
 

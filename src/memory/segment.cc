@@ -16,15 +16,22 @@ constexpr long kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 Fd Segment::make_file(size_t heap_bytes) {
   if (heap_bytes >> Address::kOffsetBits) fail(HALYARD_NO_RESOURCES, "no heap can have {} bytes", heap_bytes);
-  return make_memory_file("halyard-heap", kControlBytes + kArenaBytes + round_up(heap_bytes, getpagesize()));
+  return make_memory_file("halyard-heap", kHeapOffset + round_up(heap_bytes, getpagesize()));
 }
 
-Segment::Segment(const Fd& file, size_t heap_alignment)
-    : mapping_(file, Mapping::Access::kReadWrite, heap_alignment, kControlBytes + kArenaBytes) {
-  if (mapping_.size() < kControlBytes + kArenaBytes) fail(HALYARD_MISMATCH, "a peer's heap has another layout");
-  regions_[Address::kArena] = contents().first(kArenaBytes);
-  regions_[Address::kHeap] = contents().subspan(kArenaBytes);
+Segment::Segment(const Fd& file, size_t heap_alignment, const Annex& annex)
+    : mapping_(file, Mapping::Access::kReadWrite, heap_alignment, kHeapOffset), annex_(annex) {
+  if (mapping_.size() < kHeapOffset) fail(HALYARD_MISMATCH, "a peer's heap has another layout");
+  regions_[Address::kArena] = contents().subspan(Annex::kMostBytes, kArenaBytes);
+  regions_[Address::kHeap] = contents().subspan(Annex::kMostBytes + kArenaBytes);
   madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);  // a core dump would fill in every hole
+}
+
+void Segment::on_registered(uint32_t index, ByteView memory) const {
+  const uint64_t at = reinterpret_cast<uintptr_t>(memory.data()) - reinterpret_cast<uintptr_t>(annex_.pages().data());
+  if (memory.empty() || !Regions::fits(annex_.pages(), at, memory.size()) || control().annexed_region != 0) return;
+  control().annexed_at = at - Regions::skew(memory);
+  control().annexed_region = index;
 }
 
 // The kernel swaps the pages safely under a thread that is using them. The thread sanitizer would take the C library's
@@ -34,6 +41,7 @@ void Segment::abandon() {
 }
 
 void Segment::withdraw(const Fd& file) {
+  annex_.withdraw(file);
   auto* copy = static_cast<std::byte*>(mmap(nullptr, contents().size(), kReadWrite, kZeros, -1, 0));
   if (copy == MAP_FAILED) fail_errno("copy the heap");
   for (off_t from = kControlBytes, to = 0; (from = lseek(file.get(), from, SEEK_DATA)) >= 0; from = to) {

@@ -1,6 +1,6 @@
 // The one file that holds everything a process shares with others on its host:
 //
-//   | sleepers, gates | the arena | the symmetric heap |
+//   | sleepers, gates | the annex | the arena | the symmetric heap |
 //
 // It is sparse, and all zeros is a valid start for every part.
 #pragma once
@@ -9,6 +9,7 @@
 
 #include "base/handles.h"
 #include "memory/address.h"
+#include "memory/annex.h"
 #include "memory/gate.h"
 #include "memory/regions.h"
 #include "memory/sleepers.h"
@@ -23,35 +24,54 @@ class Segment {
   static constexpr uint32_t kGates = 1 << 17;  // one for each incarnation on this host that ever writes here
 
   static Fd make_file(size_t heap_bytes);
-  explicit Segment(const Fd& file, size_t heap_alignment = kAlignment);
+  static Annex make_annex(ByteSpan memory, const Fd& file) { return {memory, file, kControlBytes}; }
+  // Only the owner has an `annex` to give.
+  explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const Annex& annex = {});
 
   const std::byte* start() const { return mapping_.data(); }
   Sleepers& sleepers() const { return control().sleepers; }
   Gate& gate(uint32_t index) const { return control().gates[index]; }
   ByteSpan region(uint32_t index) const { return regions_[index]; }
 
-  // Null unless the whole range is in the heap or in the arena.
+  // The owner has registered `memory` as region `index`. Others can reach the first such that lies in the annex.
+  void on_registered(uint32_t index, ByteView memory) const;
+  bool holds(Address address) const {
+    // Pairs with the store in on_registered.
+    return address.shareable() || address.region() == control().annexed_region.load(std::memory_order_acquire);
+  }
+
+  // Null unless the whole range is in this file.
   std::byte* locate(Address address, uint64_t bytes) const {
-    if (!address.shareable() || !Regions::fits(region(address.region()), address.offset(), bytes)) return nullptr;
-    return region(address.region()).data() + address.offset();
+    if (address.shareable()) [[likely]]
+      return within(region(address.region()), address.offset(), bytes);
+    if (!holds(address)) return nullptr;
+    return within(contents().first(Annex::kMostBytes),
+                  control().annexed_at.load(std::memory_order_relaxed) + address.offset(), bytes);
   }
 
   // Gives up a dead peer's pages. The addresses stay valid, since another thread may be half way through a copy.
   void abandon();
-  // Moves this process's own heap and arena to private memory, out of reach of a writer that cannot be stopped.
+  // Moves this process's own heap, arena and annex to private memory, out of reach of a writer that cannot be stopped.
   void withdraw(const Fd& file);
 
  private:
   struct Control {
     Sleepers sleepers;
+    std::atomic<uint32_t> annexed_region;  // 0 for none
+    std::atomic<uint32_t> annexed_at;      // where in the annex its addresses count from
     std::array<Gate, kGates> gates;
   };
   static constexpr size_t kControlBytes = round_up(sizeof(Control), kAlignment);
+  static constexpr size_t kHeapOffset = kControlBytes + Annex::kMostBytes + kArenaBytes;
 
+  static std::byte* within(ByteSpan part, uint64_t offset, uint64_t bytes) {
+    return Regions::fits(part, offset, bytes) ? part.data() + offset : nullptr;
+  }
   Control& control() const { return *reinterpret_cast<Control*>(mapping_.data()); }
   ByteSpan contents() const { return {mapping_.data() + kControlBytes, mapping_.size() - kControlBytes}; }
 
   Mapping mapping_;
+  Annex annex_;
   std::array<ByteSpan, Address::kFirstRegistered> regions_;
 };
 

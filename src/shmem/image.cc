@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 
 namespace halyard::shmem {
@@ -30,12 +31,18 @@ Image read_headers(const dl_phdr_info& object) {
     Range segment = range_of(header);
     widen(image.whole, segment);
     if (segment.begin >= protected_part.begin) segment.begin = std::max(segment.begin, protected_part.end);
-    if (header.p_flags & PF_W) widen(image.variables, segment);
+    if (!(header.p_flags & PF_W) || segment.empty()) continue;
+    widen(image.variables, segment);
+    ++image.writable_segments;
   }
   return image;
 }
 
 }  // namespace
+
+bool Image::is_movable() const {
+  return writable_segments == 1 && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
+}
 
 Image Image::of_executable() {
   Image image;

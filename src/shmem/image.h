@@ -11,6 +11,8 @@ struct Range {
   uintptr_t end = 0;
 
   bool empty() const { return begin >= end; }
+  void* data() const { return reinterpret_cast<void*>(begin); }
+  size_t size() const { return end - begin; }
   bool contains(const void* memory, size_t bytes) const {
     const auto address = reinterpret_cast<uintptr_t>(memory);
     return address >= begin && address < end && bytes <= end - address;
@@ -20,11 +22,15 @@ struct Range {
 struct Image {
   Range whole;
   Range variables;  // what is still writable once the program runs
+  int writable_segments = 0;
 
   // Every PE has the same constants, so they need not be registered: reading a peer's is reading one's own.
   bool is_constant(const void* memory, size_t bytes) const {
     return whole.contains(memory, bytes) && !variables.contains(memory, 1);
   }
+
+  // Whether the variables may move to shared memory. An allocator among them could not be copied safely at a fork.
+  bool is_movable() const;
 
   static Image of_executable();
 };

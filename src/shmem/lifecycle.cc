@@ -25,7 +25,7 @@ bool report(halyard_status status) {
   return status == HALYARD_OK;
 }
 
-bool join_job() {
+bool join_job(const Image& image) {
   halyard_init_options options{.size = sizeof options};
   if (const char* text = variable("SYMMETRIC_SIZE")) {
     const std::optional<size_t> bytes = parse_symmetric_size(text);
@@ -35,15 +35,16 @@ bool join_job() {
     }
     options.heap_bytes = *bytes + kHeapSlack;
   }
+  if (image.is_movable()) {
+    options.variables = image.variables.data();
+    options.variables_bytes = image.variables.size();
+  }
   return report(halyard_init(&options));
 }
 
-bool register_variables(Pe& pe) {
-  const Image image = Image::of_executable();
-  void* variables = reinterpret_cast<void*>(image.variables.begin);
-  const size_t bytes = image.variables.end - image.variables.begin;
-  halyard_status status = halyard_is_symmetric(variables, bytes);
-  if (status != HALYARD_OK) status = halyard_register(variables, bytes);
+bool register_variables(Pe& pe, const Image& image) {
+  halyard_status status = halyard_is_symmetric(image.variables.data(), image.variables.size());
+  if (status != HALYARD_OK) status = halyard_register(image.variables.data(), image.variables.size());
   if (status == HALYARD_MISMATCH) return true;  // different executables share only the heap
   pe.image = image;
   return report(status);
@@ -59,8 +60,9 @@ void flush_output_by_lines() {
 }
 
 bool start(Pe& pe) {
+  const Image image = Image::of_executable();
   pe.is_guest = halyard_rank(&pe.rank) == HALYARD_OK;
-  if (!pe.is_guest && !join_job()) return false;
+  if (!pe.is_guest && !join_job(image)) return false;
 
   uint32_t incarnation = 0;
   halyard_rank(&pe.rank);
@@ -70,7 +72,7 @@ bool start(Pe& pe) {
   pe.rejoining = incarnation > 0;
 
   void* anchor = nullptr;
-  if (!register_variables(pe) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
+  if (!register_variables(pe, image) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
   pe.anchor = static_cast<Anchor*>(anchor);
 
   if (!pe.is_guest) leave_job_at_exit();

@@ -55,9 +55,10 @@ struct ForkedJob::Shared {
   char gathered[kMaxRanks * kMaxGathered];
 };
 
-ForkedJob::ForkedJob(int ranks, std::string settings)
+ForkedJob::ForkedJob(int ranks, std::string settings, std::span<uint8_t> variables)
     : ranks_(ranks),
       settings_("HALYARD_SECRET=of-this-test " + std::move(settings)),
+      variables_(variables),
       shared_(static_cast<Shared*>(
           mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))) {}
 
@@ -80,8 +81,13 @@ void ForkedJob::start(const std::function<void(int)>& body, const std::function<
 void ForkedJob::be_rank(const std::function<void(int)>& body, const std::function<void(int)>& before) {
   SCOPED_TRACE("in rank " + std::to_string(own_rank_));
   if (before) before(own_rank_);
-  const halyard_init_options options{
-      .size = sizeof options, .allgather = allgather, .allgather_argument = this, .rank = own_rank_, .ranks = ranks_};
+  const halyard_init_options options{.size = sizeof options,
+                                     .allgather = allgather,
+                                     .allgather_argument = this,
+                                     .rank = own_rank_,
+                                     .ranks = ranks_,
+                                     .variables = variables_.data(),
+                                     .variables_bytes = variables_.size()};
   EXPECT_OK(halyard_init(&options));
   body(own_rank_);
   _exit(0);

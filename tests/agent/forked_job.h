@@ -6,6 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <span>
 #include <string>
 #include <thread>
 #include <vector>
@@ -31,7 +32,8 @@ inline void PrintTo(const Route& route, std::ostream* out) { *out << route.name;
 
 class ForkedJob {
  public:
-  ForkedJob(int ranks, std::string settings);
+  // `variables` go to halyard_init.
+  ForkedJob(int ranks, std::string settings, std::span<uint8_t> variables = {});
   // Kills whatever is left.
   ~ForkedJob();
 
@@ -59,6 +61,7 @@ class ForkedJob {
 
   int ranks_;
   std::string settings_;
+  std::span<uint8_t> variables_;
   Shared* shared_;
   int own_rank_ = -1;
   int meetings_ = 0;

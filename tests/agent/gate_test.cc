@@ -39,9 +39,11 @@ void own_the_heap(const ForkedJob& job, uint8_t* buffer, uint64_t* word) {
   EXPECT_EQ(*word, 0U);
 }
 
-void start(ForkedJob& job) {
+uint8_t* in_the_heap() { return allocate<uint8_t>(2 * kHalf); }
+
+void start(ForkedJob& job, uint8_t* (*make_buffer)() = in_the_heap) {
   job.start([&](int rank) {
-    auto* buffer = allocate<uint8_t>(2 * kHalf);
+    uint8_t* buffer = make_buffer();
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     if (rank == kOwner) return own_the_heap(job, buffer, word);
@@ -69,13 +71,27 @@ TEST(Gate, TheWriterIsKilledBeforeTheOwnerIsToldAndNothingMoreLands) {
   EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
 }
 
-TEST(Gate, AnOwnerThatIsOutKillsNobodyAndStillNothingMoreLands) {
-  ForkedJob job(2, kShm.settings);
-  start(job);
+void put_the_owner_out(ForkedJob& job) {
   job.pause(kOwner);
   std::this_thread::sleep_for(3s);
   job.resume(kOwner);
   EXPECT_EQ(wake_writer_once_owner_is_told(job), 0);
+}
+
+TEST(Gate, AnOwnerThatIsOutKillsNobodyAndStillNothingMoreLands) {
+  ForkedJob job(2, kShm.settings);
+  start(job);
+  put_the_owner_out(job);
+}
+
+TEST(Annex, IsWithdrawnFromAWriterThatIsStoppedInsideIt) {
+  static uint8_t variables[2 * kHalf];
+  ForkedJob job(2, kShm.settings, variables);
+  start(job, []() -> uint8_t* {
+    EXPECT_OK(halyard_register(variables, sizeof variables));
+    return variables;
+  });
+  put_the_owner_out(job);
 }
 
 TEST(Gate, AWriterThatWasStoppedBetweenPutsLivesButIsRefused) {

@@ -52,8 +52,11 @@ class Lifecycle(Case):
     def test_pes_that_end_together_without_finalize_have_not_failed(self):
         self.succeeds("unfinalized")
 
-    def test_a_forked_child_may_exit(self):
+    def test_a_forked_child_has_its_own_variables_and_may_exit(self):
         self.ends(Job(2, "lifecycle", "forks", ASAN_OPTIONS="detect_leaks=0", TSAN_OPTIONS="report_thread_leaks=0"), 0)
+
+    def test_static_variables_are_in_shared_memory(self):
+        self.ends(Job(2, "lifecycle", "maps-variables"), 0)
 
     def test_global_exit_ends_busy_and_waiting_pes_and_keeps_their_output(self):
         for status in 0, 42:

@@ -57,14 +57,23 @@ static void implicit(void) {
 }
 
 static void forks(void) {
+  static volatile int inherited = 1;
   shmem_init();
   if (shmem_my_pe() == 0) {
     const pid_t child = fork();
-    if (child == 0) exit(0);
+    if (child == 0) exit(inherited++ - 1);
     int status = -1;
-    CHECK(waitpid(child, &status, 0) == child && status == 0);
+    CHECK(waitpid(child, &status, 0) == child && status == 0 && inherited == 1);
   }
   pass_round(1);
+  shmem_finalize();
+}
+
+static void maps_variables(void) {
+  shmem_init();
+  pass_round(1);
+  const int* theirs = shmem_ptr(&box, 1 - shmem_my_pe());
+  CHECK(theirs && *theirs == 1);
   shmem_finalize();
 }
 
@@ -115,6 +124,8 @@ int main(int argc, char** argv) {
     shmem_barrier_all();
   } else if (strcmp(how, "forks") == 0) {
     forks();
+  } else if (strcmp(how, "maps-variables") == 0) {
+    maps_variables();
   } else if (strcmp(how, "global-exit") == 0) {
     global_exit(atoi(argument));
   } else if (strcmp(how, "heap-size") == 0) {

@@ -1,0 +1,91 @@
+#include "memory/annex.h"
+
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+#include "base/error.h"
+
+namespace halyard {
+namespace {
+
+constexpr long kReadWrite = PROT_READ | PROT_WRITE;
+
+ByteSpan annexed;  // written only while the process has one thread
+thread_local void* copy_for_child;
+
+bool is_the_only_thread() {
+  struct stat threads {};
+  return stat("/proc/self/task", &threads) == 0 && threads.st_nlink == 3;  // one for each thread, and two more
+}
+
+ByteSpan pages_around(ByteSpan memory) {
+  const size_t before = reinterpret_cast<uintptr_t>(memory.data()) % getpagesize();
+  return {memory.data() - before, round_up(before + memory.size(), getpagesize())};
+}
+
+// Fills `fresh`, which is zeros, from `pages`, and touches only what it must. The sanitizers would object to reading
+// between variables, and beside other threads.
+[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void copy_pages(void* fresh, ByteView pages) {
+  const auto* words = reinterpret_cast<const volatile uint64_t*>(pages.data());
+  for (size_t index = 0, count = pages.size() / 8; index < count; ++index)
+    if (const uint64_t word = words[index]) static_cast<uint64_t*>(fresh)[index] = word;
+}
+
+bool put_in_place(void* fresh, ByteSpan pages) {
+  return syscall(SYS_mremap, fresh, pages.size(), pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) != -1;
+}
+
+// Writes a word back as it is, which gives a private mapping its own copy of that page.
+[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void claim_page(std::byte* page) {
+  auto* word = reinterpret_cast<volatile uint64_t*>(page);
+  for (uint64_t seen = *word; !__sync_bool_compare_and_swap(word, seen, seen);) seen = *word;
+}
+
+void before_fork() {
+  if (annexed.empty()) return;
+  copy_for_child = mmap(nullptr, annexed.size(), kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (copy_for_child != MAP_FAILED) copy_pages(copy_for_child, annexed);
+}
+
+void after_fork_in_parent() {
+  if (!annexed.empty() && copy_for_child != MAP_FAILED) munmap(copy_for_child, annexed.size());
+}
+
+// If there was no room for a copy, it is better that the child crash than that it write to its parent's variables.
+void after_fork_in_child() {
+  if (!annexed.empty() && !put_in_place(copy_for_child, annexed)) munmap(annexed.data(), annexed.size());
+  annexed = {};
+}
+
+// Being ahead of the program's own handlers, these run nearest to the fork on both sides of it.
+[[gnu::constructor]] void handle_forks() { pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child); }
+
+}  // namespace
+
+Annex::Annex(ByteSpan memory, const Fd& file, size_t offset) : offset_(offset) {
+  const ByteSpan pages = pages_around(memory);
+  if (memory.empty() || pages.size() > kMostBytes || !is_the_only_thread() || !annexed.empty()) return;
+  void* fresh = mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset));
+  if (fresh == MAP_FAILED) fail_errno("map shared memory");
+
+  const SignalsBlocked blocked;  // a handler's writes would be lost too
+  copy_pages(fresh, pages);
+  if (!put_in_place(fresh, pages)) fail_errno("move the program's variables to shared memory");
+  annexed = pages_ = pages;
+}
+
+// Copying and then swapping, as for the heap, would lose what the program's threads wrote in between.
+void Annex::withdraw(const Fd& file) const {
+  if (pages_.empty()) return;
+  if (syscall(SYS_mmap, pages_.data(), pages_.size(), kReadWrite, long{MAP_PRIVATE | MAP_FIXED}, long{file.get()},
+              offset_) == -1)
+    fail_errno("take the program's variables out of shared memory");
+  for (size_t at = 0; at < pages_.size(); at += getpagesize()) claim_page(&pages_[at]);
+}
+
+}  // namespace halyard
