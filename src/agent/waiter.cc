@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include <cstdlib>
+
 #include "memory/approach.h"
 #include "memory/words.h"
 
@@ -28,7 +30,26 @@ struct Habit {
 };
 [[gnu::tls_model("initial-exec")]] thread_local Habit habit;
 
+// 1: whenever it is elsewhere. 2: only when its core is shared.
+const int kHome = getenv("TRY_HOME") ? atoi(getenv("TRY_HOME")) : 0;
+
+void go_home(Time present) {
+  static int home = -1;
+  static Time next;
+  if (present < next || sched_getcpu() == home) return;
+  next = present + 500us;
+  cpu_set_t allowed, one;
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  for (int core = 0, left = atoi(getenv("HALYARD_RANK")) % CPU_COUNT(&allowed); home < 0; ++core)
+    if (CPU_ISSET(core, &allowed) && left-- == 0) home = core;
+  CPU_ZERO(&one);
+  CPU_SET(home, &one);
+  sched_setaffinity(0, sizeof one, &one);
+  sched_setaffinity(0, sizeof allowed, &allowed);
+}
+
 void yield_core(Time before) {
+  if (kHome == 1 || (kHome == 2 && habit.core_is_shared)) go_home(before);
   sched_yield();
   habit.core_is_shared = now() - before > kSharedCore;
 }
