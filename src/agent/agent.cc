@@ -2,6 +2,13 @@
 #include "agent/agent.h"
 
 namespace halyard {
+namespace {
+
+size_t local_ranks_below(const Job& job, Rank end) {
+  return std::ranges::count(std::span(job.cards).first(end), job.cards[job.rank].host, &Card::host);
+}
+
+}  // namespace
 
 Agent::Agent(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap)
     : settings_(std::move(settings)),
@@ -16,7 +23,7 @@ Agent::Agent(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Boo
       bulletin_(job_.cards),
       peers_(job_.size()),
       own_(segment_, regions_, listeners_.card.token),
-      working_set_(last_level_cache_bytes() / std::ranges::count(job_.cards, job_.cards[job_.rank].host, &Card::host)),
+      working_set_(last_level_cache_bytes() / local_ranks_below(job_, size())),
       default_context_(kFirstContextStream, job_.size()),
       loop_(*this, listeners_.card.token) {
   regions_.add(segment_.region(Address::kHeap));
@@ -40,7 +47,8 @@ Agent::Agent(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Boo
         Network::Setup{settings_, job_, self_, listeners_, heap_, regions_, bulletin_, gatehouse_, mailbox_, *watch_,
                        loop_.poller(), counters_, recorder_,
                        [this](Identity owner, const Fd& heap, uint32_t gate) { on_granted(owner, heap, gate); }});
-    waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_);
+    waiter_.emplace(loop_, *network_, bulletin_, segment_.sleepers(), counters_,
+                    HomeCore(local_ranks_below(job_, job_.rank), local_ranks_below(job_, size())));
   }
   loop_.start();
   recorder_.note_joined(card.incarnation);

@@ -2,8 +2,6 @@
 
 #include <sched.h>
 
-#include <cstdlib>
-
 #include "memory/approach.h"
 #include "memory/words.h"
 
@@ -30,26 +28,7 @@ struct Habit {
 };
 [[gnu::tls_model("initial-exec")]] thread_local Habit habit;
 
-// 1: whenever it is elsewhere. 2: only when its core is shared.
-const int kHome = getenv("TRY_HOME") ? atoi(getenv("TRY_HOME")) : 0;
-
-void go_home(Time present) {
-  static int home = -1;
-  static Time next;
-  if (present < next || sched_getcpu() == home) return;
-  next = present + 500us;
-  cpu_set_t allowed, one;
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  for (int core = 0, left = atoi(getenv("HALYARD_RANK")) % CPU_COUNT(&allowed); home < 0; ++core)
-    if (CPU_ISSET(core, &allowed) && left-- == 0) home = core;
-  CPU_ZERO(&one);
-  CPU_SET(home, &one);
-  sched_setaffinity(0, sizeof one, &one);
-  sched_setaffinity(0, sizeof allowed, &allowed);
-}
-
 void yield_core(Time before) {
-  if (kHome == 1 || (kHome == 2 && habit.core_is_shared)) go_home(before);
   sched_yield();
   habit.core_is_shared = now() - before > kSharedCore;
 }
@@ -97,6 +76,7 @@ class Waiter::Wait {
         if (!driving() && spin()) return true;
       } else if (last_clock_ < sleep_at) {
         yield_core(last_clock_);
+        if (!driving()) waiter_.home_.after_yield(habit.core_is_shared, last_clock_);
         // On a shared core, yielding beats sleeping only while a look costs no system call.
         if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
       } else if (sleep(deadline)) {

@@ -5,6 +5,7 @@
 #include "agent/loop.h"
 #include "agent/network.h"
 #include "base/function_ref.h"
+#include "base/home_core.h"
 #include "memory/sleepers.h"
 #include "status/vigil.h"
 
@@ -16,8 +17,9 @@ using Concern = FunctionRef<void()>;
 
 class Waiter {
  public:
-  Waiter(Loop& loop, const Network& network, const Bulletin& bulletin, Sleepers& sleepers, Counters& counters)
-      : loop_(loop), network_(network), bulletin_(bulletin), sleepers_(sleepers), counters_(counters) {}
+  Waiter(Loop& loop, const Network& network, const Bulletin& bulletin, Sleepers& sleepers, Counters& counters,
+         HomeCore home)
+      : loop_(loop), network_(network), bulletin_(bulletin), sleepers_(sleepers), counters_(counters), home_(home) {}
 
   // False at the deadline. Once `done` has returned true it is not called again.
   bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Vigil& vigil, Time deadline);
@@ -34,6 +36,7 @@ class Waiter {
   const Bulletin& bulletin_;
   Sleepers& sleepers_;
   Counters& counters_;
+  HomeCore home_;
 };
 
 }  // namespace halyard
