@@ -27,7 +27,8 @@ teams that exist, and their groups are made again when next needed.
 
 ## What `shmem_init` costs
 
-`halyard_init`, one `halyard_register` for the executable's writable data, and one small `halyard_alloc`. Constants are not
+`halyard_init`, one `halyard_register` for the executable's writable data, and one small `halyard_alloc`. That data is first
+[moved to shared memory](static-variables.md). Constants are not
 registered: every PE has the same ones, so a get copies its own. That saves a collective, and a stray put to one is an error
 at the sender, not a crash at the target. `SHMEM_TEAM_SHARED` is worked out when first used.
 

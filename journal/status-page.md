@@ -48,6 +48,9 @@ message rate, and should be taken again on an idle machine.
 
 In those builds a put with a signal took 32 to 35 ns before and 34 to 41 ns after.
 
+On an idle machine the rate had indeed fallen, from 21 to 15 million a second. It was [won back elsewhere](small-puts.md), and
+the page still notes every put.
+
 A wait is shown only after 50 us, or before it sleeps. Only then does it claim a slot, by compare-and-swap.
 
 ## Times without a clock

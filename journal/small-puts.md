@@ -1,0 +1,42 @@
+# The rate of small puts on one host
+
+## The problem
+
+8-byte puts with signals went at 15 million a second, 1.59x the best peer, against a target of 2x. They had gone at 21 million before
+the [status page](status-page.md).
+
+With nobody watching the signal, a put took 34 ns. A locked instruction takes 5.5 ns on this machine, and there were three: entering the
+gate, the signal, and leaving. In the benchmark a put took 67 ns. The other half was the waiter: each look at the counter takes its
+cache line, and the writer's next add stalls until it is back. No other line moves between the two.
+
+## What was done
+
+- **A seat in the gate.** The first thread in takes a flag, and gives it up with a plain store. Only a second thread uses the count.
+  That leaves two locked instructions. A put with no signal still needs a fence before it looks for sleepers, so it has two as well.
+- **One function.** The checks, the note on the page, the route and the store of one word are inlined into the API's call.
+- **A waiter [looks away](../src/memory/approach.h)** from a counter that is rising quickly and is still 8 or more short: for half the
+  time that the rest would take at that pace, and 2 µs at most. A ping-pong, or six strips, never meets the condition.
+
+Commit `007408d` has the last behind a switch. Medians and ranges, on 8 cores of a busy machine:
+
+| | Before | Seat and inlining | And looking away |
+|---|---|---|---|
+| ns a put with a signal, unwatched | 36 (34 to 36) | 23 (22 to 24) | |
+| ns a plain put | 25 (21 to 26) | 20 (19 to 21) | |
+| Millions a second, 7 runs | 15.1 (14.2 to 20.4) | 20.7 (19.9 to 21.3) | |
+| The same, a later series | | 27.9 (19.2 to 28.9) | 30.9 (28.0 to 35.7) |
+
+Runs fall into a fast and a slow group, by the cores that they get. In the later series most of the middle column's were fast and most of
+the last column's slow. On a worse minute, with a locked instruction at 7 ns, the finished code made 22.6 (20.5 to 23.8).
+
+On an idle machine it made **35.9 million a second** (20.9 to 45.4, 12 runs), and Open MPI 8.7 (6.7 to 9.0). Latency was 0.31 µs
+(0.13 to 0.34), against 0.34 (0.14 to 0.35) for its OpenSHMEM.
+
+## Wrong guesses, and what was left
+
+- We blamed the page. It is a few nanoseconds of the 67, and nothing was taken from it.
+- The first rule for looking away took the smallest rise seen as the size of one step, and gave only 23.9. Under contention the waiter
+  probably never sees a single step. Going by pace needs no such guess.
+- The gate could do without its last locked instruction if the owner called `membarrier` on closing it. That was not built: every
+  rank that leaves a job would then interrupt every core, once for each of its neighbours, and fencing would rest on a call that
+  containers may forbid.
