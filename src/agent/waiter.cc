@@ -75,8 +75,9 @@ class Waiter::Wait {
       if (last_clock_ < yield_at) {
         if (!driving() && spin()) return true;
       } else if (last_clock_ < sleep_at) {
+        if (!driving()) waiter_.home_.seek(last_clock_);
         yield_core(last_clock_);
-        if (!driving()) waiter_.home_.after_yield(habit.core_is_shared, last_clock_);
+        if (habit.core_is_shared) waiter_.home_.after_yield(last_clock_, now());
         // On a shared core, yielding beats sleeping only while a look costs no system call.
         if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
       } else if (sleep(deadline)) {

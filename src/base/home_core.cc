@@ -2,29 +2,37 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace halyard {
 namespace {
 
-constexpr Duration kBetweenMoves = 2ms;
-constexpr Duration kWhileCrowded = 1s;
+constexpr Duration kBetweenMoves = 500us;
+constexpr Duration kWhileHomeless = 1s;
+constexpr Duration kStall = 500us;
+constexpr Duration kOften = 50ms;
+constexpr Duration kLongestExile = 30s;
 
 }  // namespace
 
-std::optional<int> HomeCore::after_yield(bool shared, Time now) {
-  if (std::this_thread::get_id() != resident_) return std::nullopt;
-  // Once may have been an interrupt, or a heartbeat.
-  if (!std::exchange(was_shared_, shared) || !shared || now < next_try_) return std::nullopt;
-  const std::optional<int> core = go();
-  next_try_ = now + (core ? kBetweenMoves : kWhileCrowded);
-  return core;
+std::optional<int> HomeCore::seek(Time now) {
+  if (std::this_thread::get_id() != resident_ || now < next_try_ || core_ == sched_getcpu()) return std::nullopt;
+  core_ = go();
+  next_try_ = now + (core_ ? kBetweenMoves : kWhileHomeless);
+  return core_;
 }
 
-// A rank that has been bound, or that has fewer cores than there are ranks, has no core of its own to go to.
+void HomeCore::after_yield(Time began, Time ended) {
+  if (ended - began < kStall || std::this_thread::get_id() != resident_ || core_ != sched_getcpu()) return;
+  const bool again = began - std::exchange(stalled_at_, ended) < kOften + exile_;
+  exile_ = again ? std::min(4 * exile_, kLongestExile) : kStall;
+  next_try_ = ended + exile_;
+}
+
 std::optional<int> HomeCore::go() const {
   cpu_set_t allowed;
-  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || std::cmp_less(CPU_COUNT(&allowed), ranks_))
+  if (sched_getaffinity(0, sizeof allowed, &allowed) != 0 || std::cmp_not_equal(CPU_COUNT(&allowed), ranks_))
     return std::nullopt;
   int core = 0;
   for (size_t passed = 0; !CPU_ISSET(core, &allowed) || passed++ != index_;) ++core;

@@ -1,6 +1,6 @@
-// With about as many ranks as cores, the kernel often leaves two on one core while another is idle, and a job in
-// lock-step goes at their pace. So each rank has a core that no other on its host has, and goes there when it finds
-// itself sharing. It is not pinned: the kernel may move it again at once.
+// With a rank for every core, the kernel often leaves two on one core while another is idle, and a job in lock-step
+// goes at their pace. So each rank has a core of its own, and returns there when it has time to spare. It is not
+// pinned. A job that has cores left over stays where the kernel puts it, since other jobs may be using the rest.
 #pragma once
 
 #include <cstddef>
@@ -17,8 +17,11 @@ class HomeCore {
   // This rank is number `index` of `ranks` on its host.
   HomeCore(size_t index, size_t ranks) : index_(index), ranks_(ranks) {}
 
-  // `shared` says that the yield let someone else run. Returns the core that this thread has moved to, if it has.
-  std::optional<int> after_yield(bool shared, Time now);
+  // Returns the core that this thread has moved to, if it has.
+  std::optional<int> seek(Time now);
+  // A stranger that keeps the core for a whole time slice at each yield is far worse company than another rank. The
+  // more often that happens at home, the longer this rank stays away.
+  void after_yield(Time began, Time ended);
 
  private:
   std::optional<int> go() const;
@@ -26,8 +29,10 @@ class HomeCore {
   size_t index_;
   size_t ranks_;
   std::thread::id resident_ = std::this_thread::get_id();
-  bool was_shared_ = false;
+  std::optional<int> core_;
   Time next_try_{};
+  Time stalled_at_{};
+  Duration exile_{};
 };
 
 }  // namespace halyard

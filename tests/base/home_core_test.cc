@@ -19,27 +19,50 @@ std::vector<int> allowed_cores() {
   return cores;
 }
 
-std::optional<int> share_twice(HomeCore home) { return home.after_yield(true, kStart), home.after_yield(true, kStart); }
-
 TEST(HomeCore, IsAnotherForEachRankAndPinsNone) {
   const std::vector<int> cores = allowed_cores();
   for (size_t index = 0; index < cores.size(); ++index) {
-    EXPECT_EQ(share_twice({index, cores.size()}), cores[index]);
+    HomeCore home(index, cores.size());
+    EXPECT_EQ(home.seek(kStart), cores[index]);
     EXPECT_EQ(allowed_cores(), cores);
+    EXPECT_FALSE(home.seek(kStart + 10us));
   }
 }
 
-TEST(HomeCore, IsNotForACrowdedHostOrForTheProgramsOtherThreads) {
-  EXPECT_FALSE(share_twice({0, allowed_cores().size() + 1}));
-  std::thread([home = HomeCore(0, 1)] { EXPECT_FALSE(share_twice(home)); }).join();
+TEST(HomeCore, IsOnlyForAJobWithOneRankForEachCore) {
+  const size_t cores = allowed_cores().size();
+  for (const size_t ranks : {cores - 1, cores + 1}) EXPECT_FALSE(HomeCore(0, ranks).seek(kStart));
 }
 
-TEST(HomeCore, IsSoughtOnlyAfterTwoSharedYieldsInARowAndThenNotAgainAtOnce) {
+void confine_to(int core) {
+  cpu_set_t only{};
+  CPU_SET(core, &only);
+  sched_setaffinity(0, sizeof only, &only);
+}
+
+// Whether a rank that the kernel has moved goes home 100 ms after that many long yields there.
+bool returns_after(int stalls, const std::vector<int>& cores) {
+  confine_to(cores[0]);
   HomeCore home(0, 1);
-  for (const bool shared : {true, false, true}) EXPECT_FALSE(home.after_yield(shared, kStart));
-  EXPECT_TRUE(home.after_yield(true, kStart));
-  EXPECT_FALSE(home.after_yield(true, kStart + 10us));
-  EXPECT_TRUE(home.after_yield(true, kStart + 10ms));
+  Time time = kStart;
+  home.seek(time);
+  for (; stalls > 0; --stalls, time += 3ms) home.after_yield(time, time + 3ms);
+  confine_to(cores[1]);
+  return home.seek(time + 100ms).has_value();
+}
+
+TEST(HomeCore, IsShunnedOnceAStrangerHasKeptItSeveralTimes) {
+  const std::vector<int> cores = allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
+  std::thread([&] {
+    EXPECT_TRUE(returns_after(1, cores));
+    EXPECT_FALSE(returns_after(8, cores));
+  }).join();
+}
+
+TEST(HomeCore, LeavesTheProgramsOtherThreadsAlone) {
+  HomeCore home(0, allowed_cores().size());
+  std::thread([&] { EXPECT_FALSE(home.seek(kStart)); }).join();
 }
 
 }  // namespace
