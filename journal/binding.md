@@ -25,7 +25,7 @@ the strip is still in the cache; I did not confirm it. A default would also conf
 ## A home core, without pinning
 
 Free ranks still lost about 6% with 27 ranks on 27 cores, and their p99 was 100 µs against 72. So a waiting rank was made to move itself to a core of
-its own and at once unpin itself. Twelve runs each on an idle machine, in turn:
+its own and at once unpin itself. Twelve runs each of commit `f21dedb` on an idle machine, in turn:
 
 | | Steps/s |
 |---|---|
@@ -41,7 +41,7 @@ Moving only the ranks that share gets most of it, so the loss seems to be two ra
 
 Two forms failed before [the present one](../src/base/home_core.h):
 
-- Any job with enough cores went home, after two shared yields in a row. That gave nothing clear (30,200 against 30,100), and two jobs of 12 ranks
+- Any job with enough cores went home, after two shared yields in a row (`e5bf71a`). That gave nothing clear (30,200 against 30,100), and two jobs of 12 ranks
   on 27 cores lost 7%, having the same homes. So only a job with exactly one rank for each core does it.
 - With a busy stranger on one core, its rank kept going back there: 1,100 steps a second against 32,000, on 8 cores. So long yields at home keep a rank
   away, for four times as long each time. It now makes 33,100 to 36,800 beside a stranger, and free ranks 31,100 to 37,300.
