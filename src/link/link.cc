@@ -18,7 +18,9 @@ Link::Link(Carrier& carrier, Target& target, Commons& commons, Sequence first)
 
 Ticket Link::issue(StreamId stream, Operation operation, Time now) {
   constexpr Duration kCacheMemory = 2ms;
-  operation.cold = now - std::exchange(issued_at_, now) > kCacheMemory;
+  constexpr Duration kBurst = 500us;
+  if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
+  operation.cold = now - rested_until_ < kBurst;
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

@@ -84,6 +84,7 @@ class Link final : private Receiver::Replies {
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};
+  Time rested_until_{};
   std::array<Inlet, kMaxPaths> inlets_;
 };
 

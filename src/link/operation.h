@@ -28,7 +28,7 @@ struct Operation {
 
   Ticket ticket = 0;  // the link's own
   bool split = false;
-  bool cold = false;  // the link has rested for so long that its buffers will have left the cache
+  bool cold = false;  // the link has just rested for so long that its buffers will have left the cache
 };
 
 // One context's traffic on one link.
