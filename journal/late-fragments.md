@@ -48,6 +48,29 @@ On 300 1-core machines with no loss, we made two changes together: no probe whil
 timeout only on a connection that has lost packets. Steps a second went from 42.9 and 41.9 to 46.6 and 51.9, probes from 140,000 to
 78,000, and the slowest step from 1 s to under 0.5 s. Bare sockets did 55.3 and 57.0. We did not separate the two changes.
 
+## A loss while everyone computes
+
+At 200 steps a second, with 3 ms of compute and `drop=0.001`, one step in seven loses a strip, and a step has 1 ms to spare. Up to a quarter of the steps
+were late. A repair took over 6 ms, for two reasons that fed each other. With every core computing, the background thread waited out the program's
+turn. And that wait went into the time of each echo, from which the link set both when to probe and how long to allow for reordering.
+
+The variants are in commit `c31b121`. 27 ranks on 27 cores, three runs of 800 steps; each line adds to the one above.
+
+| | Late steps | p99 of the exchange, ms |
+|---|---|---|
+| As it was | 20, 10, 76 | 3.7, 3.8, 3.9 |
+| Believe an echo at once, unless a copy has lately been needless; the mended lease; no copy in the impairment | 3, 9, 4 | 3.4, 3.5, 3.5 |
+| Probe first within 0.7 ms of the quickest echo | 1, 0, 3 | 2.8, 2.8, 2.4 |
+| **Ask the kernel for short turns for the background thread** | 0, 0, 7 | 0.9, 0.8, 0.6 |
+| With no loss | 0, 0, 0 | 0.7, 0.7, 0.7 |
+
+Three longer runs of the last design had 0, 1 and 0 late steps in 2,000, and three others 0, 3 and 3 in 1,000. With all 32 cores to use there were none.
+Under `jitter=2ms` it costs 4% (362 steps a second against 377, medians of three). On a machine whose host was taking its cores away, every variant had
+runs with most of their steps late, and a lease of 0.3 ms was worse in every run: there is little time to spare for more wake-ups.
+
+We also designed, and did not build, a marker sent with each strip, so that the receiver would notice the loss and nobody need probe. A lost marker still
+needs the timer, so the probes could not have been dropped; and no real network would drop a strip and deliver its marker.
+
 ## Congestion control
 
 With no loss CUBIC was ahead of BBR on the sixteen machines (163 against 143 steps a second, medians of five, with ranges that overlap),

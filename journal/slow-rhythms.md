@@ -28,7 +28,7 @@ not tried with uneven compute.
 **Not `SCHED_BATCH`.** Beside those two it gave nothing beyond the noise, and the program's children would inherit it.
 
 In the full comparison, tcp-cpu then came to 0.80x the floor. tcp-crowded came to only 0.75x, though the short runs had promised 0.81x to 0.92x. The floor's own
-median moved from 184 to 216 between series, so three runs cannot settle it.
+median moved from 184 to 216 between series, so three runs cannot settle it. [The depot](retained-copy.md#the-depot) later closed most of both gaps.
 
 ## The other end: a round trip of 17 µs
 
@@ -40,5 +40,10 @@ A waiter spun for 4 µs and then yielded between looks, and in a two-rank profil
 | Yield after 30 µs | 6.56 | 8.02 | 10.9 |
 | That, reading the last-heard socket directly in seven looks of eight | 6.10 | 7.23 | 9.96 |
 
-The longer spin is kept, only while frames flow: on shared memory it was 12% slower. Reading directly may be worth another 0.5 µs, and is the next thing to try. It was left
-out because the ranges overlap, and because as written it takes the loop's lock on every look and cannot tell the waiter whether anything came.
+The longer spin is kept, only while frames flow: on shared memory it was 12% slower. Reading directly was tried again in commit `c31b121`, and left out again: twelve runs
+had a median of 12.6 µs, against 11.4 without it and 13.4 with pinned ranks. Setting the lease's timer less often, and calling the kernel past the C library, were
+lost in the noise too.
+
+That noise is the machine's. The same two cores give a bare `epoll` exchange 4.8 µs in one second and 8.9 in the next. Only with the socket out of `epoll`
+altogether is it faster, by 0.7 µs. Timing the gaps between system calls showed where our time goes: 0.7 to 1.1 µs from one socket call's return to the send,
+against 0.4 for Open MPI over UCX. The rest is the kernel's.

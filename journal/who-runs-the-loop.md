@@ -15,8 +15,8 @@ waiter, pays for two wake-ups. And the moments between a program's calls are jus
    its timer or for an early strip: 7% of all CPU samples.
 
 We kept the fourth: [8 ms](../src/agent/lease.h), until someone depends on promptness. That is a probe, a request, a quiet, bulk data, a
-backlog, a held batch, lossy weather, another sleeping thread, or a lease that ran out with data waiting. It then drops to 1 ms, for twice
-as long each time.
+backlog, a held batch, lossy weather, another sleeping thread, or a lease that ran out with data waiting. It then drops to 1 ms for
+50 ms, and for twice as long each time that the need comes straight back.
 
 CPU µs a step, 8 ranks over TCP at 200 steps a second, three runs (commit `e4b58fd`):
 
@@ -26,6 +26,26 @@ CPU µs a step, 8 ranks over TCP at 200 steps a second, three runs (commit `e4b5
 
 **The price:** the first quiet or get aimed at a process that has just left the library may wait 8 ms, and later ones 1 ms. A program that
 polls a word with plain loads, straight after sending, sees it change that much later.
+
+## When the lease collapsed
+
+With eight ranks on each core, `perf` put a quarter of all samples in the background thread, which should have been asleep. A slow wait
+[yields once](slow-rhythms.md) before it sleeps, and it did so while it held only the lease. On a crowded core that yield can outlast the
+lease, which then counted as a program that had not come back. The short lease ran out sooner still, and the caution only ever doubled, up
+to a minute. The variants are in commit `c31b121`. Each line adds to the one above; 96 ranks on 12 cores, two runs, on a busy machine:
+
+| | Steps a second | Thousands of sleeps | |
+|---|---|---|---|
+| As it was | 160, 163 | 265, 264 | |
+| Take the loop before yielding | 176, 179 | 142, 144 | kept |
+| Excuse a lease that ran out inside a call | 174, 177 | 143, 144 | dropped |
+| Let the caution fall again; only an urgent probe shortens the lease | 174, 187 | 145, 133 | kept |
+| Stop the lease's timer at every sleep | 175, 191 | 139, 129 | kept |
+| Put off the loss timers at each acknowledgement | 173, 188 | 123, 120 | dropped: 15 lines for no more steps |
+| Bare sockets | 260, 271 | 99, 98 | |
+
+On a quiet machine, 216 ranks on 27 cores, the sleeps fell as much (491,000 to 205,000), but the rate rose only from 150 to 158. There
+the limit was memory, and the cure was [to copy less](retained-copy.md). Leaving the yield out altogether cost 9% more CPU when paced.
 
 ## Reading a strip
 
