@@ -39,7 +39,7 @@ The halo object pays none of this. It lends its outboxes, since a neighbour's ne
 
 We gave up on `sendfile` too soon. With 216 ranks on 27 cores, removing more than half of the sleeps gained only 5%, so the limit had to be
 memory, and the copy was a fifth of the traffic to it. If references to sixteen pages cost as much as a copy, one huge page might not.
-Bare sockets again, commit ``, two runs on 12 cores:
+Bare sockets again, commit `e1d774a`, two runs on 12 cores:
 
 | | 96 ranks, steps/s | 12 ranks, steps/s | 12 ranks at 200 a second, CPU µs |
 |---|---|---|---|
