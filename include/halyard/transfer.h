@@ -15,7 +15,7 @@ typedef struct halyard_context_s* halyard_context;
 #define HALYARD_DEFAULT_CONTEXT ((halyard_context)0)
 
 HALYARD_API halyard_status halyard_context_create(halyard_context* context);
-/* Quiets the context, and destroys it whatever the status. */
+/* Quiets the context, and destroys it whatever the status. Its operations with living ranks are then complete. */
 HALYARD_API halyard_status halyard_context_destroy(halyard_context context);
 
 HALYARD_API halyard_status halyard_put(halyard_context context, void* target, const void* source, size_t bytes,
@@ -74,8 +74,8 @@ HALYARD_API halyard_status halyard_atomic_nbi(halyard_context context, halyard_a
 HALYARD_API halyard_status halyard_fence(halyard_context context);
 
 /* Returns when the context's earlier operations are complete and their writes are visible to every process. If it
- * returns HALYARD_PEER_FAILED, those with living ranks are complete all the same, and no local buffer is still in use.
- */
+ * returns HALYARD_PEER_FAILED, no local buffer is still in use and the gets from living ranks are complete, but writes
+ * to them may still be on their way. Those land all the same: halyard_quiet_ranks or halyard_recover waits for them. */
 HALYARD_API halyard_status halyard_quiet(halyard_context context);
 
 /* The same, for operations with these ranks only. */

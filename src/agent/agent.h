@@ -57,7 +57,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   Context& default_context() { return default_context_; }
   Context& create_context();
-  void destroy_context(Context& context);  // quiets it first
+  // Quiets it first. Even if that fails, its operations with the living are completed.
+  void destroy_context(Context& context);
 
   // `target` is an address at `rank`, which may be this process's own. The caller has checked every argument.
   void put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer);
@@ -66,11 +67,13 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer);
   void atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer);
   void fence(Context& context);
+  // One that fails gives the caller's buffers back, but may leave writes to the living under way.
   void quiet(Context& context);
   // Only for the ranks that `chosen` picks. Throws if any of them has failed.
   void quiet(Context& context, FunctionRef<bool(Rank)> chosen);
-  // Completes every context's operations with the chosen ranks that are alive. Failures are no error.
-  void drain(FunctionRef<bool(Rank)> chosen);
+  // Completes every context's operations with the chosen ranks that are alive. A failure is no error, unless `concern`,
+  // which runs under the lock, throws.
+  void drain(FunctionRef<bool(Rank)> chosen, Concern concern);
 
   // Opens paths under the start-up deadline, and keeps the peers watched and warm. Like a message, it reaches a
   // replacement that has not been forgiven yet.
@@ -144,7 +147,15 @@ class Agent final : private Watch::Listener, private Loop::Work {
              Until until);
 
   // completion.cc
-  std::optional<Identity> settle(FunctionRef<bool(StreamId, Rank)> chosen);
+  struct Mark {  // how far a stream had got on one link
+    Identity peer;
+    StreamId stream;
+    Ticket end;
+  };
+  using Excuse = FunctionRef<bool(Connection&, const Mark&)>;  // runs under the lock
+  std::optional<Identity> settle(
+      FunctionRef<bool(StreamId, Rank)> chosen, Excuse excused = [](Connection&, const Mark&) { return false; });
+  std::optional<Identity> settle_or_detach(FunctionRef<bool(StreamId, Rank)> chosen, Concern concern);
   bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
 

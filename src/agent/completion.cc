@@ -5,6 +5,9 @@
 namespace halyard {
 namespace {
 
+// What a failed quiet may copy, so as not to wait for the living.
+constexpr size_t kMostDetached = 64 * kMiB;
+
 // The kernel may be reading a put into the word, which `look` finds out afterwards. The thread sanitizer cannot follow
 // that, so it is shown only that the load acquires.
 uint64_t glimpse(const halyard_condition& condition) {
@@ -31,6 +34,7 @@ void Agent::destroy_context(Context& context) {
   try {
     quiet(context);
   } catch (const Error&) {
+    settle([&](StreamId stream, Rank) { return stream == context.stream(); });  // the stream will be used again
     destroy();
     throw;
   }
@@ -41,14 +45,18 @@ void Agent::fence(Context& context) { context.fence(); }
 
 void Agent::quiet(Context& context) {
   working_set_.end_round();
-  std::optional<Identity> lost;
-  if (context.has_sent_frames()) lost = settle([&](StreamId stream, Rank) { return stream == context.stream(); });
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (news() != 0) {
-    const std::lock_guard guard(loop_.lock());
+  const auto concern = [&] {
     check([&](Rank rank) {
       return context.touched(rank) || std::count(context.lost.begin(), context.lost.end(), rank) != 0;
     });
+  };
+  std::optional<Identity> lost;
+  if (context.has_sent_frames())
+    lost = settle_or_detach([&](StreamId stream, Rank) { return stream == context.stream(); }, concern);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  if (news() != 0) {
+    const std::lock_guard guard(loop_.lock());
+    concern();
   }
   if (lost) bulletin_.check(*lost);  // another thread may have forgiven it already
   context.untouch_all();
@@ -56,28 +64,44 @@ void Agent::quiet(Context& context) {
 
 void Agent::quiet(Context& context, FunctionRef<bool(Rank)> chosen) {
   working_set_.end_round();
-  const uint64_t began = news();
+  const auto concern = [&, began = news()] {
+    check(chosen);
+    check_since(began, chosen);
+  };
   if (context.has_sent_frames())
-    settle([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
+    settle_or_detach([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); }, concern);
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  check(chosen);
-  check_since(began, chosen);
+  concern();
 }
 
-void Agent::drain(FunctionRef<bool(Rank)> chosen) {
-  settle([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
+void Agent::drain(FunctionRef<bool(Rank)> chosen, Concern concern) {
+  settle([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); },
+         [&](Connection&, const Mark&) { return concern(), false; });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   check([](Rank) { return false; });
 }
 
-// Waits until what the chosen streams have issued so far is complete, or its peer is cut off. Operations that other
-// threads issue meanwhile do not hold it up. Returns a peer that was cut off, if any was.
-std::optional<Identity> Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) {
-  struct Mark {
-    Identity peer;
-    StreamId stream;
-    Ticket end;
-  };
+// Settles, unless `concern` throws, which it does under the lock. Its error is then thrown as soon as the caller's
+// buffers are free, so that a slow peer does not hold up the news of a failed one.
+std::optional<Identity> Agent::settle_or_detach(FunctionRef<bool(StreamId, Rank)> chosen, Concern concern) {
+  std::optional<Error> failure;
+  uint64_t heard = 0;
+  size_t allowance = kMostDetached;
+  const std::optional<Identity> lost = settle(chosen, [&](Connection& connection, const Mark& mark) {
+    try {
+      if (const uint64_t latest = news(); !failure && std::exchange(heard, latest) != latest) concern();
+    } catch (const Error& error) {
+      failure = error;
+    }
+    return failure && connection.detach(mark.stream, mark.end, allowance);
+  });
+  if (failure) throw Error(*failure);
+  return lost;
+}
+
+// Waits until what the chosen streams have issued so far is complete or excused, or its peer is cut off. Operations
+// that other threads issue meanwhile do not hold it up. Returns a peer that was cut off, if any was.
+std::optional<Identity> Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen, Excuse excused) {
   std::vector<Mark> marks;
   {
     const std::lock_guard guard(loop_.lock());
@@ -96,9 +120,9 @@ std::optional<Identity> Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen) 
   }
   std::optional<Identity> lost;
   const auto settled = [&](const Mark& mark) {
-    const Connection* connection = network_->find(mark.peer.rank);
+    Connection* connection = network_->find(mark.peer.rank);
     if (connection && connection->peer() == mark.peer)
-      return connection->link().outbox().settled(mark.stream, mark.end);
+      return connection->link().outbox().settled(mark.stream, mark.end) || excused(*connection, mark);
     lost = mark.peer;
     return true;
   };

@@ -45,6 +45,7 @@ class Connection final : private Poller::Handler, private Target {
 
   Ticket issue(StreamId stream, const Operation& operation, Time now);
   void hurry(StreamId stream, Time now);
+  bool detach(StreamId stream, Ticket end, size_t& allowance) { return link_.detach(stream, end, allowance); }
   // Dials although there is nothing to send yet.
   void open() { opening_ = true; }
 

@@ -46,7 +46,8 @@ void Recovery::run() {
   group_.settle();
   const std::lock_guard lock(group_.halos().mutex);
   await_replacements();
-  agent_.drain([&](Rank rank) { return group_.members().contains(rank); });
+  agent_.drain([&](Rank rank) { return group_.members().contains(rank); },
+               [&] { roster_.check(agent_, group_.members()); });
 
   while (!reset_) {
     try {

@@ -23,6 +23,9 @@ class Link final : private Receiver::Replies {
   // A quiet has begun on `stream`.
   void hurry(StreamId stream, Time now);
 
+  // That quiet has failed. See Outbox::detach.
+  bool detach(StreamId stream, Ticket end, size_t& allowance) { return outbox_.detach(stream, end, allowance); }
+
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
 

@@ -35,6 +35,7 @@ struct Operation {
 struct Stream {
   StreamId id = 0;
   std::list<Operation> queue;  // not yet wholly admitted to the window
+  Bytes detached;              // sources of queued operations, which their caller has had back
   size_t unfinished = 0;       // queued operations, fragments not known to be applied, and requests without replies
   Epoch oldest_epoch = 0;      // no unfinished operation is older
 

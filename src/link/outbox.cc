@@ -59,6 +59,7 @@ void Outbox::refill(Offer offer) {
     idle = step == Step::kNoRoom ? idle + 1 : 0;
     if (step != Step::kDone) continue;
     next.queue.pop_front();
+    if (next.queue.empty()) next.detached = Bytes();
     --next.unfinished;
     --queued_;
   }
@@ -135,6 +136,42 @@ bool Outbox::settled(StreamId id, Ticket end) const {
     if (fragment.stream == own && fragment.ticket < end && fragment.state != Fragment::State::kApplied) return false;
   }
   return !requests_.awaits(*own, 0, end);
+}
+
+bool Outbox::detach(StreamId id, Ticket end, size_t& allowance) {
+  Stream* own = find(id);
+  if (!own) return true;
+  if (requests_.awaits(*own, 0, end)) return false;
+
+  std::vector<Operation*> queued;
+  size_t queued_bytes = 0;
+  for (Operation& operation : own->queue) {
+    if (operation.ticket >= end) break;
+    if (operation.header.is_request()) return false;
+    if (operation.copy || operation.source.empty()) continue;  // detached already, or its caller is still waiting
+    queued.push_back(&operation);
+    queued_bytes += operation.source.size();
+  }
+  std::vector<Fragment*> admitted;
+  size_t bytes = queued_bytes;
+  for (Sequence at = window_.begin(); at != window_.end(); ++at) {
+    Fragment& fragment = window_[at];
+    if (fragment.stream != own || fragment.state == Fragment::State::kApplied || fragment.copy) continue;
+    admitted.push_back(&fragment);
+    bytes += fragment.header.length;
+  }
+  // One lot at a time, or a caller that never waited could use up all memory.
+  if (bytes > allowance || (!queued.empty() && !own->detached.empty())) return false;
+
+  allowance -= bytes;
+  for (Fragment* fragment : admitted) keep_payload(*fragment, false);
+  own->detached.reserve(queued_bytes);
+  for (Operation* operation : queued) {
+    own->detached.insert(own->detached.end(), operation->source.begin(), operation->source.end());
+    operation->source = ByteView(own->detached).last(operation->source.size());
+    operation->copy = true;
+  }
+  return true;
 }
 
 }  // namespace halyard

@@ -39,6 +39,9 @@ class Outbox {
   bool answered(StreamId id, Ticket ticket) const;
   // Whether every operation of the stream before `end` is complete.
   bool settled(StreamId id, Ticket end) const;
+  // Lets those operations go on without their caller's memory, and takes what that copies out of `allowance`. False,
+  // with nothing changed, if that is too little or one of them awaits a reply.
+  bool detach(StreamId id, Ticket end, size_t& allowance);
 
  private:
   enum class Step { kNoRoom, kMore, kDone };
