@@ -75,6 +75,16 @@ class ShortRun(unittest.TestCase):
         self.processes[0].events.append({"event": "slow put", "began": start - 3.1, "at": start})
         self.assert_broken("Answer")
 
+    def test_a_ghost_is_excused_only_the_put_that_it_was_stopped_in(self):
+        process = self.processes[0]
+        stopped = process.events[-1]["at"] + 100
+        self.faults.append({"kind": "ghost", "ranks": [process.rank], "fails": "all", "at": stopped, "until": stopped})
+        for began in (stopped + 0.001, stopped + 10):
+            process.events.append({"event": "slow put", "began": began, "at": began + 5})
+        judge = Judge(self.processes, self.faults)
+        judge.slow_puts()
+        self.assertEqual(len(judge.violations), 1)
+
     def test_a_failure_that_a_busy_rank_missed_is_caught(self):
         process, computed = self.find("computed")
         process.events.remove(process.first("told", computed["at"]))

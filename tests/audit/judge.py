@@ -125,9 +125,9 @@ class Judge:
 
     def slow_puts(self):
         for process, put in self.each("slow put"):
-            # A ghost's fault is noted when it is stopped, and it stays stopped for long after that.
-            ghost = any(fault["kind"] == "ghost" and process.started < fault["at"] < put["at"]
-                        for fault in self.harmful if process.rank in fault["ranks"])
+            # A ghost's fault is noted as the signal is sent. A put can begin just after, before its thread has stopped.
+            ghost = any(fault["kind"] == "ghost" and process.started < fault["at"]
+                        for fault in self.hitting([process.rank], put["began"] - NEXT_CALL, put["at"]))
             if not ghost and not self.hitting([process.rank], put["began"], put["at"], self.faults):
                 self.measure("blocked put", put["at"] - put["began"])
                 self.require(put["at"] - put["began"] <= ANSWER, "Answer", f"{process} had a {put}")
