@@ -2,7 +2,6 @@
 #include <algorithm>
 
 #include "membership/membership.h"
-#include "membership/mix.h"
 
 namespace halyard {
 
@@ -42,12 +41,7 @@ void Membership::send_probe(Identity to, uint8_t flags, Time now) {
 void Membership::send_due(bool beat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   const std::vector<Datagram> notes = beat ? write_notes(now) : std::vector<Datagram>();
-  // A full queue takes the head of a burst and drops the rest, so no edge may always come last.
-  const size_t count = std::distance(edges_.begin(), edges_.end());
-  const auto first =
-      std::next(edges_.begin(), count == 0 ? 0 : mix(self_.rank, now.time_since_epoch().count()) % count);
-  for (auto at = first; at != edges_.end(); ++at) send_along(at->second, beat, urgent, notes, now);
-  for (auto at = edges_.begin(); at != first; ++at) send_along(at->second, beat, urgent, notes, now);
+  for (auto& [rank, edge] : edges_) send_along(edge, beat, urgent, notes, now);
   for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
   if (beat) tell_condemned(now);
   if (!beat && outgoing_.size() > sent_before) next_flush_ = now + timing_.flush;
