@@ -1,5 +1,6 @@
 // Time. The protocol rooms take a `Time` as an argument and never call `now`.
 #pragma once
+#include "base/trial.h"
 
 #include <algorithm>
 #include <chrono>

@@ -94,6 +94,7 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
     return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
+  if (TRIAL(FAR) && round_trip > 1ms) return std::max(TRIAL(FAR) * 1ms + 0ns, 2 * round_trip);
   if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
   return std::max(kCalmPatience, 2 * round_trip);
 }
@@ -125,7 +126,7 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
   if (moving && vigil.reliable) {
     vigil.strikes = 0;
     // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
-    if (now >= commons_.lossy_until && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
+    if ((now >= commons_.lossy_until || TRIAL(MOVING)) && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
   }
   strike(path, now, probe);
 }
