@@ -57,7 +57,7 @@ class Waiter::Wait {
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      if (!TRIAL(NOYIELD)) sched_yield();
+      sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {

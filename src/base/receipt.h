@@ -13,6 +13,7 @@ struct Receipt {
   uint64_t progress = 0;   // grows as bytes arrive
   uint64_t repairs = 0;    // grows when the path has had to resend something that was really lost
   Duration round_trip{};   // zero if unknown
+  Duration least_round_trip{};
 };
 
 }  // namespace halyard

@@ -1,6 +1,5 @@
 // Time. The protocol rooms take a `Time` as an argument and never call `now`.
 #pragma once
-#include "base/trial.h"
 
 #include <algorithm>
 #include <chrono>

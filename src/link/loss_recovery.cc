@@ -5,6 +5,7 @@ namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
 constexpr Duration kCalmPatience = 12ms;
+constexpr Duration kQueuePatience = 4ms;
 constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
 // Slow echoes mostly mean a peer that was computing. That is no reason to put off a first probe, which can wait for it.
@@ -94,9 +95,10 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
     return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (TRIAL(FAR) && round_trip > 1ms) return std::max(TRIAL(FAR) * 1ms + 0ns, 2 * round_trip);
-  if (now < commons_.lossy_until) return std::max(kLeastPatience, round_trip + round_trip / 4);
-  return std::max(kCalmPatience, 2 * round_trip);
+  if (now >= commons_.lossy_until) return std::max(kCalmPatience, 2 * round_trip);
+  // Across a slow network, strips queue behind each other, and an early probe only joins the queue.
+  if (round_trip > 1ms && vigil.receipt.least_round_trip > 100us) return std::max(kQueuePatience, 2 * round_trip);
+  return std::max(kLeastPatience, round_trip + round_trip / 4);
 }
 
 void LossRecovery::check(PathId path, Time now, Probe probe) {
@@ -126,7 +128,7 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
   if (moving && vigil.reliable) {
     vigil.strikes = 0;
     // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
-    if ((now >= commons_.lossy_until || TRIAL(MOVING)) && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
+    if (now >= commons_.lossy_until && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
   }
   strike(path, now, probe);
 }

@@ -94,7 +94,7 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   stream.end = window_.end();
   fragment.source = operation.source.data();
   // In a quick rhythm the block would still be in its last reader's cache, and writing it costs more than it saves.
-  if (operation.copy && operation.cold && !TRIAL(NODEPOT) && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
+  if (operation.copy && operation.cold && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.tiny.size();
   if (copy_first) keep_payload(fragment, operation.cold);
   offer(fragment);

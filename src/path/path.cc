@@ -136,7 +136,8 @@ Receipt Path::receipt() {
           .in_flight = info.tcpi_unacked != 0,
           .progress = info.tcpi_bytes_acked,
           .repairs = repairs,
-          .round_trip = std::chrono::microseconds(info.tcpi_rtt)};
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
 }
 
 }  // namespace halyard

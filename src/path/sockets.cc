@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
 
@@ -43,8 +42,7 @@ bool machine_uses_bbr() {
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
 void tune(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (TRIAL(EARLY)) set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs), set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
-  if (machine_uses_bbr() && !TRIAL(BBR)) set_congestion_control(socket, "cubic");
+  if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
 }
 
 Fd open_stream(int family) {
@@ -119,7 +117,7 @@ void tune_for_loss(const Fd& socket, bool short_rto) {
     set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
     set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
   }
-  if (machine_uses_bbr() && !TRIAL(CUBIC)) set_congestion_control(socket, "bbr");
+  if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {

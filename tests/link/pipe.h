@@ -79,7 +79,8 @@ class Pipe {
     return {.delivered = !in_flight && !blocked(),
             .in_flight = in_flight,
             .progress = progress_,
-            .round_trip = 2 * nature.latency};
+            .round_trip = 2 * nature.latency,
+            .least_round_trip = 2 * nature.latency};
   }
 
  private:
