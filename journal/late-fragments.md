@@ -48,6 +48,28 @@ On 300 1-core machines with no loss, we made two changes together: no probe whil
 timeout only on a connection that has lost packets. Steps a second went from 42.9 and 41.9 to 46.6 and 51.9, probes from 140,000 to
 78,000, and the slowest step from 1 s to under 0.5 s. Bare sockets did 55.3 and 57.0. We did not separate the two changes.
 
+### Less eager still, across a slow network
+
+A later series on sixteen machines at 1% loss gave only 0.85x of bare sockets with the short timeout, and Halyard was no faster with that option than
+without. So the probes were doing the kernel's work over again. The variants are in commit `653f445`. Steps a second, median and range of four or five
+runs, in two series on one set of machines, whose speed was falling:
+
+| | First series | Second series |
+|---|---|---|
+| Bare sockets, short | 120 (111 to 131) | 108 (91 to 118) |
+| Probe at 1.25 round trips | 101 (98 to 110) | |
+| That, but never while the kernel reports progress | 106 (100 to 115) | |
+| That at 1.25, with the short timeout from the start | 105 (93 to 106) | |
+| The short timeout from the start; probe at 2 round trips, and 12 ms at least | 108 (106 to 118) | |
+| Probe at 2 round trips, and 8 ms at least | 114 (113 to 115) | 97 (85 to 100) |
+| **Probe at 2 round trips, and 4 ms at least** | | 104 (98 to 106) |
+| Without the short timeout: at 1.25 | 105 (99 to 110) | 99 (87 to 103) |
+| Without the short timeout: at 2, and 4 ms | | 96 (90 to 110) |
+
+The two series disagree about 8 ms, so the gain is probably 5 to 10%, and not surely. We kept 4 ms, for paths whose round trip is over 1 ms. That alone
+seemed to slow loopback under 1% loss (median 1,570 against 1,800, with ranges that overlap), where a busy peer can stretch a round trip as far. So the path's
+quickest round trip must also be over 0.1 ms.
+
 ## A loss while everyone computes
 
 At 200 steps a second, with 3 ms of compute and `drop=0.001`, one step in seven loses a strip, and a step has 1 ms to spare. Up to a quarter of the steps
