@@ -62,4 +62,5 @@ process that is out, which is more than it promises.
 - The judge takes any put that blocks for 3 s, and any member that is told late, for a violation. Behind a saturated link that
   is too strict, since a call to a living rank may take any time. So `saturated.py` judges no times.
 - The judge blamed a put for blocking for 3.9 s in a host that was stopped all that while: a *ghost*, whose fault is noted as an
-  instant. It now excuses the stopped process, and not its replacement.
+  instant. It now excuses the stopped process, and not its replacement. A second reader found that this also excused a put
+  that the ghost began after waking, and narrowed it to one begun within 0.5 s of the stop.
