@@ -114,6 +114,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   // After the final barrier. Others hear HALYARD_CAUSE_LEFT, which tells them that everyone has reached that barrier.
   void leave();
+  // No direct store lands here after this.
+  void shut_out_everyone() { gatehouse_.shut_out_everyone(); }
   void abort(int exit_status) { bootstrap_->abort(exit_status); }
 
  private:

@@ -35,7 +35,14 @@ Process::Process(Settings settings, Fd heap, const Annex& annex, std::unique_ptr
       groups_(agent_),
       heap_(groups_.world()) {}
 
-void Process::leave() { bid_farewell(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0); }
+void Process::leave() {
+  try {
+    bid_farewell(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0);
+  } catch (...) {
+    agent_.shut_out_everyone();  // others may still be at work, and the annex outlives the library
+    throw;
+  }
+}
 
 }  // namespace halyard
 

@@ -94,6 +94,26 @@ TEST(Annex, IsWithdrawnFromAWriterThatIsStoppedInsideIt) {
   put_the_owner_out(job);
 }
 
+// A third rank's exit fails the owner's finalize long before the writer has been silent for 2 s.
+TEST(Annex, TakesNoStoresOnceFinalizeHasFailed) {
+  static uint8_t variables[2 * kHalf];
+  ForkedJob job(3, kShm.settings, variables);
+  job.start([&](int rank) {
+    ASSERT_OK(halyard_register(variables, sizeof variables));
+    auto* word = allocate<uint64_t>(1);
+    if (rank > kWriter) return std::this_thread::sleep_for(100ms);  // for the others to leave the allocation
+    ASSERT_STATUS(halyard_wait(word, HALYARD_NE, 0, nullptr, nullptr), HALYARD_PEER_FAILED);
+    if (rank == kWriter) return void(put_and_stop_half_way(variables, word));
+    job.await_pause(kWriter);
+    ASSERT_STATUS(halyard_finalize(), HALYARD_PEER_FAILED);
+    std::ranges::fill(variables, 0);
+    job.next_stage();
+    job.await_stage(kWriterIsDone);
+    EXPECT_TRUE(is_zero(variables));
+  });
+  wake_writer_once_owner_is_told(job);
+}
+
 TEST(Gate, AWriterThatWasStoppedBetweenPutsLivesButIsRefused) {
   ForkedJob job(3, kShm.settings);
   job.start([&](int rank) {
