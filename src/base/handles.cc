@@ -63,13 +63,15 @@ Mapping::~Mapping() {
   if (bytes_.data()) munmap(bytes_.data(), bytes_.size());
 }
 
-SignalsBlocked::SignalsBlocked() {
+sigset_t block_signals() {
   sigset_t all;
+  sigset_t before{};
   sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before_);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  return before;
 }
 
-SignalsBlocked::~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+void restore_signals(const sigset_t& mask) { pthread_sigmask(SIG_SETMASK, &mask, nullptr); }
 
 std::jthread start_thread(const char* name, std::function<void()> body) {
   const SignalsBlocked blocked;  // a new thread inherits its maker's mask

@@ -55,15 +55,19 @@ class Mapping {
   ByteSpan bytes_;
 };
 
+// Blocks all of this thread's signals, and returns the mask that it had.
+sigset_t block_signals();
+void restore_signals(const sigset_t& mask);
+
 // While it lives, this thread takes no signals.
 class SignalsBlocked {
  public:
-  SignalsBlocked();
+  SignalsBlocked() = default;
   SignalsBlocked(const SignalsBlocked&) = delete;
-  ~SignalsBlocked();
+  ~SignalsBlocked() { restore_signals(before_); }
 
  private:
-  sigset_t before_{};
+  sigset_t before_ = block_signals();
 };
 
 // Starts a thread that takes none of the program's signals.

@@ -6,7 +6,10 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdint>
+#include <fstream>
+#include <string>
 
 #include "base/error.h"
 
@@ -17,6 +20,7 @@ constexpr long kReadWrite = PROT_READ | PROT_WRITE;
 
 ByteSpan annexed;  // written only while the process has one thread
 thread_local void* copy_for_child;
+thread_local sigset_t signals_before_fork;
 
 bool is_the_only_thread() {
   struct stat threads {};
@@ -26,6 +30,21 @@ bool is_the_only_thread() {
 ByteSpan pages_around(ByteSpan memory) {
   const size_t before = reinterpret_cast<uintptr_t>(memory.data()) % getpagesize();
   return {memory.data() - before, round_up(before + memory.size(), getpagesize())};
+}
+
+// Not so if the program has protected a page, or has mapped something shared there, or is running on one as its stack.
+bool are_plain_variables(ByteView pages) {
+  const auto first = reinterpret_cast<uintptr_t>(pages.data());
+  if (reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - first < pages.size()) return false;
+
+  std::ifstream maps("/proc/self/maps");
+  maps.imbue(std::locale::classic());
+  uintptr_t plain_until = first;
+  uintptr_t begin = 0;
+  uintptr_t end = 0;
+  for (std::string rest; (maps >> std::hex >> begin).ignore() >> end && std::getline(maps, rest);)
+    if (begin <= plain_until && rest.starts_with(" rw-p")) plain_until = std::max(plain_until, end);
+  return plain_until - first >= pages.size();
 }
 
 // Fills `fresh`, which is zeros, from `pages`, and touches only what it must. The sanitizers would object to reading
@@ -46,20 +65,26 @@ bool put_in_place(void* fresh, ByteSpan pages) {
   for (uint64_t seen = *word; !__sync_bool_compare_and_swap(word, seen, seen);) seen = *word;
 }
 
+// Signals are held back, or a handler could run in the child while it still shared its parent's variables.
 void before_fork() {
   if (annexed.empty()) return;
+  signals_before_fork = block_signals();
   copy_for_child = mmap(nullptr, annexed.size(), kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (copy_for_child != MAP_FAILED) copy_pages(copy_for_child, annexed);
 }
 
 void after_fork_in_parent() {
-  if (!annexed.empty() && copy_for_child != MAP_FAILED) munmap(copy_for_child, annexed.size());
+  if (annexed.empty()) return;
+  if (copy_for_child != MAP_FAILED) munmap(copy_for_child, annexed.size());
+  restore_signals(signals_before_fork);
 }
 
 // If there was no room for a copy, it is better that the child crash than that it write to its parent's variables.
 void after_fork_in_child() {
-  if (!annexed.empty() && !put_in_place(copy_for_child, annexed)) munmap(annexed.data(), annexed.size());
+  if (annexed.empty()) return;
+  if (!put_in_place(copy_for_child, annexed)) munmap(annexed.data(), annexed.size());
   annexed = {};
+  restore_signals(signals_before_fork);
 }
 
 // Being ahead of the program's own handlers, these run nearest to the fork on both sides of it.
@@ -70,6 +95,7 @@ void after_fork_in_child() {
 Annex::Annex(ByteSpan memory, const Fd& file, size_t offset) : offset_(offset) {
   const ByteSpan pages = pages_around(memory);
   if (memory.empty() || pages.size() > kMostBytes || !is_the_only_thread() || !annexed.empty()) return;
+  if (!are_plain_variables(pages)) return;
   void* fresh = mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset));
   if (fresh == MAP_FAILED) fail_errno("map shared memory");
 

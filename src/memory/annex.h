@@ -14,7 +14,7 @@ class Annex {
 
   Annex() = default;
   // Moves the pages that hold `memory` to `offset` in `file`, where there must be zeros. It stays empty if they are too
-  // many, or if there is another thread, whose writes during the move would be lost.
+  // many or not plain private memory, or if there is another thread, whose writes during the move would be lost.
   Annex(ByteSpan memory, const Fd& file, size_t offset);
 
   ByteSpan pages() const { return pages_; }

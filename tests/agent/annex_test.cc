@@ -1,6 +1,10 @@
 // Global variables that halyard_init has moved to shared memory.
 #include <pthread.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
+#include <ucontext.h>
+
+#include <csignal>
 
 #include "agent/forked_job.h"
 
@@ -87,6 +91,52 @@ TEST(Annex, IsCopiedForAChildBetweenTheProgramsOwnForkHandlers) {
         job.next_stage();
       },
       [](int) { pthread_atfork([] { globals.bytes[0] = 1; }, nullptr, [] { globals.bytes[1] = 1; }); });
+}
+
+TEST(Annex, IsNotWrittenByTheSignalHandlerOfAChildThatHasOnlyJustBeenForked) {
+  ForkedJob(1, kShm.settings, kRegion).run([](int) {
+    signal(SIGTERM, [](int) {
+      globals.word = 6;
+      _exit(0);
+    });
+    for (int round = 0; round < 200; ++round) {
+      const pid_t child = fork();
+      while (child == 0) pause();
+      kill(child, SIGTERM);
+      waitpid(child, nullptr, 0);
+      ASSERT_EQ(globals.word, 5U);
+    }
+  });
+}
+
+TEST(Annex, IsNotMadeOfPagesThatTheProgramHasProtected) {
+  alignas(64 << 10) static uint8_t guarded[128 << 10];
+  for (const int protection : {PROT_NONE, PROT_READ}) {
+    ForkedJob(2, kShm.settings, guarded)
+        .run(
+            [](int rank) {
+              ASSERT_OK(halyard_register(guarded, sizeof guarded));
+              void* pointer = nullptr;
+              ASSERT_OK(halyard_pointer_to(guarded, 1 - rank, &pointer));
+              EXPECT_EQ(pointer, nullptr);
+            },
+            [&](int) { mprotect(guarded + sizeof guarded / 2, getpagesize(), protection); });
+  }
+}
+
+TEST(Annex, IsNotMadeOfTheStackThatTheCallerRunsOn) {
+  static uint8_t stack[1 << 20];
+  in_a_fresh_process("", [] {
+    ucontext_t coroutine;
+    getcontext(&coroutine);
+    coroutine.uc_stack = {.ss_sp = stack, .ss_size = sizeof stack};
+    const auto body = [] {
+      const halyard_init_options options{.size = sizeof options, .variables = stack, .variables_bytes = sizeof stack};
+      _exit(halyard_init(&options));
+    };
+    makecontext(&coroutine, body, 0);
+    setcontext(&coroutine);
+  });
 }
 
 }  // namespace
