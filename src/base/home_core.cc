@@ -40,6 +40,8 @@ std::optional<int> HomeCore::go() const {
   cpu_set_t home{};
   CPU_SET(core, &home);
   if (sched_setaffinity(0, sizeof home, &home) != 0) return std::nullopt;
+  // The move can take a time slice, in which the program or its user may have chosen other cores.
+  if (cpu_set_t held; sched_getaffinity(0, sizeof held, &held) == 0 && !CPU_EQUAL(&held, &home)) return std::nullopt;
   sched_setaffinity(0, sizeof allowed, &allowed);
   return core;
 }

@@ -2,8 +2,21 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <functional>
+#include <utility>
 #include <vector>
+
+// What `taskset -p` or another thread does while the mover waits for its turn on the new core.
+static std::function<void()> after_next_move;
+
+extern "C" int sched_setaffinity(pid_t pid, size_t cpusetsize, const cpu_set_t* cpuset) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_sched_setaffinity, pid, cpusetsize, cpuset));
+  if (after_next_move) std::exchange(after_next_move, {})();
+  return result;
+}
 
 namespace halyard {
 namespace {
@@ -57,6 +70,16 @@ TEST(HomeCore, IsShunnedOnceAStrangerHasKeptItSeveralTimes) {
   std::thread([&] {
     EXPECT_TRUE(returns_after(1, cores));
     EXPECT_FALSE(returns_after(8, cores));
+  }).join();
+}
+
+TEST(HomeCore, DoesNotUndoAnAffinityThatIsSetDuringTheMove) {
+  const std::vector<int> cores = allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
+  std::thread([&] {
+    after_next_move = [&] { confine_to(cores[1]); };
+    HomeCore(0, cores.size()).seek(kStart);
+    EXPECT_EQ(allowed_cores(), std::vector{cores[1]});
   }).join();
 }
 
