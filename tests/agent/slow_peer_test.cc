@@ -52,6 +52,7 @@ void stage(const std::function<void(Scene&)>& play) {
       job.next_stage();
       return job.await_stage(5);
     }
+    EXPECT_EQ(std::atomic_ref(*scene.word).load(), 1U);  // the last quiet has returned, so no wait may be needed
     const halyard_wait_options on_caller{.size = sizeof on_caller, .ranks = &kCaller, .rank_count = 1};
     ASSERT_OK(halyard_wait(scene.word, HALYARD_EQ, 1, &on_caller, nullptr));
     EXPECT_TRUE(holds_pattern({scene.buffer, kBytes}, 7));
