@@ -66,3 +66,38 @@ some step overran the lease and let the background thread in. It now times twent
 
 Members that give `halyard_group_create` different lists hang. A rank that waits in one group while its partner first makes
 another, with the same tag, looks exactly the same, and is correct.
+
+## A second reading: the annex, the cheaper gate, the depot and the failed quiet
+
+These were written for speed, and then read by someone else. Each test failed before its cure.
+
+| What happened | Why | Cure | Test |
+|---|---|---|---|
+| A signal sent to a child just after `fork` changed its *parent's* variables. | The handler ran before the child's copy was in place. | Signals are blocked across the fork. | `Annex.IsNotWrittenByTheSignalHandler…` |
+| A stopped writer woke, and wrote into the variables of a rank whose `halyard_finalize` had failed. | The heap goes with the library and the annex does not, and nobody had closed the gates. | A finalize that fails shuts everyone out. | `Annex.TakesNoStoresOnce…` |
+| `halyard_init` crashed on a guard page among the variables, and shared a read-only one. It crashed too when called on a static stack. | It took every page for a plain one. | Such a program gets no annex. | `Annex.IsNotMadeOf…` |
+| An affinity that was set while a rank moved home was undone. | The old one was put back without a look. | It is put back only if nobody has changed it. | `HomeCore.DoesNotUndo…` |
+
+The first two forms of the finalize test passed without the cure. In one the writer was awake, and heard at once that the owner had
+left. In the other, finalize did not fail until the writer had been silent for 2 s, and killed.
+
+**Tried in vain.**
+- One OpenSHMEM program that forks from three threads while puts land, calls `vfork`, `system` and `popen`, and initializes again after
+  finalizing: with and without PIE, RELRO, lazy binding and address randomization, and with three linkers. Its core dump has the variables.
+- The audit's OpenSHMEM client now has data in static variables under a signal in the heap, and fences between the two kinds, with every
+  third PE's variables private. It saw nothing wrong in one run each with a kill, a stop and a cut.
+- By reading only: the gate and the wake-up on Arm's memory model; the fences round streamed stores; a depot block that is written again,
+  which only a duplicate can still be carrying, and the ledger turns that away; the outbox's pause; a failed quiet that keeps a buffer.
+
+**Seen by reading, and left.**
+- A page that is made unreadable *after* the move crashes the next `fork`, and a fork on a static stack would share that stack. The
+  [documents](../docs/openshmem.md) say to switch the annex off.
+- The annex keeps the segment's file alive, so heap blocks that were not freed hold their memory after `halyard_finalize`.
+- Linux cannot swap an affinity atomically, so a change within microseconds of either step of a move can still be lost. And since 6.2 it
+  remembers the mask that was put back, so that thread would not spread into a cpuset that grows later.
+- A `sendfile` that falls short takes away any `SIGPIPE` that is pending, even one that the program had blocked and meant to collect.
+
+**The tests that had been changed.** The gate's model has finer steps and one more mutant; the fork test, the simulator's pipe and the fault
+scenarios only gained checks. The judge excuses a ghost's put that began up to 0.5 s after its stop was sent, which is right, since that
+process stays stopped for over 3 s. The stall tests are skipped where the kernel refuses their filter. `SlowPeer` had come to *wait* for a
+signal that a quiet had already vouched for, which was weaker; it looks first again.
