@@ -19,9 +19,8 @@ Standing Bulletin::standing(Rank rank) const {
 Standing Bulletin::standing_locked(Rank rank) const {
   const auto changed = changes_.find(rank);
   if (changed == changes_.end()) return {first_cards_[rank].incarnation};
-  const auto& [card, latest, failed_at] = changed->second;
+  const auto& [card, latest, failed_at, unforgiven] = changed->second;
   if (!latest) return {card.incarnation};
-  const bool unforgiven = std::count(unforgiven_.begin(), unforgiven_.end(), *latest) != 0;
   return {std::max(card.incarnation, latest->process.incarnation), card.incarnation > latest->process.incarnation,
           unforgiven ? latest : std::nullopt};
 }
@@ -76,11 +75,12 @@ void Bulletin::check(Identity process) const {
 
 void Bulletin::record(const Verdict& verdict) {
   const std::lock_guard guard(lock_);
-  auto& [card, latest, failed_at] = change(verdict.process.rank);
+  auto& [card, latest, failed_at, unforgiven] = change(verdict.process.rank);
   verdicts_.push_back(verdict);
   if (!latest || latest->process < verdict.process) {
     latest = verdict;
     failed_at = news_ + 1;
+    unforgiven = true;
     unforgiven_.push_back(verdict);
   }
   ++news_;
@@ -110,6 +110,7 @@ bool Bulletin::forgive(Identity replacement) {
   const Standing known = standing_locked(replacement.rank);
   if (stopped_ || !known.alive || known.incarnation != replacement.incarnation) return false;
   std::erase_if(unforgiven_, [&](const Verdict& verdict) { return verdict.process.rank == replacement.rank; });
+  change(replacement.rank).unforgiven = false;
   return true;
 }
 

@@ -54,7 +54,8 @@ class Bulletin {
   struct Change {
     Card card;
     std::optional<Verdict> latest;
-    uint64_t failed_at = 0;  // the news that `latest` made
+    uint64_t failed_at = 0;   // the news that `latest` made
+    bool unforgiven = false;  // whether `latest` is; a recovery asks this of hundreds of ranks at each piece of news
   };
 
   Standing standing_locked(Rank rank) const;

@@ -7,7 +7,7 @@ constexpr uint32_t kWindow = 1024;  // entries: ten datagrams of verdicts
 
 }  // namespace
 
-void Feed::receive(const Datagram& datagram, bool newest, const View& view, const Timing& timing, Time now) {
+void Feed::receive(const Datagram& datagram, bool newest, const View& view, Duration resend, Time now) {
   const Datagram::Header& header = datagram.header;
   if (header.log_first <= received_) received_ = std::max(received_, header.log_next);
   if (!newest || header.log_acked == acked_) return;
@@ -15,7 +15,7 @@ void Feed::receive(const Datagram& datagram, bool newest, const View& view, cons
   // It goes back if the peer has dropped this edge and made it anew.
   acked_ = std::min(header.log_acked, view.log_size());
   sent_ = std::max(sent_, acked_);
-  backoff_ = timing.resend;
+  backoff_ = resend;
   resend_at_ = acked_ == sent_ ? kNever : now + backoff_;
 }
 
@@ -23,7 +23,7 @@ bool Feed::may_send(const View& view) const { return sent_ < view.log_size() && 
 
 Time Feed::due(const View& view) const { return may_send(view) ? kLongAgo : resend_at_; }
 
-void Feed::fill(Datagram& datagram, const View& view, const Timing& timing, Time now) {
+void Feed::fill(Datagram& datagram, const View& view, const Timing& timing, Duration resend, Time now) {
   if (now >= resend_at_) {
     sent_ = acked_;
     backoff_ = std::min(backoff_ * 2, timing.beat);
@@ -32,7 +32,7 @@ void Feed::fill(Datagram& datagram, const View& view, const Timing& timing, Time
   if (!may_send(view)) return;
   datagram.header.log_first = sent_;
   datagram.header.log_next = sent_ = view.copy_log(sent_, datagram);
-  backoff_ = std::max(backoff_, timing.resend);
+  backoff_ = std::max(backoff_, resend);
   resend_at_ = std::min(resend_at_, now + backoff_);
 }
 

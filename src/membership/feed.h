@@ -9,13 +9,13 @@ namespace halyard {
 class Feed {
  public:
   // `newest` is false for a datagram that a later one has overtaken.
-  void receive(const Datagram& datagram, bool newest, const View& view, const Timing& timing, Time now);
+  void receive(const Datagram& datagram, bool newest, const View& view, Duration resend, Time now);
   uint32_t received() const { return received_; }
 
   // When there will be something to send: kLongAgo for at once, or kNever.
   Time due(const View& view) const;
   // Adds the next facts that are due, if any.
-  void fill(Datagram& datagram, const View& view, const Timing& timing, Time now);
+  void fill(Datagram& datagram, const View& view, const Timing& timing, Duration resend, Time now);
 
  private:
   bool may_send(const View& view) const;

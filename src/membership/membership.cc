@@ -34,6 +34,7 @@ Membership::Membership(const Setup& setup, Time now)
       clock_(now, timing_.grain),
       edges_(timing_, view_, setup.rank),
       crowding_(timing_),
+      pace_(timing_, view_.ranks_on(mine_.host).size()),
       roll_(timing_, view_, clock_, setup.rank),
       disputes_(timing_, view_, clock_, roll_),
       judge_(timing_, view_, clock_, edges_, roll_, disputes_, setup.rank),

@@ -12,6 +12,7 @@
 
 #include "membership/claim.h"
 #include "membership/judge.h"
+#include "membership/pace.h"
 
 namespace halyard {
 
@@ -129,6 +130,7 @@ class Membership {
   JobClock clock_;
   Edges edges_;
   Crowding crowding_;
+  Pace pace_;
   Roll roll_;
   Disputes disputes_;
   Judge judge_;

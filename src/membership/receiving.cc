@@ -64,7 +64,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
 
 void Membership::handle_beat(const Datagram& beat, Edge& edge, bool newest, Time now) {
   const Datagram::Header& header = beat.header;
-  edge.feed.receive(beat, newest, view_, timing_, now);
+  edge.feed.receive(beat, newest, view_, pace_.resend(now), now);
   if (newest) {
     edge.digest = header.digest;
     edge.depth = header.depth;

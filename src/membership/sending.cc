@@ -44,7 +44,7 @@ void Membership::send_due(bool beat, bool urgent, Time now) {
   for (auto& [rank, edge] : edges_) send_along(edge, beat, urgent, notes, now);
   for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
   if (beat) tell_condemned(now);
-  if (!beat && outgoing_.size() > sent_before) next_flush_ = now + timing_.flush;
+  if (!beat && outgoing_.size() > sent_before) next_flush_ = pace_.after_flush(now);
 }
 
 void Membership::send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now) {
@@ -83,9 +83,11 @@ void Membership::send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<con
     datagram.header.log_acked = edge.feed.received();
     send(datagram, edge.peer, view_.card(edge.peer.rank), urgent || datagram.header.log_next > 0);
   };
-  for (bool bare = notes.empty(); bare || edge.feed.due(view_) <= now; bare = false) {
+  // A new edge starts from the first fact. Several such at once must not fill the peer's socket, and push out beats.
+  constexpr int kMostAtOnce = 4;
+  for (int sent = 0; sent < kMostAtOnce && ((sent == 0 && notes.empty()) || edge.feed.due(view_) <= now); ++sent) {
     Datagram beat = draft(Kind::kBeat, now);
-    edge.feed.fill(beat, view_, timing_, now);
+    edge.feed.fill(beat, view_, timing_, pace_.resend(now), now);
     post(beat);
   }
   for (Datagram note : notes) post(note);
