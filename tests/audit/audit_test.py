@@ -65,6 +65,19 @@ class ShortRun(unittest.TestCase):
                     told["at"] = fault["at"] + 3.01
         self.assert_broken("Answer")
 
+    def test_a_cut_off_process_that_is_never_told_is_excused_only_in_a_nap_and_if_replaced_in_time(self):
+        fault = self.fault("cut")
+        lives = sorted((each for each in self.processes if each.rank == fault["ranks"][0]), key=lambda each: each.started)
+        *_, victim = (each for each in lives if each.started < fault["at"])
+        successor = lives[lives.index(victim) + 1]
+        before = [event for event in victim.events if event["at"] < fault["at"] - 0.01]
+        for last, replaced_after, violations in ("napping", 2.9, 0), ("napping", 3.1, 1), ("chapter", 2.9, 1):
+            judge = Judge(self.processes, self.faults)
+            victim.events = before + [{"event": last, "at": fault["at"] + 0.1}] * (last == "napping")
+            successor.started = fault["at"] + replaced_after
+            judge.answer(fault, victim)
+            self.assertEqual(len(judge.violations), violations, (last, replaced_after))
+
     def test_a_late_answer_on_another_thread_is_caught(self):
         for wait in (event for process in self.processes for event in process.all("stood")):
             wait["at"] += 3

@@ -105,12 +105,19 @@ class Judge:
         # One that is itself cut off meanwhile has 3 s from its own cut.
         start = max([start] + [other["at"] for other in own])
         told = (process.first("told", fault["at"] - self.skew) or {"at": math.inf})["at"]
+        if told == math.inf and own and self.replaced_in_a_nap(process, start + ANSWER):
+            return
         busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped")]
         self.in_time("answer when cut off" if own else "answer", fault, process, start, told, busy)
         for wait in process.all("stood"):
             if wait["began"] < fault["at"] < wait["at"] and (wait["in_group"] or fault not in self.rollbacks):
                 name = "answer on another thread" if wait["status"] == PEER_FAILED else "relief of another thread"
                 self.in_time(name, fault, process, start, wait["at"], [])
+
+    def replaced_in_a_nap(self, process, deadline):
+        """It was making no call, and its launcher had ended it and started another by the deadline."""
+        return process.events[-1]["event"] == "napping" and any(
+            other.rank == process.rank and process.started < other.started <= deadline for other in self.processes)
 
     def in_time(self, name, fault, process, start, told, busy):
         away = busy + [(pause["at"], pause["until"]) for pause in self.hitting([process.rank], start, told, self.faults)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cinttypes>
+#include <utility>
 
 namespace audit {
 namespace {
@@ -83,7 +84,9 @@ void Epoch::nap(uint64_t key, int waker) {
   team_.signal(waker, team_.my_desk().napping, chapter_ + 1);
   const Desk& desk = team_.desks[waker];
   const double began = now();
-  while (peek(desk.alarm) <= chapter_ && now() < began + kLongestNap) sleep_for(0.0002);
+  for (bool noted = false; peek(desk.alarm) <= chapter_ && now() < began + kLongestNap; sleep_for(0.0002))
+    if (now() > began + 0.1 && !std::exchange(noted, true))  // in case it does not live to the end of it
+      ledger_.note("napping", R"("began":%.4f)", began);
   const bool woken = peek(desk.alarm) > chapter_;
   if (now() > began + 0.1) ledger_.note("napped", R"("began":%.4f,"woken":%d)", began, woken);
   if (!woken) team_.wait(desk.alarm, HALYARD_GT, chapter_);
