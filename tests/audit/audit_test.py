@@ -70,7 +70,7 @@ class ShortRun(unittest.TestCase):
         lives = sorted((each for each in self.processes if each.rank == fault["ranks"][0]), key=lambda each: each.started)
         *_, victim = (each for each in lives if each.started < fault["at"])
         successor = lives[lives.index(victim) + 1]
-        before = [event for event in victim.events if event["at"] < fault["at"] - 0.01]
+        before = [each for each in victim.events if each["at"] < fault["at"] - 0.01 and each["event"] != "napping"]
         for last, replaced_after, violations in ("napping", 2.9, 0), ("napping", 3.1, 1), ("chapter", 2.9, 1):
             judge = Judge(self.processes, self.faults)
             victim.events = before + [{"event": last, "at": fault["at"] + 0.1}] * (last == "napping")
