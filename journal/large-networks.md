@@ -45,3 +45,17 @@ hear of, which would explain why the storm does not die down. The ranks that wai
 
 Our guess is that heartbeats are lost among the news of the joins, and that a rank which is dropping datagrams still judges. It is not tested. Two cures to try
 are to pace a launcher's replacements, and to pass no verdict while one's own socket is overflowing.
+
+### The cure that was tried
+
+23,000 datagrams a second from 32 ranks is 720 each: every rank was sending news and acknowledgements along every edge at its fastest rate, once in 20 ms. So
+commit `c7b83fa` makes three changes, which we did not separate:
+
+- After ten quick flushes, a process [slows down](../src/membership/pace.h) to one in 5 ms for each rank on its host. Hosts of up to four ranks are as they were.
+- An edge gets at most four datagrams of facts at a time. Each join makes new edges, and each of those starts from the first fact.
+- Asking after one rank's standing no longer searches the list of failures. A recovering thread did that for every failure, at every piece of news, under a lock
+  that the watch needs.
+
+In the simulator, 64 joins on hosts of 32 ranks drew 1,084 datagrams a second from each process with no pace, and 283 with it (the second on five hosts, the first on
+eight). On one machine, with 768 ranks on six cores and 200 of them killed at once, one run each: 1.6 million datagrams and 8.0 s until the next step before, and 0.5 million
+and 4.6 s after.
