@@ -64,3 +64,15 @@ process that is out, which is more than it promises.
 - The judge blamed a put for blocking for 3.9 s in a host that was stopped all that while: a *ghost*, whose fault is noted as an
   instant. It now excuses the stopped process, and not its replacement. A second reader found that this also excused a put
   that the ghost began after waking, and narrowed it to one begun within 0.5 s of the stop.
+- In the second audit the judge demanded an answer from a rank that was cut off, and whose record simply stopped. Its launcher had
+  killed it 2.8 s after the cut. The script depends only on the seed, the epoch and the chapter, and working it out showed that the rank
+  was due to begin a nap, with no call on any thread. A nap was written down only when it ended. Now one that passes 0.1 s is written down at once, and
+  the judge excuses a napper that was replaced within the 3 s. A second reader checked that, and noted that it would also excuse a crash in such a nap.
+- Two audits were once started in one folder by mistake. Each driver read the other's records, and the runs that they shared ended in false
+  violations. `run.py` does not refuse a folder that is in use, so give each run a new one.
+
+## The second audit
+
+It repeated every run with new seeds, and the saturated link evicted nobody, on one machine or on sixteen. A pause that was meant to last
+2.4 s took hold late, and the witness measured 1.8 s, so it is counted as a short one. The audit still deals no fault while a link is
+full, so the late quiet that it found has been mended but not measured again.
