@@ -73,6 +73,6 @@ process that is out, which is more than it promises.
 
 ## The second audit
 
-It repeated every run with new seeds, and the saturated link evicted nobody, on one machine or on sixteen. A pause that was meant to last
+It repeated the tabled runs with new seeds, and the saturated link evicted nobody, on one machine or on sixteen. A pause that was meant to last
 2.4 s took hold late, and the witness measured 1.8 s, so it is counted as a short one. The audit still deals no fault while a link is
 full, so the late quiet that it found has been mended but not measured again.
