@@ -25,7 +25,7 @@ can be held up for seconds, and only the 300 tested that.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132
   without. See [late-fragments.md](late-fragments.md).
 
-## The storm after a cut (open)
+## The storm after a cut
 
 At `0610f04`, 4,096 ranks on 128 machines never stepped again after 13 machines were cut off for 6 s. We ran it a second time, to sample each machine every
 second, and it failed in the same way: 1,583 replacements on uncut machines the first time, and 1,635 the second. The samples are of the uncut machines:
@@ -43,8 +43,8 @@ So the 416 verdicts were spread calmly, and the 416 joins were not. A separate b
 outside the faults themselves, so the network was there. Nearly all the false verdicts say "went silent". Each brings a verdict and a join that every rank must
 hear of, which would explain why the storm does not die down. The ranks that waited in `halyard_recover` also used much of the processor.
 
-Our guess is that heartbeats are lost among the news of the joins, and that a rank which is dropping datagrams still judges. It is not tested. Two cures to try
-are to pace a launcher's replacements, and to pass no verdict while one's own socket is overflowing.
+Our guess is that heartbeats are lost among the news of the joins, and that a rank which is dropping datagrams still judges. It was not tested. The first cures that came to mind
+were to pace a launcher's replacements, and to pass no verdict while one's own socket is overflowing.
 
 ### The cure that was tried
 
@@ -59,3 +59,6 @@ commit `c7b83fa` makes three changes, which we did not separate:
 In the simulator, 64 joins on hosts of 32 ranks drew 1,084 datagrams a second from each process with no pace, and 283 with it (the second on five hosts, the first on
 eight). On one machine, with 768 ranks on six cores and 200 of them killed at once, one run each: 1.6 million datagrams and 8.0 s until the next step before, and 0.5 million
 and 4.6 s after.
+
+On 128 machines the cut that had failed twice then passed twice, with no false verdict; [scale.md](../docs/scale.md#the-cut-that-ended-the-job) has the times. Neither
+of the first two ideas was built. The simulator had missed the storm because it charges nothing for a datagram, so its test now counts them.
