@@ -11,6 +11,7 @@
 #include "membership/mix.h"
 #include "membership/watch_graph.h"
 #include "path/interfaces.h"
+#include "path/sockets.h"
 
 namespace halyard {
 namespace {
@@ -21,10 +22,6 @@ constexpr size_t kBatch = 16;
 constexpr size_t kMostBatches = 256;  // more than a full buffer holds of real beats
 constexpr int kBufferBytes = 2 * kMiB;
 constexpr int kAnnouncements = 3;
-
-void set_option(const Fd& socket, int level, int name, int value) {
-  setsockopt(socket.get(), level, name, &value, sizeof value);
-}
 
 Fd open_datagram_socket() { return Fd::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
 

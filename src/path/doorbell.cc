@@ -23,8 +23,7 @@ void Doorbell::ring(uint64_t token) const {
   // Either that bell is ringing already, or our socket's allowance is used up by rings that others have yet to hear.
   // With no descriptor to spare, the best that can be done is to ask for a larger allowance.
   const Fd fresh(socket(AF_UNIX, kType, 0));
-  const int most = INT32_MAX / 2;
-  if (!fresh) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &most, sizeof most);
+  if (!fresh) set_option(socket_, SOL_SOCKET, SO_SNDBUF, INT32_MAX / 2);
   sendto((fresh ? fresh : socket_).get(), nullptr, 0, 0, name.address(), name.size());
 }
 

@@ -37,8 +37,7 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot)
     : socket_(std::move(socket)), depot_(&depot), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
-  const int room = 1 * kMiB;  // TCP sizes its own buffers
-  if (!tcp_) setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
+  if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
 }
 
 void Path::send(ByteView head, ByteView body) {

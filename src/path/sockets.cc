@@ -18,10 +18,6 @@ constexpr int kTcpDelackMaxUs = 46;
 constexpr int kShortRtoUs = 5000;
 constexpr int kSilentCallerSeconds = 5;
 
-void set_option(const Fd& socket, int level, int name, int value) {
-  setsockopt(socket.get(), level, name, &value, sizeof value);
-}
-
 void set_congestion_control(const Fd& socket, std::string_view name) {
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
 }
@@ -59,6 +55,10 @@ struct Envelope {
 };
 
 }  // namespace
+
+void set_option(const Fd& socket, int level, int name, int value) {
+  setsockopt(socket.get(), level, name, &value, sizeof value);
+}
 
 LocalName::LocalName(uint64_t token, std::string_view use) {
   const char* end = fmt::format_to(address_.sun_path + 1, "halyard-{:016x}-{}", token, use);

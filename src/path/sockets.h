@@ -34,6 +34,9 @@ struct Listeners {
   Fd datagrams;
 };
 
+// For an option that only helps, so that a refusal is no error.
+void set_option(const Fd& socket, int level, int name, int value);
+
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
 // throws.
 Fd dial_tcp(Ipv4 to, uint16_t port);
