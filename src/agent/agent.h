@@ -104,6 +104,9 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Standing standing(Rank rank) const { return bulletin_.standing(rank); }
   // Throws if this process is out, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
   void check(FunctionRef<bool(Rank)> chosen) const { bulletin_.check(chosen); }
+  void check_not_out() const {
+    check([](Rank) { return false; });
+  }
   // For a call that began at `news`. Its thread may have slept through a failure and another thread's recovery.
   void check_since(uint64_t news, FunctionRef<bool(Rank)> chosen) const { bulletin_.check_since(news, chosen); }
   std::optional<Verdict> out() const { return bulletin_.out(); }

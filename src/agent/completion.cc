@@ -78,7 +78,7 @@ void Agent::drain(FunctionRef<bool(Rank)> chosen, Concern concern) {
   settle([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); },
          [&](Connection&, const Mark&) { return concern(), false; });
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  check([](Rank) { return false; });
+  check_not_out();
 }
 
 // Settles, unless `concern` throws, which it does under the lock. Its error is then thrown as soon as the caller's

@@ -58,7 +58,7 @@ inline Neighbour* Agent::route(Context& context, Rank rank, Address target, cons
 }
 
 Neighbour* Agent::route_slowly(Context& context, Rank rank) {
-  if (rank == self_.rank) return check([](Rank) { return false; }), &own_;
+  if (rank == self_.rank) return check_not_out(), &own_;
   Peer& peer = peers_[rank];
   check([&](Rank failed) { return failed == rank; });
   if (!peer.neighbour) reach({&rank, 1}, true);

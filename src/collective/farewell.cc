@@ -67,7 +67,7 @@ void Farewell::meet_despite_failures(bool replacements_expected) {
   const Members& everyone = world_.members();
   const auto concern = [&] {
     heed_news();
-    check_not_out(agent_);
+    agent_.check_not_out();
   };
   for (;;) {
     concern();

@@ -55,7 +55,7 @@ std::optional<Verdict> Health::examine() const {
 }
 
 void Health::report(const Verdict& verdict) const {
-  check_not_out(agent_);
+  agent_.check_not_out();
   if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw Error(verdict);
   throw Error(verdict, roster() ? "the group cannot be used until halyard_recover has succeeded on it"
                                 : "a replacement cannot use a group until it has called halyard_recover on it");

@@ -77,7 +77,7 @@ void Recovery::await_replacements() {
   const Members& members = group_.members();
   const size_t known = agent_.verdicts().size();
   const auto no_new_failure = [&] {
-    check_not_out(agent_);
+    agent_.check_not_out();
     health_.check_parent();
     const std::vector<Verdict> verdicts = agent_.verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))

@@ -84,12 +84,8 @@ std::optional<Verdict> Roster::failure(const Agent& agent, const Members& member
 }
 
 void Roster::check(const Agent& agent, const Members& members) const {
-  check_not_out(agent);
+  agent.check_not_out();
   if (const std::optional<Verdict> verdict = failure(agent, members)) throw Error(*verdict);
-}
-
-void check_not_out(const Agent& agent) {
-  agent.check([](Rank) { return false; });
 }
 
 }  // namespace halyard

@@ -31,6 +31,4 @@ class Roster {
   std::vector<Identity> replacements_;  // sorted
 };
 
-void check_not_out(const Agent& agent);
-
 }  // namespace halyard
