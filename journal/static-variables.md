@@ -30,5 +30,9 @@ variables is still reached by frames.
 ## What it costs
 
 A fork copies the variables at once. They cannot have transparent huge pages, and reading an untouched page now takes memory. So variables of
-over 64 MiB stay where they are; that limit is a judgement, and these costs were not measured. `_Fork` and a bare `clone` run no handlers, and their child shares
-its parent's variables, which is what `HALYARD_SHARE_VARIABLES=off` is for.
+over 64 MiB stay where they are; that limit is a judgement, and these costs were not measured.
+
+`_Fork` and a bare `clone` run no handlers. At first their child shared its parent's variables, and could change them unseen. We had written that down as a
+limit, but it is a silent wrong answer. Now the annex is `MADV_DONTFORK`, so such a child crashes instead, and its program needs `HALYARD_SHARE_VARIABLES=off`.
+Lifting that advice just for the length of a `fork` would be kinder to other libraries' handlers, but another thread could use the gap. `vfork`, `posix_spawn`
+and `system` borrow the parent's memory anyway, and are not affected.

@@ -79,10 +79,10 @@ void after_fork_in_parent() {
   restore_signals(signals_before_fork);
 }
 
-// If there was no room for a copy, it is better that the child crash than that it write to its parent's variables.
+// If there was no room for a copy, the child is left with a hole, and will crash.
 void after_fork_in_child() {
   if (annexed.empty()) return;
-  if (!put_in_place(copy_for_child, annexed)) munmap(annexed.data(), annexed.size());
+  put_in_place(copy_for_child, annexed);
   annexed = {};
   restore_signals(signals_before_fork);
 }
@@ -97,7 +97,7 @@ Annex::Annex(ByteSpan memory, const Fd& file, size_t offset) : offset_(offset) {
   if (memory.empty() || pages.size() > kMostBytes || !is_the_only_thread() || !annexed.empty()) return;
   if (!are_plain_variables(pages)) return;
   void* fresh = mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset));
-  if (fresh == MAP_FAILED) fail_errno("map shared memory");
+  if (fresh == MAP_FAILED || madvise(fresh, pages.size(), MADV_DONTFORK) != 0) fail_errno("map shared memory");
 
   const SignalsBlocked blocked;  // a handler's writes would be lost too
   copy_pages(fresh, pages);

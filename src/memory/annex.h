@@ -1,7 +1,8 @@
 // Memory that the program already has, such as its global variables, moved into a shared file without changing its
 // address. A process can have one annex, and keeps it to its end.
 //
-// A child of fork must not share it. So a copy is made just before the fork, and takes its place in the child.
+// A child must not share it, so none inherits it. For fork, a copy is made just before, and takes its place in the
+// child. One that is made without fork's handlers has a hole there.
 #pragma once
 
 #include "base/handles.h"

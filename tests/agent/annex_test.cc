@@ -1,6 +1,7 @@
 // Global variables that halyard_init has moved to shared memory.
 #include <pthread.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <ucontext.h>
 
@@ -106,6 +107,18 @@ TEST(Annex, IsNotWrittenByTheSignalHandlerOfAChildThatHasOnlyJustBeenForked) {
       waitpid(child, nullptr, 0);
       ASSERT_EQ(globals.word, 5U);
     }
+  });
+}
+
+TEST(Annex, IsNotWrittenByAChildThatRanNoForkHandlers) {
+  ForkedJob(1, kShm.settings, kRegion).run([](int) {
+    const auto child = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, 0, 0, 0, 0));
+    if (child == 0) {
+      globals.word = 6;
+      _exit(0);
+    }
+    ASSERT_EQ(waitpid(child, nullptr, 0), child);
+    EXPECT_EQ(globals.word, 5U);
   });
 }
 
