@@ -51,7 +51,7 @@ on a thread that nobody waits for, which fails every wait in the job at once.
 
 Other libraries spin, so their waits see a store from another thread or through `shmem_ptr`, and programs rely on it. Ours
 sleep. Never sleeping would give up what Halyard is for, and looking every 0.5 ms would wake each PE several times in each
-step of the main job. So a wait looks every 50 ms, until its PE calls `shmem_ptr`, which in practice all PEs do or none.
+step of the main job. So a wait looks every 50 ms, until someone takes a pointer to its PE. [Then it looks more often](waiting.md#stores-that-wake-nobody).
 
 ## Wrong guesses
 

@@ -33,6 +33,20 @@ Also tried, and not kept:
 | Spinning 100 µs rather than 4, on shared memory with pinned ranks | 29,500 against 29,300 steps a second |
 | One, two or four yields before each sleep, crowded TCP | 406, 405 and 399, against 415 |
 
+## Stores that wake nobody
+
+Once anyone has a raw pointer into a heap, its owner's sleeping waits must look at their words. They looked every millisecond, and OpenSHMEM's
+twice as often, which cost 8% of a core however long the wait. Now a nap is a 32nd of the time waited, from 0.5 ms to 50 ms. A wait that
+follows a timeout at once counts the earlier tries, so OpenSHMEM needs no rule of its own.
+
+| `shmem_wait_until` for | CPU before, ms | Now | With no pointer |
+|---|--:|--:|--:|
+| 10 ms | 2.8 | 2.5 | 2.1 |
+| 1 s | 84 | 9.9 | 5.9 |
+| 10 s | 814 | 40 | 33 |
+
+Each is one run, and counts every thread. The price is that a store at the end of a long wait is seen up to 50 ms late.
+
 ## Wrong guesses
 
 - A wait that followed one that had timed out looked like the next step of a quick rhythm, and stayed awake afresh. OpenSHMEM's waits

@@ -24,7 +24,9 @@ struct Habit {
   Duration cycle;  // from the end of one wait to the end of the next, smoothed
   bool core_is_shared;
   unsigned failed_tests;
-  Time sleep_at = kNever;  // of a wait that timed out, which the next one carries on
+  // Of a wait that timed out, which the next one carries on.
+  Time sleep_at = kNever;
+  Duration waited{};
 };
 [[gnu::tls_model("initial-exec")]] thread_local Habit habit;
 
@@ -69,6 +71,7 @@ class Waiter::Wait {
       if (over()) return true;
       if (last_clock_ >= deadline) {
         habit.sleep_at = sleep_at;
+        habit.waited = waited();
         return vigil_.lapse(), false;
       }
       if (busy && last_clock_ < sleep_at) continue;
@@ -88,6 +91,7 @@ class Waiter::Wait {
 
  private:
   bool driving() const { return drive_ && *drive_; }
+  Duration waited() const { return last_clock_ - began_ + (began_ - habit.left_at < kLongAbsence ? earlier_ : 0s); }
 
   bool over() {
     if (const uint64_t news = waiter_.bulletin_.news(); std::exchange(news_, news) != news) concern_();
@@ -117,7 +121,8 @@ class Waiter::Wait {
     waiter_.counters_.sleeps.add();
     if (!driving() && waiter_.frames_are_flowing(last_clock_)) waiter_.loop_.on_bystander();
     vigil_.show();
-    driving() ? drive_->sleep(rest.limit(deadline)) : rest.sleep_on_futex(deadline);
+    if (const std::optional<Duration> nap = rest.nap(waited())) deadline = std::min(deadline, now() + *nap);
+    driving() ? drive_->sleep(deadline) : rest.sleep_on_futex(deadline);
     return false;
   }
 
@@ -130,6 +135,7 @@ class Waiter::Wait {
   Approach approach_{interest_.condition};
   Time began_ = now();
   Time last_clock_ = began_;
+  Duration earlier_ = std::exchange(habit.waited, {});
   std::optional<Loop::Drive> drive_;
 };
 

@@ -7,7 +7,11 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kNap = 1ms;
+constexpr Duration kNapWithNoBed = 1ms;
+// A store through a raw pointer is seen late by at most a 32nd of the wait, within these bounds.
+constexpr int kNapsInAWait = 32;
+constexpr Duration kShortestNap = 500us;
+constexpr Duration kLongestNap = 50ms;
 
 }  // namespace
 
@@ -33,12 +37,13 @@ Sleepers::Rest::~Rest() {
   sleepers_.occupied_.fetch_and(~(uint64_t{1} << bed_));
 }
 
-Time Sleepers::Rest::limit(Time deadline) const {
-  return bed_ < 0 || sleepers_.exposed_.load() ? std::min(deadline, now() + kNap) : deadline;
+std::optional<Duration> Sleepers::Rest::nap(Duration waited) const {
+  if (bed_ < 0) return kNapWithNoBed;
+  if (!sleepers_.exposed_.load()) return std::nullopt;
+  return std::clamp(waited / kNapsInAWait, kShortestNap, kLongestNap);
 }
 
 void Sleepers::Rest::sleep_on_futex(Time deadline) {
-  deadline = limit(deadline);
   const timespec until = to_timespec(deadline.time_since_epoch());
   std::atomic<Posture> alone{Posture::kOnFutex};
   syscall(SYS_futex, bed_ < 0 ? &alone : &sleepers_.beds_[bed_].posture, FUTEX_WAIT_BITSET, Posture::kOnFutex,

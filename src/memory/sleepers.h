@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/function_ref.h"
@@ -39,8 +40,8 @@ class Sleepers {
     Rest(const Rest&) = delete;
     ~Rest();
 
-    // When the thread must look again although nobody has woken it.
-    Time limit(Time deadline) const;
+    // How long a thread that has waited so long may sleep, if it must look again although nobody has woken it.
+    std::optional<Duration> nap(Duration waited) const;
     void sleep_on_futex(Time deadline);
 
    private:

@@ -55,8 +55,7 @@ void* reallocate(void* memory, size_t bytes) {
 void* pointer_to(const void* memory, int rank) {
   const Pe& pe = initialized_pe();
   if (rank < 0 || rank >= pe.size) return nullptr;
-  expect_plain_stores();
-  if (rank == pe.rank && pe.image.whole.contains(memory, 1)) return const_cast<void*>(memory);
+  if (rank == pe.rank && pe.image.is_constant(memory, 1)) return const_cast<void*>(memory);
   void* pointer = nullptr;
   const halyard_status status = halyard_pointer_to(memory, rank, &pointer);
   return status != HALYARD_INVALID_ARGUMENT && ok(status) ? pointer : nullptr;

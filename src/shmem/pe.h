@@ -57,7 +57,4 @@ uint64_t symmetric_offset(const void* memory);
 void barrier_all();
 void free_all_allocations();
 
-// From now on this PE's waits look often for plain stores, which wake nobody.
-void expect_plain_stores();
-
 }  // namespace halyard::shmem

@@ -12,17 +12,14 @@ namespace {
 static_assert(SHMEM_CMP_EQ == HALYARD_EQ && SHMEM_CMP_NE == HALYARD_NE && SHMEM_CMP_GT == HALYARD_GT &&
               SHMEM_CMP_GE == HALYARD_GE && SHMEM_CMP_LT == HALYARD_LT && SHMEM_CMP_LE == HALYARD_LE);
 
-// Another thread, or a PE with a pointer from shmem_ptr, may change a word by a plain store. That wakes nobody, so a
-// sleeping wait looks again from time to time: seldom, unless the program has asked for such a pointer.
-constexpr halyard_wait_options kLookSeldom{.size = sizeof(halyard_wait_options), .timeout_ns = 50'000'000};
-constexpr halyard_wait_options kLookOften{.size = sizeof(halyard_wait_options), .timeout_ns = 500'000};
-std::atomic<const halyard_wait_options*> wait_options{&kLookSeldom};
+// Another thread may change a word by a plain store. That wakes nobody, so a sleeping wait looks again from time to
+// time. Halyard itself looks more often once anyone has a pointer from shmem_ptr.
+constexpr halyard_wait_options kLookAgain{.size = sizeof(halyard_wait_options), .timeout_ns = 50'000'000};
 
 // `index` is set to the condition that holds.
 inline bool await(std::span<const halyard_condition> conditions, size_t& index) {
   for (;;) {
-    const halyard_status status =
-        halyard_wait_any(conditions.data(), conditions.size(), wait_options.load(std::memory_order_relaxed), &index);
+    const halyard_status status = halyard_wait_any(conditions.data(), conditions.size(), &kLookAgain, &index);
     if (status == HALYARD_OK) [[likely]] {
       return true;
     }
@@ -136,11 +133,6 @@ template <typename T> constexpr auto& generic_test_some_vector = some<T, const T
 // clang-format on
 
 }  // namespace
-
-void expect_plain_stores() {
-  // Reading first keeps the cache line shared among threads that call shmem_ptr in a loop.
-  if (wait_options != &kLookOften) wait_options = &kLookOften;
-}
 
 }  // namespace halyard::shmem
 

@@ -81,6 +81,26 @@ TEST_P(Waiting, EndsAtAStoreThroughARawPointer) {
   });
 }
 
+// OpenSHMEM's wait is a loop of timeouts.
+TEST(Trap, ALongWaitLooksLessAndLessOftenForAStoreThroughARawPointer) {
+  for (const uint64_t timeout_ns : {0, 50'000'000}) {
+    ForkedJob(2, kShm.settings).run([&](int rank) {
+      auto* word = allocate<uint64_t>(1);
+      if (rank == 1) {
+        void* pointer = nullptr;
+        ASSERT_OK(halyard_pointer_to(word, 0, &pointer));
+        std::this_thread::sleep_for(2s);
+        return __atomic_store_n(static_cast<uint64_t*>(pointer), 1, __ATOMIC_RELEASE);
+      }
+      const halyard_wait_options options{.size = sizeof options, .timeout_ns = timeout_ns};
+      while (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) == HALYARD_TIMED_OUT) continue;
+      uint64_t sleeps = 0;
+      ASSERT_OK(halyard_counter("sleeps", &sleeps));
+      EXPECT_LT(sleeps, 600);  // it needs about 200
+    });
+  }
+}
+
 // Each of these waits keeps the background thread away, so it has to read what has come, however soon it gives up.
 TEST(Trap, BriefWaitsBetweenSpellsOfWorkDoNotKeepWritesOut) {
   constexpr uint64_t kSignals = 20;

@@ -108,6 +108,15 @@ TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
   EXPECT_FALSE(theirs.sleepers().any());
 }
 
+TEST_F(SharedSegment, OnceExposedMakesNapsThatGrowWithTheWait) {
+  const Sleepers::Rest rest(own.sleepers(), {}, Posture::kOnFutex);
+  EXPECT_FALSE(rest.nap(0s));
+  theirs.sleepers().expose();
+  EXPECT_EQ(rest.nap(10ms), 500us);
+  EXPECT_EQ(rest.nap(320ms), 10ms);
+  EXPECT_EQ(rest.nap(1h), 50ms);
+}
+
 TEST_F(SharedSegment, DoesNotLetAThreadSleepThroughAWakeUpThatCameJustBefore) {
   Sleepers::Rest rest(own.sleepers(), {}, Posture::kOnFutex);
   EXPECT_FALSE(theirs.sleepers().wake([](const Interest&) { return true; }));
