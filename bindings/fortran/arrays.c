@@ -30,6 +30,10 @@ typedef struct {
   CFI_index_t stride[CFI_MAX_RANK];
 } Layout;
 
+// The last extent of an assumed-size array, such as a(*), is -1. gfortran says the same of an empty a(5:3).
+static bool is_unsized(const CFI_cdesc_t* array) { return array->rank > 0 && array->dim[array->rank - 1].extent == -1; }
+static const char kUnsized[] = "the size of an assumed-size array is not known; pass a section, such as a(1:n)";
+
 static Layout layout_of(const CFI_cdesc_t* array) {
   Layout layout = {.base = array->base_addr, .bytes = array->elem_len, .block_bytes = array->elem_len};
   for (int i = 0; i < array->rank; i++) {
@@ -96,6 +100,7 @@ static const char kNoMemory[] = "there is no memory for a contiguous copy of an 
 
 int halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, uint64_t* signal, uint64_t value, int op,
                         int rank) {
+  if (is_unsized(target) || is_unsized(source)) return refuse(kUnsized);
   const Layout there = layout_of(target), here = layout_of(source);
   halyard_strides strides;
   if (find_strides(&there, &here, &strides)) return BAD_ARRAY;
@@ -111,6 +116,7 @@ int halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, ui
 }
 
 int halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* target, int rank) {
+  if (is_unsized(target) || is_unsized(destination)) return refuse(kUnsized);
   const Layout there = layout_of(target), here = layout_of(destination);
   halyard_strides strides;
   if (find_strides(&there, &here, &strides)) return BAD_ARRAY;
@@ -124,6 +130,7 @@ int halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* targe
 }
 
 int halyard_fortran_broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
+  if (is_unsized(data)) return refuse(kUnsized);
   const Layout array = layout_of(data);
   char* packed = borrow(&array);
   if (!packed && array.bytes) return refuse(kNoMemory);
@@ -133,6 +140,7 @@ int halyard_fortran_broadcast(halyard_group group, const CFI_cdesc_t* data, int 
 }
 
 int halyard_fortran_allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all) {
+  if (is_unsized(mine) || is_unsized(all)) return refuse(kUnsized);
   const Layout part = layout_of(mine), whole = layout_of(all);
   int members = 0, status = halyard_group_size(group, &members);
   if (status) return status;
@@ -151,6 +159,7 @@ int halyard_fortran_allreduce(halyard_group group, const CFI_cdesc_t* data, int 
                    : data->type == CFI_type_int64_t ? HALYARD_INT64
                                                     : -1;
   if (type < 0) return refuse("a reduction takes integers or reals of 4 or 8 bytes");
+  if (is_unsized(data)) return refuse(kUnsized);
   const Layout array = layout_of(data);
   char* packed = borrow(&array);
   if (!packed && array.bytes) return refuse(kNoMemory);

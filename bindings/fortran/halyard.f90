@@ -188,7 +188,8 @@ contains
     type(wait_options) :: options
     options%size = c_sizeof(options)
     if (present(group)) options%group = group%handle
-    if (present(timeout)) options%timeout_ns = max(1_c_int64_t, int(timeout * 1d9, c_int64_t))
+    ! To C, 0 means no timeout; and a huge real would overflow.
+    if (present(timeout)) options%timeout_ns = int(min(max(timeout * 1d9, 1d0), 9d18), c_int64_t)
     call report(c_wait(c_loc(signal), compare, value, options, seen), stat)
   end subroutine
 

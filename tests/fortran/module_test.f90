@@ -26,6 +26,8 @@ program module_test
   call collectives_take_sections()
   call groups_have_their_own_members()
   call bad_arrays_are_refused()
+  call an_array_of_unknown_size_is_refused(signals)
+  call a_huge_timeout_is_none()
   call halyard_free(signals)
   call halyard_finalize()
 
@@ -131,5 +133,30 @@ contains
     call halyard_halo_pack(halo, 0, strip(1:2), stat)
     call expect(stat == HALYARD_INVALID_ARGUMENT, 'edges count from 1')
     call halyard_halo_destroy(halo)
+  end subroutine
+
+  subroutine an_array_of_unknown_size_is_refused(words)
+    integer(int64), target :: words(*)
+    call halyard_put(words, words, right, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an assumed-size array is not put')
+    call halyard_broadcast(HALYARD_WORLD, words, 0, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an assumed-size array is not broadcast')
+    call halyard_allgather(HALYARD_WORLD, words, words, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an assumed-size array is not gathered')
+    call halyard_allreduce(HALYARD_WORLD, words, HALYARD_SUM, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an assumed-size array is not reduced')
+  end subroutine
+
+  subroutine a_huge_timeout_is_none()
+    integer(int64), pointer :: word(:)
+    call halyard_alloc(word, 1)
+    if (rank == 0) then
+      call halyard_wait(word(1), HALYARD_NE, 0_int64, timeout=0.1, stat=stat)  ! to keep the others waiting
+      call halyard_atomic(HALYARD_ATOMIC_SET, word(1), 1_int64, right)
+    else if (left == 0) then
+      call halyard_wait(word(1), HALYARD_EQ, 1_int64, timeout=huge(1.0), stat=stat)
+      call expect(stat == HALYARD_OK, 'the longest timeout does not run out at once')
+    end if
+    call halyard_free(word)
   end subroutine
 end program
