@@ -7,7 +7,7 @@
 
 namespace halyard {
 
-std::optional<Roster> Roster::living(const Agent& agent, const Members& members) {
+std::optional<Roster> Roster::living(const Agent& agent, const Members& members, Rank* vacant) {
   const Identity self = agent.self();
   Roster roster;
   std::vector<Identity>& listed = roster.replacements_;
@@ -19,7 +19,10 @@ std::optional<Roster> Roster::living(const Agent& agent, const Members& members)
     const Rank rank = verdict->process.rank;
     if (rank == self.rank || !members.contains(rank)) continue;
     const Standing standing = agent.standing(rank);
-    if (!standing.alive) return std::nullopt;
+    if (!standing.alive) {
+      if (vacant) *vacant = rank;
+      return std::nullopt;
+    }
     listed.push_back({rank, standing.incarnation});
   }
 
@@ -35,9 +38,8 @@ Roster Roster::await(Agent& agent, const Members& members, Concern concern, Time
   Roster roster;
   Rank vacant = kNoRank;
   const auto complete = [&] {
-    std::optional<Roster> found = living(agent, members);
+    std::optional<Roster> found = living(agent, members, &vacant);
     if (found) roster = std::move(*found);
-    vacant = vacancy(agent, members).value_or(Verdict()).process.rank;
     return found.has_value();
   };
   const Duration patience = agent.settings().startup_timeout;

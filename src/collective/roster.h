@@ -11,8 +11,9 @@ class Roster {
  public:
   // The processes that started with the job.
   Roster() = default;
-  // The members' living incarnations, as far as this process knows, unless one of them has none.
-  static std::optional<Roster> living(const Agent& agent, const Members& members);
+  // The members' living incarnations, as far as this process knows, unless one of them has none. That one is
+  // then left in `vacant`.
+  static std::optional<Roster> living(const Agent& agent, const Members& members, Rank* vacant = nullptr);
   // Waits until they all have one, and throws HALYARD_TIMED_OUT once the start-up timeout has passed `since` then.
   static Roster await(Agent& agent, const Members& members, Concern concern, Time since);
   // The earliest failure of a member that has not been replaced.
