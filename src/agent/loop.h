@@ -12,6 +12,7 @@
 
 #include "agent/fair_lock.h"
 #include "agent/lease.h"
+#include "base/threads.h"
 #include "path/doorbell.h"
 #include "path/poller.h"
 

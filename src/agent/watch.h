@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
+#include "base/threads.h"
 #include "bootstrap/bootstrap.h"
 #include "wire/datagram.h"
 

@@ -1,9 +1,6 @@
-// Owners of descriptors, mappings and threads.
+// Owners of descriptors and mappings.
 #pragma once
 
-#include <csignal>
-#include <functional>
-#include <thread>
 #include <utility>
 
 #include "base/bytes.h"
@@ -54,25 +51,5 @@ class Mapping {
  private:
   ByteSpan bytes_;
 };
-
-// Blocks all of this thread's signals, and returns the mask that it had.
-sigset_t block_signals();
-void restore_signals(const sigset_t& mask);
-
-// While it lives, this thread takes no signals.
-class SignalsBlocked {
- public:
-  SignalsBlocked() = default;
-  SignalsBlocked(const SignalsBlocked&) = delete;
-  ~SignalsBlocked() { restore_signals(before_); }
-
- private:
-  sigset_t before_ = block_signals();
-};
-
-// Starts a thread that takes none of the program's signals.
-std::jthread start_thread(const char* name, std::function<void()> body);
-// Lets the calling thread, which works in short bursts, take a core from one that computes as soon as it wakes.
-void ask_for_prompt_wakeups();
 
 }  // namespace halyard

@@ -12,6 +12,7 @@
 #include <string>
 
 #include "base/error.h"
+#include "base/threads.h"
 
 namespace halyard {
 namespace {

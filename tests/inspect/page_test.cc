@@ -1,6 +1,8 @@
 // What a recorder writes, as a reader sees it.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "inspect/reader.h"
 #include "status/vigil.h"
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/threads.h"
 #include "check/schedule.h"
 #include "launch/launch.h"
 

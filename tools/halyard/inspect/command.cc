@@ -1,5 +1,6 @@
 // `halyard top`, `halyard why` and `halyard trace`.
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/text.h"
 #include "commands.h"

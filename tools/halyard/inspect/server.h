@@ -4,6 +4,7 @@
 
 #include <list>
 
+#include "base/threads.h"
 #include "inspect/exchange.h"
 #include "inspect/finder.h"
 #include "path/interfaces.h"

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/threads.h"
 #include "inspect/wording.h"
 
 namespace halyard::inspect {

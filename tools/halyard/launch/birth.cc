@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <linux/futex.h>
-#include <pthread.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -14,6 +13,7 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/threads.h"
 
 // glibc's clone under its other name. The sanitizers intercept `clone` and `vfork`, and take both for a fork.
 extern "C" int __clone(int (*body)(void*), void* stack, int flags, void* argument, ...);
@@ -63,10 +63,7 @@ __attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(v
 // Like vfork, but the children share the table of descriptors too, and the parent waits for them all together.
 void give_birth(std::span<Birth> births) {
   const auto children = std::make_unique<Child[]>(births.size());
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const SignalsBlocked blocked;
   for (size_t i = 0; i < births.size(); ++i) {
     Child& child = children[i];
     child.birth = &births[i];
@@ -81,7 +78,6 @@ void give_birth(std::span<Birth> births) {
       syscall(SYS_futex, &children[i].borrowing, FUTEX_WAIT, 1, nullptr);
     if (births[i].pid > 0 && births[i].error != 0) waitpid(births[i].pid, nullptr, 0);
   }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 }  // namespace halyard::launcher

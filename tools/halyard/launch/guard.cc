@@ -6,6 +6,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/threads.h"
 #include "launch/pipes.h"
 
 namespace halyard::launcher {
@@ -28,9 +29,7 @@ Guard::~Guard() {
 void Guard::stand(int lifeline) const {
   prctl(PR_SET_NAME, "halyard-guard");
   setpgid(0, 0);  // out of reach of whatever is sent to the launcher's group
-  sigset_t all;
-  sigfillset(&all);
-  sigprocmask(SIG_SETMASK, &all, nullptr);
+  block_signals();
   dup2(lifeline, STDIN_FILENO);
   closefrom(STDOUT_FILENO);
 

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <string>
 
+#include "base/threads.h"
 #include "launch/launch.h"
 #include "launch/loop.h"
 

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "base/threads.h"
 #include "path/interfaces.h"
 
 namespace halyard::launcher::rendezvous {

@@ -1,0 +1,30 @@
+// The threads that the library starts, and keeping signals away from them.
+#pragma once
+
+#include <csignal>
+#include <functional>
+#include <thread>
+
+namespace halyard {
+
+// Blocks all of this thread's signals, and returns the mask that it had.
+sigset_t block_signals();
+void restore_signals(const sigset_t& mask);
+
+// While it lives, this thread takes no signals.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() = default;
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  ~SignalsBlocked() { restore_signals(before_); }
+
+ private:
+  sigset_t before_ = block_signals();
+};
+
+// Starts a thread that takes none of the program's signals.
+std::jthread start_thread(const char* name, std::function<void()> body);
+// Lets the calling thread, which works in short bursts, take a core from one that computes as soon as it wakes.
+void ask_for_prompt_wakeups();
+
+}  // namespace halyard
