@@ -1,38 +1,17 @@
 #include "bootstrap/control.h"
 
-#include <sys/socket.h>
-
-#include <cstring>
+#include "path/sockets.h"
 
 namespace halyard {
 
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment) {
-  iovec data{const_cast<std::byte*>(packet.data()), packet.size()};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr message{.msg_iov = &data, .msg_iovlen = 1};
-  if (attachment) {
-    message.msg_control = control;
-    message.msg_controllen = sizeof control;
-    cmsghdr* header = CMSG_FIRSTHDR(&message);
-    *header = {.cmsg_len = CMSG_LEN(sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    const int descriptor = attachment->get();
-    std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
-  }
-  return sendmsg(socket.get(), &message, MSG_DONTWAIT | MSG_NOSIGNAL) == static_cast<ssize_t>(packet.size());
+  if (attachment) return send_with_descriptor(socket, packet, *attachment);
+  return send(socket.get(), packet.data(), packet.size(), MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(packet);
 }
 
 bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment) {
-  iovec data{packet.data(), packet.size()};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr message{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-  const ssize_t size = recvmsg(socket.get(), &message, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
-  const cmsghdr* header = size > 0 ? CMSG_FIRSTHDR(&message) : nullptr;
-  if (header && header->cmsg_type == SCM_RIGHTS) {
-    int descriptor = -1;
-    std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
-    attachment = Fd(descriptor);
-  }
-  return size == static_cast<ssize_t>(packet.size()) && !(message.msg_flags & MSG_TRUNC);
+  // With MSG_TRUNC, one that is too long gives its true length.
+  return receive_with_descriptor(socket, packet, attachment, MSG_TRUNC) == std::ssize(packet);
 }
 
 }  // namespace halyard

@@ -10,6 +10,7 @@
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
+#include "path/sockets.h"
 
 namespace halyard {
 namespace {
@@ -31,10 +32,7 @@ Fd borrow(int control) {
 
 // The launcher sees its own children exit, but needs help to see any further.
 Fd pidfd_if_wrapped(const Fd& control) {
-  ucred launcher{};
-  socklen_t size = sizeof launcher;
-  getsockopt(control.get(), SOL_SOCKET, SO_PEERCRED, &launcher, &size);
-  if (launcher.pid != 0 && launcher.pid == getppid()) return {};
+  if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
   return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
 }
 

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "path/sockets.h"
 
 namespace halyard {
 namespace {
@@ -83,8 +84,8 @@ BoundSocket bind_socket(int type, std::span<const Ipv4> addresses, PortRange por
   const auto start = static_cast<uint32_t>(getpid());  // so that ranks on one host seldom try the same port
   for (uint32_t attempt = 0; attempt < count; ++attempt) {
     Fd socket = Fd::checked(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
-    const int reuse = type == SOCK_STREAM && ports.first != 0;  // past an earlier job's TIME_WAIT
-    setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    if (type == SOCK_STREAM && ports.first != 0)  // past an earlier job's TIME_WAIT
+      set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     if (!try_port(socket, type, address, ports.first + (start + attempt) % count)) continue;
     sockaddr_in local{};
     socklen_t size = sizeof local;

@@ -126,12 +126,12 @@ bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
   *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
   const int descriptor = passed.get();
   std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
-  return sendmsg(socket.get(), &envelope.message, MSG_NOSIGNAL) == static_cast<ssize_t>(bytes.size());
+  return sendmsg(socket.get(), &envelope.message, MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes);
 }
 
-ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed) {
+ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags) {
   Envelope envelope(bytes.data(), bytes.size());
-  const ssize_t count = recvmsg(socket.get(), &envelope.message, MSG_CMSG_CLOEXEC);
+  const ssize_t count = recvmsg(socket.get(), &envelope.message, flags | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&envelope.message) : nullptr;
   if (header && header->cmsg_type == SCM_RIGHTS && header->cmsg_len >= CMSG_LEN(sizeof(int))) {
     int descriptor = -1;

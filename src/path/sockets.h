@@ -50,8 +50,8 @@ void tune_for_loss(const Fd& socket, bool short_rto);
 
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
-// The result of recv. `passed` is set if a descriptor came.
-ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed);
+// The result of recv with `flags`. `passed` is set if a descriptor came. Neither call blocks.
+ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags = 0);
 pid_t peer_pid(const Fd& socket);
 
 // Whether a failed socket call only needs trying later.

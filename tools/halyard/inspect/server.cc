@@ -22,7 +22,7 @@ Server::Server(const Secret& secret, HostIndex host, Ipv4 address, PortRange por
       listener_(bind_socket(SOCK_STREAM, {&address, 1}, ports)),
       bell_(Fd::checked(eventfd(0, EFD_CLOEXEC), "make an eventfd")) {
   // A caller that says nothing takes nobody's place.
-  setsockopt(listener_.socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kPatienceSeconds, sizeof kPatienceSeconds);
+  set_option(listener_.socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kPatienceSeconds);
   thread_ = start_thread("halyard-status", [this] {
     while (!stopping_) {
       try {

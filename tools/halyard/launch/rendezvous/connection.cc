@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher::rendezvous {
 namespace {
@@ -17,8 +18,7 @@ Encoded copy_of(ByteView bytes) { return std::make_shared<Bytes>(bytes.begin(), 
 
 Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
     : socket_(std::move(socket)), interest_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
-  const int on = 1;
-  setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (state() == Handshake::State::kWantsChallenge) send(copy_of(bytes_of(handshake_.hello())));
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "path/interfaces.h"
+#include "path/sockets.h"
 
 namespace halyard::launcher::rendezvous {
 namespace {
@@ -57,8 +58,8 @@ void Dialler::await_address() {
 
 void Dialler::connect_to(Ipv4 address) {
   Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const int on = 1;  // in case the kernel gives this socket the very port that a hub is about to want
-  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  // In case the kernel gives this socket the very port that a hub is about to want.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   const sockaddr_in hub = socket_address(address, endpoint_.port);
   if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&hub), sizeof hub) != 0 && errno != EINPROGRESS)
     return give_up(fmt::format("cannot call {}: {}", endpoint_.text(), std::generic_category().message(errno)));
