@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/agent.h"
+#include "api/boundary.h"
 
 namespace halyard {
 
@@ -12,8 +13,7 @@ inline Rank checked_rank(const Agent& agent, int rank) {
 }
 
 inline std::span<const Rank> checked_ranks(const Agent& agent, const int* ranks, size_t count) {
-  if (count != 0 && !ranks) fail(HALYARD_INVALID_ARGUMENT, "the list of ranks must not be NULL");
-  for (const int rank : std::span(ranks, count)) checked_rank(agent, rank);
+  for (const int rank : items(ranks, count, "the list of ranks")) checked_rank(agent, rank);
   return {ranks, count};
 }
 

@@ -10,8 +10,7 @@ namespace {
 class Request {
  public:
   Request(const halyard_condition* conditions, size_t count, const halyard_wait_options* options)
-      : process_(process()), conditions_(conditions, conditions ? count : 0) {
-    if (count != 0) required(conditions, "conditions");
+      : process_(process()), conditions_(items(conditions, count, "conditions")) {
     for (const halyard_condition& condition : conditions_) {
       checked_choice(condition.compare, HALYARD_LE, "a comparison");
       checked_word(process_.agent(), condition.word,
