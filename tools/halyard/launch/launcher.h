@@ -5,8 +5,8 @@
 #include <unordered_map>
 
 #include "inspect/server.h"
-#include "inspect/trace.h"
 #include "launch/admissions.h"
+#include "launch/failure_trace.h"
 #include "launch/guard.h"
 #include "launch/input.h"
 #include "launch/output.h"
@@ -77,7 +77,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   Admissions admissions_;
   rendezvous::Rendezvous rendezvous_;
   std::optional<inspect::Server> status_server_;
-  inspect::FailureTrace trace_{settings_.trace_file, options_.host_index, options_.hosts};
+  FailureTrace trace_{settings_.trace_file, options_.host_index, options_.hosts};
 
   std::map<Rank, RankProcess> processes_;
   std::unordered_map<pid_t, Rank> children_;
