@@ -10,6 +10,7 @@
 #include "bench/benchmarks.h"
 #include "bench/worker.h"
 #include "commands.h"
+#include "options.h"
 
 namespace halyard {
 namespace {
@@ -80,21 +81,6 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
                                                         : be_rank(*common, [&] { return run(*options); });
   });
   return {command, options.get()};
-}
-
-// An option that one of the library's own parsers reads.
-template <typename T>
-CLI::Option* add_parsed(CLI::App& command, const char* name, T& value, auto parse, const char* help) {
-  return command.add_option_function<std::string>(
-      name,
-      [&value, name, parse](const std::string& text) {
-        try {
-          value = parse(text);
-        } catch (const Error& error) {
-          throw CLI::ValidationError(name, error.what());
-        }
-      },
-      help);
 }
 
 template <typename T>

@@ -11,6 +11,7 @@
 #include "check/injector.h"
 #include "check/report.h"
 #include "commands.h"
+#include "options.h"
 
 namespace halyard {
 namespace check {
@@ -25,7 +26,6 @@ namespace fs = std::filesystem;
 struct Arguments {
   JobOptions job{.ranks = 8, .restarts = JobOptions::kEndlessRestarts};
   Workload workload{.groups = 0};
-  std::string bytes = "4MiB";
   std::vector<std::string> faults = default_fault_kinds();
   std::vector<fs::path> places;  // to judge
   Terms terms;
@@ -63,7 +63,6 @@ std::vector<Step> complete_workload(Arguments& arguments) {
   if (workload.groups == 0) workload.groups = job.ranks >= 8 ? 2 : 1;
   if (job.ranks < workload.groups)
     fail(HALYARD_INVALID_ARGUMENT, "-n must be at least {}, for every group to have a rank", workload.groups);
-  workload.batch_bytes = parse_size(arguments.bytes);
   if (workload.batch_bytes < 64 || workload.batch_bytes > 256 * kMiB)
     fail(HALYARD_INVALID_ARGUMENT, "--bytes must be from 64 to 256MiB");
   workload.recover = job.restarts > 0;
@@ -125,7 +124,8 @@ void add_load_options(CLI::App& command, Arguments& arguments) {
       ->type_name("HZ")
       ->check(CLI::NonNegativeNumber.description(""))
       ->group(group);
-  command.add_option("--bytes", arguments.bytes, "The largest batch; each rank needs up to 35 times this in memory")
+  add_parsed(command, "--bytes", workload.batch_bytes, parse_size,
+             "The largest batch; each rank needs up to 35 times this in memory")
       ->type_name("B")
       ->group(group);
   command.add_option("--round", workload.round, "Seconds between a group's collective calls")

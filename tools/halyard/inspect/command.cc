@@ -9,6 +9,7 @@
 #include "inspect/trace.h"
 #include "inspect/why.h"
 #include "inspect/wording.h"
+#include "options.h"
 
 namespace halyard::inspect {
 namespace {
@@ -25,14 +26,7 @@ struct Options {
 };
 
 void add_duration(CLI::App& command, const char* name, Duration& duration, const char* help) {
-  const auto parse = [name, &duration](const std::string& text) {
-    try {
-      duration = parse_duration(text);
-    } catch (const Error& error) {
-      throw CLI::ValidationError(name, error.what());
-    }
-  };
-  command.add_option_function<std::string>(name, parse, fmt::format("{} (default {:g}s)", help, in_seconds(duration)))
+  add_parsed(command, name, duration, parse_duration, fmt::format("{} (default {:g}s)", help, in_seconds(duration)))
       ->type_name("TIME");
 }
 

@@ -8,6 +8,7 @@
 
 #include "inspect/exchange.h"
 #include "inspect/proc.h"
+#include "inspect/wording.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
 
@@ -20,7 +21,7 @@ std::string list(const Jobs& jobs) {
   std::string text;
   for (const auto& [id, reader] : jobs) {
     const Snapshot rank = reader->read(Detail::kBrief);
-    text += fmt::format("\n  --job {:08x}   {}, {} ranks, for {:.0f} s", id >> 32, rank.program.data(),
+    text += fmt::format("\n  --job {}   {}, {} ranks, for {:.0f} s", job_text(id), rank.program.data(),
                         rank.facts.ranks, in_seconds(rank.age(rank.facts.started)));
   }
   return text;
