@@ -18,6 +18,9 @@ inline Time now() { return std::chrono::steady_clock::now(); }
 
 inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
+// Seconds since 1970: the one clock that separate machines share.
+inline double unix_now() { return in_seconds(std::chrono::system_clock::now().time_since_epoch()); }
+
 inline timespec to_timespec(Duration span) {
   const auto nanoseconds = std::max(span, Duration::zero()).count();
   return {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000};

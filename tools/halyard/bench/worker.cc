@@ -32,8 +32,6 @@ uint64_t counter(const char* name) {
   return value;
 }
 
-double unix_now() { return in_seconds(std::chrono::system_clock::now().time_since_epoch()); }
-
 Duration cpu_time(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);

@@ -11,8 +11,6 @@
 
 namespace halyard::bench {
 
-double unix_now();
-
 // A call's failure, copied out of halyard_last_error.
 struct Failure : std::runtime_error {
   explicit Failure(const halyard_error& error)

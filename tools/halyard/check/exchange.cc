@@ -115,7 +115,7 @@ Sender* Exchange::choose_sender() {
 }
 
 void Exchange::obey() {
-  const StatusPage& page = witness_.page();
+  const WorkerPage& page = witness_.page();
   if (page->order.load(std::memory_order_relaxed) == Order::kNone) return;
   const Order order = page->order.exchange(Order::kNone);
   const UnixTime until = page->order_until;

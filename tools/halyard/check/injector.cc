@@ -28,7 +28,7 @@ Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<
   const auto ranks = job.block_of(job.host_index);
   std::erase_if(schedule_, [&](const Step& step) { return !ranks.holds(step.rank); });
   for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
-    pages_.emplace(rank, StatusPage::path_of(workload.records, rank));
+    pages_.emplace(rank, WorkerPage::path_of(workload.records, rank));
   thread_ = start_thread("injector", [this] { run(); });
 }
 
@@ -98,7 +98,7 @@ void Injector::await_recovery(int rank) {
 
 // A step is left out if its rank is not at work just then, since the record could not say whom it hit.
 void Injector::carry_out(const Step& step) {
-  const StatusPage& page = pages_.at(step.rank);
+  const WorkerPage& page = pages_.at(step.rank);
   const std::lock_guard lock(mutex_);
   const auto child = children_.find(step.rank);
   if (child == children_.end() || child->second != page->pid) return;

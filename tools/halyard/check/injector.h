@@ -40,7 +40,7 @@ class Injector {
   const Workload& workload_;
   int ranks_;
   std::vector<Step> schedule_;
-  std::map<int, StatusPage> pages_;
+  std::map<int, WorkerPage> pages_;
   Log faults_;
   std::multimap<UnixTime, Paused> paused_;
 

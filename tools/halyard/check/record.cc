@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <chrono>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <set>
@@ -106,10 +105,6 @@ Life load_life(fs::path path) {
 }
 
 }  // namespace
-
-UnixTime unix_now() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
 
 const Event* Life::first(Event::Kind kind, UnixTime from) const {
   const auto found = std::ranges::find_if(events, [&](const Event& e) { return e.kind == kind && e.time >= from; });

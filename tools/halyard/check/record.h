@@ -8,18 +8,16 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/handles.h"
+#include "base/time.h"
 
 namespace halyard::check {
 
-// Seconds since 1970: the one clock that separate machines share.
-using UnixTime = double;
-UnixTime unix_now();
+using UnixTime = double;  // as unix_now gives it
 
 // How a batch of puts is ordered, and so which promise a wrong byte in it breaks.
 enum class Ordering : uint8_t {

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "check/status_page.h"
+#include "check/worker_page.h"
 #include "check/workload.h"
 
 namespace halyard::check {

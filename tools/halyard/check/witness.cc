@@ -30,7 +30,7 @@ std::string_view name_of(halyard_cause cause) {
 }  // namespace
 
 Witness::Witness(const std::filesystem::path& records, int rank)
-    : Witness(records / fmt::format("{}-{:.0f}", rank, unix_now() * 1e6), StatusPage::path_of(records, rank)) {}
+    : Witness(records / fmt::format("{}-{:.0f}", rank, unix_now() * 1e6), WorkerPage::path_of(records, rank)) {}
 
 Witness::Witness(const std::filesystem::path& stem, const std::filesystem::path& page)
     : events_(stem.string() + ".events"), traffic_(stem.string() + ".traffic"), page_(page) {

@@ -4,7 +4,7 @@
 #include <stdexcept>
 
 #include "check/record.h"
-#include "check/status_page.h"
+#include "check/worker_page.h"
 #include "halyard.h"
 
 namespace halyard::check {
@@ -21,7 +21,7 @@ class Witness {
 
   void note(Event event);
   void note(Entry entry);
-  const StatusPage& page() const { return page_; }
+  const WorkerPage& page() const { return page_; }
 
   // Runs `body`, which makes one library call. Throws PeerFailed, or std::runtime_error for any other failure.
   template <typename Body>
@@ -39,7 +39,7 @@ class Witness {
 
   Log events_;
   Log traffic_;
-  StatusPage page_;
+  WorkerPage page_;
 };
 
 }  // namespace halyard::check

@@ -105,7 +105,7 @@ void Worker::run() {
 
 // The job's origin, from which the run's length and the faults' times count, is when the last rank was ready.
 void Worker::start() {
-  const StatusPage& page = witness_.page();
+  const WorkerPage& page = witness_.page();
   if (self_.incarnation == 0) {
     const std::vector<int> peers = channels_.peers();
     witness_.call(Call::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });

@@ -1,4 +1,4 @@
-#include "check/status_page.h"
+#include "check/worker_page.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -14,13 +14,13 @@ std::string_view name_of(Call call) {
   return kNames[static_cast<size_t>(call)];
 }
 
-std::filesystem::path StatusPage::path_of(const std::filesystem::path& records, int rank) {
+std::filesystem::path WorkerPage::path_of(const std::filesystem::path& records, int rank) {
   return records / fmt::format("{}.status", rank);
 }
 
-StatusPage::StatusPage(const std::filesystem::path& path) {
-  const Fd file = Fd::checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open a status page");
-  if (ftruncate(file.get(), sizeof(Fields)) != 0) fail_errno("size a status page");
+WorkerPage::WorkerPage(const std::filesystem::path& path) {
+  const Fd file = Fd::checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open a worker's page");
+  if (ftruncate(file.get(), sizeof(Fields)) != 0) fail_errno("size a worker's page");
   mapping_ = Mapping(file, Mapping::Access::kReadWrite);
 }
 

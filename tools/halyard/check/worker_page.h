@@ -30,7 +30,7 @@ enum class Order {
   kFloodNext,  // the same to the group's next rank, so that the window to it fills
 };
 
-class StatusPage {
+class WorkerPage {
  public:
   struct Fields {
     // Written by the worker. `pid` is zero while it is not at work in the job, and is stored after what it vouches for.
@@ -45,7 +45,7 @@ class StatusPage {
 
   // Each incarnation of a rank takes over its predecessor's page.
   static std::filesystem::path path_of(const std::filesystem::path& records, int rank);
-  explicit StatusPage(const std::filesystem::path& path);
+  explicit WorkerPage(const std::filesystem::path& path);
 
   Fields* operator->() const { return reinterpret_cast<Fields*>(mapping_.data()); }
 
