@@ -69,6 +69,10 @@ std::vector<Step> complete_workload(Arguments& arguments) {
   workload.host = static_cast<int>(job.host_index);
 
   std::vector<Step> schedule = draw_schedule(workload, job.ranks, arguments.faults);
+  const bool chosen = arguments.faults != default_fault_kinds() &&
+                      std::ranges::find_first_of(arguments.faults, fault_kinds()) != arguments.faults.end();
+  if (chosen && schedule.empty())
+    fail(HALYARD_INVALID_ARGUMENT, "none of these --faults fits in the run; give it more --seconds, or more ranks");
   workload.share_faults = job.hosts > 1 && !schedule.empty();
   return schedule;
 }
