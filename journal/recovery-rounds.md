@@ -23,7 +23,7 @@ messages on the group's tree, which is already warm, after which everyone has dr
 zeroed, and the addresses swapped anew: a partner cannot write before it has the address, and gets it only after the reset. A
 last round says that all have reset.
 
-## What the design did not say
+## What the first plan did not say
 
 - **Forgiving is for the process, but being broken is for each group.** When a shot recovers, the agent lets puts reach the
   replacement. The world still holds the predecessor's addresses. So each group keeps the roster that it last met with and

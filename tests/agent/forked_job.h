@@ -11,14 +11,12 @@
 #include <thread>
 #include <vector>
 
-#include "support/job.h"
+#include "support/calls.h"
 #include "support/pattern.h"
 
 namespace halyard::test {
 
 using namespace std::chrono_literals;
-
-constexpr halyard_context kDefault = nullptr;
 
 // Space-separated settings for each way that a put can travel.
 struct Route {
@@ -70,26 +68,5 @@ class ForkedJob {
 
 // Runs `body` in a child process that has joined nothing.
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body);
-
-template <typename T>
-T* allocate(size_t count) {
-  void* memory = nullptr;
-  EXPECT_OK(halyard_alloc(count * sizeof(T), 0, &memory));
-  return static_cast<T*>(memory);
-}
-
-inline void signal_to(int rank, uint64_t* word) {
-  ASSERT_OK(halyard_put_signal(kDefault, nullptr, nullptr, 0, word, 1, HALYARD_SIGNAL_ADD, rank));
-}
-
-inline void await(const uint64_t* word, uint64_t count) {
-  ASSERT_OK(halyard_wait(word, HALYARD_GE, count, nullptr, nullptr));
-}
-
-inline uint64_t counter(const char* name) {
-  uint64_t value = 0;
-  EXPECT_OK(halyard_counter(name, &value));
-  return value;
-}
 
 }  // namespace halyard::test

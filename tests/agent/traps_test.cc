@@ -1,4 +1,4 @@
-// The design's traps that need real processes. The rest are in tests/link, tests/path, tests/api and tests/models.
+// The protocol's traps that need real processes. The rest are in tests/link, tests/path, tests/api and tests/models.
 #include "agent/forked_job.h"
 
 namespace halyard::test {

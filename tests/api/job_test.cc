@@ -5,12 +5,6 @@
 namespace halyard::test {
 namespace {
 
-uint64_t counter(const char* name) {
-  uint64_t value = 0;
-  EXPECT_OK(halyard_counter(name, &value));
-  return value;
-}
-
 TEST(Job, TellsEachProcessWhoAndWhereItIs) {
   EXPECT_STREQ(getenv("HALYARD_RANK"), std::to_string(my_rank()).c_str());
   uint32_t incarnation = 9;

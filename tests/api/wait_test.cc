@@ -102,7 +102,6 @@ TEST(Wait, ByTestingAloneKeepsAnExchangeGoing) {
   }
 }
 
-// Trap 10.
 TEST(Wait, IsWokenByAPlainPutAStridedOneOrAnAtomic) {
   const Symmetric<uint64_t> words(3 * 5000);
   const Symmetric<uint64_t> woken(1);
@@ -124,7 +123,6 @@ TEST(Wait, IsWokenByAPlainPutAStridedOneOrAnAtomic) {
   }
 }
 
-// Trap 10.
 TEST(Wait, NeverSeesHalfOfAWordThatALongPutIsWriting) {
   constexpr uint64_t kEveryByte = 0x0101'0101'0101'0101;
   const Symmetric<uint64_t> words(40'000);

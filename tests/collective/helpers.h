@@ -4,7 +4,7 @@
 #include <array>
 #include <vector>
 
-#include "support/job.h"
+#include "support/calls.h"
 
 namespace halyard::test {
 
@@ -102,13 +102,6 @@ inline std::vector<int> ranks_from(int first, int end, int stride = 1) {
   std::vector<int> ranks;
   for (int rank = first; rank < end; rank += stride) ranks.push_back(rank);
   return ranks;
-}
-
-template <typename T>
-T* allocate(size_t count = 1) {
-  void* memory = nullptr;
-  EXPECT_OK(halyard_alloc(count * sizeof(T), 0, &memory));
-  return static_cast<T*>(memory);
 }
 
 }  // namespace halyard::test

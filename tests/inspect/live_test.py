@@ -70,12 +70,9 @@ class Why(InspectTest):
         until(lambda: "no rank is stuck" in self.ask(job, "why", "--stuck-after", "60s"), "the job to run on")
 
     def test_names_only_the_neighbour_whose_strip_is_missing(self):
-        answer = self.why(self.subject_that_hangs(), f"rank 17 {IDLE}; {WHOLE_CUBE}")
+        answer = self.why(self.subject(27, "halo_hang", 17, PATHS="tcp"), f"rank 17 {IDLE}; {WHOLE_CUBE}")
         wait = self.wait_of(answer, 16)
         self.assertEqual((wait["in"], wait["on"], wait["holds"], wait["value"]), ("halo", [17], 65, 66))
-
-    def subject_that_hangs(self):
-        return self.subject(27, "halo_hang", 17, PATHS="tcp")
 
     def test_counts_everyone_in_a_barrier_as_waiting_on_the_rank_that_is_not(self):
         for late in 0, 19:

@@ -1,4 +1,4 @@
-// The design's traps that a link can fall into, each staged by hand. The judge does most of the asserting: it throws at
+// The traps that a link can fall into, each staged by hand. The judge does most of the asserting: it throws at
 // the first write that breaks a promise. The traps that need real processes are in tests/agent.
 #include <gtest/gtest.h>
 

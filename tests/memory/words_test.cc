@@ -45,7 +45,7 @@ TEST_P(WholeWords, NeverShowsAReaderHalfOfAWord) {
   }
 }
 
-// The design's eighth trap.
+// Non-temporal stores would be, without a fence after them.
 TEST_P(WholeWords, IsNotPassedByAReleaseStoreThatFollowsIt) {
   constexpr uint64_t kRounds = 100'000;
   alignas(kCacheLine) std::array<uint64_t, 32> words{};

@@ -33,7 +33,6 @@ class Paths : public testing::Test {
   std::optional<Path> far;
 };
 
-// Trap 4.
 TEST_F(Paths, SendTheRestOfAFrameAsItWasThoughItsSourceHasBeenFreed) {
   open();
   Bytes expected;
