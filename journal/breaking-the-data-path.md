@@ -46,27 +46,27 @@ Each of these was put into the code on purpose, once. "Seeds" is how many of the
 |---|---|---|
 | **Signal applied on a long put's first fragment** | 43 | |
 | Signal applied when a fragment's header arrives | 131 | seven |
-| **No duplicate check** (trap 1) | the first; a later one crashed | `ALateDuplicate…` |
+| **No duplicate check** | the first; a later one crashed | `ALateDuplicate…` |
 | **Quiet returns on send** | 157 | five |
-| A stalled copy keeps its place in the heap (2) | the first; a later one crashed | `TheRestOfAHalfReadFragment…` |
-| A blocking put keeps no copy (3) | 88 | `ABlockingPutIsSentAgain…` |
-| A path keeps a pointer to what its socket did not take (4) | | `SendTheRestOfAFrameAsItWas…` |
-| No timer on sending (5) | 21 | `TheLastFrameIsSentAgain…` |
-| Only one probe (5) | 14 | `AQuietReturnsThough…` |
-| A reply needs room in the window (6) | 7 | `TwoProcessesThatFlood…` |
-| Parked fragments may keep out the awaited one (6) | 0 | `FragmentsParkedBehindAFence…` |
-| Sequence numbers compared with `<` (7) | 12 | `…WhenSequenceNumbersWrap` |
-| An end that is dialling refuses the other's call (7) | | `BothEndsDialAtOnce…`, already in start-up |
-| No second look after lying down (7) | | `NoWakeUpIsLost…` |
-| Non-temporal stores, then a plain store of the signal (8) | | `ASignalNeverPassesTheData…` |
-| A direct store does not wait for earlier frames (9) | | `ADirectStoreAfterAFence…` |
-| Split words are written as they come (10) | 163 | `AWordIsWrittenWhole…` |
-| A plain put wakes nobody (10) | | `APlainPutOrAnAtomicWakes…` |
+| A stalled copy keeps its place in the heap | the first; a later one crashed | `TheRestOfAHalfReadFragment…` |
+| A blocking put keeps no copy | 88 | `ABlockingPutIsSentAgain…` |
+| A path keeps a pointer to what its socket did not take | | `SendTheRestOfAFrameAsItWas…` |
+| No timer on sending | 21 | `TheLastFrameIsSentAgain…` |
+| Only one probe | 14 | `AQuietReturnsThough…` |
+| A reply needs room in the window | 7 | `TwoProcessesThatFlood…` |
+| Parked fragments may keep out the awaited one | 0 | `FragmentsParkedBehindAFence…` |
+| Sequence numbers compared with `<` | 12 | `…WhenSequenceNumbersWrap` |
+| An end that is dialling refuses the other's call | | `BothEndsDialAtOnce…`, already in start-up |
+| No second look after lying down | | `NoWakeUpIsLost…` |
+| Non-temporal stores, then a plain store of the signal | | `ASignalNeverPassesTheData…` |
+| A direct store does not wait for earlier frames | | `ADirectStoreAfterAFence…` |
+| Split words are written as they come | 163 | `AWordIsWrittenWhole…` |
+| A plain put wakes nobody | | `APlainPutOrAnAtomicWakes…` |
 | Fences ignored | 103 | two |
 | A writer inside its gate is not killed; an owner that is out does not withdraw | | the two `Gate` tests |
 
 Four tests passed at first with their cure taken out, and had to be rewritten. The wrap test depended on a lucky duplicate. The
-reader in trap 8 came back from its wait too slowly to see the gap. Both tests of waking were rescued by the agent's own timers, which
+reader in `ASignalNeverPassesTheData…` came back from its wait too slowly to see the gap. Both tests of waking were rescued by the agent's own timers, which
 run for a few seconds after any framed traffic, and look at the beds each time.
 
-Not shown: trap 8 on an Arm core. The Spin models assume sequential consistency, which the code asks for at each of those accesses.
+Not shown: that a signal cannot pass its data on an Arm core. The Spin models assume sequential consistency, which the code asks for at each of those accesses.

@@ -1,0 +1,59 @@
+# Why it is built this way
+
+One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Each was true when it was
+written. What the code does now is in [docs/](../docs), starting with [the architecture](../docs/architecture.md).
+
+| Moving data | |
+|---|---|
+| [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
+| [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
+| [late-fragments](late-fragments.md) | When is a late fragment sent again? |
+| [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
+| [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
+| [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |
+| [static-variables](static-variables.md) | How do OpenSHMEM's variables get the speed of the heap? |
+
+| Cores and caches | |
+|---|---|
+| [who-runs-the-loop](who-runs-the-loop.md) | The background thread, or the one that waits? |
+| [waiting](waiting.md) | Spin, yield or sleep? |
+| [binding](binding.md) | Why are ranks not pinned? |
+| [small-puts](small-puts.md) | What does an 8-byte put on one host cost? |
+| [slow-rhythms](slow-rhythms.md) | What does a step cost once the cache has gone cold? |
+| [crowded-memory](crowded-memory.md) | When does a copy go round the cache? |
+
+| Failure | |
+|---|---|
+| [membership-datagrams](membership-datagrams.md) | Why do heartbeats use UDP, on a thread of their own? |
+| [membership-roll](membership-roll.md) | How do watchers agree, and know that they are the majority? |
+| [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
+| [full-link](full-link.md) | How is a full link told from a cut? |
+| [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
+| [finalize](finalize.md) | How does a job end after failures? |
+| [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
+
+| Groups and interfaces | |
+|---|---|
+| [one-tree](one-tree.md) | Why do all of a group's collectives use one tree? |
+| [halo-object](halo-object.md) | Why does the halo object need no quiet? |
+| [openshmem-layer](openshmem-layer.md) | How are 1,800 calls built on `halyard.h` alone? |
+| [openshmem-recovery](openshmem-recovery.md) | How are locks and teams recovered? |
+| [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |
+| [seismic-checkpoints](seismic-checkpoints.md) | How does the example survive with no disk? |
+
+| Launching and looking | |
+|---|---|
+| [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
+| [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
+| [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
+| [status-page](status-page.md) | How do the tools see into a stopped process? |
+| [late-rank](late-rank.md) | How does `halyard why` find the late rank? |
+
+| Testing | |
+|---|---|
+| [breaking-the-data-path](breaking-the-data-path.md) | The link simulator, and which planted bugs the tests notice |
+| [fault-checking](fault-checking.md) | `halyard check`: faults on real processes |
+| [outside-audit](outside-audit.md) | An audit that does not know the code |
+| [attacking-the-code](attacking-the-code.md) | What a hostile reading found |
+| [thread-sanitizer](thread-sanitizer.md) | What it is told, and why |
+| [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
