@@ -1,6 +1,5 @@
 // `halyard check`: launches the workers, injects the faults, and judges the records.
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <cstdlib>
 #include <memory>
@@ -99,7 +98,8 @@ int run_check(Arguments& arguments) {
   int status = 0;
   try {
     Injector injector(workload, arguments.job, std::move(schedule));
-    status = launch(arguments.job, {"/proc/self/exe", "check", "--worker", nlohmann::json(workload).dump()},
+    status = launch(arguments.job,
+                    {fs::read_symlink("/proc/self/exe"), "check", "--worker", nlohmann::json(workload).dump()},
                     injector.hooks());
   } catch (const Error&) {
     if (!keep) fs::remove_all(workload.records);
