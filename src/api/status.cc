@@ -1,6 +1,5 @@
 #include <array>
 #include <new>
-#include <string>
 
 #include "api/boundary.h"
 

@@ -1,5 +1,4 @@
 // A job that is found by two allgathers: the first to learn which ranks share a host, and the second for the cards.
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>

@@ -4,7 +4,6 @@
 #include <halyard.h>
 
 #include <array>
-#include <span>
 
 #include "bench/benchmarks.h"
 

@@ -5,7 +5,6 @@
 
 #include <span>
 #include <stdexcept>
-#include <vector>
 
 #include "base/time.h"
 

@@ -1,8 +1,6 @@
 // A worker's pen. Every library call goes through it, so that no failure goes unrecorded.
 #pragma once
 
-#include <stdexcept>
-
 #include "check/record.h"
 #include "check/worker_page.h"
 #include "halyard.h"

@@ -9,7 +9,6 @@
 #include "inspect/exchange.h"
 #include "inspect/proc.h"
 #include "inspect/wording.h"
-#include "path/interfaces.h"
 #include "path/sockets.h"
 
 namespace halyard::inspect {

@@ -1,7 +1,6 @@
 #include "inspect/wording.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "memory/words.h"
 #include "path/interfaces.h"

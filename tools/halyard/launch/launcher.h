@@ -1,7 +1,6 @@
 // One host's launcher: it starts its ranks, replaces those that fail, and decides when and how the job ends here.
 #pragma once
 
-#include <memory>
 #include <unordered_map>
 
 #include "inspect/server.h"

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/card.h"
-#include "base/error.h"
 #include "base/handles.h"
 #include "base/time.h"
 
