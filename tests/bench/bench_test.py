@@ -106,6 +106,7 @@ class Failures(unittest.TestCase):
             times = [round(began, 3), failure["first_answer_unix"], failure["last_answer_unix"], failure["resumed_unix"]]
             self.assertEqual(times, sorted(times))
             self.assertLess(failure["last_answer_unix"] - began, 3)
+            self.assertEqual(job.count(f"to {failure['last_answer_unix']:.3f}; replaced: {rank}"), 1, job)
 
 
 class Others(unittest.TestCase):

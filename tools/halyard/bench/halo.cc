@@ -93,7 +93,9 @@ class HaloRun {
     position_ = reduced(position_, kFurthest);
     outages_.close(new_here_);
     new_here_ = false;
-    if (leader_) say(fmt::format("stepping again at {:.3f}, from step {}", unix_now(), position_.steps));
+    if (leader_)
+      say(fmt::format("stepping again at {:.3f}, from step {}; {}", unix_now(), position_.steps,
+                      outages_.describe_latest()));
   }
 
   void step_to_the_end() {

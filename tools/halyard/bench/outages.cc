@@ -74,6 +74,12 @@ std::vector<int> Outages::mentioned(int outage, Part part) const {
   return ranks;
 }
 
+std::string Outages::describe_latest() const {
+  const Outage& outage = outages_.back();
+  return fmt::format("answers came from {:.3f} to {:.3f}; replaced: {}", outage.first_answer, outage.last_answer,
+                     list_briefly(mentioned(outages_.size() - 1, kReplaced)));
+}
+
 void Outages::print() const {
   for (int i = 0; const Outage& outage : outages_) {
     say_row(fmt::format("failure {}", i + 1), "ranks named: {}; replaced: {}", list_briefly(mentioned(i, kNamed)),

@@ -16,6 +16,8 @@ class Outages {
   void close(bool new_here);
 
   size_t count() const { return outages_.size(); }
+  // For saying at once, in case the job does not live to make its report.
+  std::string describe_latest() const;
   void print() const;
   Json to_json() const;
 
