@@ -2,8 +2,6 @@
 
 #include "base/time.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 
 // How long what arrives may be left in the kernel for a thread that has just sent or waited, in the hope that it comes
@@ -15,7 +13,7 @@ class Lease {
  public:
   static constexpr Duration kShort = 1ms;
 
-  Duration length(Time now) const { return now < short_until_ && KNOB(LEASE, 1) ? kShort : kLong; }
+  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
 
   // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
   void on_needed(Time now) {

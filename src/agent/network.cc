@@ -3,8 +3,6 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -65,7 +63,7 @@ void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
   commons_.pressed |=
-      connection.backlogged() || connection.holds_batch() || (KNOB(PRESS, 1) && connection.last_used() < commons_.lossy_until);
+      connection.backlogged() || connection.holds_batch() || connection.last_used() < commons_.lossy_until;
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);

@@ -5,8 +5,6 @@
 #include "memory/approach.h"
 #include "memory/words.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -54,14 +52,14 @@ class Waiter::Wait {
   bool run(Time deadline) {
     // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
     const bool frames = waiter_.frames_are_flowing(began_);
-    const bool quick = frames ? habit.cycle < 1us * KNOB(CYCLE, 2500) : began_ - habit.left_at < kLongAbsence;
-    Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + 1ms * KNOB(AWAKE, 2) : began_);
+    const bool quick = frames ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
+    Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + kStayAwake : began_);
     const Time yield_at = quick && !habit.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
     // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      if (KNOB(YIELD, 1)) sched_yield();
+      sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {
@@ -84,7 +82,7 @@ class Waiter::Wait {
         yield_core(last_clock_);
         if (habit.core_is_shared) waiter_.home_.after_yield(last_clock_, now());
         // On a shared core, yielding beats sleeping only while a look costs no system call.
-        if (habit.core_is_shared && driving() && ++turns_given == KNOB(TURNS, kTurnsToGive)) sleep_at = began_;
+        if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
       } else if (sleep(deadline)) {
         return true;
       }

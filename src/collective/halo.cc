@@ -7,8 +7,6 @@
 #include "collective/edges.h"
 #include "collective/operations.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 
 Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
@@ -67,7 +65,7 @@ Halo::Halo(Group& group, std::span<const halyard_edge> edges)
   }
   const Agent& agent = group.agent();
   std::ranges::sort(sends_, {}, [&](const Send& send) {
-    return std::tuple((agent.host_of(send.rank) == agent.host_of(agent.self().rank)) != bool(KNOB(NEARFIRST, 0)), (send.rank + (KNOB(ROTATE, 0) ? agent.size() - agent.self().rank : 0)) % agent.size(),
+    return std::tuple(agent.host_of(send.rank) == agent.host_of(agent.self().rank), send.rank,
                       edges_[send.edge].send_tag);
   });
   for (const Send& send : sends_)

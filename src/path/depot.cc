@@ -8,8 +8,6 @@
 
 #include "base/error.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -52,7 +50,7 @@ Depot::Depot() = default;
 Depot::~Depot() = default;
 
 Block Depot::take(size_t bytes) {
-  if (!KNOB(DEPOT, 1) || bytes < kUnit || bytes > kSlabBytes / 2) return {};
+  if (bytes < kUnit || bytes > kSlabBytes / 2) return {};
   // A program that makes only a few such puts is spared the page.
   if (!slab_ && possible_ && (declined_bytes_ += bytes) > kSlabBytes) open();
   return slab_ ? slab_->take(bytes) : Block();

@@ -10,8 +10,6 @@
 #include "path/interfaces.h"
 #include "path/secret.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -40,10 +38,7 @@ bool machine_uses_bbr() {
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
 void tune(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (KNOB(CUBIC, 1) && machine_uses_bbr()) set_congestion_control(socket, KNOB(CUBIC, 1) == 1 ? "cubic" : "reno");
-  if (KNOB(RTO, 0)) set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, 5000), set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, 5000);
-  if (KNOB(BUF, 0)) set_option(socket, SOL_SOCKET, SO_RCVBUF, KNOB(BUF, 0) << 10), set_option(socket, SOL_SOCKET, SO_SNDBUF, KNOB(BUF, 0) << 10);
-  if (KNOB(MSS, 0)) set_option(socket, IPPROTO_TCP, TCP_MAXSEG, KNOB(MSS, 0));
+  if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
 }
 
 Fd open_stream(int family) {
@@ -122,7 +117,7 @@ void tune_for_loss(const Fd& socket, bool short_rto) {
     set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
     set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
   }
-  if (KNOB(BBR, 1) && machine_uses_bbr()) set_congestion_control(socket, "bbr");
+  if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
