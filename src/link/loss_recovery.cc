@@ -5,7 +5,7 @@ namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
 constexpr Duration kCalmPatience = 12ms;
-constexpr Duration kQueuePatience = 4ms;
+constexpr Duration kQueuePatience = 8ms;
 constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
 // Slow echoes mostly mean a peer that was computing. That is no reason to put off a first probe, which can wait for it.
