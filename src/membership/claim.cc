@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kDoorsAtOnce = 8;
 constexpr size_t kExitsAtOnce = 8;
+constexpr HostIndex kFewHosts = 32;  // so few that it does no harm to call on all of them
 
 }  // namespace
 
@@ -22,6 +23,7 @@ Claim::Claim(const Timing& timing, const View& view, Rank rank, const Card& card
       card_(card),
       untried_(fixed_watchers(view, rank)),
       sweep_(rank),
+      next_stranger_at_(now + timing.farewell),
       quiet_until_(now) {}
 
 std::vector<Claim::Door> Claim::take_doors(Time now) {
@@ -34,8 +36,10 @@ std::vector<Claim::Door> Claim::take_doors(Time now) {
     // The launcher may have known of a later claimant than the last sponsor did.
     if (view_.first_card(rank).token != view_.card(rank).token) doors.push_back({rank, view_.first_card(rank)});
   };
+  const bool few = view_.host_count() <= kFewHosts;
+  if (!few && untried_.empty()) untried_ = doors_in_large_job(now);
   for (; !untried_.empty() && doors.size() < kDoorsAtOnce; untried_.pop_back()) add(untried_.back());
-  for (Rank tried = 0; tried < view_.size() && doors.size() < kDoorsAtOnce && now > quiet_until_; ++tried) {
+  for (Rank tried = 0; few && tried < view_.size() && doors.size() < kDoorsAtOnce && now > quiet_until_; ++tried) {
     sweep_ = (sweep_ + 1) % view_.size();
     if (sweep_ != rank_) add(sweep_);
   }
@@ -43,6 +47,17 @@ std::vector<Claim::Door> Claim::take_doors(Time now) {
   for (size_t count = 0; fellow != fellows_.end() && count < kDoorsAtOnce; ++fellow, ++count)
     doors.push_back({fellow->first, fellow->second});
   return doors;
+}
+
+// A large network pays dearly for each new pair of hosts, and a host that was cut off must not swamp it when the cut
+// heals. So the claimants of a host keep to their watchers, and try one strange host a second, all the same one.
+std::vector<Rank> Claim::doors_in_large_job(Time now) {
+  std::vector<Rank> ranks = fixed_watchers(view_, rank_);
+  if (now < next_stranger_at_) return ranks;
+  next_stranger_at_ = now + timing_.farewell;
+  const std::span<const Rank> strangers = view_.ranks_on(mix(card_.host, strangers_tried_++) % view_.host_count());
+  std::ranges::remove_copy(strangers, std::back_inserter(ranks), rank_);
+  return ranks;
 }
 
 Admission Claim::request() const {

@@ -39,6 +39,7 @@ class Claim {
   bool must_found(Time now);
 
  private:
+  std::vector<Rank> doors_in_large_job(Time now);
   bool is_mine() const { return view_.card(rank_).token == card_.token; }
   // The rank's holder was admitted, but lost its sponsor and is knocking again.
   bool holder_knocks(Rank rank) const;
@@ -49,6 +50,8 @@ class Claim {
   Card card_;
   std::vector<Rank> untried_;  // the next is last
   Rank sweep_;
+  Time next_stranger_at_;
+  uint32_t strangers_tried_ = 0;
   std::map<Rank, Card> fellows_;
   Rank sponsor_ = kNoRank;
   Time answered_at_ = kLongAgo;

@@ -1,7 +1,8 @@
-// Many ranks are replaced together, on hosts that each hold many.
+// Many ranks are replaced together.
 #include <gtest/gtest.h>
 
 #include "membership/sim/trial.h"
+#include "membership/watch_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -35,6 +36,53 @@ TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
   EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2 * kEach);
   trial.finish();
   EXPECT_EQ(world.violations, std::vector<std::string>());
+}
+
+// 64 hosts of two ranks.
+std::vector<HostIndex> large_job() {
+  std::vector<HostIndex> placement;
+  for (HostIndex host = 0; host < 64; ++host) placement.insert(placement.end(), 2, host);
+  return placement;
+}
+
+Processes replace_host(Trial& trial, HostIndex host) {
+  const Processes lost = trial.on_hosts({host});
+  trial.fault(lost);
+  for (Process* process : lost) trial.world.kill(*process);
+  trial.await_answers();
+  Processes claimants;
+  for (const Process* process : lost)
+    claimants.push_back(&trial.world.start_replacement(process->rank, std::nullopt, trial.world.first_cards()));
+  return claimants;
+}
+
+TEST(ClaimantsThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
+  Trial trial(1, large_job());
+  World& world = trial.world;
+  trial.start_job();
+  std::set<HostIndex> called;
+  world.is_cut = [&](HostIndex from, HostIndex to) {
+    if (from == 7 && to != 7) called.insert(to);
+    return (from == 7) != (to == 7);
+  };
+  const Processes claimants = replace_host(trial, 7);
+  world.run_for(5s);
+  EXPECT_LE(called.size(), 12U);
+
+  world.is_cut = [](HostIndex, HostIndex) { return false; };
+  world.run_for(3s);
+  EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2);
+}
+
+TEST(ClaimantsWhoseWatchersHaveAllGone, FindASponsorAmongStrangers) {
+  Trial trial(1, large_job());
+  World& world = trial.world;
+  trial.start_job();
+  for (const HostIndex host : first_neighbours(View(world.first_cards(), 0), 7))
+    for (Process* process : trial.on_hosts({host})) world.kill(*process);
+  const Processes claimants = replace_host(trial, 7);
+  world.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2);
 }
 
 }  // namespace
