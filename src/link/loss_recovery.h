@@ -45,6 +45,7 @@ class LossRecovery {
 
   // Whether every path has had bytes stuck in the network since before `since`.
   bool all_stuck(Time since) const;
+  bool all_jammed() const;
 
  private:
   struct Vigil {
@@ -76,6 +77,7 @@ class LossRecovery {
   Duration echo_time_{};  // smoothed, as TCP smooths its round trip
   Duration echo_deviation_{};
   Duration least_echo_{};
+  bool hedged_last_ = false;
   size_t hedge_budget_ = kMaxPayload;
 };
 

@@ -1,0 +1,10 @@
+// Temporary switches, for measuring one design against another.
+#pragma once
+
+#include <cstdlib>
+
+#define TRIAL(name) ([] { static const int value = getenv("X_" #name) ? atoi(getenv("X_" #name)) : 0; return value; }())
+inline bool g_log;
+inline bool g_lossy;
+inline bool g_stream;
+inline long g_missing;
