@@ -1,6 +1,5 @@
 #include "agent/connection.h"
 
-#include "base/trial.h"
 #include "memory/words.h"
 
 namespace halyard {
@@ -89,8 +88,7 @@ void Connection::service(Time now) {
   do link_.service(now);
   while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
-  if (TRIAL(DIAL) && wants_path_ && paths_.count() != 0 && now < shared_.commons.lossy_until && link_.recovery().all_jammed()) dial_at_ = std::min(dial_at_, dialled_at_ + 3ms);
-  if (wants_path_ && dial_at_ <= now) dialled_at_ = now, dial(now);
+  if (wants_path_ && dial_at_ <= now) dial(now);
 }
 
 Time Connection::due() const {
@@ -110,7 +108,6 @@ bool Connection::wants_path(Time now) const {
   if (dialling_ >= kMaxDials) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
   if (link_.in_flight() && link_.recovery().all_stuck(now - kStuckTooLong)) return true;
-  if (TRIAL(DIAL) && link_.in_flight() && link_.recovery().all_jammed()) { return true; }
   return shared_.self < rank_ && paths_.count() + dialling_ < wanted_paths_ && now - last_used() < kUselessTooLong;
 }
 
@@ -138,7 +135,7 @@ void Connection::on_ready(int descriptor, uint32_t events) {
   shared_.owner.needs_service(*this);
 }
 
-void Connection::store(std::byte* to, ByteView from) { g_stream && !TRIAL(PLAIN) && from.size() >= 1024 ? stream_whole_words(to, from) : store_whole_words(to, from); }
+void Connection::store(std::byte* to, ByteView from) { store_whole_words(to, from); }
 
 uint64_t Connection::update(std::byte* word, const Header& header) {
   return update_word(word, header.width, static_cast<halyard_atomic_op>(header.op), header.operand, header.extra);

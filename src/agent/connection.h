@@ -100,7 +100,7 @@ class Connection final : private Poller::Handler, private Target {
   size_t dialling_ = 0;
   uint16_t dials_ = 0;
   int setbacks_ = 0;  // dials since the last that succeeded
-  Time dial_at_{}, dialled_at_{};
+  Time dial_at_{};
 };
 
 }  // namespace halyard

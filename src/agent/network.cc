@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 #include <xxhash.h>
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
@@ -86,7 +85,6 @@ void Network::drop(Rank rank) {
 
 void Network::turn(std::span<const epoll_event> events) {
   turn_began_ = now();
-  g_stream = TRIAL(STREAM) && (!TRIAL(EARLY) || g_missing >= long(events.size()) + TRIAL(EARLY));
   setup_.poller.dispatch(events);
   const Time present = events.empty() ? turn_began_ : now();
   if (switchboard_.due() <= present) switchboard_.on_timer(present);

@@ -1,5 +1,4 @@
 #include "agent/path_set.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
@@ -63,17 +62,6 @@ void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
   size_t appetite = kFirstRead;
   Header header;
-  if (g_stream && path.peeked_none()) {
-    for (int reads = 0; reads < 4 * kReadsAtOnce; ++reads) {
-      const ByteSpan scratch(quay_.scratch.get(), TRIAL(STREAM) * kKiB);
-      const size_t count = path.receive(scratch);
-      if (count == 0) return;
-      last_heard_ = slots_[id]->last_used = now;
-      link.on_bytes(id, scratch.first(count), now);
-      if (count < scratch.size()) return;
-    }
-    return;
-  }
   if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < kReadsAtOnce; ++reads) {

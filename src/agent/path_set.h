@@ -19,7 +19,7 @@ struct Quay {
   size_t open_paths = 0;
   // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
   std::atomic<uint64_t> landings{0};
-  std::unique_ptr<std::byte[]> scratch{new std::byte[2 * kScratchBytes]};
+  std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
 
   static constexpr size_t kScratchBytes = 64 * kKiB;
 };

@@ -3,8 +3,6 @@
 
 #include "agent/agent.h"
 #include "base/sanitizer.h"
-#include "base/trial.h"
-#include <sys/mman.h>
 
 namespace halyard {
 namespace {
@@ -115,8 +113,6 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
 
 void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
                           Buffer buffer) {
-  if (static int calls; TRIAL(HUGE) && source.size() > 32000 && ++calls == 20)
-    if (madvise(reinterpret_cast<void*>(reinterpret_cast<uintptr_t>(source.data()) & ~(2 * kMiB - 1)), 2 * kMiB, 25) != 0) perror("collapse");
   const bool copy = buffer == Buffer::kReleased;
   send(context, rank, {.header = write_header(target, signal), .source = source, .copy = copy},
        copy ? Until::kAdmitted : Until::kAccepted);

@@ -2,7 +2,6 @@
 
 #include <sched.h>
 
-#include "base/trial.h"
 #include "memory/approach.h"
 #include "memory/words.h"
 
@@ -44,7 +43,6 @@ class Waiter::Wait {
       : waiter_(waiter), interest_(interest), done_(done), concern_(concern), vigil_(vigil), news_(news) {}
   Wait(const Wait&) = delete;
   ~Wait() {
-    g_missing = 0;
     habit.cycle = (7 * habit.cycle + std::min<Duration>(last_clock_ - habit.left_at, 8 * kLongCycle)) / 8;
     habit.left_at = last_clock_;
     waiter_.counters_.waits.add();
@@ -55,22 +53,13 @@ class Waiter::Wait {
     // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
     const bool frames = waiter_.frames_are_flowing(began_);
     const bool quick = frames ? habit.cycle < kLongCycle : began_ - habit.left_at < kLongAbsence;
-    Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + (TRIAL(AWAKE) ? 1ms * TRIAL(AWAKE) : kStayAwake) : began_);
+    Time sleep_at = std::min(std::exchange(habit.sleep_at, kNever), quick ? began_ + kStayAwake : began_);
     const Time yield_at = quick && !habit.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
     // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      if (static bool once; TRIAL(BATCH) && !std::exchange(once, true)) { sched_param p{}; sched_setscheduler(0, SCHED_BATCH, &p); }
-      if (TRIAL(LOOK)) {
-        for (int turn = 0; turn < TRIAL(LOOK); ++turn) {
-          if (driving()) drive_->poll(now());
-          if (over()) return last_clock_ = now(), true;
-          const Time before = now();
-          sched_yield();
-          if (now() - before < kSharedCore) break;
-        }
-      } else if (!TRIAL(NOYIELD)) sched_yield();
+      sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {
@@ -78,7 +67,6 @@ class Waiter::Wait {
       if (!driving() && (interest_.kind == Interest::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         drive_.emplace(waiter_.loop_);
       // A sleep looks for events itself. But a wait that ends without one renews the lease, and so must have looked.
-      if (interest_.kind == Interest::Kind::kWord) g_missing = interest_.condition.value - *(const uint64_t*)interest_.condition.word;
       const bool busy = driving() && drive_->poll(last_clock_, last_clock_ < sleep_at || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
@@ -90,11 +78,11 @@ class Waiter::Wait {
       if (last_clock_ < yield_at) {
         if (!driving() && spin()) return true;
       } else if (last_clock_ < sleep_at) {
-        if (!driving() || TRIAL(HOME)) waiter_.home_.seek(last_clock_);
+        if (!driving()) waiter_.home_.seek(last_clock_);
         yield_core(last_clock_);
         if (habit.core_is_shared) waiter_.home_.after_yield(last_clock_, now());
         // On a shared core, yielding beats sleeping only while a look costs no system call.
-        if (habit.core_is_shared && driving() && ++turns_given == (TRIAL(TURNS) ? TRIAL(TURNS) : kTurnsToGive)) sleep_at = began_;
+        if (habit.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
       } else if (sleep(deadline)) {
         return true;
       }

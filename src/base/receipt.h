@@ -14,8 +14,6 @@ struct Receipt {
   uint64_t repairs = 0;    // grows when the path has had to resend something that was really lost
   Duration round_trip{};   // zero if unknown
   Duration least_round_trip{};
-  bool repairing = false;
-  Duration quiet_for{};
 };
 
 }  // namespace halyard

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/bytes.h"
-#include "base/trial.h"
 
 #ifdef __SSE2__
 #include <emmintrin.h>
@@ -17,15 +16,6 @@ namespace halyard {
 inline void cold_copy(std::byte* to, ByteView from) {
   size_t done = 0;
 #ifdef __SSE2__
-  if (TRIAL(WARM)) return (void)std::memcpy(to, from.data(), from.size());
-  if (TRIAL(PRE))
-    for (; from.size() - done >= kCacheLine; done += kCacheLine) {
-      if (from.size() - done > size_t(TRIAL(PRE))) __builtin_prefetch(&from[done + TRIAL(PRE)]);
-      const auto* source = reinterpret_cast<const __m128i*>(&from[done]);
-      auto* line = reinterpret_cast<__m128i*>(to + done);
-#pragma GCC unroll 4
-      for (size_t part = 0; part < 4; ++part) _mm_stream_si128(line + part, _mm_loadu_si128(source + part));
-    }
   for (const size_t lines = from.size() - from.size() % kCacheLine; done < lines; done += sizeof(__m128i))
     _mm_stream_si128(reinterpret_cast<__m128i*>(to + done),
                      _mm_loadu_si128(reinterpret_cast<const __m128i*>(from.data() + done)));

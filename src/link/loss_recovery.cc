@@ -1,6 +1,4 @@
 #include "link/loss_recovery.h"
-#include "base/trial.h"
-#include <cstdio>
 
 namespace halyard {
 namespace {
@@ -72,7 +70,7 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   }
 }
 
-void LossRecovery::on_needless_copy(Time now) { if (!(TRIAL(BLAME) && hedged_last_)) commons_.reordering_until = now + kMemoryOfLoss; }
+void LossRecovery::on_needless_copy(Time now) { commons_.reordering_until = now + kMemoryOfLoss; }
 
 void LossRecovery::on_timer(Time now, Probe probe) {
   due_ = kNever;
@@ -90,16 +88,6 @@ bool LossRecovery::all_stuck(Time since) const {
   return true;
 }
 
-bool LossRecovery::all_jammed() const {
-  int most = 0;
-  for (const PathId path : choice_.up()) {
-    const Vigil& vigil = vigils_[path];
-    if (vigil.strikes == 0 || !vigil.receipt.repairing) return false;
-    if (window_.sent_on(path) != 0) most = std::max(most, vigil.strikes);
-  }
-  return most >= TRIAL(DIAL);
-}
-
 Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
   if (!vigil.reliable) {
     if (echo_time_ == Duration::zero()) return kFirstEchoGuess;
@@ -107,12 +95,10 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
     return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (now >= commons_.lossy_until && commons_.counters.fragments_sent.get() >= size_t(TRIAL(WARY))) return std::max(kCalmPatience, 2 * round_trip);
+  if (now >= commons_.lossy_until) return std::max(kCalmPatience, 2 * round_trip);
   // Across a slow network, strips queue behind each other, and an early probe only joins the queue.
   if (round_trip > 1ms && vigil.receipt.least_round_trip > 100us) return std::max(kQueuePatience, 2 * round_trip);
-  const Duration least = TRIAL(LEAST) ? 1us * TRIAL(LEAST) : kLeastPatience;
-  if (TRIAL(CAP)) return std::max(least, std::min(round_trip + round_trip / 4, 2 * vigil.receipt.least_round_trip + 1us * TRIAL(CAP)));
-  return std::max(least, round_trip + round_trip / 4);
+  return std::max(kLeastPatience, round_trip + round_trip / 4);
 }
 
 void LossRecovery::check(PathId path, Time now, Probe probe) {
@@ -141,13 +127,8 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
   }
   if (moving && vigil.reliable) {
     vigil.strikes = 0;
-    if (TRIAL(MOVING) && !vigil.receipt.delivered && now < overdue) return schedule(vigil, now + patience(vigil, now));
     // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
     if (now >= commons_.lossy_until && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
-  }
-  if (TRIAL(SLOW) && vigil.strikes == 9 && commons_.counters.fragments_sent.get() > 150 && commons_.counters.fragments_sent.get() < 12000) {
-    fprintf(stderr, "t=%ld n=%ld p%d age=%ld\n", long(now.time_since_epoch() / 1ms % 10000), long(commons_.counters.fragments_sent.get() / 6), path, long((now - doubtful) / 1us));
-    for (auto p : choice_.up()) { fprintf(stderr, "   p%d sus=%d st=%d on=%d ", p, choice_.is_suspect(p), vigils_[p].strikes, int(window_.sent_on(p))); g_log = true; carrier_.receipt(p); g_log = false; }
   }
   strike(path, now, probe);
 }
@@ -179,7 +160,7 @@ bool LossRecovery::read_receipt(PathId path, Time now) {
     commons_.most_repairs = commons_.repairs;
     if (commons_.repairs > kStrayRepairs) commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
   }
-  return after.progress != before.progress && (!TRIAL(RECENT) || after.quiet_for < 8ms);
+  return after.progress != before.progress;
 }
 
 Time LossRecovery::oldest_sent(PathId path, Time not_before) const {
@@ -201,7 +182,6 @@ void LossRecovery::resend(PathId path, Time sent_before, bool hedge, Time now) {
       hedge_budget_ -= std::min<size_t>(hedge_budget_, fragment.header.length);
       commons_.counters.hedges.add();
     }
-    hedged_last_ = hedge;
     window_.mark_due(fragment);
   }
 }

@@ -45,7 +45,6 @@ class LossRecovery {
 
   // Whether every path has had bytes stuck in the network since before `since`.
   bool all_stuck(Time since) const;
-  bool all_jammed() const;
 
  private:
   struct Vigil {
@@ -77,7 +76,6 @@ class LossRecovery {
   Duration echo_time_{};  // smoothed, as TCP smooths its round trip
   Duration echo_deviation_{};
   Duration least_echo_{};
-  bool hedged_last_ = false;
   size_t hedge_budget_ = kMaxPayload;
 };
 

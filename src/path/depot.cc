@@ -7,7 +7,6 @@
 #include <csignal>
 
 #include "base/error.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
@@ -30,12 +29,11 @@ class Depot::Slab final : private BlockOwner {
 
   // The lowest place that fits, which is the likeliest to be in the cache.
   Block take(size_t bytes) {
-    if (TRIAL(HEAD)) bytes += 64;
     const uint64_t units = units_for(bytes);
     for (int first = std::countr_one(taken_); first <= std::countl_zero(units); ++first) {
       if (taken_ & units << first) continue;
       taken_ |= units << first;
-      return {memory.data() + first * kUnit + (TRIAL(HEAD) ? 64 : 0), {this, bytes}};
+      return {memory.data() + first * kUnit, {this, bytes}};
     }
     return {};
   }
@@ -82,7 +80,6 @@ bool Depot::holds(ByteView bytes) const {
 
 // sendfile has no MSG_NOSIGNAL, so SIGPIPE is held back, and taken away if it came.
 size_t Depot::send(const Fd& socket, ByteView bytes) const {
-  if (TRIAL(NOSIG)) { off_t at = bytes.data() - slab_->memory.data(); return std::max<ssize_t>(sendfile(socket.get(), slab_->file.get(), &at, bytes.size()), 0); }
   sigset_t broken_pipe, before;
   sigemptyset(&broken_pipe);
   sigaddset(&broken_pipe, SIGPIPE);

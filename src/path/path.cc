@@ -5,11 +5,8 @@
 #include <sys/ioctl.h>
 
 #include <array>
-#include <cstring>
 
 #include "path/sockets.h"
-#include "base/trial.h"
-#include <unistd.h>
 
 #include "base/sanitizer.h"
 
@@ -44,7 +41,6 @@ Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const D
 
 void Path::send(ByteView head, ByteView body) {
   if (broken_) return;
-  if (TRIAL(ALL) && g_lossy && !std::exchange(lossy_, true)) tune_for_loss(socket_, short_rto_);
   if (!impairer_) return write(head, body);
   const Time present = now();
   if (impairer_->take(head, body, present, [&] { write(head, body); })) return on_timer(present);
@@ -72,15 +68,6 @@ void Path::flush() {
 // Gives the socket what is pending and then this frame, and keeps what it does not take.
 void Path::push(ByteView head, ByteView body) {
   const bool in_place = depot_->holds(body);
-  if (TRIAL(HEAD) && in_place && pending_.empty() && head.size() == 64) {
-    std::byte* front = const_cast<std::byte*>(body.data()) - 64;
-    std::memcpy(front, head.data(), 64);
-    const ByteView whole(front, body.size() + 64);
-    const size_t sent = depot_->send(socket_, whole);
-    pending_.insert(pending_.end(), whole.begin() + sent, whole.end());
-    blocked_ = !pending_.empty();
-    return;
-  }
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(in_place ? ByteView() : body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   sanitizer::telling_others();
@@ -116,15 +103,6 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
 }
 
 size_t Path::peek(ByteSpan header) {
-  if (TRIAL(INQ) && tcp_) {
-    iovec one = part(header);
-    alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))];
-    msghdr message{.msg_iov = &one, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-    if (!std::exchange(inq_on_, true)) set_option(socket_, IPPROTO_TCP, TCP_INQ, 1);
-    peeked_ = header.first(outcome(recvmsg(socket_.get(), &message, MSG_PEEK)));
-    if (!peeked_.empty() && CMSG_FIRSTHDR(&message)) std::memcpy(&inq_, CMSG_DATA(CMSG_FIRSTHDR(&message)), sizeof inq_);
-    return peeked_.size();
-  }
   peeked_ = header.first(outcome(recv(socket_.get(), header.data(), header.size(), MSG_PEEK)));
   return peeked_.size();
 }
@@ -135,8 +113,8 @@ size_t Path::outcome(ssize_t result) {
 }
 
 size_t Path::readable() const {
-  int count = std::exchange(inq_, 0);
-  if (count == 0 || peeked_.empty()) ioctl(socket_.get(), FIONREAD, &count);
+  int count = 0;
+  ioctl(socket_.get(), FIONREAD, &count);
   return count - std::min<size_t>(count, peeked_.size());
 }
 
@@ -147,19 +125,17 @@ Duration Path::host_silence() const {
 Receipt Path::receipt() {
   if (!tcp_) return {.delivered = pending_.empty()};
   const tcp_info info = tcp_facts(socket_);
-  if (g_log)
-    fprintf(stderr, "ca=%d lossy=%d cwnd=%d unacked=%d sacked=%d lost=%d retr=%d notsent=%d rto=%d rtt=%d backoff=%d sent=%d ack=%d wnd=%d reord=%d total=%d\n", info.tcpi_ca_state, lossy_, info.tcpi_snd_cwnd, info.tcpi_unacked, info.tcpi_sacked, info.tcpi_lost, info.tcpi_retrans, info.tcpi_notsent_bytes, info.tcpi_rto, info.tcpi_rtt, info.tcpi_backoff, info.tcpi_last_data_sent, info.tcpi_last_ack_recv, info.tcpi_snd_wnd, info.tcpi_reord_seen, info.tcpi_total_retrans);
   // A duplicate that the far end reports was a retransmit for nothing.
   const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
   if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out &&
       !std::exchange(lossy_, true))
-    tune_for_loss(socket_, short_rto_), g_lossy = true;
+    tune_for_loss(socket_, short_rto_);
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .progress = info.tcpi_bytes_acked,
           .repairs = repairs,
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt), .repairing = info.tcpi_lost != 0 || info.tcpi_notsent_bytes != 0, .quiet_for = std::chrono::milliseconds(info.tcpi_last_ack_recv)};
+          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
 }
 
 }  // namespace halyard

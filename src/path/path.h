@@ -15,7 +15,6 @@ class Path {
   Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot);
 
   const Fd& socket() const { return socket_; }
-  bool peeked_none() const { return peeked_.empty(); }
   bool is_tcp() const { return tcp_; }
   // A broken path swallows what it is given, until its owner closes it.
   bool broken() const { return broken_; }
@@ -52,8 +51,7 @@ class Path {
   const Depot* depot_;
   bool tcp_;
   bool short_rto_;
-  bool lossy_ = false, inq_on_ = false;
-  mutable int inq_ = 0;
+  bool lossy_ = false;
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;

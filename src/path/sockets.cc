@@ -7,7 +7,6 @@
 #include <cstring>
 
 #include "base/error.h"
-#include "base/trial.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
 
@@ -92,7 +91,6 @@ Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) 
 Fd dial_tcp(Ipv4 to, uint16_t port) {
   Fd socket = open_stream(AF_INET);
   tune(socket);
-  if (TRIAL(ALL) && g_lossy) set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
   const sockaddr_in address = socket_address(to, port);
   if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 || errno == EINPROGRESS)
     return socket;
@@ -119,7 +117,7 @@ void tune_for_loss(const Fd& socket, bool short_rto) {
     set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
     set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
   }
-  if (machine_uses_bbr() && !TRIAL(CUBIC)) set_congestion_control(socket, "bbr");
+  if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
