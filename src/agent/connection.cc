@@ -107,7 +107,9 @@ Time Connection::host_last_heard(Time now) const {
 bool Connection::wants_path(Time now) const {
   if (dialling_ >= kMaxDials) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
-  if (link_.in_flight() && link_.recovery().all_stuck(now - kStuckTooLong)) return true;
+  const LossRecovery& recovery = link_.recovery();
+  if (link_.in_flight() && ((recovery.jammed() && dialling_ == 0) || recovery.all_stuck(now - kStuckTooLong)))
+    return true;
   return shared_.self < rank_ && paths_.count() + dialling_ < wanted_paths_ && now - last_used() < kUselessTooLong;
 }
 

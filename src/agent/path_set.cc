@@ -83,7 +83,14 @@ void PathSet::read(PathId id, Link& link, Time now) {
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
+  if (quay_.lossy) slots_[path]->path.expect_loss();
   slots_[path]->path.send(bytes_of(header), payload);
+}
+
+Receipt PathSet::receipt(PathId path) {
+  const Receipt receipt = slots_[path]->path.receipt();
+  quay_.lossy |= slots_[path]->path.expects_loss() && receipt.near();
+  return receipt;
 }
 
 Block PathSet::stage(size_t bytes) {

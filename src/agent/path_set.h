@@ -17,6 +17,8 @@ struct Quay {
   Counters& counters;
   Depot depot;
   size_t open_paths = 0;
+  // Some near path loses packets. A spare one carries too few to learn that for itself before it is needed.
+  bool lossy = false;
   // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
   std::atomic<uint64_t> landings{0};
   std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
@@ -50,7 +52,7 @@ class PathSet final : public Carrier {
   bool ready(PathId path) const override { return !slots_[path]->path.blocked(); }
   void send(PathId path, const Header& header, ByteView payload) override;
   Block stage(size_t bytes) override;
-  Receipt receipt(PathId path) override { return slots_[path]->path.receipt(); }
+  Receipt receipt(PathId path) override;
 
  private:
   struct Slot {

@@ -1,5 +1,7 @@
 #include "link/loss_recovery.h"
 
+#include "link/outbox.h"
+
 namespace halyard {
 namespace {
 
@@ -10,9 +12,13 @@ constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
 // Slow echoes mostly mean a peer that was computing. That is no reason to put off a first probe, which can wait for it.
 constexpr Duration kMostSlack = 700us;
+// The same goes for TCP's smoothed round trip, which counts the time that a peer took to read.
+constexpr Duration kMostReadingTime = 200us;
 constexpr Duration kLongestBackoff = 200ms;
 constexpr Duration kMemoryOfLoss = 5s;
+constexpr Duration kFirstWariness = 100ms;  // or each process would learn of a lossy network by stalling on it
 constexpr int64_t kStrayRepairs = 2;
+constexpr int kStrikesToJam = 5;  // the scouts have then had three chances
 // By now even a held acknowledgement should have come.
 constexpr Duration kAckOverdue = 2 * kAckDelay;
 
@@ -21,7 +27,10 @@ constexpr Duration kHedgeRegardless = 40ms;  // a path that is this late is more
 
 }  // namespace
 
-void LossRecovery::on_path_up(PathId path, bool reliable) { vigils_[path] = {.reliable = reliable}; }
+void LossRecovery::on_path_up(PathId path, bool reliable) {
+  vigils_[path] = {.reliable = reliable};
+  jammed_ = false;
+}
 
 void LossRecovery::on_path_down(PathId path) {
   resend(path, kNever, false, {});
@@ -31,6 +40,8 @@ void LossRecovery::on_path_down(PathId path) {
 void LossRecovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
   Vigil& vigil = vigils_[fragment.path];
   vigil.asked = fragment.header.flags & Header::kAckNow;
+  if (commons_.lossy_until == Time() && fragment.header.length > Outbox::kSmallPayload)
+    commons_.lossy_until = now + kFirstWariness;
   // A path that is backing off has its timer; but one that was struck as a scout has none.
   if (vigil.strikes == 0 || vigil.check_at == kNever) schedule(vigil, now + patience(vigil, now));
   if (first_time)
@@ -57,6 +68,7 @@ void LossRecovery::on_echo(PathId path, Time asked, Time now) {
   Vigil& vigil = vigils_[path];
   if (std::exchange(vigil.strikes, 0) > 0) read_receipt(path, now);
   choice_.clear(path);
+  jammed_ = false;
   if (window_.sent_on(path) > 0) {
     // On a path that reorders, the probe proves nothing about what left only just before it.
     resend(path, keeps_order(vigil, now) ? asked : std::min(asked, now - patience(vigil, now)), false, now);
@@ -97,8 +109,8 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
   if (now >= commons_.lossy_until) return std::max(kCalmPatience, 2 * round_trip);
   // Across a slow network, strips queue behind each other, and an early probe only joins the queue.
-  if (round_trip > 1ms && vigil.receipt.least_round_trip > 100us) return std::max(kQueuePatience, 2 * round_trip);
-  return std::max(kLeastPatience, round_trip + round_trip / 4);
+  if (round_trip > 1ms && !vigil.receipt.near()) return std::max(kQueuePatience, 2 * round_trip);
+  return std::clamp(round_trip + round_trip / 4, kLeastPatience, 2 * vigil.receipt.least_round_trip + kMostReadingTime);
 }
 
 void LossRecovery::check(PathId path, Time now, Probe probe) {
@@ -128,7 +140,9 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
   if (moving && vigil.reliable) {
     vigil.strikes = 0;
     // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
-    if (now >= commons_.lossy_until && now < overdue && !awaited()) return schedule(vigil, now + patience(vigil, now));
+    // The last look may have been long ago, so it matters when the path moved.
+    const Duration left = patience(vigil, now) - (vigil.receipt.near() ? vigil.receipt.silence : 0s);
+    if (now >= commons_.lossy_until && now < overdue && !awaited() && left > 0s) return schedule(vigil, now + left);
   }
   strike(path, now, probe);
 }
@@ -137,6 +151,7 @@ void LossRecovery::strike(PathId path, Time now, Probe probe) {
   Vigil& vigil = vigils_[path];
   if (++vigil.strikes == 1) vigil.first_strike = now;
   const bool scout = vigil.strikes >= 2 && window_.sent_on(path) > 0;
+  jammed_ |= scout && vigil.strikes == kStrikesToJam && vigil.receipt.repairing && !choice_.is_suspect(path);
   for (const PathId each : choice_.up()) {
     if (each != path && !scout) continue;
     probe(each);

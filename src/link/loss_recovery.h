@@ -45,6 +45,8 @@ class LossRecovery {
 
   // Whether every path has had bytes stuck in the network since before `since`.
   bool all_stuck(Time since) const;
+  // Whether a path has lost even its repair, and no other has answered. Only a new one can beat TCP's timer then.
+  bool jammed() const { return jammed_; }
 
  private:
   struct Vigil {
@@ -77,6 +79,7 @@ class LossRecovery {
   Duration echo_deviation_{};
   Duration least_echo_{};
   size_t hedge_budget_ = kMaxPayload;
+  bool jammed_ = false;
 };
 
 }  // namespace halyard

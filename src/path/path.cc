@@ -122,18 +122,22 @@ Duration Path::host_silence() const {
   return std::chrono::milliseconds(tcp_ ? tcp_facts(socket_).tcpi_last_ack_recv : 0);
 }
 
+void Path::expect_loss() {
+  if (tcp_ && !std::exchange(lossy_, true)) tune_for_loss(socket_, short_rto_);
+}
+
 Receipt Path::receipt() {
   if (!tcp_) return {.delivered = pending_.empty()};
   const tcp_info info = tcp_facts(socket_);
   // A duplicate that the far end reports was a retransmit for nothing.
   const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
-  if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out &&
-      !std::exchange(lossy_, true))
-    tune_for_loss(socket_, short_rto_);
+  if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out) expect_loss();
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
+          .repairing = info.tcpi_lost != 0,
           .progress = info.tcpi_bytes_acked,
           .repairs = repairs,
+          .silence = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
 }

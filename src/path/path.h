@@ -38,6 +38,9 @@ class Path {
   // How many bytes a read is sure to get.
   size_t readable() const;
 
+  // A path comes to expect loss by itself, when a receipt shows enough of it.
+  void expect_loss();
+  bool expects_loss() const { return lossy_; }
   Receipt receipt();
   // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
   Duration host_silence() const;

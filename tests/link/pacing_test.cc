@@ -24,6 +24,16 @@ class Pacing : public testing::Test {
     return took;
   }
 
+  // Stalls the path, sends a strip into it, and returns how long the link takes to ask after that strip.
+  Duration time_to_probe(PathId path) {
+    const Time began = world.now;
+    const uint64_t before = sender.counters().probes.get();
+    world.pipe(path, 0).stalled_until = kNever;
+    sender.issue(kStream, 0, kStrip);
+    EXPECT_TRUE(world.run([&] { return sender.counters().probes.get() != before; }, began + 10s));
+    return world.now - began;
+  }
+
   World world{1, 0};
   Process& sender = world.side(0);
 };
@@ -39,6 +49,35 @@ TEST_F(Pacing, APathThatReordersIsNotTakenForOneThatLoses) {
   world.open({.jitter = 5ms}, 0);
   for (int step = 0; step < 300; ++step) send_strip([] {});
   EXPECT_LT(sender.counters().retransmits.get(), 10U);
+}
+
+TEST_F(Pacing, ANewProcessDoesNotTakeItsNetworkToBeSound) { EXPECT_LT(time_to_probe(world.open({}, 0)), 1ms); }
+
+TEST_F(Pacing, APeerThatWasSlowToReadDoesNotPutOffAProbe) {
+  const PathId path = world.open({.reading_time = 9ms}, 0);
+  send_strip([&] { world.pipe(path, 0).stalled_until = world.now + 1ms; });
+  EXPECT_LT(time_to_probe(path), 1ms);
+}
+
+TEST_F(Pacing, OldProgressDoesNotExcuseTheFirstLossInALongWhile) {
+  const PathId path = world.open({}, 0);
+  for (int step = 0; step < 50; ++step) send_strip([] {});
+  const Duration took = time_to_probe(path);
+  EXPECT_GT(took, 10ms);
+  EXPECT_LT(took, 15ms);
+}
+
+TEST_F(Pacing, APathThatCannotRepairItselfAsksForAnotherButABusyPeerDoesNot) {
+  const PathId path = world.open({}, 0);
+  const auto jammed = [&] { return sender.link().recovery().jammed(); };
+  world.side(1).paused_until = world.now + 30ms;
+  sender.issue(kStream, 0, kStrip);
+  EXPECT_FALSE(world.run(jammed, world.now + 40ms));
+
+  time_to_probe(path);
+  EXPECT_TRUE(world.run(jammed, world.now + 5ms));
+  world.open({}, 1);
+  EXPECT_FALSE(world.run(jammed, world.now + 1s));
 }
 
 TEST_F(Pacing, ASmallPutDoesNotQueueBehindAWindowOfALongOne) {

@@ -12,6 +12,7 @@ namespace halyard::sim {
 
 struct Nature {
   Duration latency = 20us;
+  Duration reading_time{};     // which TCP's smoothed round trip includes
   size_t capacity = 1 * kMiB;  // with more than this unread, the path has a backlog
   // A path with any of these is unreliable, as an impaired one is.
   Duration jitter{};
@@ -60,6 +61,7 @@ class Pipe {
       offset_ += count;
       unread_ -= count;
       progress_ += count;
+      moved_at_ = now;
     }
     return bytes;
   }
@@ -78,8 +80,10 @@ class Pipe {
         unread_ != 0 && (now < stalled_until || (!travelling_.empty() && now < travelling_.rbegin()->first));
     return {.delivered = !in_flight && !blocked(),
             .in_flight = in_flight,
+            .repairing = in_flight && now < stalled_until,
             .progress = progress_,
-            .round_trip = 2 * nature.latency,
+            .silence = now - moved_at_,
+            .round_trip = 2 * nature.latency + nature.reading_time,
             .least_round_trip = 2 * nature.latency};
   }
 
@@ -94,6 +98,7 @@ class Pipe {
   size_t offset_ = 0;
   size_t unread_ = 0;
   uint64_t progress_ = 0;
+  Time moved_at_{};
 };
 
 }  // namespace halyard::sim
