@@ -80,6 +80,11 @@ class Pages(unittest.TestCase):
         table = (ROOT / "README.md").read_text().split("## Where next")[1]
         self.assertEqual([page.name for page in ROOT.glob("docs/*.md") if f"(docs/{page.name})" not in table], [])
 
+    def test_the_journals_index_leads_to_every_entry(self):
+        index = ROOT / "journal/README.md"
+        entries = [entry.name for entry in ROOT.glob("journal/*.md") if entry != index]
+        self.assertEqual([name for name in entries if f"({name})" not in index.read_text()], [])
+
     def test_the_api_page_names_every_call_and_no_other(self):
         headers = "".join(header.read_text() for header in ROOT.glob("include/halyard/*.h"))
         declared = set(re.findall(r"^HALYARD_API [^(]*?(halyard_\w+)\(", headers, re.M))
