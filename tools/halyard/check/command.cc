@@ -1,6 +1,7 @@
 // `halyard check`: launches the workers, injects the faults, and judges the records.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <cstdlib>
 #include <memory>
 #include <nlohmann/json.hpp>
@@ -82,6 +83,9 @@ int run_check(Arguments& arguments) {
     return run_worker(nlohmann::json::parse(arguments.worker),
                       static_cast<int>(parse_integer(rank ? rank : "", 0, INT_MAX)));
   }
+  const Workload& given = arguments.workload;
+  if (!std::isfinite(given.seconds + given.rate + given.round + arguments.terms.skew))
+    fail(HALYARD_INVALID_ARGUMENT, "--seconds, --rate, --round and --skew must be finite");
   arguments.terms.faults_known = std::ranges::count(arguments.faults, "outside") == 0;
   if (!arguments.places.empty()) {
     const Outcome outcome = pass_judgement(arguments, arguments.places);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -13,6 +14,8 @@ namespace halyard::check {
 namespace {
 
 void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
+
+void end_job() { kill(getpid(), SIGTERM); }  // this process is the launcher
 
 }  // namespace
 
@@ -45,7 +48,8 @@ LaunchHooks Injector::hooks() {
                 children_[rank] = pid;
               },
           .on_exit =
-              [this](Rank rank, pid_t pid, int) {
+              [this](Rank rank, pid_t pid, int wait_status) {
+                if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kWorkerCannotStart) end_job();
                 const std::lock_guard lock(mutex_);
                 if (children_[rank] == pid) children_.erase(rank);
               }};
@@ -137,7 +141,7 @@ void Injector::end_hung_job() {
   for (const auto& [call, ranks] : stuck)
     fmt::print(stderr, "halyard: the job hangs; {} here, from rank {} on, are in the call '{}'\n", ranks.size(),
                ranks.front(), name_of(call));
-  kill(getpid(), SIGTERM);
+  end_job();
 }
 
 }  // namespace halyard::check

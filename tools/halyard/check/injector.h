@@ -1,5 +1,5 @@
 // Carries out a schedule on this host's ranks, from a thread of its own, and records what it did. It signals only the
-// launcher's own children, so it needs no privilege. It also ends a job that has hung.
+// launcher's own children, so it needs no privilege. It also ends a job that has hung, or cannot start.
 #pragma once
 
 #include <condition_variable>

@@ -244,10 +244,11 @@ int run_worker(const Workload& workload, int rank) {
     ended.ending = Event::Ending::kError;
     ended.message = error.what();
   }
+  const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && witness.page()->origin == 0;
   ended.counters = read_counters();
   witness.note(ended);
   if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same
-  _exit(1);  // the library is still running, and may hold buffers that it was lent
+  _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may hold buffers that it was lent
 }
 
 }  // namespace halyard::check

@@ -31,6 +31,9 @@ struct Workload {
   std::filesystem::path stop_file() const { return records / "stop"; }
 };
 
+// The exit status of a worker for which this machine lacked the means, before the job ever ran on it.
+constexpr int kWorkerCannotStart = 3;
+
 // The body of each rank. Returns its exit status.
 int run_worker(const Workload& workload, int rank);
 
