@@ -32,7 +32,8 @@ HALYARD_API halyard_status halyard_group_rank_of(halyard_group group, int member
 
 /* Returns once every member has entered. It completes no writes. */
 HALYARD_API halyard_status halyard_sync(halyard_group group);
-/* Completes the default context's operations with the group's members, then syncs. */
+/* Completes the default context's operations with the group's members, then syncs. If it fails, it leaves those
+ * operations as a failed halyard_quiet does. */
 HALYARD_API halyard_status halyard_barrier(halyard_group group);
 
 /* These take any local memory, and logarithmically many steps. `root` is a member. */

@@ -15,7 +15,8 @@ typedef struct halyard_context_s* halyard_context;
 #define HALYARD_DEFAULT_CONTEXT ((halyard_context)0)
 
 HALYARD_API halyard_status halyard_context_create(halyard_context* context);
-/* Quiets the context, and destroys it whatever the status. Its operations with living ranks are then complete. */
+/* Quiets the context, and destroys it whatever the status. If that quiet fails, only halyard_recover can wait for the
+ * writes that it leaves under way. */
 HALYARD_API halyard_status halyard_context_destroy(halyard_context context);
 
 HALYARD_API halyard_status halyard_put(halyard_context context, void* target, const void* source, size_t bytes,
@@ -73,9 +74,14 @@ HALYARD_API halyard_status halyard_atomic_nbi(halyard_context context, halyard_a
 /* At each target, the context's earlier puts, signals and atomics land before its later ones. It does not wait. */
 HALYARD_API halyard_status halyard_fence(halyard_context context);
 
-/* Returns when the context's earlier operations are complete and their writes are visible to every process. If it
- * returns HALYARD_PEER_FAILED, no local buffer is still in use and the gets from living ranks are complete, but writes
- * to them may still be on their way. Those land all the same: halyard_quiet_ranks or halyard_recover waits for them. */
+/* Returns when the context's earlier operations are complete and their writes are visible to every process.
+ *
+ * A quiet that returns HALYARD_PEER_FAILED covers nothing, and waits only 100 ms for a slow living rank. The library is
+ * done with the local buffers all the same, and never touches them again:
+ * - Puts and atomics to living ranks go on from copies, and land once, in their fences' order. halyard_quiet_ranks on
+ *   those ranks, or halyard_recover, waits for them.
+ * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If one was another thread's, and its
+ *   reply had not come, that thread's next quiet of this context and rank fails too. */
 HALYARD_API halyard_status halyard_quiet(halyard_context context);
 
 /* The same, for operations with these ranks only. */

@@ -159,8 +159,12 @@ void Agent::send_message(Identity to, uint64_t tag, ByteView body) {
   std::unique_lock lock(loop_.lock());
   bulletin_.check(to);
   issue(lock, network_->connection(to.rank, now() + settings_.startup_timeout), kMessageStream,
-        {.header = {.kind = FrameKind::kMessage, .operand = tag}, .source = body, .copy = true, .ordered = true},
-        Until::kAdmitted);
+        {.header = {.kind = FrameKind::kMessage, .operand = tag},
+         .source = body,
+         .copy = true,
+         .at_once = true,
+         .ordered = true},
+        Until::kAccepted);
 }
 
 std::optional<Bytes> Agent::take_message(Identity from, uint64_t tag) {

@@ -34,8 +34,12 @@ struct Atomic {
   uint64_t expected = 0;
 };
 
-// Whether a call is done with the caller's buffer when it returns, or only at the next quiet.
-enum class Buffer { kReleased, kLent };
+// When a call is done with the caller's buffer.
+enum class Buffer {
+  kReleased,  // when it returns
+  kCopied,    // the same, but a full window does not hold it up; for the library's own puts, which are few and short
+  kLent,      // at the next quiet
+};
 
 class Agent final : private Watch::Listener, private Loop::Work {
  public:
@@ -57,8 +61,9 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   Context& default_context() { return default_context_; }
   Context& create_context();
-  // Quiets it first. Even if that fails, its operations with the living are completed.
-  void destroy_context(Context& context);
+  // Quiets it first, and destroys it even if that fails.
+  void destroy_context(
+      Context& context, Concern also = [] {});
 
   // `target` is an address at `rank`, which may be this process's own. The caller has checked every argument.
   void put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer);
@@ -67,10 +72,13 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer);
   void atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer);
   void fence(Context& context);
-  // One that fails gives the caller's buffers back, but may leave writes to the living under way.
-  void quiet(Context& context);
+  // One that fails gives the caller's buffers back, but may leave operations with the living under way. It fails too if
+  // it has to wait and `also`, which runs under the lock, throws.
+  void quiet(
+      Context& context, Concern also = [] {});
   // Only for the ranks that `chosen` picks. Throws if any of them has failed.
-  void quiet(Context& context, FunctionRef<bool(Rank)> chosen);
+  void quiet_ranks(
+      Context& context, FunctionRef<bool(Rank)> chosen, Concern also = [] {});
   // Completes every context's operations with the chosen ranks that are alive. A failure is no error, unless `concern`,
   // which runs under the lock, throws.
   void drain(FunctionRef<bool(Rank)> chosen, Concern concern);
@@ -157,10 +165,18 @@ class Agent final : private Watch::Listener, private Loop::Work {
     StreamId stream;
     Ticket end;
   };
-  using Excuse = FunctionRef<bool(Connection&, const Mark&)>;  // runs under the lock
-  std::optional<Identity> settle(
-      FunctionRef<bool(StreamId, Rank)> chosen, Excuse excused = [](Connection&, const Mark&) { return false; });
-  std::optional<Identity> settle_or_detach(FunctionRef<bool(StreamId, Rank)> chosen, Concern concern);
+  struct Debts {
+    std::vector<Mark> marks;       // that have not been reached
+    std::optional<Identity> lost;  // a peer that was cut off before it had reached its own
+  };
+  Debts call_in(FunctionRef<bool(StreamId, Rank)> chosen);
+  void settle(
+      Debts& debts, Concern concern = [] {}, Time deadline = kNever);
+  std::optional<Identity> settle_or_detach(Context& context, FunctionRef<bool(Rank)> chosen, Concern concern);
+  void detach(Context& context, Debts& debts, const Error& failure);
+  std::optional<Error> take_disowned(Context& context, FunctionRef<bool(Rank)> chosen);
+  Connection* connection_to(Identity peer);
+  bool has_operations(const Context& context);
   bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
 

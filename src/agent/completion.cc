@@ -5,8 +5,8 @@
 namespace halyard {
 namespace {
 
-// What a failed quiet may copy, so as not to wait for the living.
-constexpr size_t kMostDetached = 64 * kMiB;
+// How long a failed quiet goes on waiting for the living. At 4,096 ranks the verdict has already taken up to 2.75 s.
+constexpr Duration kWaitForTheLiving = 100ms;
 
 // The kernel may be reading a put into the word, which `look` finds out afterwards. The thread sanitizer cannot follow
 // that, so it is shown only that the load acquires.
@@ -20,30 +20,39 @@ uint64_t glimpse(const halyard_condition& condition) {
 
 Context& Agent::create_context() {
   const std::lock_guard guard(loop_.lock());
+  for (auto& context : contexts_)
+    if (context && context->destroyed && !has_operations(*context)) context.reset();
   auto free = std::find(contexts_.begin(), contexts_.end(), nullptr);
   if (free == contexts_.end()) free = contexts_.emplace(free);
   *free = std::make_unique<Context>(kFirstContextStream + 1 + (free - contexts_.begin()), size());
   return **free;
 }
 
-void Agent::destroy_context(Context& context) {
-  const auto destroy = [&] {
-    const std::lock_guard guard(loop_.lock());
-    contexts_[context.stream() - kFirstContextStream - 1].reset();
-  };
+void Agent::destroy_context(Context& context, Concern also) {
   try {
-    quiet(context);
+    quiet(context, also);
   } catch (const Error&) {
-    settle([&](StreamId stream, Rank) { return stream == context.stream(); });  // the stream will be used again
-    destroy();
+    const std::lock_guard guard(loop_.lock());
+    context.destroyed = true;
     throw;
   }
-  destroy();
+  const std::lock_guard guard(loop_.lock());
+  contexts_[context.stream() - kFirstContextStream - 1].reset();
+}
+
+// With the lock held.
+bool Agent::has_operations(const Context& context) {
+  bool any = false;
+  network_->for_each_active([&](const Connection& connection) {
+    const Stream* stream = connection.link().outbox().find(context.stream());
+    any |= stream && stream->unfinished != 0;
+  });
+  return any;
 }
 
 void Agent::fence(Context& context) { context.fence(); }
 
-void Agent::quiet(Context& context) {
+void Agent::quiet(Context& context, Concern also) {
   working_set_.end_round();
   const auto concern = [&] {
     check([&](Rank rank) {
@@ -52,7 +61,8 @@ void Agent::quiet(Context& context) {
   };
   std::optional<Identity> lost;
   if (context.has_sent_frames())
-    lost = settle_or_detach([&](StreamId stream, Rank) { return stream == context.stream(); }, concern);
+    lost = settle_or_detach(
+        context, [](Rank) { return true; }, [&] { concern(), also(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (news() != 0) {
     const std::lock_guard guard(loop_.lock());
@@ -62,77 +72,115 @@ void Agent::quiet(Context& context) {
   context.untouch_all();
 }
 
-void Agent::quiet(Context& context, FunctionRef<bool(Rank)> chosen) {
+void Agent::quiet_ranks(Context& context, FunctionRef<bool(Rank)> chosen, Concern also) {
   working_set_.end_round();
   const auto concern = [&, began = news()] {
     check(chosen);
     check_since(began, chosen);
   };
-  if (context.has_sent_frames())
-    settle_or_detach([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); }, concern);
+  if (context.has_sent_frames()) settle_or_detach(context, chosen, [&] { concern(), also(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   concern();
 }
 
 void Agent::drain(FunctionRef<bool(Rank)> chosen, Concern concern) {
-  settle([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); },
-         [&](Connection&, const Mark&) { return concern(), false; });
+  Debts debts = call_in([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
+  settle(debts, concern);
   std::atomic_thread_fence(std::memory_order_seq_cst);
   check_not_out();
 }
 
-// Settles, unless `concern` throws, which it does under the lock. Its error is then thrown as soon as the caller's
-// buffers are free, so that a slow peer does not hold up the news of a failed one.
-std::optional<Identity> Agent::settle_or_detach(FunctionRef<bool(StreamId, Rank)> chosen, Concern concern) {
-  std::optional<Error> failure;
-  uint64_t heard = 0;
-  size_t allowance = kMostDetached;
-  const std::optional<Identity> lost = settle(chosen, [&](Connection& connection, const Mark& mark) {
-    try {
-      if (const uint64_t latest = news(); !failure && std::exchange(heard, latest) != latest) concern();
-    } catch (const Error& error) {
-      failure = error;
+// Marks what the chosen streams have issued so far, and hurries it. What other threads issue later is not included.
+Agent::Debts Agent::call_in(FunctionRef<bool(StreamId, Rank)> chosen) {
+  Debts debts;
+  const std::lock_guard guard(loop_.lock());
+  const Time present = now();
+  network_->for_each_active([&](Connection& connection) {
+    const Outbox& outbox = connection.link().outbox();
+    for (const auto& stream : outbox.streams()) {
+      if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
+      debts.marks.push_back({connection.peer(), stream->id, outbox.next_ticket()});
+      connection.hurry(stream->id, present);
+      network_->used(connection);
     }
-    return failure && connection.detach(mark.stream, mark.end, allowance);
   });
-  if (failure) throw Error(*failure);
-  return lost;
+  if (!debts.marks.empty()) loop_.attend(present, network_->due());
+  return debts;
 }
 
-// Waits until what the chosen streams have issued so far is complete or excused, or its peer is cut off. Operations
-// that other threads issue meanwhile do not hold it up. Returns a peer that was cut off, if any was.
-std::optional<Identity> Agent::settle(FunctionRef<bool(StreamId, Rank)> chosen, Excuse excused) {
-  std::vector<Mark> marks;
-  {
-    const std::lock_guard guard(loop_.lock());
-    const Time present = now();
-    network_->for_each_active([&](Connection& connection) {
-      const Outbox& outbox = connection.link().outbox();
-      for (const auto& stream : outbox.streams()) {
-        if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
-        marks.push_back({connection.peer(), stream->id, outbox.next_ticket()});
-        connection.hurry(stream->id, present);
-        network_->used(connection);
-      }
-    });
-    if (marks.empty()) return std::nullopt;
-    loop_.attend(present, network_->due());
-  }
-  std::optional<Identity> lost;
+// Waits until each mark has been reached or its peer is cut off. `concern` runs under the lock, if there is news while
+// something is still owed.
+void Agent::settle(Debts& debts, Concern concern, Time deadline) {
+  std::vector<Mark>& marks = debts.marks;
+  if (marks.empty()) return;
   const auto settled = [&](const Mark& mark) {
-    Connection* connection = network_->find(mark.peer.rank);
-    if (connection && connection->peer() == mark.peer)
-      return connection->link().outbox().settled(mark.stream, mark.end) || excused(*connection, mark);
-    lost = mark.peer;
+    if (const Connection* connection = connection_to(mark.peer))
+      return connection->link().outbox().settled(mark.stream, mark.end);
+    debts.lost = mark.peer;
     return true;
   };
   Rank slowest = marks.back().peer.rank;
-  await({Activity::kQuiet, {&slowest, 1}}, [&] {
+  uint64_t heard = 0;
+  const auto done = [&] {
     while (!marks.empty() && settled(marks.back())) marks.pop_back();
-    if (!marks.empty()) slowest = marks.back().peer.rank;
-    return marks.empty();
+    if (marks.empty()) return true;
+    slowest = marks.back().peer.rank;
+    if (const uint64_t latest = news(); std::exchange(heard, latest) != latest) concern();
+    return false;
+  };
+  await({Activity::kQuiet, {&slowest, 1}}, done, deadline);
+}
+
+// Settles, unless `concern` throws. Its error is then passed on as soon as the caller's buffers are free, so that a
+// slow peer does not hold up the news of a failed one. Returns a peer that was cut off, if any was.
+std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bool(Rank)> chosen, Concern concern) {
+  Debts debts = call_in([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
+  try {
+    settle(debts, concern);
+  } catch (const Error& failure) {
+    settle(
+        debts, [] {}, now() + kWaitForTheLiving);
+    detach(context, debts, failure);
+    take_disowned(context, chosen);
+    throw;
+  }
+  if (const std::optional<Error> failure = news() != 0 ? take_disowned(context, chosen) : std::nullopt)
+    throw Error(*failure);
+  return debts.lost;
+}
+
+void Agent::detach(Context& context, Debts& debts, const Error& failure) {
+  Copies copies;
+  try {
+    for (; !debts.marks.empty(); loop_.lock().give_way()) {
+      const std::lock_guard guard(loop_.lock());
+      const Mark& mark = debts.marks.back();
+      const auto note = [&](Lender lender) { context.disowned.try_emplace({lender, mark.peer.rank}, failure); };
+      Connection* connection = connection_to(mark.peer);
+      if (!connection || connection->detach(mark.stream, mark.end, copies, note)) debts.marks.pop_back();
+    }
+  } catch (const std::bad_alloc&) {
+    settle(debts);  // the only other way to free the buffers
+  }
+}
+
+// Another thread's quiet may have disowned replies that this one is about to rely on.
+std::optional<Error> Agent::take_disowned(Context& context, FunctionRef<bool(Rank)> chosen) {
+  const std::lock_guard guard(loop_.lock());
+  std::optional<Error> failure;
+  std::erase_if(context.disowned, [&](const auto& entry) {
+    const auto [lender, rank] = entry.first;
+    if (lender != this_lender() || !chosen(rank)) return false;
+    failure = entry.second;
+    return true;
   });
-  return lost;
+  return failure;
+}
+
+// With the lock held. Null if that incarnation has been cut off.
+Connection* Agent::connection_to(Identity peer) {
+  Connection* connection = network_->find(peer.rank);
+  return connection && connection->peer() == peer ? connection : nullptr;
 }
 
 // Tries `done_under_lock` after each turn. False at the deadline.

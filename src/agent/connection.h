@@ -45,7 +45,9 @@ class Connection final : private Poller::Handler, private Target {
 
   Ticket issue(StreamId stream, const Operation& operation, Time now);
   void hurry(StreamId stream, Time now);
-  bool detach(StreamId stream, Ticket end, size_t& allowance) { return link_.detach(stream, end, allowance); }
+  bool detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned) {
+    return link_.detach(stream, end, copies, on_disowned);
+  }
   // Dials although there is nothing to send yet.
   void open() { opening_ = true; }
 

@@ -1,13 +1,19 @@
 #pragma once
 
+#include <pthread.h>
+
 #include <atomic>
+#include <map>
 #include <vector>
 
+#include "base/error.h"
 #include "base/function_ref.h"
 #include "base/ids.h"
 #include "link/operation.h"
 
 namespace halyard {
+
+inline Lender this_lender() { return pthread_self(); }
 
 // A stream of operations that is fenced and completed apart from the others.
 class Context {
@@ -34,8 +40,11 @@ class Context {
     for (auto& word : touched_) word.store(0, std::memory_order_relaxed);
   }
 
-  // The ranks that failed while it had operations unfinished with them. The agent's lock guards it.
-  std::vector<Rank> lost;
+  // The agent's lock guards these three.
+  std::vector<Rank> lost;  // those that failed while it had operations unfinished with them
+  // The failures for which a thread's replies from a living rank were disowned, until that thread has been told.
+  std::map<std::pair<Lender, Rank>, Error> disowned;
+  bool destroyed = false;  // with operations still under way, which keep its stream from being used again
 
  private:
   static uint64_t bit(Rank rank) { return uint64_t{1} << rank % 64; }

@@ -7,8 +7,12 @@
 namespace halyard {
 namespace {
 
-// A stream that has queued this many operations makes its caller wait.
+// A stream that has queued this many operations makes its caller wait. So does one for which failed quiets have copied
+// this much, or a caller that kept on putting could use up all memory.
 constexpr size_t kMaxQueued = 256;
+constexpr size_t kMaxKeptBytes = 64 * kMiB;
+
+bool can_queue(const Stream& stream) { return stream.queue.size() <= kMaxQueued && stream.kept_bytes <= kMaxKeptBytes; }
 
 static_assert(int{HALYARD_SIGNAL_SET} == HALYARD_ATOMIC_SET && int{HALYARD_SIGNAL_ADD} == HALYARD_ATOMIC_ADD &&
               HALYARD_ATOMIC_READ == Header::kLastOp);
@@ -69,7 +73,8 @@ Neighbour* Agent::route_slowly(Context& context, Rank rank) {
   if (!connection || !connection->link().unfinished()) peer.framed = false;
   if (stream && stream->unfinished != 0 && stream->oldest_epoch != context.epoch()) {  // frames from before a fence
     lock.unlock();
-    settle([&](StreamId each, Rank with) { return each == context.stream() && with == rank; });
+    Debts debts = call_in([&](StreamId each, Rank with) { return each == context.stream() && with == rank; });
+    settle(debts);
     lock.lock();
   }
   check([&](Rank failed) { return failed == rank; });
@@ -113,9 +118,12 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
 
 void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
                           Buffer buffer) {
-  const bool copy = buffer == Buffer::kReleased;
-  send(context, rank, {.header = write_header(target, signal), .source = source, .copy = copy},
-       copy ? Until::kAdmitted : Until::kAccepted);
+  send(context, rank,
+       {.header = write_header(target, signal),
+        .source = source,
+        .copy = buffer != Buffer::kLent,
+        .at_once = buffer == Buffer::kCopied},
+       buffer == Buffer::kReleased ? Until::kAdmitted : Until::kAccepted);
 }
 
 void Agent::put_strided(Context& context, Rank rank, Address target, const std::byte* source,
@@ -173,17 +181,18 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
   const auto is_target = [&](Rank each) { return each == rank; };
   if (destination.empty()) return check(is_target);
   const uint64_t began = news();
-  const bool one_request = destination.size() <= kMaxPayload;
   const bool blocking = buffer == Buffer::kReleased;
+  const bool awaited = blocking && destination.size() <= kMaxPayload;  // one request
   for (size_t done = 0; done < destination.size(); done += kMaxPayload) {
     const ByteSpan part = destination.subspan(done, std::min<size_t>(kMaxPayload, destination.size() - done));
     send(context, rank,
          {.header = {.kind = FrameKind::kGet, .address = (target + done).bits(), .operand = part.size()},
-          .destination = part},
-         blocking && one_request ? Until::kAnswered : Until::kAccepted);
+          .destination = part,
+          .lender = awaited ? 0 : this_lender()},
+         awaited ? Until::kAnswered : Until::kAccepted);
   }
-  if (!blocking || one_request) return;
-  quiet(context, is_target);
+  if (!blocking || awaited) return;
+  quiet_ranks(context, is_target);
   check_since(began, is_target);
 }
 
@@ -204,8 +213,10 @@ void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetc
                       .word = atomic.word.bits(),
                       .operand = atomic.operand,
                       .extra = atomic.expected};
-  send(context, rank, {.header = header, .destination = {static_cast<std::byte*>(fetched), fetched ? atomic.width : 0}},
-       fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kAccepted);
+  Operation operation{.header = header};
+  if (fetched) operation.destination = {static_cast<std::byte*>(fetched), atomic.width};
+  if (fetched && buffer == Buffer::kLent) operation.lender = this_lender();
+  send(context, rank, operation, fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kAccepted);
 }
 
 void Agent::send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began) {
@@ -229,9 +240,7 @@ void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, Stre
 
   const Outbox& outbox = connection.link().outbox();
   if (until != Until::kAnswered) {
-    if (outbox.admitted(stream, ticket) ||
-        (until == Until::kAccepted && outbox.find(stream)->queue.size() <= kMaxQueued))
-      return;
+    if (outbox.admitted(stream, ticket) || (until == Until::kAccepted && can_queue(*outbox.find(stream)))) return;
     counters_.window_stalls.add();
   }
   const Identity peer = connection.peer();

@@ -168,7 +168,7 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
                 Buffer::kLent);
     });
     const auto is_target = [&](Rank each) { return each == rank; };
-    agent.quiet(stream, is_target);
+    agent.quiet_ranks(stream, is_target);
     agent.check_since(began, is_target);
   });
 }
@@ -201,6 +201,6 @@ halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, si
   return guarded([&] {
     Agent& agent = process().agent();
     const auto chosen = checked_ranks(agent, ranks, count);
-    agent.quiet(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
+    agent.quiet_ranks(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
   });
 }

@@ -48,7 +48,10 @@ void Group::agree(const Call& call) {
 
 void Group::close() {
   const auto flush = [&] { collectively([&](Concern concern) { wiring_.flush(concern); }); };
-  wiring_.close(health_ && despite_failure(flush));
+  if (health_)
+    wiring_.close(despite_failure(flush), concern());
+  else
+    wiring_.close(false, [] {});
   for (Arena::Block& block : halos_.retired) arena_.abandon(std::move(block));
 }
 

@@ -40,7 +40,7 @@ void Halo::destroy(Halo& halo) {
 
   try {
     if (group.alone()) return;
-    group.agent().quiet(group.context());
+    group.agent().quiet(group.context(), group.concern());
     group.agree({Call::kHaloDestroy, {ordinal}});
   } catch (...) {
     halo.retire();
@@ -156,7 +156,7 @@ void Halo::wait() {
 
 void Halo::quiet() {
   const Group::Use use(group_);
-  group_.agent().quiet(group_.context());
+  group_.agent().quiet(group_.context(), group_.concern());
 }
 
 const std::byte* Halo::inbox(size_t edge) const {

@@ -47,7 +47,7 @@ void Heap::free(const void* memory) {
   const size_t bytes = size_of(memory);
   const size_t offset = offset_of(memory);
   Agent& agent = world_.agent();
-  if (!world_.alone()) agent.quiet(agent.default_context());
+  if (!world_.alone()) agent.quiet(agent.default_context(), world_.concern());
   agree({Call::kFree, {offset}});
 
   wipe(region_.subspan(offset, bytes));

@@ -43,7 +43,7 @@ void Lane::await(const Tally& tally, uint64_t count, Concern concern) {
 
 void Lane::put(Address target, ByteView data, Address tally) {
   const Signal signal{tally, 1, HALYARD_SIGNAL_ADD};
-  agent_.put(context_, partner_, target, data, &signal, Buffer::kReleased);
+  agent_.put(context_, partner_, target, data, &signal, Buffer::kCopied);
 }
 
 Address Lane::mirror(const void* field) const {

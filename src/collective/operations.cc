@@ -88,10 +88,16 @@ void reduce(Wiring& wiring, size_t element_bytes, Wiring::Fold fold, ByteView mi
 
 }  // namespace
 
+// Even in a broken group it begins with the quiet, which gives the caller's buffers back.
 void barrier(Group& group) {
-  group.check();
   Agent& agent = group.agent();
-  agent.quiet(agent.default_context(), [&](Rank rank) { return group.members().contains(rank); });
+  const auto is_member = [&](Rank rank) { return group.members().contains(rank); };
+  try {
+    agent.quiet_ranks(agent.default_context(), is_member, group.concern());
+  } catch (const Error&) {
+    group.check();  // its account of the failure comes first
+    throw;
+  }
   group.agree({Call::kSync});
 }
 

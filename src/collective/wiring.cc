@@ -98,8 +98,8 @@ void Wiring::flush(Concern concern) {
   for (Lane& child : children_) child.flush(concern);
 }
 
-void Wiring::close(bool flushed) {
-  despite_failure([&] { agent_.destroy_context(context_); });
+void Wiring::close(bool flushed, Concern concern) {
+  despite_failure([&] { agent_.destroy_context(context_, concern); });
   if (!flushed) arena_.abandon(std::move(block_));
 }
 

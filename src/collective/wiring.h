@@ -32,7 +32,7 @@ class Wiring {
 
   void flush(Concern concern);
   // Only destruction may follow. Unless it has been `flushed`, a partner's write may still be on its way.
-  void close(bool flushed);
+  void close(bool flushed, Concern concern);
 
  private:
   // The block starts with these, and goes on with a dock for each lane.

@@ -20,6 +20,12 @@ class Arrival {
   // What has still to be applied: nothing, if the payload went straight to its place.
   ByteView buffered() const { return buffer_ ? ByteView(place_, header_.length) : ByteView(); }
 
+  // The rest of the payload is not wanted. It goes to `buffer`, which then holds rubbish.
+  void divert(Block buffer) {
+    buffer_ = std::move(buffer);
+    place_ = buffer_.get();
+  }
+
   // A copy's bytes from `offset` on.
   void take(size_t offset, ByteView piece, Target& target);
 

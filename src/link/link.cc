@@ -30,6 +30,20 @@ void Link::hurry(StreamId stream, Time now) {
   recovery_.hurry(now, [&](PathId path) { send_probe(path, now); });
 }
 
+bool Link::detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned) {
+  Stream* own = outbox_.find(stream);
+  if (!own) return true;
+  if (!outbox_.copy_sources(*own, end, copies)) return false;
+  for (Queued& operation : own->queue)
+    if (operation.ticket < end && operation.lender && !std::exchange(operation.disowned, true))
+      on_disowned(operation.lender);
+  requests_.disown(*own, end, [&](uint32_t token, Lender lender) {
+    on_disowned(lender);
+    receiver_.divert_reply(token);
+  });
+  return true;
+}
+
 void Link::on_path_up(PathId path, uint32_t order, bool reliable) {
   choice_.add(path, order);
   recovery_.on_path_up(path, reliable);

@@ -23,8 +23,9 @@ class Link final : private Receiver::Replies {
   // A quiet has begun on `stream`.
   void hurry(StreamId stream, Time now);
 
-  // That quiet has failed. See Outbox::detach.
-  bool detach(StreamId stream, Ticket end, size_t& allowance) { return outbox_.detach(stream, end, allowance); }
+  // That quiet has failed, and must give back the memory that was lent to the operations before `end`. They go on
+  // without it: sources are copied, and replies go nowhere. It does a little at a time, and is false until it is done.
+  bool detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned);
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);

@@ -11,6 +11,14 @@ namespace {
 constexpr size_t kFewOperations = 8;
 constexpr size_t kBytesAtOnce = 512 * kKiB;  // meanwhile the process reads nothing, and its waits cannot end
 
+void keep_source(Stream& stream, Queued& operation, Copies& copies) {
+  operation.kept = copies.advance(operation.whole_source, operation.source.size());
+  if (!operation.kept) return;
+  operation.source = {operation.kept.get(), operation.source.size()};
+  operation.copy = true;  // since `kept` leaves with the operation, when its last fragment has been admitted
+  stream.kept_bytes += operation.whole_source.size();
+}
+
 }  // namespace
 
 Stream* Outbox::find(StreamId id) const {
@@ -35,13 +43,16 @@ Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
   const bool may_go = own.queue.empty() || (operation.epoch == own.queue.front().epoch && !operation.ordered &&
                                             operation.source.size() <= kSmallPayload);
   // One that must wait for the window anyway only makes a start, so that its caller can get on.
-  const bool fits = operation.source.size() <= kWindowBytes;
+  const ByteView source = operation.source;
+  const bool fits = source.size() <= kWindowBytes;
   Step step = may_go ? admit_fragment(own, operation, offer) : Step::kNoRoom;
   while (step == Step::kMore && fits) step = admit_fragment(own, operation, offer);
   paused_ |= step == Step::kMore;
   if (step != Step::kDone) {
     operation.header.flags |= Header::kAckNow;  // a quiet may begin while it is queued, and could not ask for it
-    own.queue.push_back(operation);
+    Queued queued{operation, source};
+    if (Copies copies; operation.at_once && !operation.source.empty()) keep_source(own, queued, copies);
+    own.queue.push_back(std::move(queued));
     ++own.unfinished;
     ++queued_;
   }
@@ -58,8 +69,8 @@ void Outbox::refill(Offer offer) {
     const Step step = next.queue.empty() ? Step::kNoRoom : admit_fragment(next, next.queue.front(), offer);
     idle = step == Step::kNoRoom ? idle + 1 : 0;
     if (step != Step::kDone) continue;
+    if (next.queue.front().kept) next.kept_bytes -= next.queue.front().whole_source.size();
     next.queue.pop_front();
-    if (next.queue.empty()) next.detached = Bytes();
     --next.unfinished;
     --queued_;
   }
@@ -78,7 +89,7 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   if (!window_.has_room(header.length, header.length <= kSmallPayload)) return Step::kNoRoom;
   if (header.is_request()) {
     if (!requests_.has_room(operation.destination.size())) return Step::kNoRoom;
-    header.token = requests_.open(operation.destination, stream, operation.ticket);
+    header.token = requests_.open(operation, stream);
   }
   if (bare) header.width = 0;
   if (!last) header.flags &= ~Header::kAckNow;
@@ -138,38 +149,18 @@ bool Outbox::settled(StreamId id, Ticket end) const {
   return !requests_.awaits(*own, 0, end);
 }
 
-bool Outbox::detach(StreamId id, Ticket end, size_t& allowance) {
-  Stream* own = find(id);
-  if (!own) return true;
-  if (requests_.awaits(*own, 0, end)) return false;
-
-  std::vector<Operation*> queued;
-  size_t queued_bytes = 0;
-  for (Operation& operation : own->queue) {
+bool Outbox::copy_sources(Stream& stream, Ticket end, Copies& copies) {
+  for (Queued& operation : stream.queue) {
     if (operation.ticket >= end) break;
-    if (operation.header.is_request()) return false;
-    if (operation.copy || operation.source.empty()) continue;  // detached already, or its caller is still waiting
-    queued.push_back(&operation);
-    queued_bytes += operation.source.size();
+    if (operation.copy || operation.source.empty()) continue;  // copied already, or its caller is still waiting
+    keep_source(stream, operation, copies);
+    return false;
   }
-  std::vector<Fragment*> admitted;
-  size_t bytes = queued_bytes;
+  // These come last, since more of them may have been admitted between the calls.
   for (Sequence at = window_.begin(); at != window_.end(); ++at) {
     Fragment& fragment = window_[at];
-    if (fragment.stream != own || fragment.state == Fragment::State::kApplied || fragment.copy) continue;
-    admitted.push_back(&fragment);
-    bytes += fragment.header.length;
-  }
-  // One lot at a time, or a caller that never waited could use up all memory.
-  if (bytes > allowance || (!queued.empty() && !own->detached.empty())) return false;
-
-  allowance -= bytes;
-  for (Fragment* fragment : admitted) keep_payload(*fragment, false);
-  own->detached.reserve(queued_bytes);
-  for (Operation* operation : queued) {
-    own->detached.insert(own->detached.end(), operation->source.begin(), operation->source.end());
-    operation->source = ByteView(own->detached).last(operation->source.size());
-    operation->copy = true;
+    if (fragment.stream != &stream || fragment.ticket >= end || fragment.state == Fragment::State::kApplied) continue;
+    if (!fragment.copy) keep_payload(fragment, false);
   }
   return true;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/function_ref.h"
+#include "link/copies.h"
 #include "link/operation.h"
 #include "link/requests.h"
 #include "link/send_window.h"
@@ -39,9 +40,8 @@ class Outbox {
   bool answered(StreamId id, Ticket ticket) const;
   // Whether every operation of the stream before `end` is complete.
   bool settled(StreamId id, Ticket end) const;
-  // Lets those operations go on without their caller's memory, and takes what that copies out of `allowance`. False,
-  // with nothing changed, if that is too little or one of them awaits a reply.
-  bool detach(StreamId id, Ticket end, size_t& allowance);
+  // Lets those operations go on without their lent sources. It does a little at a time, and is false until it is done.
+  bool copy_sources(Stream& stream, Ticket end, Copies& copies);
 
  private:
   enum class Step { kNoRoom, kMore, kDone };

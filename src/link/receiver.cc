@@ -51,6 +51,15 @@ void Receiver::landed(Sequence sequence, size_t count) {
   if (arrival.complete()) complete(arrival);
 }
 
+void Receiver::divert_reply(uint32_t token) {
+  for (Arrival& arrival : arriving_) {
+    const Header& header = arrival.header();
+    if (header.kind != FrameKind::kReply || header.token != token) continue;
+    arrival.divert(commons_.blocks.take(header.length));
+    buffered_bytes_ += header.length;
+  }
+}
+
 // Duplicates are turned away here, before a byte of them is written.
 bool Receiver::is_wanted(const Header& header) {
   if (ledger_.has_arrived(header.sequence)) {

@@ -36,6 +36,9 @@ class Receiver {
   ByteSpan landing(Sequence sequence, size_t offset, size_t available);
   void landed(Sequence sequence, size_t count);
 
+  // The request has been disowned. If its reply is half read, the rest must go nowhere.
+  void divert_reply(uint32_t token);
+
   const ReceiveLedger& ledger() const { return ledger_; }
   bool owes_ack() const { return unacked_fragments_ != 0; }
   bool owes_ack_now() const {

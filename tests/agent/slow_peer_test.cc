@@ -11,19 +11,34 @@ constexpr int kCaller = 0;
 constexpr int kSlow = 1;
 constexpr int kDoomed = 2;
 constexpr size_t kBytes = 12 << 20;  // three windows, so that some of it is still queued
+constexpr size_t kWindowFragments = 4096;
 constexpr int kSpoilt = 0xEE;
+
+halyard_group group_of(const std::vector<int>& ranks) {
+  halyard_group group = nullptr;
+  EXPECT_OK(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
+  return group;
+}
+
+halyard_context make_context() {
+  halyard_context context = nullptr;
+  EXPECT_OK(halyard_context_create(&context));
+  return context;
+}
 
 struct Scene {
   const ForkedJob& job;
   uint8_t* buffer;
   uint64_t* word;
+  halyard_group line;  // of all three, with the slow rank at the top of its tree
   std::vector<uint8_t> local = std::vector<uint8_t>(kBytes);
+  std::vector<uint8_t> fetched = std::vector<uint8_t>(kBytes);
 
-  void lend_two_puts() {
+  void lend_two_puts(halyard_context context = kDefault) {
     local = pattern(7, kBytes);
-    ASSERT_OK(halyard_put_nbi(kDefault, buffer, local.data(), kBytes / 2, kSlow));
-    ASSERT_OK(halyard_fence(kDefault));
-    ASSERT_OK(halyard_put_signal_nbi(kDefault, buffer + kBytes / 2, &local[kBytes / 2], kBytes / 2, word, 1,
+    ASSERT_OK(halyard_put_nbi(context, buffer, local.data(), kBytes / 2, kSlow));
+    ASSERT_OK(halyard_fence(context));
+    ASSERT_OK(halyard_put_signal_nbi(context, buffer + kBytes / 2, &local[kBytes / 2], kBytes / 2, word, 1,
                                      HALYARD_SIGNAL_ADD, kSlow));
   }
   std::jthread later(std::function<void()> action) const {
@@ -34,11 +49,15 @@ struct Scene {
   }
 };
 
+// What is to complete the writes that the caller's failed calls have left under way.
+enum class Ending { kQuiet, kRecovery };
+
 // The caller plays its part while the slow rank is stopped, and must leave the pattern in that rank's buffer.
-void stage(const std::function<void(Scene&)>& play) {
+void stage(const std::function<void(Scene&)>& play, Ending ending = Ending::kQuiet) {
   ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
   job.start([&](int rank) {
-    Scene scene{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(1)};
+    Scene scene{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(2), group_of({kSlow, kCaller, kDoomed})};
+    const halyard_group living = rank == kDoomed ? nullptr : group_of({kCaller, kSlow});
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     job.next_stage();
     job.await_stage(rank == kCaller ? 3 : 4);
@@ -47,12 +66,23 @@ void stage(const std::function<void(Scene&)>& play) {
       ASSERT_OK(halyard_put(kDefault, scene.buffer, scene.local.data(), 8, kDoomed));
       play(scene);
       std::ranges::fill(scene.local, kSpoilt);
+      std::ranges::fill(scene.fetched, kSpoilt);
       job.resume(kSlow);
-      ASSERT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+      if (ending == Ending::kQuiet) {
+        ASSERT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+      }
       job.next_stage();
-      return job.await_stage(5);
+      if (ending == Ending::kRecovery) {
+        ASSERT_OK(halyard_recover(living));
+      }
+      job.await_stage(5);
+      EXPECT_EQ(std::ranges::count(scene.fetched, kSpoilt), kBytes);
+      return;
     }
-    EXPECT_EQ(std::atomic_ref(*scene.word).load(), 1U);  // the last quiet has returned, so no wait may be needed
+    if (ending == Ending::kRecovery) {
+      ASSERT_OK(halyard_recover(living));
+    }
+    EXPECT_EQ(std::atomic_ref(*scene.word).load(), 1U);  // the last call has returned, so no wait may be needed
     const halyard_wait_options on_caller{.size = sizeof on_caller, .ranks = &kCaller, .rank_count = 1};
     ASSERT_OK(halyard_wait(scene.word, HALYARD_EQ, 1, &on_caller, nullptr));
     EXPECT_TRUE(holds_pattern({scene.buffer, kBytes}, 7));
@@ -81,16 +111,111 @@ TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
   });
 }
 
-TEST(SlowPeer, IsAwaitedByAFailedQuietForAsLongAsItOwesAReply) {
+// Some of the requests are in the window, and the rest, with the atomic that signals, in the queue.
+TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithRepliesWhichThenGoNowhere) {
   stage([](Scene& scene) {
-    uint64_t fetched = kSpoilt;
-    ASSERT_OK(halyard_get_nbi(kDefault, &fetched, scene.buffer + kBytes - 8, 8, kSlow));
-    scene.lend_two_puts();
-    kill(scene.job.pid(kDoomed), SIGKILL);
-    const std::jthread waker = scene.later([&] { scene.job.resume(kSlow); });
+    scene.local = pattern(7, kBytes);
+    ASSERT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, kBytes - 8, kSlow));
+    ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+    ASSERT_OK(halyard_fence(kDefault));
+    ASSERT_OK(halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, scene.word, 8, 1, 0, &scene.fetched[kBytes - 8], kSlow));
+    const std::jthread killer = scene.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-    EXPECT_NE(fetched, uint64_t{kSpoilt});
   });
+}
+
+TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithPutsOfAnyLength) {
+  stage([](Scene& scene) {
+    const std::vector<std::vector<uint8_t>> decoys(7, pattern(8, kBytes));
+    for (const auto& decoy : decoys) ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, decoy.data(), kBytes, kSlow));
+    ASSERT_OK(halyard_fence(kDefault));
+    scene.lend_two_puts();
+    const std::jthread killer = scene.kill_later();
+    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+  });
+}
+
+TEST(SlowPeer, DoesNotHoldUpABarrierWithPutsThatAreQueuedBehindAnEarlierCopy) {
+  stage([](Scene& scene) {
+    ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+    ASSERT_OK(halyard_fence(kDefault));
+    const std::jthread killer = scene.kill_later();
+    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+    scene.lend_two_puts();
+    ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
+  });
+}
+
+TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
+  stage([](Scene& scene) {
+    kill(scene.job.pid(kDoomed), SIGKILL);
+    const uint64_t stalls = counter("window_stalls");
+    std::atomic<bool> over = false;
+    const std::jthread waker([&] {
+      while (!over && counter("window_stalls") == stalls) std::this_thread::sleep_for(1ms);
+      scene.job.resume(kSlow);
+    });
+    for (int round = 0; round < 8; ++round) {
+      ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+      ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+    }
+    over = true;
+    EXPECT_GT(counter("window_stalls"), stalls);
+    ASSERT_OK(halyard_fence(kDefault));
+    scene.lend_two_puts();
+    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+  });
+}
+
+TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) {
+  stage([](Scene& scene) {
+    uint64_t awaited = kSpoilt;
+    std::atomic<int> stage = 0;
+    std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, scene.word + 1, 8, kSlow)); });
+    std::jthread lender([&] {
+      EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+      for (stage = 1; stage != 2;) std::this_thread::sleep_for(1ms);
+      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+      EXPECT_EQ(halyard_last_error()->rank, kDoomed);
+      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+    });
+    while (stage != 1) std::this_thread::sleep_for(1ms);
+    scene.lend_two_puts();
+    const std::jthread killer = scene.kill_later();
+    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+    scene.job.resume(kSlow);
+    stage = 2;
+    blocked.join();
+    EXPECT_EQ(awaited, 0U);
+  });
+}
+
+TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
+  const auto play = [](Scene& scene) {
+    const halyard_context context = make_context();
+    ASSERT_OK(halyard_put(context, scene.buffer, scene.local.data(), 8, kDoomed));
+    ASSERT_OK(halyard_get_nbi(context, scene.fetched.data(), scene.buffer, 8, kSlow));
+    scene.lend_two_puts(context);
+    const std::jthread killer = scene.kill_later();
+    ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
+    EXPECT_NE(make_context(), context);  // its stream is still in use
+  };
+  stage(play, Ending::kRecovery);
+}
+
+// The caller's only partner in the group is the slow rank, whose window another context has filled.
+TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
+  const auto play = [](Scene& scene) {
+    const halyard_context context = make_context();
+    for (size_t put = 0; put < kWindowFragments + 10; ++put)
+      ASSERT_OK(halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, scene.word + 1, 8, 1, 0, nullptr, kSlow));
+    const std::jthread killer = scene.kill_later();
+    ASSERT_STATUS(halyard_barrier(scene.line), HALYARD_PEER_FAILED);
+    ASSERT_OK(halyard_group_destroy(scene.line));
+    scene.lend_two_puts();
+    ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+  };
+  stage(play, Ending::kRecovery);
 }
 
 }  // namespace

@@ -86,6 +86,7 @@ Operation Judge::prepare(Record& record) {
   Operation operation{.source = record.source, .copy = record.blocking, .ordered = record.ordered};
   operation.epoch = record.epoch;
   if (is_request(record)) operation.destination = {record.place, length};
+  if (is_request(record) && !record.blocking) operation.lender = record.id + 1;
   switch (record.kind) {
     case Intent::Kind::kPut:
       operation.header = {.kind = FrameKind::kWrite,
@@ -210,8 +211,18 @@ void Judge::complete(Record& record) {
   release_source(record);
 }
 
+void Judge::take_back(Record& record) {
+  release_source(record);
+  if (record.disowned) return vacate(record);
+  if (is_request(record)) consume(record, "a reply had not come, and its lender was not told");
+}
+
 void Judge::consume(Record& record, const char* promise) {
   require(in_place(record), record, promise);
+  vacate(record);
+}
+
+void Judge::vacate(Record& record) {
   if (std::exchange(record.consumed, true) || !record.place) return;
   Buffer& buffer = buffers_[record.address >> 32];
   std::memset(record.place, 0, extent(record));

@@ -47,12 +47,14 @@ struct Record : Intent {
   std::byte* place = nullptr;  // in the target's memory; for a get or a fetch, in the sender's
   uint64_t address = 0;
   bool updated = false;   // its word has been updated, or its message delivered
+  bool disowned = false;  // the link has said that its reply will go nowhere
   bool consumed = false;  // its bytes were all seen in place, and its buffer has been given to another
 };
 
 class Judge {
  public:
   Record& add(const Intent& intent);
+  Record& lent_by(Lender lender) { return records_.at(lender - 1); }  // each request has a lender of its own
   // Gives the operation a buffer, the one most lately used if it fits, and says how to ask a link for it.
   Operation prepare(Record& record);
 
@@ -64,6 +66,8 @@ class Judge {
   // The link has said that it is done with the source, or with the whole operation.
   static void release_source(Record& record);
   void complete(Record& record);
+  // It has said that it is done with what the operation was lent, which may not be complete.
+  void take_back(Record& record);
   // At the end, when every operation is complete.
   void check_untouched() const;
 
@@ -77,6 +81,7 @@ class Judge {
   Buffer* buffer_at(const std::byte* place);
   void check_order(const Record& record);
   void consume(Record& record, const char* promise);
+  void vacate(Record& record);
 
   std::deque<Record> records_;
   std::deque<Buffer> buffers_;

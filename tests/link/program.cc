@@ -59,6 +59,7 @@ void Program::call(Thread& thread) {
   --calls_left_;
   if (dice_.chance(fence_chance_)) ++contexts_[thread.context].epoch;
   if (dice_.chance(quiet_chance_)) return quiet(thread);
+  if (world_.quiets_fail && dice_.chance(bytes_left_ > 2 * kMiB ? 0.2 : 0.03)) return fail_quiet(thread);
   if (dice_.chance(compute_chance_)) {
     thread.computing_until = world_.now + dice_.up_to(dice_.one_of<Duration>({50us, 2ms, 60ms}));
     return;
@@ -124,6 +125,17 @@ void Program::quiet(Thread& thread) {
     // The context is destroyed, and the next to be created takes over its stream.
     if (process_.idle(context.stream) && dice_.chance(0.5)) context.epoch = 0;
     return true;
+  };
+}
+
+// It waits for a few steps of the world, and then takes its buffers back, with a step between the slices.
+void Program::fail_quiet(Thread& thread) {
+  const StreamId stream = contexts_[thread.context].stream;
+  const Ticket end = process_.begin_quiet(stream);
+  const auto steps = std::make_shared<size_t>(dice_.below(dice_.one_of({1, 10, 100})));
+  thread.awaited = [this, stream, end, steps, copies = std::make_shared<Copies>()] {
+    if (process_.settled(stream, end)) return true;
+    return *steps > 0 ? (--*steps, false) : process_.detached(stream, end, *copies);
   };
 }
 

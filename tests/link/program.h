@@ -35,6 +35,7 @@ class Program {
   void put_strided(Thread& thread);
   void send_message(Thread& thread);
   void quiet(Thread& thread);
+  void fail_quiet(Thread& thread);
   size_t draw_size(size_t most);
 
   World& world_;

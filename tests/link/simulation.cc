@@ -10,7 +10,9 @@ constexpr Duration kTimeToFinish = 120s;
 
 class Simulation {
  public:
-  explicit Simulation(uint64_t seed) : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}} {
+  Simulation(uint64_t seed, bool quiets_fail)
+      : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}} {
+    world_.quiets_fail = quiets_fail;
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
     world_.landing_chance = dice_.one_of({0.0, 0.5, 1.0});
     for (size_t paths = dice_.below(4); paths > 0; --paths) dial();
@@ -125,6 +127,6 @@ class Simulation {
 
 }  // namespace
 
-void simulate(uint64_t seed, Tally& tally) { Simulation(seed).run(tally); }
+void simulate(uint64_t seed, Tally& tally, bool quiets_fail) { Simulation(seed, quiets_fail).run(tally); }
 
 }  // namespace halyard::sim

@@ -15,6 +15,6 @@ struct Tally {
 
 // Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.
 // Throws a Violation.
-void simulate(uint64_t seed, Tally& tally);
+void simulate(uint64_t seed, Tally& tally, bool quiets_fail = false);
 
 }  // namespace halyard::sim

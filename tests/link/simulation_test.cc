@@ -16,7 +16,7 @@ constexpr uint64_t kUsualSeeds = 150;
 constexpr uint64_t kUsualSeeds = 1500;
 #endif
 
-TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) {
+void run_seeds(bool quiets_fail) {
   uint64_t first = 1;
   uint64_t last = kUsualSeeds;
   const char* chosen = getenv("SEEDS");
@@ -26,7 +26,7 @@ TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) {
   uint64_t failures = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
     try {
-      simulate(seed, tally);
+      simulate(seed, tally, quiets_fail);
     } catch (const Violation& violation) {
       if (++failures <= 10) ADD_FAILURE() << "SEEDS=" << seed << ": " << violation.what();
     }
@@ -37,6 +37,10 @@ TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) {
   if (chosen) return;
   for (const uint64_t count : {tally.retransmits, tally.hedges, tally.duplicates, tally.parked}) EXPECT_GT(count, 0U);
 }
+
+TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) { run_seeds(false); }
+
+TEST(Simulation, KeepsThemWhenFailedQuietsTakeTheirBuffersBack) { run_seeds(true); }
 
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {

@@ -67,6 +67,20 @@ TEST_F(Trap, TheRestOfAHalfReadFragmentGoesNowhereOnceItsCopyIsComplete) {
   ASSERT_TRUE(quiet(sender));
 }
 
+TEST_F(Trap, TheRestOfAHalfReadReplyGoesNowhereOnceItHasBeenDisowned) {
+  const PathId path = world.open({}, 0);
+  const Record& get = receiver.issue(kStream, 0, {.kind = Intent::Kind::kGet, .bytes = 64 * kKiB, .misalignment = 3});
+  ASSERT_TRUE(eventually([&] { return sender.link().in_flight(); }));
+  stall_after(path, 20'003);
+  ASSERT_NE(get.place[0], std::byte{0});
+  Copies copies;
+  ASSERT_TRUE(receiver.detached(kStream, get.ticket + 1, copies));
+  wake(path);
+  receiver.read(path, 10'001, true);
+  receiver.read(path, 10'001, false);
+  ASSERT_TRUE(quiet(receiver));
+}
+
 TEST_F(Trap, ABlockingPutIsSentAgainAsItWasWhenItReturned) {
   const PathId path = world.open(kLossy, 0);
   for (const size_t bytes : {size_t{8}, 64 * kKiB, 3 * size_t{kMaxPayload}}) {

@@ -52,6 +52,14 @@ bool Process::settled(StreamId stream, Ticket end) {
   return true;
 }
 
+bool Process::detached(StreamId stream, Ticket end, Copies& copies) {
+  if (!link_.detach(stream, end, copies, [&](Lender lender) { world_.judge.lent_by(lender).disowned = true; }))
+    return false;
+  for (Record* record : incomplete_[stream])
+    if (record->ticket < end && !record->blocking) world_.judge.take_back(*record);
+  return true;
+}
+
 void Process::read(PathId path, size_t most, bool landing) {
   const Bytes arrived = world_.pipe(path, 1 - side_).read(most, world_.now);
   ByteView rest = arrived;

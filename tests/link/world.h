@@ -27,6 +27,7 @@ class Process final : private Carrier, private Target {
   bool admitted(Record& record);
   bool answered(Record& record);
   bool settled(StreamId stream, Ticket end);
+  bool detached(StreamId stream, Ticket end, Copies& copies);
   // Returns the `end` to wait for.
   Ticket begin_quiet(StreamId stream);
   bool idle(StreamId stream) { return incomplete_[stream].empty(); }
@@ -65,6 +66,7 @@ class World {
   Time now{1h};
   size_t longest_read = SIZE_MAX;
   double landing_chance = 0;
+  bool quiets_fail = false;  // some do, as if a third process had
 
   Process& side(int index) { return sides_[index]; }
   Pipe& pipe(PathId path, int from) { return wires_[path]->pipes[from]; }
