@@ -41,6 +41,8 @@ enum class Buffer {
   kLent,      // at the next quiet
 };
 
+inline constexpr auto kNoConcern = [] {};
+
 class Agent final : private Watch::Listener, private Loop::Work {
  public:
   // Joins the job. `heap` is a segment's file, which `annex` is part of.
@@ -62,8 +64,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Context& default_context() { return default_context_; }
   Context& create_context();
   // Quiets it first, and destroys it even if that fails.
-  void destroy_context(
-      Context& context, Concern also = [] {});
+  void destroy_context(Context& context, Concern also = kNoConcern);
 
   // `target` is an address at `rank`, which may be this process's own. The caller has checked every argument.
   void put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer);
@@ -74,11 +75,12 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void fence(Context& context);
   // One that fails gives the caller's buffers back, but may leave operations with the living under way. It fails too if
   // it has to wait and `also`, which runs under the lock, throws.
-  void quiet(
-      Context& context, Concern also = [] {});
+  void quiet(Context& context, Concern also = kNoConcern);
+  // Frees the context's buffers as a quiet does, but does not fail. If `concern` throws and replies are disowned, the
+  // next quiet fails instead.
+  void free_buffers(Context& context, Concern concern);
   // Only for the ranks that `chosen` picks. Throws if any of them has failed.
-  void quiet_ranks(
-      Context& context, FunctionRef<bool(Rank)> chosen, Concern also = [] {});
+  void quiet_ranks(Context& context, FunctionRef<bool(Rank)> chosen, Concern also = kNoConcern);
   // Completes every context's operations with the chosen ranks that are alive. A failure is no error, unless `concern`,
   // which runs under the lock, throws.
   void drain(FunctionRef<bool(Rank)> chosen, Concern concern);
@@ -170,10 +172,9 @@ class Agent final : private Watch::Listener, private Loop::Work {
     std::optional<Identity> lost;  // a peer that was cut off before it had reached its own
   };
   Debts call_in(FunctionRef<bool(StreamId, Rank)> chosen);
-  void settle(
-      Debts& debts, Concern concern = [] {}, Time deadline = kNever);
+  void settle(Debts& debts, Concern concern = kNoConcern, Time deadline = kNever);
   std::optional<Identity> settle_or_detach(Context& context, FunctionRef<bool(Rank)> chosen, Concern concern);
-  void detach(Context& context, Debts& debts, const Error& failure);
+  void give_up(Context& context, Debts& debts, const Error& failure);
   std::optional<Error> take_disowned(Context& context, FunctionRef<bool(Rank)> chosen);
   Connection* connection_to(Identity peer);
   bool has_operations(const Context& context);

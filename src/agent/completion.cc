@@ -59,10 +59,9 @@ void Agent::quiet(Context& context, Concern also) {
       return context.touched(rank) || std::count(context.lost.begin(), context.lost.end(), rank) != 0;
     });
   };
+  const auto anyone = [](Rank) { return true; };
   std::optional<Identity> lost;
-  if (context.has_sent_frames())
-    lost = settle_or_detach(
-        context, [](Rank) { return true; }, [&] { concern(), also(); });
+  if (context.has_sent_frames()) lost = settle_or_detach(context, anyone, [&] { concern(), also(); });
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (news() != 0) {
     const std::lock_guard guard(loop_.lock());
@@ -70,6 +69,16 @@ void Agent::quiet(Context& context, Concern also) {
   }
   if (lost) bulletin_.check(*lost);  // another thread may have forgiven it already
   context.untouch_all();
+}
+
+void Agent::free_buffers(Context& context, Concern concern) {
+  Debts debts = call_in([&](StreamId stream, Rank) { return stream == context.stream(); });
+  try {
+    settle(debts, concern);
+  } catch (const Error& failure) {
+    give_up(context, debts, failure);
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
 void Agent::quiet_ranks(Context& context, FunctionRef<bool(Rank)> chosen, Concern also) {
@@ -138,9 +147,7 @@ std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bo
   try {
     settle(debts, concern);
   } catch (const Error& failure) {
-    settle(
-        debts, [] {}, now() + kWaitForTheLiving);
-    detach(context, debts, failure);
+    give_up(context, debts, failure);
     take_disowned(context, chosen);
     throw;
   }
@@ -149,7 +156,9 @@ std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bo
   return debts.lost;
 }
 
-void Agent::detach(Context& context, Debts& debts, const Error& failure) {
+// Gives the living a moment more, and then lets what is left go on without the caller's buffers.
+void Agent::give_up(Context& context, Debts& debts, const Error& failure) {
+  settle(debts, kNoConcern, now() + kWaitForTheLiving);
   Copies copies;
   try {
     for (; !debts.marks.empty(); loop_.lock().give_way()) {

@@ -34,7 +34,7 @@ class Farewell {
 };
 
 void Farewell::run(bool replacements_expected) {
-  agent_.drain([](Rank) { return true; }, [] {});
+  agent_.drain([](Rank) { return true; }, kNoConcern);
   try {
     if (!meet_in_world()) meet_despite_failures(replacements_expected);
   } catch (const Over&) {

@@ -51,7 +51,7 @@ void Group::close() {
   if (health_)
     wiring_.close(despite_failure(flush), concern());
   else
-    wiring_.close(false, [] {});
+    wiring_.close(false, kNoConcern);
   for (Arena::Block& block : halos_.retired) arena_.abandon(std::move(block));
 }
 
