@@ -15,7 +15,11 @@ typedef struct halyard_group_s* halyard_group;
 #define HALYARD_WORLD ((halyard_group)0)
 
 /* Collective over `ranks` alone, which each of them lists in the same order. Groups with the same list are told apart
- * by `tag`, and those with the same tag too by the order in which they are made. */
+ * by `tag`, and those with the same tag too by the order in which they are made.
+ *
+ * Members that disagree about any of that cannot be told from late ones. Once one has waited for
+ * HALYARD_STARTUP_TIMEOUT, all who are waiting get HALYARD_TIMED_OUT, and the error names the rank that each was
+ * waiting for. No member has the group then. To wait longer, call it again. */
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
 /* The same for a group that breaks whenever `parent` does, and stays broken until it has itself been recovered, after
  * `parent`. Use it if members give up their work to recover `parent`: otherwise the rest would wait for them for ever.

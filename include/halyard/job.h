@@ -24,6 +24,12 @@ typedef struct halyard_init_options {
    * uses them. Do not protect, remap or discard those pages afterwards, nor fork on a stack that lies in them. */
   void* variables;
   size_t variables_bytes;
+  /* For a program that recovers. If it is not 0, another rank's failure does not fail halyard_init, halyard_alloc,
+   * halyard_free, halyard_register, or the making of a group or a halo object. They go ahead alone, as in a
+   * replacement, and the next call on the broken group reports the failure. So they are no barriers: pass one between
+   * allocating memory and any rank's use of it, and again before freeing it. Make none of them while another thread is
+   * in halyard_recover. Every rank must give the same value. */
+  int set_up_despite_failure;
 } halyard_init_options;
 
 /* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the

@@ -56,6 +56,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
+    settings.set_up_despite_failure = options.set_up_despite_failure != 0;
     Fd heap = Segment::make_file(settings.heap_bytes);
     const ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
     // Before the bootstrap, which may start threads.

@@ -22,7 +22,8 @@ struct Verdict {
 
 class Error : public std::runtime_error {
  public:
-  Error(halyard_status status, const std::string& message) : std::runtime_error(message), status_(status) {}
+  Error(halyard_status status, const std::string& message, Identity culprit = {})
+      : std::runtime_error(message), status_(status), verdict_{culprit} {}
   explicit Error(const Verdict& verdict);  // peer failed
   Error(const Verdict& verdict, const std::string& message)
       : std::runtime_error(message), status_(HALYARD_PEER_FAILED), verdict_(verdict) {}

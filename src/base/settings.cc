@@ -84,7 +84,8 @@ constexpr SettingInfo kTable[] = {
      "if longer than the failure timeout, how long a peer that no set-up call connected may take to answer at first",
      [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
     {"HALYARD_STARTUP_TIMEOUT", "60s",
-     "the deadline for start-up, for opening paths in set-up calls, and for a replacement to come",
+     "the deadline for start-up, for opening paths in set-up calls, for a new group to meet, and for a replacement to "
+     "come",
      [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
     {"HALYARD_GRACE", "10s", "how long the launcher lets the survivors of a failure run before it ends them",
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},

@@ -45,6 +45,7 @@ struct Settings {
   std::string secret;
   std::string trace_file;
   uint16_t status_port{};
+  bool set_up_despite_failure{};  // only the program can ask for it
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value or an unknown HALYARD_* name.
   static Settings parse(std::span<const std::string_view> variables = {});

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "collective/digest.h"
+#include "collective/roll_call.h"
+#include "collective/set_up.h"
 #include "memory/regions.h"
 
 namespace halyard {
@@ -48,9 +50,15 @@ std::vector<Health*> Groups::healths() {
 
 Group& Groups::make(const Members& members, uint64_t name, const std::optional<Roster>& roster, const Health* parent) {
   uint64_t ordinal = next_ordinal(name);
-  const auto group =
-      roster ? open(members, name, ordinal, *roster, parent) : std::make_shared<Group>(agent_, arena_, members);
-  group->adopt(health_of(members, name, ordinal, parent));
+  std::shared_ptr<Group> group;
+  const bool opened = roster && with_the_others(agent_, [&] { group = open(members, name, ordinal, *roster, parent); });
+  if (!opened) group = std::make_shared<Group>(agent_, arena_, members);
+  Health& health = health_of(members, name, ordinal, parent);
+  if (roster && !opened) {  // the roster says who has failed, and which of the members can still make groups together
+    health.restore(*roster, health.round());
+    health.suspend();
+  }
+  group->adopt(health);
   const std::lock_guard lock(mutex_);
   living_.emplace(group.get(), Living{group, name, ordinal});
   return *group;
@@ -58,18 +66,21 @@ Group& Groups::make(const Members& members, uint64_t name, const std::optional<R
 
 std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster,
                                     const Health* parent) {
+  // The world's members cannot disagree about it, and start-up has deadlines of its own.
+  RollCall roll_call(agent_, name, world_ ? now() + agent_.settings().startup_timeout : kNever);
   const auto concern = [&] {
     roster.check(agent_, members);
     if (parent) parent->check();
+    roll_call.check();
   };
   // The parent can break off a meeting without changing its roster, and the next must not hear what was left over.
-  Meeting meeting(agent_, members, roster, digest({name, parent ? parent->round() : 0}), concern);
+  Meeting meeting(agent_, members, roster, digest({name, parent ? parent->round() : 0, roll_call.attempt()}), concern);
   std::shared_ptr<Group> group;
   const std::exception_ptr trouble = trouble_in([&] { group = std::make_shared<Group>(agent_, arena_, members); });
   try {
     // Members destroy groups when they please, so they may not have the same ordinal free.
     std::array<uint64_t, 2> proposal{ordinal, trouble ? agent_.self().rank + 1U : 0};
-    meeting.maximum(proposal);
+    roll_call.hold(meeting, proposal);
     share_blame(trouble, static_cast<Rank>(proposal[1]) - 1, "halyard_group_create");
     ordinal = proposal[0];
     group->wiring().open(meeting);
@@ -92,21 +103,24 @@ const Members& Groups::intern(Members&& members) {
 }
 
 // A replacement can be in a new group once it has recovered one that holds all the new members. Every one of them then
-// knows that it has, so they agree on whether the call is collective. The world vouches for those who never failed.
+// knows that it has, so they agree on whether the call is collective. The world vouches for those who never failed. If
+// every roster has lost one of them, this is the one with the latest failure.
 std::optional<Roster> Groups::roster_for(const Members& members) {
   // The usual case must not go through every group that there has been.
   if (const std::optional<Roster> roster = world_->health().roster(); roster && !roster->failure(agent_, members))
     return roster->restricted_to(members);
-  std::optional<Verdict> latest;
+  std::optional<Roster> newest;
+  Incarnation latest = 0;
   for (const Health* health : healths()) {
     const std::optional<Roster> roster = health->roster();
     if (!roster || !health->members().covers(members)) continue;
     const std::optional<Verdict> failure = roster->failure(agent_, members);
     if (!failure) return roster->restricted_to(members);
-    if (!latest || failure->process.incarnation > latest->process.incarnation) latest = failure;
+    if (newest && failure->process.incarnation <= latest) continue;
+    newest = roster->restricted_to(members);
+    latest = failure->process.incarnation;
   }
-  if (latest) throw Error(*latest);
-  return std::nullopt;
+  return newest;
 }
 
 uint64_t Groups::next_ordinal(uint64_t name) const {

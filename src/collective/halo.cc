@@ -6,6 +6,7 @@
 #include "collective/digest.h"
 #include "collective/edges.h"
 #include "collective/operations.h"
+#include "collective/set_up.h"
 
 namespace halyard {
 
@@ -13,9 +14,7 @@ Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
   std::unique_ptr<Halo> halo;
   const auto make = [&] { halo = std::make_unique<Halo>(group, edges); };
   std::optional<Group::Use> use;  // until the object is listed, so that no recovery overlooks it
-  if (group.alone()) {
-    make();
-  } else {
+  const auto make_together = [&] {
     use.emplace(group);
     const std::exception_ptr trouble = trouble_in(make);
     Rank culprit = trouble ? group.agent().self().rank : kNoRank;
@@ -23,7 +22,15 @@ Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
     allreduce(group, {Call::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
     share_blame(trouble, culprit, "halyard_halo_create");
     halo->open_first();
+  };
+  try {
+    if (!group.alone()) with_the_others(group.agent(), make_together);
+  } catch (...) {
+    // A neighbour for whom the call ended well may be sending already.
+    if (halo && group.health().trouble()) halo->retire();
+    throw;
   }
+  if (!halo) make();  // the recovery will open it
   const std::lock_guard lock(group.halos().mutex);
   return *group.halos().living.emplace_back(std::move(halo));
 }
@@ -101,18 +108,13 @@ void Halo::open(Meeting& meeting) {
 
 void Halo::open_first() {
   const Health& health = group_.health();
-  try {
-    group_.collectively([&](Concern concern) {
-      const Roster roster = health.roster().value_or(Roster());
-      const uint64_t subject = digest({health.id(), health.round(), Call::kHaloCreate});
-      Meeting meeting(group_.agent(), group_.members(), roster, subject, concern);
-      open(meeting);
-      meeting.sync();
-    });
-  } catch (...) {
-    if (health.trouble()) retire();  // a neighbour for whom the call ended well may be sending already
-    throw;
-  }
+  group_.collectively([&](Concern concern) {
+    const Roster roster = health.roster().value_or(Roster());
+    const uint64_t subject = digest({health.id(), health.round(), Call::kHaloCreate});
+    Meeting meeting(group_.agent(), group_.members(), roster, subject, concern);
+    open(meeting);
+    meeting.sync();
+  });
 }
 
 void Halo::retire() {

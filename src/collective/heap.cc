@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "collective/digest.h"
+#include "collective/set_up.h"
 #include "memory/regions.h"
 #include "memory/segment.h"
 
@@ -47,7 +48,10 @@ void Heap::free(const void* memory) {
   const size_t bytes = size_of(memory);
   const size_t offset = offset_of(memory);
   Agent& agent = world_.agent();
-  if (!world_.alone()) agent.quiet(agent.default_context(), world_.concern());
+  if (agent.settings().set_up_despite_failure)
+    agent.free_buffers(agent.default_context(), world_.concern());
+  else if (!world_.alone())
+    agent.quiet(agent.default_context(), world_.concern());
   agree({Call::kFree, {offset}});
 
   wipe(region_.subspan(offset, bytes));
@@ -90,7 +94,7 @@ size_t Heap::offset_of(const void* memory) const {
 }
 
 void Heap::agree(const Call& call) {
-  if (!world_.alone()) world_.agree(call);
+  if (!world_.alone()) with_the_others(world_.agent(), [&] { world_.agree(call); });
 }
 
 }  // namespace halyard

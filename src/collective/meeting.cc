@@ -30,24 +30,25 @@ Meeting::~Meeting() {
 void Meeting::sync() { sum({}); }
 
 void Meeting::sum(std::span<uint64_t> values) {
-  fold(values, [](uint64_t a, uint64_t b) { return a + b; });
+  fold(values, kNever, [](uint64_t a, uint64_t b) { return a + b; });
 }
 
-void Meeting::maximum(std::span<uint64_t> values) {
-  fold(values, [](uint64_t a, uint64_t b) { return std::max(a, b); });
+void Meeting::maximum(std::span<uint64_t> values, Time deadline) {
+  fold(values, deadline, [](uint64_t a, uint64_t b) { return std::max(a, b); });
 }
 
-void Meeting::fold(std::span<uint64_t> values, uint64_t (*combine)(uint64_t, uint64_t)) {
+void Meeting::fold(std::span<uint64_t> values, Time deadline, uint64_t (*combine)(uint64_t, uint64_t)) {
   const ByteSpan body = std::as_writable_bytes(values);
   std::vector<uint64_t> theirs(values.size());
   for (const Rank child : children_) {
-    receive(child, std::as_writable_bytes(std::span(theirs)), concern_, kNever);
+    receive(child, std::as_writable_bytes(std::span(theirs)), concern_, deadline);
     std::ranges::transform(values, theirs, values.begin(), combine);
   }
   if (parent_) {
     const Rank parent = *parent_;
     send(parent, body);
-    wait_with_grace([&](Concern concern, Time deadline) { receive(parent, body, concern, deadline); }, concern_);
+    wait_with_grace([&](Concern concern, Time end) { receive(parent, body, concern, std::min(end, deadline)); },
+                    concern_);
   }
   for (const Rank child : children_) despite_failure([&] { send(child, body); });
 }
@@ -55,7 +56,7 @@ void Meeting::fold(std::span<uint64_t> values, uint64_t (*combine)(uint64_t, uin
 void Meeting::send(Rank rank, ByteView body) { agent_.send_message(roster_.identity(rank), tag_, body); }
 
 void Meeting::receive(Rank rank, ByteSpan body, Concern concern, Time deadline) {
-  const Identity from = roster_.identity(rank);
+  const Identity from = awaited_ = roster_.identity(rank);
   const auto arrived = [&] {
     const std::optional<Bytes> message = agent_.take_message(from, tag_);
     if (!message) return false;

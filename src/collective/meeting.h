@@ -30,10 +30,12 @@ class Meeting {
   // Each returns once every member has called it, with the same result everywhere.
   void sync();
   void sum(std::span<uint64_t> values);
-  void maximum(std::span<uint64_t> values);
+  void maximum(std::span<uint64_t> values, Time deadline = kNever);
+  // The member that it last waited for.
+  Identity awaited() const { return awaited_; }
 
  private:
-  void fold(std::span<uint64_t> values, uint64_t (*combine)(uint64_t, uint64_t));
+  void fold(std::span<uint64_t> values, Time deadline, uint64_t (*combine)(uint64_t, uint64_t));
   void send(Rank rank, ByteView body);
   void receive(Rank rank, ByteSpan body, Concern concern, Time deadline);
 
@@ -44,6 +46,7 @@ class Meeting {
   const uint64_t tag_;
   const std::optional<Rank> parent_;
   const std::vector<Rank> children_;
+  Identity awaited_;
   bool listening_ = false;  // still so after a wait that threw
 };
 

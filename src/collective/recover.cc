@@ -132,7 +132,7 @@ void Recovery::compare_set_ups(Meeting& meeting) {
   if (heap_is_still && most_layout != ~least_layout)
     fail(HALYARD_MISMATCH,
          "the members' symmetric memory differs: a replacement must first repeat every halyard_alloc, halyard_free and "
-         "halyard_register, and a failure during one of those cannot be recovered from");
+         "halyard_register, and a survivor can catch up only if halyard_init was given set_up_despite_failure");
   if (most_halos != ~least_halos)
     fail(HALYARD_MISMATCH, "the members have from {} to {} halo objects in the group, and this one has {}",
          ~least_halos, most_halos, halos);

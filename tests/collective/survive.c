@@ -18,7 +18,8 @@ static halyard_halo halo;
 
 static halyard_status set_up(void) {
   int ranks;
-  TRY(halyard_init(NULL));
+  const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
+  TRY(halyard_init(&options));
   TRY(halyard_rank(&rank));
   TRY(halyard_size(&ranks));
   TRY(halyard_incarnation(&incarnation));

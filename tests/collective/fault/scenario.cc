@@ -24,9 +24,9 @@ int ranks = 0;
 int my_rank() { return std::atoi(std::getenv("HALYARD_RANK")); }
 int job_size() { return ranks; }
 
-uint32_t join() {
+uint32_t join(const halyard_init_options* options) {
   uint32_t incarnation = 0;
-  EXPECT_OK(halyard_init(nullptr));
+  EXPECT_OK(halyard_init(options));
   EXPECT_OK(halyard_size(&ranks));
   EXPECT_OK(halyard_incarnation(&incarnation));
   return incarnation;

@@ -11,7 +11,7 @@ namespace halyard::test {
 using namespace std::chrono_literals;
 
 // Returns this process's incarnation.
-uint32_t join();
+uint32_t join(const halyard_init_options* options = nullptr);
 
 inline void crash() { std::raise(SIGKILL); }
 

@@ -1,0 +1,48 @@
+// Members of a new group that disagree about it, or come late. These jobs have a short start-up timeout.
+#include "collective/fault/scenario.h"
+
+namespace halyard::test {
+namespace {
+
+halyard_status create(const std::vector<int>& ranks, uint64_t tag, halyard_group& group) {
+  return halyard_group_create(ranks.data(), ranks.size(), tag, &group);
+}
+
+// Each rank gives its own version, and then all give the same.
+void disagree(const std::array<std::vector<int>, 3>& lists, uint64_t tag) {
+  join();
+  halyard_group group = nullptr;
+  EXPECT_STATUS(create(lists[my_rank()], tag, group), HALYARD_TIMED_OUT);
+  EXPECT_THAT(last_message(), testing::HasSubstr("different list"));
+  EXPECT_THAT(lists[my_rank()], testing::Contains(halyard_last_error()->rank));
+  EXPECT_NE(halyard_last_error()->rank, my_rank());
+
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  // A rank that was not in the first attempt at this one may hear of its end only now.
+  halyard_status status = HALYARD_TIMED_OUT;
+  for (int tries = 0; tries < 2 && status == HALYARD_TIMED_OUT; ++tries) status = create({0, 1, 2}, 0, group);
+  ASSERT_OK(status);
+  EXPECT_OK(halyard_barrier(group));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(NewGroup, WithDifferentListsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {1, 2}}}, 0); }
+TEST(NewGroup, WithDifferentOrdersTimesOut) { disagree({{{0, 1, 2}, {0, 2, 1}, {0, 1, 2}}}, 0); }
+TEST(NewGroup, WithDifferentTagsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {0, 1, 2}}}, my_rank() == 0); }
+
+// The others come at different times, and so have their own deadlines.
+TEST(NewGroup, WaitsForALateMemberIfTheOthersCallAgain) {
+  join();
+  std::this_thread::sleep_for(my_rank() == 5 ? 12s : my_rank() * 200ms);
+  halyard_group group = nullptr;
+  int timeouts = 0;
+  halyard_status status = HALYARD_OK;
+  while ((status = create(ranks_from(0, job_size()), 0, group)) == HALYARD_TIMED_OUT) ++timeouts;
+  ASSERT_OK(status);
+  EXPECT_TRUE(timeouts > 0 || my_rank() == 5);
+  EXPECT_OK(Exchange(group, torus(group, 100)).step(0));
+  EXPECT_OK(halyard_finalize());
+}
+
+}  // namespace
+}  // namespace halyard::test
