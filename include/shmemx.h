@@ -7,6 +7,9 @@
 /* What a call does when a PE that it involves has failed. */
 #define SHMEMX_FAILURE_EXITS 0   /* print one line and exit; the default */
 #define SHMEMX_FAILURE_RETURNS 1 /* return early: a status is nonzero, a test fails, and fetched data means nothing */
+/* The same, but shmem_init, allocations, frees and splits go ahead alone, as in a replacement, so that a failure during
+ * set-up can be recovered from. Every PE must choose it before shmem_init, and those calls keep to it. */
+#define SHMEMX_FAILURE_CARRIES_ON 2
 
 /* Applies to every thread of this PE, and may be called at any time. */
 SHMEMI_API void shmemx_set_failure_mode(int mode);

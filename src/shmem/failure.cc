@@ -59,12 +59,14 @@ void handle_error() {
 
 void forget_failure() { failed_pe = -1; }
 
+bool is_to_carry_on() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
+
 }  // namespace halyard::shmem
 
 using namespace halyard::shmem;
 
 void shmemx_set_failure_mode(int mode) {
-  if (mode != SHMEMX_FAILURE_EXITS && mode != SHMEMX_FAILURE_RETURNS) fatal("%d is not a failure mode", mode);
+  if (mode < SHMEMX_FAILURE_EXITS || mode > SHMEMX_FAILURE_CARRIES_ON) fatal("%d is not a failure mode", mode);
   failure_mode = mode;
 }
 

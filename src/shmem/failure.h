@@ -20,5 +20,6 @@ inline bool ok(halyard_status status) {
 }
 
 void forget_failure();
+bool is_to_carry_on();
 
 }  // namespace halyard::shmem

@@ -7,15 +7,23 @@
 namespace halyard::shmem {
 namespace {
 
+// A call that went ahead alone was no barrier, which the program must be able to learn.
+void heed_failure(const Pe& pe) {
+  int met = 0;
+  uint64_t seen = 0;
+  if (pe.carries_on && !pe.rejoining) ok(halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &seen));
+}
+
 void* allocate(size_t bytes, size_t alignment) {
   Pe& pe = initialized_pe();
   if (bytes == 0) return nullptr;
   // With the quiet, the allocation's own agreement is the barrier that the specification asks for.
-  if (!pe.rejoining && !ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) return nullptr;
+  if (!pe.rejoining && !ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT)) && !pe.carries_on) return nullptr;
 
   void* memory = nullptr;
   const halyard_status status = halyard_alloc(bytes, alignment, &memory);
   if (status == HALYARD_HEAP_FULL || status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;
+  heed_failure(pe);
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.emplace(memory, bytes);
   return memory;
@@ -34,6 +42,7 @@ void release(void* memory) {
   size_of(memory);
   if (!ok(halyard_free(memory))) return;
   Pe& pe = this_pe();
+  heed_failure(pe);
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.erase(memory);
 }

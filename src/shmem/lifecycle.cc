@@ -26,7 +26,7 @@ bool report(halyard_status status) {
 }
 
 bool join_job(const Image& image) {
-  halyard_init_options options{.size = sizeof options};
+  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = this_pe().carries_on};
   if (const char* text = variable("SYMMETRIC_SIZE")) {
     const std::optional<size_t> bytes = parse_symmetric_size(text);
     if (!bytes) {
@@ -62,6 +62,7 @@ void flush_output_by_lines() {
 bool start(Pe& pe) {
   const Image image = Image::of_executable();
   pe.is_guest = halyard_rank(&pe.rank) == HALYARD_OK;
+  pe.carries_on = is_to_carry_on();
   if (!pe.is_guest && !join_job(image)) return false;
 
   uint32_t incarnation = 0;

@@ -49,8 +49,9 @@ int split(Team& parent, std::span<const Child> children) {
     const halyard_status status = join(child, parent, pe);
     failed |= status == HALYARD_NO_RESOURCES || !ok(status) || !child.has_valid_config();
   }
-  if (!pe.rejoining && !ok(halyard_allreduce(parent.group(), &failed, &failed, 1, HALYARD_INT32, HALYARD_MAX))) {
-    failed = 1;
+  if (int32_t anywhere = 0; !pe.rejoining) {
+    const bool agreed = ok(halyard_allreduce(parent.group(), &failed, &anywhere, 1, HALYARD_INT32, HALYARD_MAX));
+    failed |= agreed ? anywhere : !pe.carries_on;
   }
   for (const Child& child : children) {
     if (!failed || *child.handle == SHMEM_TEAM_INVALID) continue;

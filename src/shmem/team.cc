@@ -57,7 +57,12 @@ halyard_status Team::open() {
   if (group_) return HALYARD_OK;
   halyard_group group = nullptr;
   // Recovery is for the whole job. A PE that goes to it must not leave the rest of an unharmed team waiting.
-  const halyard_status status = halyard_group_create_within(HALYARD_WORLD, ranks_.data(), ranks_.size(), tag_, &group);
+  const auto create = [&] {
+    return halyard_group_create_within(HALYARD_WORLD, ranks_.data(), ranks_.size(), tag_, &group);
+  };
+  halyard_status status = create();
+  // This may be the first collective on an active set, and a PE may come to that as late as it likes.
+  while (status == HALYARD_TIMED_OUT && halyard_last_error()->rank >= 0) status = create();
   if (status == HALYARD_OK) group_ = group;
   return status;
 }

@@ -52,6 +52,9 @@ class Lifecycle(Case):
     def test_pes_that_end_together_without_finalize_have_not_failed(self):
         self.succeeds("unfinalized")
 
+    def test_a_pe_may_come_to_a_first_collective_after_the_start_up_timeout(self):
+        self.ends(Job(3, "lifecycle", "late-to-a-set", HALYARD_STARTUP_TIMEOUT="5s"), 0)
+
     def test_a_forked_child_has_its_own_variables_and_may_exit(self):
         self.ends(Job(2, "lifecycle", "forks", ASAN_OPTIONS="detect_leaks=0", TSAN_OPTIONS="report_thread_leaks=0"), 0)
 
@@ -117,6 +120,11 @@ class Recovery(Case):
         for path, settings in PATHS.items():
             with self.subTest(path):
                 self.ends(Job(4, "recovering", options=["--restarts", "3"], **settings), 0, "recovered")
+
+    def test_a_crash_during_set_up_can_be_outlived(self):
+        for call in range(5):
+            with self.subTest(call):
+                self.ends(Job(4, "early_crash", str(call), options=["--restarts", "1"]), 0, "replacing it")
 
 
 if __name__ == "__main__":

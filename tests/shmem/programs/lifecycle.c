@@ -56,6 +56,14 @@ static void implicit(void) {
   CHECK(shmem_atomic_fetch_inc(&box, 1) == 0); /* PE 1 has returned from main, but must still answer */
 }
 
+static void late_to_a_set(void) {
+  static long sync_words[SHMEM_SYNC_SIZE];
+  shmem_init();
+  if (shmem_my_pe() == 1) sleep_ms(7000);
+  if (shmem_my_pe() < 2) shmem_barrier(0, 0, 2, sync_words);
+  shmem_finalize();
+}
+
 static void forks(void) {
   static volatile int inherited = 1;
   shmem_init();
@@ -122,6 +130,8 @@ int main(int argc, char** argv) {
   } else if (strcmp(how, "unfinalized") == 0) {
     shmem_init();
     shmem_barrier_all();
+  } else if (strcmp(how, "late-to-a-set") == 0) {
+    late_to_a_set();
   } else if (strcmp(how, "forks") == 0) {
     forks();
   } else if (strcmp(how, "maps-variables") == 0) {
