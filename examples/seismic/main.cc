@@ -31,6 +31,7 @@ class Shot {
     for (bool broken = self_.incarnation > 0;; broken = true) {
       try {
         if (broken && !recover()) return;
+        must(halyard_barrier(team_.group));
         step_from(broken ? roll_back() : 0);
         publish();
         must(halyard_barrier(team_.group));
@@ -50,7 +51,6 @@ class Shot {
     const halyard_status status = halyard_recover(team_.group);
     if (status == HALYARD_MISMATCH) return false;
     must(status);
-    must(halyard_barrier(team_.group));
     return true;
   }
 
@@ -117,8 +117,10 @@ int run(int argc, char** argv, const Process& self) {
     complaint = error.what();
   }
   int32_t objector = complaint.empty() ? self.ranks : self.rank;
-  if (self.incarnation == 0)
-    must(halyard_allreduce(HALYARD_WORLD, &objector, &objector, 1, HALYARD_INT32, HALYARD_MIN));
+  // In a replacement, or if a rank fails meanwhile, each goes by its own reading.
+  if (int32_t lowest = 0;
+      halyard_allreduce(HALYARD_WORLD, &objector, &lowest, 1, HALYARD_INT32, HALYARD_MIN) == HALYARD_OK)
+    objector = lowest;
   if (self.rank == objector) fmt::print(stderr, "halyard-seismic: {}\n", complaint);
   if (objector < self.ranks) return 2;
 
@@ -134,7 +136,8 @@ int main(int argc, char** argv) try {
   using seismic::must;
   setvbuf(stdout, nullptr, _IOLBF, 0);
   seismic::Process self;
-  must(halyard_init(nullptr));
+  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
+  must(halyard_init(&options));
   must(halyard_rank(&self.rank));
   must(halyard_size(&self.ranks));
   must(halyard_incarnation(&self.incarnation));

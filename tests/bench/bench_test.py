@@ -137,6 +137,10 @@ class Spoiled(unittest.TestCase):
             job.kill(1)
             self.assertEqual(job.finish(), 1, job)
 
+    def test_a_crash_during_set_up_is_outlived(self):
+        result = run("halo", "-n 4 --steps 50 --restarts 1", LD_PRELOAD=program("../lib/libcrasher.so"))
+        self.assertEqual((result["steps"], [failure["replaced"] for failure in result["failures"]]), (50, [[1]]))
+
 
 class Comparisons(unittest.TestCase):
     def test_the_programs_in_bench_build_and_run(self):

@@ -1,1 +1,2 @@
-halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults KillsDuringCheckpoints)
+halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults KillsDuringCheckpoints SetUp)
+set_tests_properties(seismic.SetUp PROPERTIES LABELS unsanitized) # it preloads a library

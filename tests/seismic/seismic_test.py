@@ -204,6 +204,16 @@ class Crashes(WithFolder):
             self.assertEqual([line[:6] for line in job.lines if "recovered" in line], ["shot 2"])
 
 
+class SetUp(unittest.TestCase):
+    def test_a_crash_during_it_changes_no_shot(self):
+        def checksums(**more):
+            with start(6, *SMALL, "--shots", 2, restarts=1, **more) as job:
+                self.assertEqual(job.finish(), 0, job)
+                return sorted(line for line in job.lines if "checksum" in line), job.count("recovered")
+
+        self.assertEqual(checksums(LD_PRELOAD=program("../lib/libcrasher.so")), (checksums()[0], 1))
+
+
 class Faults(unittest.TestCase):
     """These come from outside, at no particular point in a step."""
 

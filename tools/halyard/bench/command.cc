@@ -47,7 +47,8 @@ int launch_ranks(const Common& common, std::span<char*> command_line) {
 }
 
 int be_rank(const Common& common, const std::function<Json()>& benchmark) {
-  must(halyard_init(nullptr));
+  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = common.job.restarts > 0};
+  must(halyard_init(&options));
   try {
     const Json result = benchmark();
     if (common.json && my_rank() == 0) say(result.dump());
