@@ -28,7 +28,9 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [membership-roll](membership-roll.md) | How do watchers agree, and know that they are the majority? |
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
+| [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
+| [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
 

@@ -36,9 +36,8 @@ The overload itself is not cured: the library still offers such a link far more 
 ## A quiet that fails
 
 It used to complete its writes to the living first, which took 10 s behind that link. It must give its buffers back, and a recovery
-promises that those writes land, so they cannot be cancelled. It now copies what is unfinished, up to 64 MiB, and returns. So a
-failed quiet no longer shows that anything has landed. It still waits for replies, since a reply may be half read into its destination,
-and a context that is being destroyed still waits for everything, since nothing else could.
+promises that those writes land, so they cannot be cancelled. It now copies what is unfinished, and returns. So a
+failed quiet no longer shows that anything has landed. The waits that this left were [removed later](failed-quiet.md).
 
 ## Wrong guesses
 

@@ -66,7 +66,6 @@ with one long put between two leaves of the tree, and it catches that too.
 
 ## Left as it is
 
-- A failure during set-up cannot be recovered from. We sketched letting survivors catch up with the replacement's set-up alone.
-  It would make an allocation succeed while a peer is dead, and the two would still disagree about which call comes next.
+- A failure during set-up could not be recovered from at first. That has [its own page](failure-in-set-up.md).
 - A message for an attempt that its receiver never made stays in the mailbox: about 150 bytes for each child and failure.
 - A process remembers each distinct list and tag that it has made a group of.

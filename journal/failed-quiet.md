@@ -1,0 +1,56 @@
+# A quiet that fails, beside a slow living rank
+
+## The problem
+
+A quiet that involves a failed rank must say so within 3 s. It must also give the `_nbi` buffers back, and a recovery promises that the
+writes to the living land. [The first cure](full-link.md#a-quiet-that-fails) copied those writes, but still waited for a slow rank that
+owed a reply, or more than 64 MiB, or anything behind an earlier copy. Destroying a context or a group waited for everything.
+
+## Options
+
+| For long puts | |
+|---|---|
+| Cancel them | Breaks the recovery's promise. |
+| Make `_nbi` puts wait once 64 MiB are queued | The quiet is then quick, but the program is stuck in the put instead, and healthy long puts lose their overlap. |
+| Copy all at once, under the loop's lock | The watch needs that lock for a verdict, so a long copy could stop its beats. |
+| Copy with no lock | Another thread's quiet may complete the put, and free the source, meanwhile. |
+| **Copy 1 MiB at a time, under the lock** | Chosen. Puts of one buffer share a copy, or one buffer sent to 63 ranks would take 63 times its size. |
+
+Only a program that has been told of the failure, and goes on putting, is made to wait at 64 MiB.
+
+**Replies are disowned.** One that is half read is diverted to a block of the link's own. That leaves a trap: a second thread that
+shares the context could then quiet the living rank, be told that all is well, and read a buffer that was never filled. We weighed
+making the failure stick until a recovery. But one group's recovery would then clear it for a thread of another, which had not been
+told. So each request carries its thread's name, and that thread's next quiet fails. A third thread, which neither asked for the reply
+nor ran the failed quiet, is not told.
+
+**A destroyed context drains by itself,** and keeps its stream until it has.
+
+**A group's calls give their quiets the group's concern.** A member whose only partner in the tree is the slow rank never touched the
+failed one, so its own quiet saw no reason to stop. Letters and set-up messages are now copied into the queue when the window is full,
+where they used to wait for room.
+
+## Measured
+
+Three ranks on TCP; one is stopped, and one killed. From the kill to the quiet's return, three runs each. Before, the rows marked * did
+not return until the stopped rank was woken.
+
+| Owed by the stopped rank | ms |
+|---|--:|
+| Nothing | 1 to 2 |
+| Replies to a get of 12 MiB * | 102 |
+| A put of 1 MiB | 103 |
+| 12 MiB | 112 to 114 |
+| 64 MiB | 149 to 162 |
+| 256 MiB * | 320 to 333 |
+| 1 GiB * | 907 to 962 |
+
+The first 100 ms are for the living to finish in. A few hundred would be kinder, but at 4,096 ranks the verdict alone has taken 2.74 s.
+That leaves time to copy about 200 MiB, and beyond that the answer to a silent fault is late.
+
+## Wrong guesses
+
+- That huge pages would speed up the copy, which is mostly page faults. 1 GiB then took 307, 1,242 and 2,478 ms, and 256 MiB took 466
+  to 697. They were taken out again.
+- That whoever runs a failed quiet has been told. A `halyard_free` that [goes ahead](failure-in-set-up.md) hides the failure, and at first
+  hid the lost replies with it.
