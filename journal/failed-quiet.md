@@ -48,6 +48,21 @@ not return until the stopped rank was woken.
 The first 100 ms are for the living to finish in. A few hundred would be kinder, but at 4,096 ranks the verdict alone has taken 2.74 s.
 That leaves time to copy about 200 MiB, and beyond that the answer to a silent fault is late.
 
+With a silent fault, timed from its start: one of five ranks is stopped for good, and 2 s later another is stopped for 1.45 s.
+
+| Owed by the second | Before, s | After, s |
+|---|--:|--:|
+| Replies to a get of 12 MiB | 3.47 | 2.39 to 2.40 |
+| A put of 96 MiB | 3.53 to 3.54 | 2.40 to 2.41 |
+
+A healthy put and quiet on TCP took 35.7 µs before and after, as medians of ten runs that ranged from 31 to 40.
+
+## Do the tests notice?
+
+The link simulator has a second mode, in which quiets fail and take their buffers back; 12,000 seeds of each mode pass. Of 400 seeds, 14
+failed when half-read replies were not diverted, 60 when the window's fragments were not copied, and 3 when a request that was disowned
+in the queue forgot it on admission.
+
 ## Wrong guesses
 
 - That huge pages would speed up the copy, which is mostly page faults. 1 GiB then took 307, 1,242 and 2,478 ms, and 256 MiB took 466

@@ -25,6 +25,10 @@ nothing would wait for it for ever. For the same reason a survivor keeps the ros
 
 The price is that an allocation no longer proves that the others have made it.
 
+The tests fail one of 11 ranks before and inside each of 13 calls, and at 1,000 timed moments, of which `make test` runs 13. All came back.
+Before the change, 2 of the 39 in `make test` did. The benchmark, with 128 ranks on 1, 8 and 16 hosts of one machine, outlived a crash
+in its set-up and had ended within 1.8 s of its launch. Nothing larger has been tried, nor the loss of a whole host during set-up.
+
 ## Members that disagree about a new group
 
 Nothing can be known at once. Two threads may rightly be making groups of the same ranks, with different orders or tags, and a member
