@@ -2,6 +2,8 @@
 
 #include "memory/words.h"
 
+#include "base/knob.h"
+
 namespace halyard {
 namespace {
 
@@ -71,6 +73,7 @@ void Connection::close_paths() {
 }
 
 void Connection::prune(Time now) {
+  if (KNOB(MUTE, 0)) paths_.unmute();
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())

@@ -5,6 +5,8 @@
 #include "memory/approach.h"
 #include "memory/words.h"
 
+#include "base/knob.h"
+
 namespace halyard {
 namespace {
 
@@ -59,7 +61,7 @@ class Waiter::Wait {
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      sched_yield();
+      if (KNOB(YIELD, 1)) sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {
