@@ -2,8 +2,6 @@
 
 #include "memory/words.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -73,7 +71,6 @@ void Connection::close_paths() {
 }
 
 void Connection::prune(Time now) {
-  if (KNOB(MUTE, 0)) paths_.unmute();
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())

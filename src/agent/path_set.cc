@@ -1,7 +1,5 @@
 #include "agent/path_set.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -79,10 +77,6 @@ void PathSet::read(PathId id, Link& link, Time now) {
     slots_[id]->carried_bulk |= landed != 0;
     if (landed != 0) link.on_landed(id, landed);
     link.on_bytes(id, scratch.first(count - landed), now);
-    if (KNOB(MUTE, 0) && landed != 0 && link.payload_to_come(id) == 0 && !slots_[id]->awaits_room) {
-      slots_[id]->muted = true;
-      return quay_.poller.watch(path.socket(), 0, handler_);
-    }
     if (count < place.size() + scratch.size()) return;
     appetite = Quay::kScratchBytes;
   }
@@ -91,13 +85,6 @@ void PathSet::read(PathId id, Link& link, Time now) {
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
   if (quay_.lossy) slots_[path]->path.expect_loss();
   slots_[path]->path.send(bytes_of(header), payload);
-  if (KNOB(MUTE, 0) && header.is_fragment()) unmute();
-}
-
-void PathSet::unmute() {
-  for (const PathId id : open_)
-    if (std::exchange(slots_[id]->muted, false))
-      quay_.poller.watch(slots_[id]->path.socket(), slots_[id]->awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
 }
 
 Receipt PathSet::receipt(PathId path) {

@@ -9,8 +9,6 @@
 #include "path/path.h"
 #include "path/poller.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 
 // What all of a process's path sets share.
@@ -46,7 +44,6 @@ class PathSet final : public Carrier {
   void on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
-  void unmute();
   bool blocked() const;
   // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
   bool flush(Link& link, Time now);
@@ -63,7 +60,6 @@ class PathSet final : public Carrier {
     uint32_t order;
     Time last_used;
     bool awaits_room = false;
-    bool muted = false;
     bool carried_bulk = false;  // last time, and so probably will again
   };
 

@@ -4,8 +4,6 @@
 #include "agent/agent.h"
 #include "base/sanitizer.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -120,15 +118,6 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
 
 void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
                           Buffer buffer) {
-  const bool copy = buffer == Buffer::kReleased;
-  if (const size_t cut = KNOB(SPLIT, 0); cut && source.size() > 60000 && source.size() < 2 * 59000) {
-    send(context, rank, {.header = write_header(target, nullptr), .source = source.first(cut), .copy = copy},
-         copy ? Until::kAdmitted : Until::kAccepted);
-    Header rest = write_header(target, signal);
-    rest.address += cut;
-    return send(context, rank, {.header = rest, .source = source.subspan(cut), .copy = copy, .ordered = true},
-                copy ? Until::kAdmitted : Until::kAccepted);
-  }
   send(context, rank,
        {.header = write_header(target, signal),
         .source = source,

@@ -5,8 +5,6 @@
 #include "memory/approach.h"
 #include "memory/words.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -61,7 +59,7 @@ class Waiter::Wait {
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      if (KNOB(YIELD, 1)) sched_yield();
+      sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {

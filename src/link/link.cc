@@ -1,8 +1,6 @@
 // The sending half of a link. link_input.cc has the other.
 #include "link/link.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -22,7 +20,7 @@ Ticket Link::issue(StreamId stream, Operation operation, Time now) {
   constexpr Duration kCacheMemory = 2ms;
   constexpr Duration kBurst = 500us;
   if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
-  operation.cold = KNOB(COLD, 1) && now - rested_until_ < kBurst;
+  operation.cold = now - rested_until_ < kBurst;
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 
@@ -82,14 +80,8 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (room == 0) return false;
   if (room == 1) header.flags |= Header::kAckNow;
   // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
-  auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
+  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
   if (!path) return false;
-  if (KNOB(SPLIT, 0) && header.width == 0 && header.length == KNOB(SPLIT, 0) && !fragment.ever_sent)
-    for (const PathId other : choice_.up())
-      if (other != *path && !choice_.is_suspect(other) && carrier_.ready(other)) {
-        path = other;
-        break;
-      }
 
   const bool first_time = !fragment.ever_sent;
   (first_time ? commons_.counters.fragments_sent : commons_.counters.retransmits).add();

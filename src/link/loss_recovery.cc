@@ -2,8 +2,6 @@
 
 #include "link/outbox.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 namespace {
 
@@ -109,7 +107,7 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
     return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (now >= commons_.lossy_until) return std::max<Duration>(1ms * KNOB(CALM, 12), 2 * round_trip);
+  if (now >= commons_.lossy_until) return std::max(kCalmPatience, 2 * round_trip);
   // Across a slow network, strips queue behind each other, and an early probe only joins the queue.
   if (round_trip > 1ms && !vigil.receipt.near()) return std::max(kQueuePatience, 2 * round_trip);
   return std::clamp(round_trip + round_trip / 4, kLeastPatience, 2 * vigil.receipt.least_round_trip + kMostReadingTime);
@@ -129,7 +127,7 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
 
   const Time oldest = oldest_sent(path, {});
   if (oldest > vigil.first_strike) vigil.strikes = 0;
-  const Time overdue = oldest + 1ms * KNOB(OVERDUE, 50) + 2 * vigil.receipt.round_trip;
+  const Time overdue = oldest + kAckOverdue + 2 * vigil.receipt.round_trip;
   const Time doubtful = awaited() ? oldest : oldest_sent(path, vigil.delivered_before);
   const Time late = doubtful == kNever ? overdue : std::min(overdue, doubtful + patience(vigil, now));
   if (now < late) return schedule(vigil, late);

@@ -3,8 +3,6 @@
 
 #include "base/time.h"
 
-#include "base/knob.h"
-
 namespace halyard {
 
 constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the limit to subtract from
@@ -20,7 +18,7 @@ struct Timing {
   Duration startup;
 
   // Sending. A longer timeout does not slow these, so that exits and joins stay quick.
-  Duration beat = std::min<Duration>(timeout / 10, 1ms * KNOB(BEAT, 200));
+  Duration beat = std::min<Duration>(timeout / 10, 200ms);
   Duration hurried_beat = beat / 2;  // during an alarm or a join
   Duration flush = beat / 10;        // facts that arrive this close together travel together
   Duration resend = beat / 5;        // doubles up to a beat
