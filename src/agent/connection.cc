@@ -103,6 +103,12 @@ Time Connection::host_last_heard(Time now) const {
   return latest;
 }
 
+bool Connection::timing_out() const {
+  for (const PathId path : paths_.open())
+    if (paths_.timing_out(path)) return true;
+  return false;
+}
+
 // A closed path is replaced only when there is a use for it, so that either end may close idle ones.
 bool Connection::wants_path(Time now) const {
   if (dialling_ >= kMaxDials) return false;

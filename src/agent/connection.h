@@ -71,6 +71,8 @@ class Connection final : private Poller::Handler, private Target {
   Time stuck_since() const { return link_.in_flight() ? owed_since_ : kNever; }
   // When its machine last answered on any path, which shows that the fault is not the network's.
   Time host_last_heard(Time now) const;
+  // Whether the network has yet to deliver something that some path has had to send again.
+  bool timing_out() const;
 
  private:
   void on_ready(int descriptor, uint32_t events) override;

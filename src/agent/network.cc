@@ -11,7 +11,8 @@ constexpr Duration kEngagePeriod = 1s;
 constexpr Duration kActiveAfterUse = 2500ms;
 constexpr Duration kShortageTooLong = 1s;
 
-// Paths may have half of the process's descriptors, and unproven calls an eighth in each direction.
+// Paths may have half of the process's descriptors, unproven calls an eighth in each direction, and pings
+// an eighth.
 size_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -29,6 +30,7 @@ Network::Network(Setup setup)
       shared_{*this, quay_, commons_, setup_.regions, setup_.mailbox, setup_.settings, setup_.self.rank, turn_began_},
       switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                    setup_.listeners, setup_.poller, setup_.counters, *this),
+      stalls_(setup_.settings, host_, setup_.poller, descriptor_limit() / 8),
       entries_(setup_.job.size()) {
   if (setup_.settings.impairment.any()) commons_.lossy_until = kNever;
 }
@@ -76,6 +78,7 @@ void Network::needs_service(Connection& connection) {
 
 void Network::drop(Rank rank) {
   switchboard_.hang_up(rank);
+  stalls_.forget(rank);
   attaching_.erase(rank);
   if (!entries_[rank]) return;
   std::erase(active_, entries_[rank].get());
@@ -89,6 +92,7 @@ void Network::turn(std::span<const epoll_event> events) {
   const Time present = events.empty() ? turn_began_ : now();
   if (switchboard_.due() <= present) switchboard_.on_timer(present);
   if (review_at_ <= present) review(present);
+  if (stalls_.due() <= present) stalls_.on_timer(present);
 
   const bool timers = due_ <= present;
   if (timers)
@@ -110,8 +114,8 @@ void Network::turn(std::span<const epoll_event> events) {
 }
 
 void Network::review(Time now) {
-  switchboard_.for_each_ringing(now - kReviewPeriod, [&](Rank rank) {
-    if (entries_[rank]) entries_[rank]->host_heard = now;
+  switchboard_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
+    if (entries_[rank]) entries_[rank]->call_timing_out = true;
   });
   for (Entry* entry : active_) {
     report(*entry, now);
@@ -143,24 +147,17 @@ void Network::report(Entry& entry, Time now) {
   const Connection& connection = entry.connection;
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
-  Time since = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
-  // Signs of life excuse a stall, but not for ever: some networks pass every probe and no strip.
-  const bool excusable = since > now - setup_.settings.startup_timeout;
+  const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
+  const Time since = stalls_.examine(connection, owed, std::exchange(entry.call_timing_out, false), now);
 
-  if (excusable && ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
+  if (since < now - timeout / 2)
+    setup_.watch.stalled(connection.peer(), since);
+  else if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.watch.heard(connection.peer(), connection.last_heard());
   if (now - entry.engaged_at >= kEngagePeriod) {
     setup_.watch.engage(connection.peer(), false, entry.patient_until);
     entry.engaged_at = now;
   }
-
-  if (excusable) since = std::max(since, connection.last_heard());
-  if (timeout == Duration::zero() || since >= now - timeout / 2) return;
-  // If its machine answers, the peer is only starved, or else its heartbeats will stop too.
-  entry.host_heard =
-      connection.card().host == host_ ? now : std::max(entry.host_heard, connection.host_last_heard(now));
-  if (excusable) since = std::max(since, entry.host_heard);
-  if (since < now - timeout / 2) setup_.watch.stalled(connection.peer(), since);
 }
 
 Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal) {

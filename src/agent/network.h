@@ -8,6 +8,7 @@
 
 #include "agent/bulletin.h"
 #include "agent/connection.h"
+#include "agent/stalls.h"
 #include "memory/gatehouse.h"
 #include "path/switchboard.h"
 #include "status/recorder.h"
@@ -58,7 +59,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   void turn(std::span<const epoll_event> events);
   // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
   bool take_pressed() { return std::exchange(commons_.pressed, false); }
-  Time due() const { return std::min({due_, review_at_, switchboard_.due()}); }
+  Time due() const { return std::min({due_, review_at_, switchboard_.due(), stalls_.due()}); }
 
   // These need no lock.
   bool holds_batch() const { return holds_batch_.load(std::memory_order_relaxed); }
@@ -75,7 +76,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
     bool queued = false;  // for service at the end of the turn
     Time patient_until{};
     Time engaged_at{};
-    Time host_heard{};  // the peer's machine, on a path or on a call that the peer has yet to pick up
+    bool call_timing_out = false;
   };
 
   Connection::Dialled dial(const Connection& connection, uint16_t ordinal) override;
@@ -102,6 +103,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   Quay quay_;
   Connection::Shared shared_;
   Switchboard switchboard_;
+  Stalls stalls_;
 
   std::vector<std::unique_ptr<Entry>> entries_;  // by rank
   std::vector<Entry*> active_;

@@ -44,6 +44,7 @@ class PathSet final : public Carrier {
   void on_ready(int descriptor, uint32_t events, Link& link, Time now);
 
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
+  bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
   bool blocked() const;
   // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
   bool flush(Link& link, Time now);

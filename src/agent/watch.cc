@@ -56,6 +56,7 @@ class Watch::Running {
         counters_(counters),
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, job.cards[job.rank].host, settings.impairment),
+        pulses_(job.id),
         bell_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 
   ~Running() {
@@ -104,6 +105,7 @@ class Watch::Running {
       // A process that leaves says so before it exits, so the socket is read first.
       receive(membership);
       for (const Identity process : exited) membership.handle_exit(process);
+      pulses_.take(membership);
       stop = read_inbox(membership);
       const Time time = now();
       counters_.clock_ns.set(time.time_since_epoch().count());
@@ -182,6 +184,7 @@ class Watch::Running {
   Counters& counters_;
   Listener& listener_;
   WatchSocket socket_;
+  Pulses pulses_;
   Fd bell_;
 
   std::mutex mutex_;  // guards the rest
@@ -214,7 +217,7 @@ void Watch::heard(Identity peer, Time when) {
 }
 
 void Watch::stalled(Identity peer, Time since) {
-  running_->post([&](Inbox& inbox) { inbox.stalled[peer] = {since, now()}; });
+  running_->ring([&](Inbox& inbox) { inbox.stalled[peer] = {since, now()}; });
 }
 
 void Watch::proclaim(const Notice& notice) {

@@ -37,4 +37,15 @@ std::vector<Identity> Exits::sleep(std::initializer_list<int> others, Time deadl
   return exited;
 }
 
+void Pulses::take(Membership& membership) {
+  const Time before = now();
+  const std::vector<Identity> processes = membership.pulses_to_take(before);
+  std::erase_if(pulses_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+  for (const Identity process : processes) {
+    const uint32_t pid = membership.view().card(process.rank).pid;
+    const Pulse& pulse = pulses_.try_emplace(process, pid, job_, process.rank).first->second;
+    membership.handle_pulse(process, pulse.last_ran(), before);
+  }
+}
+
 }  // namespace halyard

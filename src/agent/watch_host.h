@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "base/handles.h"
-#include "membership/view.h"
+#include "membership/membership.h"
+#include "status/pulse.h"
 
 namespace halyard {
 
@@ -20,6 +21,17 @@ class Exits {
 
  private:
   std::map<Identity, Fd> pidfds_;
+};
+
+// Tells membership when the processes that it asks after last ran.
+class Pulses {
+ public:
+  explicit Pulses(JobId job) : job_(job) {}
+  void take(Membership& membership);
+
+ private:
+  JobId job_;
+  std::map<Identity, Pulse> pulses_;
 };
 
 }  // namespace halyard

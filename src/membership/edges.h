@@ -6,7 +6,6 @@
 #include <unordered_map>
 #include <vector>
 
-#include "membership/crowding.h"
 #include "membership/feed.h"
 
 namespace halyard {
@@ -16,7 +15,6 @@ struct Suspicion {
   Time began;
   Time inquired = kNever;   // when it turned out that the peer's host is alive, so that the rank itself is in question
   Time contested = kNever;  // when it turned out that the peer is alive
-  Time crowded = kLongAgo;  // the latest in this spell that the link of either host was full
 };
 
 struct Edge {
@@ -44,7 +42,6 @@ struct Edge {
   bool owed_answer = false;
   bool knows_job_is_over = false;
   Feed feed;
-  Crowding::Scores scores;
 
   bool ever_heard() const { return heard_at != kLongAgo; }
   bool wants_gossip(Time now) const { return fixed || now < gossip_until; }
@@ -53,6 +50,7 @@ struct Edge {
   bool guards(Time now) const { return fixed || now < watched_until; }
   bool watched(Time now) const { return guards(now) || now < engaged_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
+  bool contested() const { return suspicion && suspicion->contested != kNever; }
 
   void hear(Time when) {
     heard_at = std::max(heard_at, when);

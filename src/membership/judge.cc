@@ -54,11 +54,6 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
   }
   const bool contested = last_alive(edge) >= since + timing_.contest_after;
   suspicion.contested = contested ? std::min(suspicion.contested, now) : kNever;
-
-  const HostIndex here = view_.host_of(own_rank_);
-  const HostIndex there = view_.host_of(rank);
-  const Time crowded = std::max(roll_.host_crowded(here), roll_.host_crowded(there));
-  if (here != there && crowded >= since + timing_.contest_after) suspicion.crowded = crowded;
 }
 
 bool Judge::host_is_silent(const Edge& edge, Time now) const {
@@ -81,15 +76,12 @@ bool Judge::rank_is_silent(const Edge& edge, Time now) const {
 
 bool Judge::is_deadlocked(const Edge& edge, Time now) const {
   if (!edge.suspicion || edge.suspicion->contested > now - timing_.round_trip) return false;
-  if (last_alive(edge) < now - timing_.recent) return false;
-  // Behind a full queue, beats can be lost for seconds on end, and TCP backs off for far longer.
-  const bool crowded = edge.suspicion->crowded > now - timing_.crowded_after;
-  const Duration quiet_limit = crowded ? timing_.crowded_after : timing_.evict_after;
-  const Duration stall_limit = crowded ? std::max(timing_.startup, timing_.stalled_after) : timing_.stalled_after;
-  const bool long_quiet = std::max(edge.quiet_since(), edge.disputes_from) <= now - quiet_limit;
+  // A peer that has paused since could not have answered, however hard it was pressed.
+  if (last_alive(edge) < std::max(now - timing_.recent, edge.suspicion->contested + timing_.fair_trial)) return false;
+  const bool long_quiet = std::max(edge.quiet_since(), edge.disputes_from) <= now - timing_.evict_after;
   // A stall counts only if it was still being reported once it had lasted long enough.
   return (long_quiet && edge.unanswered >= kLeastUnanswered) ||
-         stalled_since(edge, now) <= edge.stall_reported - stall_limit;
+         stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
 }
 
 std::vector<Verdict> Judge::rule(Time now) const {

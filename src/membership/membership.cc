@@ -33,7 +33,6 @@ Membership::Membership(const Setup& setup, Time now)
       view_(setup.cards, setup.rank),
       clock_(now, timing_.grain),
       edges_(timing_, view_, setup.rank),
-      crowding_(timing_),
       pace_(timing_, view_.ranks_on(mine_.host).size()),
       roll_(timing_, view_, clock_, setup.rank),
       disputes_(timing_, view_, clock_, roll_),
@@ -50,6 +49,11 @@ Membership::Membership(const Setup& setup, Time now)
 
 void Membership::handle_exit(Identity process) {
   if (is_member() || phase_ == Phase::kKnocking) view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
+}
+
+// It needs no second opinion, since a process that wakes after so long finds by itself that it is out.
+void Membership::handle_pulse(Identity process, Time when, Time now) {
+  if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }
 
 void Membership::engage(Identity peer, bool lasting, Time patient_until, Time now) {
@@ -81,6 +85,7 @@ void Membership::advance(Time now) {
   const bool beat = now >= next_beat_ || new_alarm || forming;
   if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
   if (beat || now >= next_flush_) send_due(beat, new_alarm || forming, now);
+  if (next_press_ == kNever || now >= next_press_) press(now);
 }
 
 Time Membership::next_wake() const {
@@ -90,7 +95,7 @@ Time Membership::next_wake() const {
     if (edge.owed_answer) due = kLongAgo;
     if (edge.gossips(awake_at_)) due = std::min(due, edge.feed.due(view_));
   }
-  return std::min(next_beat_, std::max(due, next_flush_));
+  return std::min({next_beat_, next_press_, std::max(due, next_flush_)});
 }
 
 std::optional<Membership::Event> Membership::take_event() {
@@ -112,6 +117,17 @@ std::vector<Identity> Membership::exits_to_watch() const {
   // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
   std::erase_if(watched, [&](Identity peer) { return view_.card(peer.rank).addresses != mine_.addresses; });
   return watched;
+}
+
+std::vector<Identity> Membership::pulses_to_take(Time now) const {
+  std::vector<Identity> unheard;
+  if (!is_member() || !roll_.alarmed(now)) return unheard;
+  for (const auto& [rank, edge] : edges_) {
+    const Card& card = view_.card(rank);
+    if (edge.fixed && edge.counts_from > edge.heard_at && card.host == mine_.host && card.addresses == mine_.addresses)
+      unheard.push_back(edge.peer);
+  }
+  return unheard;
 }
 
 // Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.
@@ -142,7 +158,6 @@ void Membership::follow_view(Time now) {
 void Membership::hold_court(Time now) {
   if (!timing_.enforced) return;
   roll_.witness(self_.rank, clock_.stamp(now));
-  if (crowding_.crowded(now)) roll_.witness_crowding(self_.rank, clock_.stamp(now));
   for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
     judge_.suspect(now);
     const std::vector<Verdict> verdicts = judge_.rule(now);

@@ -54,6 +54,8 @@ class Membership {
   // `source` is enough of a card to reply to, for a sender that the view has no place for.
   bool handle_datagram(ByteView bytes, const Card& source, Time now);
   void handle_exit(Identity process);
+  // One of `pulses_to_take` had not run since `when`, at `now`.
+  void handle_pulse(Identity process, Time when, Time now);
 
   // As in agent/watch.h.
   void engage(Identity peer, bool lasting, Time patient_until, Time now);
@@ -71,6 +73,8 @@ class Membership {
 
   // The processes on this host whose exits `handle_exit` should hear of.
   std::vector<Identity> exits_to_watch() const;
+  // Those on this host that it has only just come to watch, and that may have stopped along with their last watchers.
+  std::vector<Identity> pulses_to_take(Time now) const;
   const View& view() const { return view_; }
 
  private:
@@ -112,6 +116,7 @@ class Membership {
   void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
   void send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
+  void press(Time now);
   void send_due(bool beat, bool urgent, Time now);
   void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
@@ -129,7 +134,6 @@ class Membership {
   View view_;
   JobClock clock_;
   Edges edges_;
-  Crowding crowding_;
   Pace pace_;
   Roll roll_;
   Disputes disputes_;
@@ -148,6 +152,7 @@ class Membership {
   Time advanced_at_;  // whatever is read now came after this
   Time next_beat_;
   Time next_flush_;
+  Time next_press_ = kNever;
   bool alarm_passed_on_ = false;
 
   struct Condemned {

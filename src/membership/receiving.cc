@@ -44,19 +44,20 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.beat) roll_.discount(jump, now);
   roll_.witness(from.rank, header.stamp);
-  if (datagram.has(Datagram::kCrowded)) roll_.witness_crowding(from.rank, header.stamp);
 
   Edge* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
   if (!edge) {
     if (datagram.has(Datagram::kAnswerMe)) send_probe(from, 0, now);
     return;
   }
-  if (view_.host_of(from.rank) != mine_.host) crowding_.count(header, header.stamp > edge->stamp, edge->scores, now);
   const bool newest = header.stamp >= edge->stamp;
   if (header.stamp > edge->stamp) {  // not a copy, nor a replay
     edge->stamp = header.stamp;
     edge->hear(std::max(clock_.local(header.stamp), advanced_at_));
-    edge->owed_answer = edge->owed_answer || datagram.has(Datagram::kAnswerMe);
+    if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
+      send_probe(from, 0, now);
+    else if (datagram.has(Datagram::kAnswerMe))
+      edge->owed_answer = true;
     if (datagram.has(Datagram::kKeepEdge)) edge->courtesy_until = now + timing_.timeout;
   }
   if (header.kind == Kind::kBeat) handle_beat(datagram, *edge, newest, now);

@@ -3,12 +3,7 @@
 namespace halyard {
 
 Roll::Roll(const Timing& timing, const View& view, const JobClock& clock, Rank own_rank)
-    : timing_(timing),
-      view_(view),
-      clock_(clock),
-      own_rank_(own_rank),
-      hosts_(view.host_count(), kNoWord),
-      crowded_(hosts_) {}
+    : timing_(timing), view_(view), clock_(clock), own_rank_(own_rank), hosts_(view.host_count(), kNoWord) {}
 
 void Roll::raise_alarm(Duration until, Time now) {
   if (!alarmed(now)) listening_since_ = now;
@@ -21,11 +16,6 @@ void Roll::witness(Rank rank, Duration stamp) {
   host = std::max(host, grain);
   if (const auto found = missed_.find(rank); found != missed_.end())
     found->second.alive = std::max(found->second.alive, grain);
-}
-
-void Roll::note_crowding(Rank rank, Grain grain) {
-  Grain& host = crowded_[view_.host_of(rank)];
-  host = std::max(host, grain);
 }
 
 void Roll::inquire(Rank rank, Time now) { missed_[rank].asked = clock_.grain_of(now); }
@@ -54,7 +44,6 @@ void Roll::merge(const Datagram& datagram) {
     Missed& missed = missed_[inquiry.rank];
     missed.asked = std::max(missed.asked, reference - inquiry.asked);
     missed.alive = std::max(missed.alive, reference - inquiry.alive);
-    note_crowding(inquiry.rank, reference - inquiry.crowded);
   }
 }
 
@@ -74,8 +63,7 @@ void Roll::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) cons
   }
   for (const auto& [rank, missed] : missed_)
     with_room(datagrams, blank, sizeof(Inquiry))
-        .inquiries.push_back({rank, age_at(reference, missed.asked), age_at(reference, missed.alive),
-                              age_at(reference, crowded_[view_.host_of(rank)])});
+        .inquiries.push_back({rank, age_at(reference, missed.asked), age_at(reference, missed.alive)});
 }
 
 Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes) {

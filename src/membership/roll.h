@@ -26,12 +26,9 @@ class Roll {
 
   // `rank` was alive at `stamp`.
   void witness(Rank rank, Duration stamp);
-  // At `stamp`, the link of its host was full. This travels with the inquiries after that host's ranks.
-  void witness_crowding(Rank rank, Duration stamp) { note_crowding(rank, clock_.grain_of(stamp)); }
   void inquire(Rank rank, Time now);
 
   Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
-  Time host_crowded(HostIndex host) const { return clock_.start_of(crowded_[host]); }
   Time rank_alive(Rank rank) const;  // known only for a rank that is inquired after
   // Whether the hosts heard from since then hold more than half of the living ranks. A host cannot be split.
   bool majority_since(Time since) const;
@@ -47,8 +44,6 @@ class Roll {
     Grain alive = kNoWord;
   };
 
-  void note_crowding(Rank rank, Grain grain);
-
   const Timing& timing_;
   const View& view_;
   const JobClock& clock_;
@@ -56,7 +51,6 @@ class Roll {
   Duration alarm_until_{};
   Time listening_since_;
   std::vector<Grain> hosts_;
-  std::vector<Grain> crowded_;  // by host
   std::map<Rank, Missed> missed_;
 };
 

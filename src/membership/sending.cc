@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "membership/membership.h"
+#include "membership/mix.h"
 
 namespace halyard {
 
@@ -9,7 +10,6 @@ using Kind = Datagram::Kind;
 
 Datagram Membership::draft(Kind kind, Time now) const {
   return {.header = {.kind = kind,
-                     .flags = crowding_.crowded(now) ? uint8_t{Datagram::kCrowded} : uint8_t{0},
                      .depth = wired_digest_ == view_.digest() ? depth_ : uint8_t{0},
                      .from = self_,
                      .token = mine_.token,
@@ -33,9 +33,20 @@ void Membership::send_obituary(Identity to, const Card& card, std::vector<Verdic
 
 void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   Datagram probe = draft(Kind::kProbe, now);
-  probe.header.flags |= flags;
-  if (const Edge* edge = edges_.find(to)) edge->scores.fill(probe.header);
+  probe.header.flags = flags;
   send(probe, to, view_.card(to.rank));
+}
+
+// A cut loses every datagram, and a full queue only a share, but beats are too few to show which. So before a silence
+// costs a living rank its place, it is put to many more. They go one at a time, since a queue loses a burst as one.
+void Membership::press(Time now) {
+  next_press_ = kNever;
+  for (const auto& [rank, edge] : edges_) {
+    if (!edge.contested() || std::max(edge.quiet_since(), edge.disputes_from) > now - timing_.suspect_after) continue;
+    send_probe(edge.peer, Datagram::kAnswerMe, now);
+    next_press_ = now + timing_.press / 2 +
+                  Duration(mix(self_.rank, rank, now.time_since_epoch().count()) % timing_.press.count());
+  }
 }
 
 void Membership::send_due(bool beat, bool urgent, Time now) {
@@ -55,7 +66,6 @@ void Membership::send_along(Edge& edge, bool beat, bool urgent, std::span<const 
   const bool gossips = edge.gossips(now);
   const bool due = gossips ? beat || edge.feed.due(view_) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
-  ++edge.scores.serial;
   gossips ? send_beat(edge, ask, urgent || owed || missed, notes, now) : send_probe(edge.peer, ask, now);
 }
 
@@ -78,8 +88,7 @@ std::vector<Datagram> Membership::write_notes(Time now) {
 void Membership::send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
   if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
   const auto post = [&](Datagram& datagram) {
-    datagram.header.flags |= flags;
-    edge.scores.fill(datagram.header);
+    datagram.header.flags = flags;
     datagram.header.log_acked = edge.feed.received();
     send(datagram, edge.peer, view_.card(edge.peer.rank), urgent || datagram.header.log_next > 0);
   };

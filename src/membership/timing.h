@@ -21,6 +21,7 @@ struct Timing {
   Duration beat = std::min<Duration>(timeout / 10, 200ms);
   Duration hurried_beat = beat / 2;  // during an alarm or a join
   Duration flush = beat / 10;        // facts that arrive this close together travel together
+  Duration press = timeout / 400;    // between probes of a peer that others hear and this process does not
   Duration resend = beat / 5;        // doubles up to a beat
   Duration farewell = beat * 5;      // how long a process that is out, or leaving, goes on saying so
   Duration warm = 10s;               // networks that forget a peer do so after 30 s
@@ -33,7 +34,6 @@ struct Timing {
   Duration evict_after = percent(120);    // 2.4 s
   Duration stalled_after = percent(125);  // 2.5 s
   Duration strand_after = percent(125);   // 2.5 s without word from a majority
-  Duration crowded_after = percent(500);  // 10 s: `evict_after` behind a full queue, and TCP's time to get over one
   Duration linger = percent(200);         // 4 s: how long an edge outlives its reason
 
   // Hearsay.
@@ -42,6 +42,7 @@ struct Timing {
   Duration round_trip = percent(25);  // 0.5 s for a question to reach the other watchers and come back
   Duration roll_call = percent(65);   // 1.3 s for an alarm to cross the job and the roll to come back
   Duration recent = percent(75);      // 1.5 s: older word counts for nothing
+  Duration fair_trial = percent(10);  // 0.2 s for which a peer must have been alive while it was pressed for an answer
   Duration steady = percent(15);      // 0.3 s for a healed edge to be heard, once a majority is back
 
  private:

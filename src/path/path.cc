@@ -1,14 +1,12 @@
 #include "path/path.h"
 
-#include <linux/tcp.h>
-#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <array>
 
-#include "path/sockets.h"
-
 #include "base/sanitizer.h"
+#include "path/sockets.h"
+#include "path/tcp_facts.h"
 
 namespace halyard {
 namespace {
@@ -21,13 +19,6 @@ constexpr size_t kWorthKeeping = 256 * kKiB;
 
 constexpr uint64_t kRepairsToBeLossy = 3;
 constexpr uint64_t kSegmentsPerRepair = 2000;
-
-tcp_info tcp_facts(const Fd& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info;
-}
 
 iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
@@ -44,8 +35,7 @@ void Path::send(ByteView head, ByteView body) {
   if (!impairer_) return write(head, body);
   const Time present = now();
   if (impairer_->take(head, body, present, [&] { write(head, body); })) return on_timer(present);
-  const linger abortive{1, 0};
-  setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
+  abort_on_close(socket_);
   broken_ = true;
 }
 
@@ -119,16 +109,18 @@ size_t Path::readable() const {
 }
 
 Duration Path::host_silence() const {
-  return std::chrono::milliseconds(tcp_ ? tcp_facts(socket_).tcpi_last_ack_recv : 0);
+  return std::chrono::milliseconds(tcp_ ? TcpFacts(socket_).tcpi_last_ack_recv : 0);
 }
 
 void Path::expect_loss() {
   if (tcp_ && !std::exchange(lossy_, true)) tune_for_loss(socket_, short_rto_);
 }
 
+bool Path::timing_out() const { return tcp_ && TcpFacts(socket_).timing_out(); }
+
 Receipt Path::receipt() {
   if (!tcp_) return {.delivered = pending_.empty()};
-  const tcp_info info = tcp_facts(socket_);
+  const TcpFacts info(socket_);
   // A duplicate that the far end reports was a retransmit for nothing.
   const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
   if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out) expect_loss();

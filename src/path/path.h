@@ -44,6 +44,7 @@ class Path {
   Receipt receipt();
   // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
   Duration host_silence() const;
+  bool timing_out() const;
 
  private:
   size_t outcome(ssize_t result);

@@ -105,11 +105,9 @@ Fd dial_local(uint64_t token) {
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
 }
 
-bool is_caught_up(const Fd& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_unacked == 0;
+void abort_on_close(const Fd& socket) {
+  const linger abortive{1, 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
 }
 
 void tune_for_loss(const Fd& socket, bool short_rto) {

@@ -42,8 +42,8 @@ void set_option(const Fd& socket, int level, int name, int value);
 Fd dial_tcp(Ipv4 to, uint16_t port);
 Fd dial_local(uint64_t token);
 
-// Whether a TCP connection is open, and the far machine has acknowledged every byte.
-bool is_caught_up(const Fd& socket);
+// Closing this socket will send a reset, and drop whatever it holds.
+void abort_on_close(const Fd& socket);
 
 // For a TCP connection that has turned out to lose packets.
 void tune_for_loss(const Fd& socket, bool short_rto);

@@ -2,6 +2,8 @@
 
 #include <cerrno>
 
+#include "path/tcp_facts.h"
+
 namespace halyard {
 namespace {
 
@@ -33,9 +35,9 @@ void Switchboard::hang_up(Rank rank) {
     at = at->second.dialled && at->second.handshake.hello().to.rank == rank ? end(at, Outcome::kDone) : std::next(at);
 }
 
-void Switchboard::for_each_ringing(Time before, FunctionRef<void(Rank)> visit) const {
+void Switchboard::for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const {
   for (const auto& [descriptor, call] : calls_)
-    if (call.dialled && call.tcp && call.began < before && is_caught_up(call.socket))
+    if (call.dialled && call.tcp && call.began < before && TcpFacts(call.socket).timing_out())
       visit(call.handshake.hello().to.rank);
 }
 

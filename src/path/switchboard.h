@@ -43,8 +43,8 @@ class Switchboard final : private Poller::Handler {
   // The client hears how it ends, unless it is hung up.
   void dial(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
   void hang_up(Rank rank);
-  // Whom this process dialled before `before`, and whose machine has since taken all that the call has sent it.
-  void for_each_ringing(Time before, FunctionRef<void(Rank)> visit) const;
+  // Whom this process dialled before `before`, on a call that has connected and is now timing out.
+  void for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const;
 
   Time due() const { return due_; }
   void on_timer(Time now);

@@ -35,8 +35,7 @@ struct Inquiry {
   Rank rank = kNoRank;
   Age asked = 0;
   Age alive = kOldest;
-  Age crowded = kOldest;  // the latest that its host has said so
-  uint8_t unused = 0;
+  uint16_t unused = 0;
 };
 
 // "`complainant` cannot reach `respondent`." If the two are the same, it is a majority that it cannot reach.
@@ -45,12 +44,6 @@ struct Complaint {
   Rank respondent = kNoRank;
   Age made = 0;
   std::array<uint8_t, 3> unused{};
-};
-
-// What has come along an edge, by serial number.
-struct Score {
-  uint16_t newest = 0;  // zero before the first
-  uint16_t lost = 0;    // bit n stands for `newest` - n
 };
 
 struct Datagram {
@@ -68,7 +61,6 @@ struct Datagram {
     kAnswerMe = 1,    // the sender wants a sign of life at once
     kKeepEdge = 2,    // the sender has its own reason for this edge, so the receiver should beat along it too
     kNoMajority = 4,  // the sender is out because it cannot reach a majority
-    kCrowded = 8,     // the link of the sender's host is losing many datagrams
   };
 
   struct Header {
@@ -87,9 +79,6 @@ struct Datagram {
     uint32_t log_next = 0;   // ...up to but not including this one
     uint32_t log_size = 0;   // of the sender's log
     uint32_t log_acked = 0;  // how much of the receiver's log the sender has, with no gap
-    Score score;             // of the receiver's datagrams
-    uint16_t serial = 0;     // counts the sender's stamps on this edge; zero if it has no edge
-    uint16_t unused = 0;
   };
 
   Header header;
@@ -110,7 +99,7 @@ struct Datagram {
   static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
 };
 
-static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
+static_assert(sizeof(Datagram::Header) == 72 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
               sizeof(Notice) == 24 && sizeof(Inquiry) == 8 && sizeof(Complaint) == 12);
 
 }  // namespace halyard

@@ -59,10 +59,10 @@ void drop_segments_over(uint32_t bytes) {
 }
 
 // Ranks 1 and 2 have not met. Rank 1 puts to rank 2, and must get a failure for an answer.
-void expect_answer_within(Clock::duration limit, uint32_t largest_segment, const std::string& settings) {
+void expect_answer(uint32_t largest_segment) {
   if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
   constexpr size_t kBytes = 100'000;
-  ForkedJob job(3, kLoopback + settings);
+  ForkedJob job(3, kLoopback);
   const auto body = [&](int rank) {
     auto* buffer = allocate<uint8_t>(kBytes);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
@@ -74,7 +74,7 @@ void expect_answer_within(Clock::duration limit, uint32_t largest_segment, const
       const auto began = Clock::now();
       ASSERT_OK(halyard_put_nbi(kDefault, buffer, buffer, kBytes, 2));
       ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-      EXPECT_LT(Clock::now() - began, limit);
+      EXPECT_LT(Clock::now() - began, 3s);
       job.next_stage();
     }
     job.await_stage(5);
@@ -83,11 +83,62 @@ void expect_answer_within(Clock::duration limit, uint32_t largest_segment, const
   job.expect_all_to_succeed();
 }
 
-TEST(Stall, OfEveryPathBetweenTwoHostsIsAnsweredInThreeSeconds) { expect_answer_within(3s, 0, ""); }
+TEST(Stall, OfEveryPathBetweenTwoHostsIsAnsweredInThreeSeconds) { expect_answer(0); }
 
 // As when two machines disagree about the largest packet. Every new path opens, and every probe is answered.
-TEST(Stall, OfLargePacketsAloneIsAnsweredAtTheStartUpTimeout) {
-  expect_answer_within(13s, 500, "HALYARD_STARTUP_TIMEOUT=10s");
+TEST(Stall, OfLargePacketsAloneIsAnsweredInThreeSeconds) { expect_answer(500); }
+
+// A call connects, and its hello is lost.
+TEST(Stall, OfAllButEmptyPacketsIsAnsweredInThreeSeconds) { expect_answer(60); }
+
+// Rank 2 is starved, so rank 1's calls are waiting to be picked up when the cut comes.
+TEST(Stall, InTheMiddleOfAFirstHandshakeIsAnsweredInThreeSeconds) {
+  if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+  ForkedJob job(3, kLoopback);
+  const auto body = [&](int rank) {
+    std::signal(SIGUSR1, [](int) {
+      sleep(1);
+      drop_segments_over(0);
+      sleep(20);
+    });
+    auto* word = allocate<uint64_t>(1);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    if (rank == 1) {
+      std::this_thread::sleep_for(300ms);
+      const auto cut_at = Clock::now() + 1s;
+      kill(job.pid(2), SIGUSR1);
+      signal_to(2, word);
+      ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+      EXPECT_LT(Clock::now() - cut_at, 3s);
+      return;
+    }
+    const int pair[] = {0, 2};
+    halyard_group group = nullptr;
+    if (rank == 2) (void)halyard_group_create(pair, 2, 0, &group);  // it runs its loop while it waits for rank 0
+    job.await_stage(1);
+  };
+  job.start(body, on_a_host_each);
+  EXPECT_EQ(job.await_exit(1), 0);
+}
+
+// Most of those that stop have no watcher left, nor have their watchers.
+TEST(Stall, OfAllButOneRankOfALargeHostIsAnsweredInThreeSeconds) {
+  constexpr int kRanks = 24;
+  ForkedJob job(kRanks, "");
+  job.start([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.next_stage();
+    job.await_stage(kRanks + (rank != 0));
+    for (int other = 1; other < kRanks; ++other) job.pause(other);
+    const auto stopped = Clock::now();
+    for (int other = 1; other < kRanks; ++other) {
+      const halyard_wait_options options{.size = sizeof options, .ranks = &other, .rank_count = 1};
+      ASSERT_STATUS(halyard_wait(word, HALYARD_GE, 1, &options, nullptr), HALYARD_PEER_FAILED);
+    }
+    EXPECT_LT(Clock::now() - stopped, 3s);
+  });
+  EXPECT_EQ(job.await_exit(0), 0);
 }
 
 // Rank 2 runs its loop while it waits for rank 0, and a signal keeps that thread away for longer than the 3 s.

@@ -9,7 +9,7 @@ import records
 import run
 from job import Job
 
-RATE, SECONDS = "30mbit", 40
+RATE, SECONDS = "30mbit", 130  # twice the start-up timeout, for which a fragment may wait here
 
 
 def main():

@@ -31,6 +31,7 @@ PARTS = {
         (3, "hosts --ranks 64 --rate 10"),
         (3, "hosts --rate 0"),
         *[(0.7, "even-split --rounds 13")] * 2,
+        *[(1, f"cut-pair --rounds 25 --cut {cut}") for cut in ("all", "data", "large --full 0")],
     ],
     "calm": [
         (4, "calm --cause busy-cores --seconds 90"),

@@ -56,16 +56,20 @@ class Launchers:
         self.prefix = []
         self._count = 0
 
-    def launch(self, host, *command):
+    def launch(self, host, *command, program=()):
         self._count += 1
         log = self.folder / f"host{host}-{self._count}.log"
         place = ["-n", self.ranks, "--hosts", self.hosts, "--host-index", host,
                  "--rendezvous", f"{self.network.address(0)}:{RENDEZVOUS_PORT}"]
         line = [*self.prefix, *self.network.enter(self.machine_of[host]), self.setting.halyard, *command, *place]
+        line += ["--", *program] if program else []
         with open(log, "w") as output:
             process = subprocess.Popen(list(map(str, line)), env=self.environment, stdin=subprocess.DEVNULL,
                                        stdout=output, stderr=output, start_new_session=True)
         self.running[host] = (process, log)
+
+    def output(self):
+        return "".join(log.read_text() for _, log in self.running.values())
 
     def await_exit(self, seconds, success=True):
         deadline = time.time() + seconds

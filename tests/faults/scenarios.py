@@ -1,6 +1,8 @@
 """What is tested. Each scenario takes the Setting and options of its own, and returns a report or raises Failed."""
 
+import contextlib
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -15,6 +17,8 @@ SCENARIOS = {}
 
 # Light enough that a dozen jobs can run side by side.
 PACED = {"rate": 40, "bytes": "2MiB"}
+# It drops beats along with data.
+FULL_QUEUE = {"megabits": 30, "packets": 100}
 
 
 def scenario(isolated=True):
@@ -158,8 +162,9 @@ def _spin_on_each(cores, each):
             for core in cores for _ in range(each)]
 
 
-def _saturate(network, machine, seconds, megabits=100, packets=0):
-    """Eight TCP streams each way, for as long as it takes."""
+@contextlib.contextmanager
+def _saturated(network, machine, megabits=100, packets=0):
+    """By eight TCP streams each way."""
     sink = ("import socket, threading\n"
             "def drain(c):\n    while c.recv(1 << 20): pass\n"
             "s = socket.create_server(('', 6000))\n"
@@ -171,7 +176,7 @@ def _saturate(network, machine, seconds, megabits=100, packets=0):
     for source, target in pairs * 8:
         flood = f"exec cat /dev/zero >/dev/tcp/{network.address(target)}/6000"
         processes.append(subprocess.Popen([*network.enter(source), "bash", "-c", flood]))
-    time.sleep(seconds)
+    yield
     expect(all(process.poll() is None for process in processes), "a stream broke off")
     expect(network.packets_over_limit(machine) > 0, "the link was never full")
     send_signal([process.pid for process in reversed(processes)], signal.SIGKILL)
@@ -202,9 +207,11 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     elif cause == "dead-path":
         _repeat(seconds, 2, lambda: network.black_hole(_busiest_path(network, any_host())))
     elif cause == "saturated-link":
-        _saturate(network, any_host(), seconds)
+        with _saturated(network, any_host()):
+            time.sleep(seconds)
     elif cause == "full-queue":
-        _saturate(network, any_host(), seconds, megabits=30, packets=100)
+        with _saturated(network, any_host(), **FULL_QUEUE):
+            time.sleep(seconds)
     elif cause == "busy-cores":
         spinners = _spin_on_each(crowded, 8)
         time.sleep(seconds)
@@ -217,6 +224,45 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     if cause == "compute-60s":
         expect(any('"computed"' in path.read_text() for path in job.folder.rglob("*.events")), "nobody computed")
     return {**report, "calm_seconds": seconds}
+
+
+def _volley(setting, network, host, other):
+    """Starts volley.c with four ranks on each host, and returns a reader of the times at which they said a word."""
+    job = Launchers(setting, network, network.machines, 4 * network.machines)
+    for each in range(job.hosts):
+        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_volley", 8, host, other])
+
+    def await_all(word):
+        deadline = time.time() + 70
+        while len(times := re.findall(rf"{word} \d+ ([\d.]+)", job.output())) < job.ranks:
+            expect(time.time() < deadline, f"only {len(times)} ranks said '{word}':\n{job.output()[-2000:]}")
+            time.sleep(0.1)
+        return list(map(float, times))
+    return job, await_all
+
+
+@scenario()
+def cut_pair(setting, cut="all", full=1, rounds=1):
+    """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones."""
+    match = {"all": "", "data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
+    network = Network(8)
+    host = setting.dice.randrange(network.machines)
+    other = host ^ 2  # the streams that fill the link run to host ^ 1
+    answers = []
+    with _saturated(network, host, **FULL_QUEUE) if full else contextlib.nullcontext():
+        for _ in range(rounds):
+            job, await_all = _volley(setting, network, host, other)
+            await_all("started")
+            time.sleep(setting.dice.uniform(2, 3))
+            at = time.time()
+            network.drop(*(f"{network.between([one], [two])} {match}" for one, two in ((host, other), (other, host))))
+            delays = [told - at for told in await_all("told")]
+            expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
+            network.heal()
+            job.await_exit(30, success=False)
+            answers.append({"fault": f"cut-pair-{cut}", "answered": len(delays), "slowest_s": round(max(delays), 3),
+                            "running_again_s": None})
+    return {"answers": answers}
 
 
 @scenario()

@@ -57,6 +57,31 @@ TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
     EXPECT_TRUE(process.dead || process.verdicts.size() == watchers.size() + 1) << process.rank;
 }
 
+TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
+  std::vector<HostIndex> placement(100);
+  for (size_t rank = 0; rank < placement.size(); ++rank) placement[rank] = rank / 20;
+  for (const Duration later : {0ms, 300ms, 1500ms}) {
+    Staged job(placement);
+    for (const Rank watcher : fixed_watchers(job[0].membership->view(), 0)) job.world.pause(job[watcher], 10s);
+    job.world.run_for(later);
+    job.world.pause(job[0], 10s);
+    job.world.run_for(3s);
+    for (const Process& process : job.world.processes)
+      EXPECT_TRUE(process.paused_until > job.world.now() || process.told_of({0, 0}) != kNever) << process.rank;
+  }
+}
+
+TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
+  for (const Duration later : {700ms, 900ms, 1500ms}) {
+    Staged job(std::vector<HostIndex>(40));
+    for (const Rank watcher : fixed_watchers(job[0].membership->view(), 0)) job.world.pause(job[watcher], 10s);
+    job.world.run_for(later);
+    job.world.pause(job[0], 1500ms);
+    job.world.run_for(5s);
+    EXPECT_FALSE(job[0].out);
+  }
+}
+
 TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
   std::vector<HostIndex> placement(100);
   std::iota(placement.begin(), placement.end(), 0);

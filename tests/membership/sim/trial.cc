@@ -148,6 +148,7 @@ void Trial::expect_fenced_by_all(const Process& replacement) {
 void Trial::finish() {
   world.is_cut = [](HostIndex, HostIndex) { return false; };
   world.black_holes.clear();
+  world.backed_off.clear();
   for (const Process& process : world.processes) world.run_until(process.paused_until);
   world.run_for(scaled(3500ms));
   expect_no_false_verdicts();

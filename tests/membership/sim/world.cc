@@ -127,6 +127,7 @@ void World::run(Process& process) {
   if (process.dead) return;
   if (now_ < process.paused_until) return wake(process, process.paused_until);
   ++traffic.wakes;
+  if (process.incarnation) process.last_ran = now_;
 
   Membership& membership = *process.membership;
   for (const auto& [source, datagram, urgent] : std::exchange(process.mail, {}))
@@ -134,6 +135,8 @@ void World::run(Process& process) {
   for (bool busy = true; busy;) {
     for (const Identity peer : membership.exits_to_watch())
       if (has_exited(membership.view().card(peer.rank))) membership.handle_exit(peer);
+    for (const Identity peer : membership.pulses_to_take(now_))
+      membership.handle_pulse(peer, processes[membership.view().card(peer.rank).pid].last_ran, now_);
     membership.advance(now_);
     for (const auto& outgoing : membership.take_outgoing()) transmit(process.card, outgoing);
 
@@ -161,7 +164,8 @@ void World::transmit(const Card& source, const Membership::Outgoing& outgoing) {
   traffic.bytes += datagram.size();
   Time leaves = now_;
   if (from != to.host) {
-    if (is_cut(from, to.host)) return;
+    const auto kind = static_cast<Datagram::Kind>(datagram[offsetof(Datagram::Header, kind)]);
+    if (is_cut(from, to.host) || (kind == Datagram::Kind::kBeat && loses_beats(from, to.host))) return;
     const auto [warm, is_new] = warm_from_.try_emplace(pair_of(from, to.host));
     if (is_new) warm->second = now_ + dice_.up_to(weather.cold_hold);
     leaves = std::max(now_, warm->second) + queueing(from, to.host);
@@ -224,6 +228,21 @@ void World::converse(Process& one, Process& other) {
   if (one.card.host != other.card.host) warm_from_[pair_of(one.card.host, other.card.host)] = now_;
 }
 
+// Fewer than agent/stalls.cc sends.
+void World::ping(size_t conversation) {
+  const Conversation& talk = conversations_[conversation];
+  const HostIndex here = talk.one->card.host;
+  const HostIndex there = talk.other->card.host;
+  const Duration silence = now_ - std::max(talk.flowed_at, talk.answered_at);
+  const int pings = silence < failure_timeout_ / 4 ? 0 : silence < failure_timeout_ * 3 / 4 ? 1 : 10;
+  for (int ping = 0; ping < pings; ++ping) {
+    after(dice_.up_to(kAgentPeriod), [=, this] {
+      after(queueing(here, there) + queueing(there, here),
+            [=, this] { conversations_[conversation].answered_at = now_; });
+    });
+  }
+}
+
 void World::report_conversations() {
   after(kAgentPeriod, [this] { report_conversations(); });
   const auto runs = [&](const Process& process) { return process.in_job() && now_ >= process.paused_until; };
@@ -232,15 +251,18 @@ void World::report_conversations() {
     Process& other = *talk.other;
     const HostIndex here = one.card.host;
     const HostIndex there = other.card.host;
-    const bool flows = runs(one) && runs(other) && !black_holes.contains(std::minmax(one.rank, other.rank)) &&
-                       (here == there || (!is_cut(here, there) && !is_cut(there, here)));
+    const bool open = !black_holes.contains(std::minmax(one.rank, other.rank)) &&
+                      (here == there || (!is_cut(here, there) && !is_cut(there, here)));
+    const bool backs_off = backed_off.contains(std::minmax(one.rank, other.rank));
+    const bool flows = runs(one) && runs(other) && open && !backs_off;
     if (flows) talk.flowed_at = now_;
+    if (open && backs_off) ping(&talk - conversations_.data());
+    const Time since = std::max(talk.flowed_at, talk.answered_at);
     for (const auto& [end, peer] : {std::pair(&one, &other), std::pair(&other, &one)}) {
       if (!runs(*end)) continue;
       if (!talk.engaged) end->membership->engage(peer->identity(), true, now_ + kStartupTimeout, now_);
       if (flows) end->membership->heard(peer->identity(), now_);
-      if (now_ - talk.flowed_at >= failure_timeout_ / 2 && !flows)
-        end->membership->stalled(peer->identity(), talk.flowed_at, now_);
+      if (now_ - since >= failure_timeout_ / 2 && !flows) end->membership->stalled(peer->identity(), since, now_);
     }
     talk.engaged = true;
   }

@@ -45,6 +45,7 @@ struct Process {
   Time paused_until = kLongAgo;
   bool keeps_mail = true;  // while paused; a paused machine may not
   Time runs_at = kNever;
+  Time last_ran = kNever;  // once it is ready
   std::vector<Letter> mail;
   std::vector<Identity> exits_watched;
 
@@ -97,6 +98,8 @@ class World {
   std::function<bool(HostIndex from, HostIndex to)> is_cut = [](HostIndex, HostIndex) { return false; };
   std::function<Duration(HostIndex from, HostIndex to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
+  std::set<std::pair<Rank, Rank>> backed_off;   // TCP sends these no data for now, but their pings are as any packet
+  std::function<bool(HostIndex from, HostIndex to)> loses_beats = [](HostIndex, HostIndex) { return false; };
   std::function<void(Process&)> on_ready = [](Process&) {};
 
   Traffic traffic;
@@ -109,6 +112,7 @@ class World {
     Process* one;
     Process* other;
     Time flowed_at;
+    Time answered_at = kLongAgo;  // a ping
     bool engaged = false;
   };
   struct Happening {
@@ -124,6 +128,7 @@ class World {
   void transmit(const Card& source, const Membership::Outgoing& outgoing);
   void deliver(Process& process, Letter letter);
   void record(Process& process, const Membership::Event& event, Time when);
+  void ping(size_t conversation);
   void report_conversations();
   bool has_exited(const Card& card) const { return processes[card.pid].dead; }
 

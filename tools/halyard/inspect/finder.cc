@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "inspect/proc.h"
+#include "status/pulse.h"
 
 namespace halyard::inspect {
 namespace {
@@ -20,13 +21,6 @@ struct stat facts_of(const std::string& path) {
 bool has_threads(pid_t pid) {
   constexpr nlink_t kLinksWithOneThread = 3;
   return facts_of(fmt::format("/proc/{}/task", pid)).st_nlink > kLinksWithOneThread;
-}
-
-bool is_page(const std::string& path) {
-  static const std::string name = fmt::format("/memfd:{} ", StatusPage::kFileName);
-  std::array<char, 64> target{};
-  return readlink(path.c_str(), target.data(), target.size() - 1) > 0 &&
-         std::string_view(target.data()).starts_with(name);
 }
 
 }  // namespace
@@ -46,7 +40,7 @@ std::vector<const Reader*> Finder::find() {
 std::optional<Finder::Found> Finder::search(pid_t pid) {
   for (const int descriptor : numbered_entries(fmt::format("/proc/{}/fd", pid))) {
     std::string path = fmt::format("/proc/{}/fd/{}", pid, descriptor);
-    if (!is_page(path)) continue;
+    if (!is_status_page(path)) continue;
     const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
     struct stat facts {};
     if (fstat(file.get(), &facts) != 0) continue;

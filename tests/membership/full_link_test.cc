@@ -38,7 +38,7 @@ struct Crowded : Trial {
   void stall_everything() {
     for (const Process* one : on_hosts({host}))
       for (const Process* other : all_but(on_hosts({host})))
-        world.black_holes.insert(std::minmax(one->rank, other->rank));
+        world.backed_off.insert(std::minmax(one->rank, other->rank));
   }
   void expect_either_end_out() { expect(near().out || far().out, "the two ends still wait for each other"); }
 };
@@ -64,10 +64,10 @@ TEST(FullLink, IsNoFailureThoughDataStallsUntilAfterItHasDrained) {
   }
 }
 
-TEST(FullLink, IsNoFailureThoughTwoRanksHearNothingOfEachOtherForSeconds) {
+TEST(FullLink, IsNoFailureThoughTwoRanksLoseEveryBeatForSeconds) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
-    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.world.loses_beats = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
     job.world.run_for(5s);
   });
 }
@@ -96,13 +96,36 @@ TEST(FullLink, DoesNotDelayTheAnswerForALostHost) {
   });
 }
 
-TEST(FullLink, DelaysTheAnswerForACutButNotForEver) {
+TEST(FullLink, DoesNotDelayTheAnswerForACut) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
+    job.world.run_for(3s);
     job.fault(job.on_hosts({job.host, job.far().card.host}));
     job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
-    job.world.run_for(12s);
+    job.await_answers();
     job.expect_either_end_out();
+  });
+}
+
+TEST(FullLink, DoesNotDelayTheAnswerForACutOfDataAlone) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.world.run_for(3s);
+    job.fault({&job.near(), &job.far()});
+    job.stall();
+    job.await_answers();
+    job.expect_either_end_out();
+  });
+}
+
+TEST(FullLink, MakesNoFailureOfAShortPause) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    for (int pause = 0; pause < 5; ++pause) {
+      job.world.run_for(2s);
+      job.world.pause(job.far(), 1500ms);
+      job.world.run_for(1500ms);
+    }
   });
 }
 

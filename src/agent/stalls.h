@@ -1,0 +1,38 @@
+// Whether a fragment that is not being acknowledged is a sign of a cut. It is not if the peer is only starved, or the
+// network only full, and pings tell which.
+#pragma once
+
+#include <map>
+
+#include "agent/connection.h"
+#include "path/pinger.h"
+
+namespace halyard {
+
+class Stalls {
+ public:
+  Stalls(const Settings& settings, HostIndex own_host, Poller& poller, size_t max_sockets)
+      : settings_(settings), own_host_(own_host), poller_(poller), max_sockets_(max_sockets) {}
+
+  // For each review of a connection whose peer has `owed` an acknowledgement since then, or kNever.
+  // Returns since when nothing has excused that, or kNever.
+  Time examine(const Connection& connection, Time owed, bool call_timing_out, Time now);
+  void forget(Rank rank) { pingers_.erase(rank); }
+
+  Time due() const { return due_; }
+  void on_timer(Time now);
+
+ private:
+  Duration least_gap(Time now) const;
+  bool is_full(Time now) const { return congested_ > now - 5 * settings_.failure_timeout; }
+
+  const Settings& settings_;
+  HostIndex own_host_;
+  Poller& poller_;
+  size_t max_sockets_;
+  std::map<Rank, Pinger> pingers_;  // each lasts as long as its peer's oldest fragment is stuck
+  Time congested_{};                // the latest that any has found
+  Time due_ = kNever;
+};
+
+}  // namespace halyard

@@ -1,0 +1,87 @@
+#include "path/pinger.h"
+
+#include "base/error.h"
+#include "path/secret.h"
+#include "path/sockets.h"
+#include "path/tcp_facts.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kLeastLost = 3;
+
+// The peer takes it for a stranger's noise.
+bool send_full_packet(const Fd& socket) {
+  const Bytes noise(TcpFacts(socket).tcpi_snd_mss);
+  return send(socket.get(), noise.data(), noise.size(), MSG_NOSIGNAL) > 0;
+}
+
+bool has_carried(const Fd& socket) { return TcpFacts(socket).tcpi_bytes_acked > 1; }  // connecting counts as one
+
+}  // namespace
+
+void Pinger::go_on(bool laden, Time now) {
+  laden_ = laden;
+  if (due_ != kNever) return;
+  keep_newest(0);
+  findings_.began = due_ = now;
+  sent_ = connected_ = laden_sent_ = 0;
+}
+
+const Pinger::Findings& Pinger::look(Time now) {
+  int lost = 0;
+  for (auto ping = pings_.begin(); ping != pings_.end();) {
+    if (!ping->laden || !has_carried(ping->socket)) {
+      lost += ping++->laden;
+      continue;
+    }
+    findings_.carried = now;
+    if (lost >= kLeastLost) findings_.congested = now;  // a queue that is counted in bytes loses only large packets
+    ping = pings_.erase(ping);
+  }
+  return findings_;
+}
+
+// The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
+// A full queue takes the head of a burst and loses the rest, so pings must not fall into step with anything.
+void Pinger::ping(Duration least_gap, Time now) {
+  const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
+  due_ = now + gap / 2 + Duration(random_word() % (gap.count() + 1));
+  const int number = sent_++;
+  try {
+    Fd socket = dial_tcp(card_.addresses[number % card_.address_count()], card_.stream_port);
+    if (!socket) return;
+    abort_on_close(socket);
+    poller_.watch(socket, EPOLLOUT, *this);
+    pings_.push_back({std::move(socket), number});
+  } catch (const Error&) {
+    findings_.answered = findings_.congested = now;  // the shortage is ours, so the peer is not to blame
+  }
+}
+
+void Pinger::keep_newest(size_t count) {
+  for (; pings_.size() > count; pings_.pop_front())
+    if (pings_.front().ringing) poller_.forget(pings_.front().socket);
+}
+
+void Pinger::on_ready(int descriptor, uint32_t /*events*/) {
+  const auto ping = std::ranges::find_if(pings_, [&](const Ping& each) { return each.socket.get() == descriptor; });
+  const TcpFacts facts(ping->socket);
+  if (facts.connecting()) return;
+  poller_.forget(ping->socket);
+  ping->ringing = false;
+  if (facts.established()) on_connected(*ping, now());
+  if (!ping->laden) pings_.erase(ping);
+}
+
+void Pinger::on_connected(Ping& ping, Time now) {
+  findings_.answered = now;
+  ++connected_;
+  const int lost = ping.number + 1 - connected_;
+  const bool slow = std::chrono::microseconds(TcpFacts(ping.socket).tcpi_rtt) > timeout_ / 10;
+  if (slow || (lost >= kLeastLost && 2 * lost > connected_)) findings_.congested = now;
+  ping.laden = laden_ && send_full_packet(ping.socket);
+  laden_sent_ += ping.laden;
+}
+
+}  // namespace halyard

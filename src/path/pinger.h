@@ -1,0 +1,72 @@
+// Asks whether TCP can reach a peer's machine. A ping is a call that proves nothing and is soon hung up. The far kernel
+// answers it even for a process that gets no time to run, and each is a fresh try, while a path backs off for seconds.
+#pragma once
+
+#include <deque>
+
+#include "base/card.h"
+#include "path/poller.h"
+
+namespace halyard {
+
+class Pinger final : private Poller::Handler {
+ public:
+  // The latest time of each.
+  struct Findings {
+    Time began{};      // a series
+    Time answered{};   // a ping connected, or the like
+    Time congested{};  // pings were slow, or many were lost before one that was not
+    Time carried{};    // the far machine took a packet of the largest size
+  };
+
+  Pinger(const Card& card, Duration failure_timeout, Poller& poller)
+      : card_(card), timeout_(failure_timeout), poller_(poller) {}
+  Pinger(const Pinger&) = delete;
+  ~Pinger() { keep_newest(0); }
+
+  // Begins a series, unless one is under way. If `laden`, a ping that connects then sends a packet of the largest size.
+  void go_on(bool laden, Time now);
+  // Sends no more. Those that have gone may still be answered.
+  void cease() { due_ = kNever; }
+  // The far machine has answered in some other way.
+  void note_answer(Time when) { findings_.answered = std::max(findings_.answered, when); }
+  const Findings& look(Time now);
+  // Many laden pings of this series have connected, so if none has been carried, that is no accident.
+  bool many_laden() const { return laden_sent_ >= kManyLaden; }
+
+  Time due() const { return due_; }
+  // How many the series under way has sent, or zero.
+  int sent() const { return due_ == kNever ? 0 : sent_; }
+  void ping(Duration least_gap, Time now);
+
+  size_t sockets() const { return pings_.size(); }
+  void keep_newest(size_t count);
+
+ private:
+  static constexpr int kManyLaden = 12;
+
+  struct Ping {
+    Fd socket;
+    int number;
+    bool ringing = true;
+    bool laden = false;
+  };
+
+  void on_ready(int descriptor, uint32_t events) override;
+  void on_connected(Ping& ping, Time now);
+
+  Card card_;
+  Duration timeout_;
+  Poller& poller_;
+  std::deque<Ping> pings_;
+  Findings findings_;
+
+  // Of the present series.
+  bool laden_ = false;
+  Time due_ = kNever;
+  int sent_ = 0;
+  int connected_ = 0;
+  int laden_sent_ = 0;
+};
+
+}  // namespace halyard

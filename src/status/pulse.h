@@ -1,0 +1,27 @@
+// When another process on this host last ran, as its status page shows.
+#pragma once
+
+#include <string>
+
+#include "base/handles.h"
+#include "status/page.h"
+
+namespace halyard {
+
+// Whether this entry of /proc/PID/fd is a status page.
+bool is_status_page(const std::string& path);
+
+class Pulse {
+ public:
+  Pulse(uint32_t pid, JobId job, Rank rank);
+
+  // kNever if the process has yet to join, or the system will not show its page.
+  Time last_ran() const;
+
+ private:
+  const StatusPage* page() const { return reinterpret_cast<const StatusPage*>(mapping_.data()); }
+
+  Mapping mapping_;
+};
+
+}  // namespace halyard
