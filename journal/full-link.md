@@ -10,28 +10,52 @@ datagrams. A trace of 7 evictions in 40 s showed two causes, both in the rule fo
   Spells of trouble, once they were allowed to run their course, lasted up to 15 s.
 - **Silence.** Fifteen requests in a row went unanswered between two ranks that others heard. Such silences lasted up to 4.8 s.
 
-## Options
+## The first cure, and its price
 
-The first three were rejected on paper.
+Each edge numbered its datagrams, a host that lost over 22% called itself crowded, and its disputes then waited for 10 s, or for 60 s if
+beats passed. That evicted nobody in 40 s. But it broke the 3 s for a real cut, and in a run of 130 s it evicted a healthy rank, since a fragment
+can wait longer than the start-up timeout behind such a link.
+
+## Options
 
 | | Why not |
 |---|---|
-| Wait longer for every dispute | Breaks the 3 s for real cuts. |
-| More beats, and more dials | Adds to the queue, and the losses come in runs of seconds. |
-| Count any answer from the peer's host | Does nothing for a host with one rank, or for silence. |
-| Measure the loss, and wait longer only while it is heavy | Chosen. Eight bytes in each datagram. |
+| Wait longer, always or while the loss is heavy | Breaks the 3 s for real cuts. |
+| Hold back bulk data while a dispute is examined | The queue may be full of other programs' packets, as it is in `calm`. Not built. |
+| Count any answer from the peer's host | Hides a cut of one rank's port, and does nothing for a host with one rank. Not built. |
+| Ask many times, and stop at the first answer | Chosen. A doubt that is unfounded costs a few small packets. The measure of crowding, and its 8 bytes, are gone. |
 
-The measure is a sequential test, of 40% loss against 10%, because the simulator demands answers in 3 s at 10% loss, even from a
-job with a single edge. A plain ratio over so few datagrams would often mistake the one for the other.
+Membership presses a rank that others hear, over UDP. The agent pings the peer's machine over TCP, with fresh connections, because
+a path that has backed off sends nothing. [membership.md](../docs/membership.md#stalls) has the rules.
 
-| Run | Before | After |
+| Slowest answer | Before | After |
 |---|---|---|
-| `saturated.py`, 40 s | 7 ranks replaced | none, in 6 runs |
-| The same with 3% loss | | none, in 2 runs |
-| `calm --cause full-queue`, 64 ranks | 2 evicted in 30 s | none in 90 s |
-| Three of the `FullLink` tests, 60 seeds in all | all fail | none fails, nor do 3,000 |
+| Two hosts cut apart, one behind a full queue | 10.1 s | 2.50 s in 25 cuts |
+| The same, for data alone | 60.1 s | 2.75 s in 25 |
+| Only large packets cut | 60.7 s | 2.71 s in 25 |
+| Data cut in the middle of a first handshake | 12.2 s | under 3 s, which is all that the test notes |
+| 23 of a host's 24 ranks stop | 11.5 s | 2.4 s |
 
+| Healthy ranks replaced, with the audit's load on 8 hosts | Before | After |
+|---|---|---|
+| 24 ranks, 30 Mbit/s, a queue of 100 packets, 130 s | 1 | 0 |
+| The same at 10 Mbit/s, 100 s | | 0 |
+| 64 ranks, where the queue drops 70 to 80% of what the host sends | 5 in 45 s | 0 in 100 s |
+| 64 ranks, a queue of 20 ms that is counted in bytes, 100 s | | 0 |
+
+With 24 ranks, the longest silence on an edge was 1.6 s, where it had been 4.8 s. At 10 Mbit/s it was 2.05 s, against a limit of 2.4 s. With 64 ranks,
+stalls lasted up to 4.3 s, and only the rule of 160 pings kept them from being verdicts; so there a real cut of data may be answered as late.
 The overload itself is not cured: the library still offers such a link far more than it can carry.
+
+## What cannot be answered in 3 s
+
+- **A caller that is cut off before the news reaches it.** Suppose instead that the rank pauses for 1.5 s, and that as it wakes, all the caller's
+  watchers pause for 1.5 s. Nobody may fail, and the caller sees the same for the whole 3 s.
+- **A rank lost with its watchers during start-up, and data cut before a set-up call has reached the peer.** Nobody living has heard from it yet, so
+  it looks like a slow start or a cold network, which the start-up deadline is there to allow. A shorter `HALYARD_STARTUP_TIMEOUT` is the only trade.
+- **A cut of data that no fragment has met.** To notice it sooner, every idle pair would have to keep sending over TCP.
+- **A starved library.** The contract says that a busy peer has not failed.
+- **Large packets cut while a link is full.** A full queue that is counted in bytes does just the same, for seconds on end: see below.
 
 ## A quiet that fails
 
@@ -43,5 +67,14 @@ failed quiet no longer shows that anything has landed. The waits that this left 
 
 - That the silences came from the order of a beat: a full queue takes the head of a burst, and the same edges always came last.
   Rotating the order gave 9 and 7 silences of over 2.4 s in two runs, against 16 and 9, and more long spells. It was taken out again.
-- That a gap in the numbers is a loss. A cold network holds datagrams and then lets them go in any order, which looked like
-  crowding, and delayed the answer in 4 seeds of 18,000. A late datagram now takes its evidence back.
+- That losses come in runs of seconds, so that more probes could not help. It was this that led to the first cure. The runs were of beats, which are few, and go in bursts.
+- That the runs came from lost ARP replies. Every neighbour was reachable in all of 3,360 samples.
+- That 100 pings a second are enough. With 64 ranks, about one round trip in twelve got through, and starved processes sent as few as 18 pings in a stall
+  of 2.5 s. Three or four ranks were lost in each of three runs. Hence the higher rate, and the count.
+- That a link which loses no small packet is not full. Behind a queue counted in bytes, large pings were lost for up to 3.9 s, added to the load, and cost a rank.
+  Losing some large pings and not others now shows a full link too. A process whose only stalled peer lies behind such a queue can still be misled, if a hundred are lost in a row.
+- That `halyard check` could time a cut of data. The two hosts may owe each other nothing when it begins, and a get from a living rank behind the full link may take any time.
+  It failed at 3.0 to 4.9 s. Bringing the verdict forward by 0.2 s did not help, and was undone. `cut-pair` keeps a strip in play between each pair instead.
+
+Two simulator tests had staged a full link as a true cut of 5 s, and as data that never passes, which no design can tell from the real thing. They now lose every beat
+for those 5 s, and stop the data but pass pings as they do any packet. Their times, losses and seeds are as they were.
