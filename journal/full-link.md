@@ -40,11 +40,12 @@ a path that has backed off sends nothing. [membership.md](../docs/membership.md#
 |---|---|---|
 | 24 ranks, 30 Mbit/s, a queue of 100 packets, 130 s | 1 | 0 |
 | The same at 10 Mbit/s, 100 s | | 0 |
-| 64 ranks, where the queue drops 70 to 80% of what the host sends | 5 in 45 s | 0 in 100 s |
+| 64 ranks, where the queue drops 70 to 80% of what the host sends | 5 in 45 s | 0 in 100 s, and in four runs of 60 s; **3 in a fifth** |
 | 64 ranks, a queue of 20 ms that is counted in bytes, 100 s | | 0 |
 
 With 24 ranks, the longest silence on an edge was 1.6 s, where it had been 4.8 s. At 10 Mbit/s it was 2.05 s, against a limit of 2.4 s. With 64 ranks,
 stalls lasted up to 4.3 s, and only the rule of 160 pings kept them from being verdicts; so there a real cut of data may be answered as late.
+The run that lost three shared its cores with the simulator and three other jobs. It was not traced, and two runs beside the simulator did not repeat it, so its cause is not known.
 The overload itself is not cured: the library still offers such a link far more than it can carry.
 
 ## What cannot be answered in 3 s
