@@ -1,12 +1,11 @@
 #include "agent/path_set.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
 
 // The first read takes little, in case what follows the header is a strip that can go straight to its place.
 constexpr size_t kFirstRead = 2 * kKiB;
-const size_t kWorthLanding = (TRIAL(GULP) ? TRIAL(GULP) : 8) * kKiB;
+constexpr size_t kWorthLanding = 8 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
 }  // namespace
@@ -61,7 +60,7 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
 
 void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
-  size_t appetite = TRIAL(GULP) ? kWorthLanding + 256 : kFirstRead;
+  size_t appetite = kFirstRead;
   Header header;
   if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
@@ -75,7 +74,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
 
     last_heard_ = slots_[id]->last_used = now;
     const size_t landed = std::min(count, place.size());
-    slots_[id]->carried_bulk |= landed != 0 || (TRIAL(GULP) && count == scratch.size());
+    slots_[id]->carried_bulk |= landed != 0;
     if (landed != 0) link.on_landed(id, landed);
     link.on_bytes(id, scratch.first(count - landed), now);
     if (count < place.size() + scratch.size()) return;

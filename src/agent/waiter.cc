@@ -2,7 +2,6 @@
 
 #include <sched.h>
 
-#include "base/trial.h"
 #include "memory/approach.h"
 #include "memory/words.h"
 
@@ -79,7 +78,7 @@ class Waiter::Wait {
       if (last_clock_ < yield_at) {
         if (!driving() && spin()) return true;
       } else if (last_clock_ < sleep_at) {
-        if (!driving() || !TRIAL(NOHOME)) waiter_.home_.seek(last_clock_);
+        waiter_.home_.seek(last_clock_);
         yield_core(last_clock_);
         if (habit.core_is_shared) waiter_.home_.after_yield(last_clock_, now());
         // On a shared core, yielding beats sleeping only while a look costs no system call.

@@ -1,6 +1,5 @@
 // The sending half of a link. link_input.cc has the other.
 #include "link/link.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
@@ -21,7 +20,7 @@ Ticket Link::issue(StreamId stream, Operation operation, Time now) {
   constexpr Duration kCacheMemory = 2ms;
   constexpr Duration kBurst = 500us;
   if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
-  operation.cold = now - rested_until_ < kBurst || TRIAL(COLD);
+  operation.cold = now - rested_until_ < kBurst;
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

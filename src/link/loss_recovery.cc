@@ -1,6 +1,5 @@
 #include "link/loss_recovery.h"
 
-#include "base/trial.h"
 #include "link/outbox.h"
 
 namespace halyard {
@@ -41,7 +40,7 @@ void LossRecovery::on_path_down(PathId path) {
 void LossRecovery::on_sent(const Fragment& fragment, bool first_time, Time now) {
   Vigil& vigil = vigils_[fragment.path];
   vigil.asked = fragment.header.flags & Header::kAckNow;
-  if (commons_.lossy_until == Time() && !TRIAL(NOWARY) && fragment.header.length > Outbox::kSmallPayload)
+  if (commons_.lossy_until == Time() && fragment.header.length > Outbox::kSmallPayload)
     commons_.lossy_until = now + kFirstWariness;
   // A path that is backing off has its timer; but one that was struck as a scout has none.
   if (vigil.strikes == 0 || vigil.check_at == kNever) schedule(vigil, now + patience(vigil, now));
@@ -174,7 +173,7 @@ bool LossRecovery::read_receipt(PathId path, Time now) {
   commons_.repairs += static_cast<int64_t>(after.repairs - before.repairs);
   if (commons_.repairs > commons_.most_repairs) {
     commons_.most_repairs = commons_.repairs;
-    if (commons_.repairs > (TRIAL(ONE) && after.near() ? 0 : kStrayRepairs)) commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
+    if (commons_.repairs > kStrayRepairs) commons_.lossy_until = std::max(commons_.lossy_until, now + kMemoryOfLoss);
   }
   return after.progress != before.progress;
 }

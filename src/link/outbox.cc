@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "link/cold_copy.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
@@ -106,10 +105,9 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   stream.end = window_.end();
   fragment.source = operation.source.data();
   // In a quick rhythm the block would still be in its last reader's cache, and writing it costs more than it saves.
-  if (TRIAL(STAGE) && header.length > kSmallPayload && header.kind == FrameKind::kWrite) { fragment.copy = carrier_.stage(header.length); }
-  else if ((operation.copy || TRIAL(LEND)) && operation.cold && TRIAL(COLD) != 2 && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
+  if (operation.copy && operation.cold && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.tiny.size();
-  if (copy_first) keep_payload(fragment, true);
+  if (copy_first) keep_payload(fragment, operation.cold);
   offer(fragment);
   if (operation.copy && !copy_first) keep_payload(fragment, operation.cold);
 
@@ -122,7 +120,7 @@ void Outbox::keep_payload(Fragment& fragment, bool cold) {
   if (!fragment.source) return;
   const size_t length = fragment.header.length;
   if (length > fragment.tiny.size() && !fragment.copy) fragment.copy = blocks_.take(length);
-  if (cold && !TRIAL(WARM) && length > kSmallPayload)
+  if (cold && length > kSmallPayload)
     cold_copy(fragment.copy.get(), {fragment.source, length});
   else
     std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);

@@ -7,14 +7,13 @@
 #include <csignal>
 
 #include "base/error.h"
-#include "base/trial.h"
 
 namespace halyard {
 namespace {
 
 // One huge page. With small ones, counting references to each costs the kernel as much as copying would.
-const size_t kSlabBytes = (TRIAL(SLAB) ? TRIAL(SLAB) : 2) * kMiB;
-const size_t kUnit = kSlabBytes / 64;
+constexpr size_t kSlabBytes = 2 * kMiB;
+constexpr size_t kUnit = kSlabBytes / 64;
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
 
 uint64_t units_for(size_t bytes) { return (uint64_t{1} << (round_up(bytes, kUnit) / kUnit)) - 1; }
@@ -51,7 +50,7 @@ Depot::Depot() = default;
 Depot::~Depot() = default;
 
 Block Depot::take(size_t bytes) {
-  if (bytes < 16 * kKiB || bytes > kSlabBytes / 2) return {};
+  if (bytes < kUnit || bytes > kSlabBytes / 2) return {};
   // A program that makes only a few such puts is spared the page.
   if (!slab_ && possible_ && (declined_bytes_ += bytes) > kSlabBytes) open();
   return slab_ ? slab_->take(bytes) : Block();
@@ -60,7 +59,7 @@ Block Depot::take(size_t bytes) {
 void Depot::open() {
   try {
     auto slab = std::make_unique<Slab>();
-    for (size_t at = 0; at < kSlabBytes; at += 2 * kMiB) slab->memory.data()[at] = {};  // the kernel will not collapse a hole
+    *slab->memory.data() = {};  // the kernel will not collapse a hole
     possible_ = madvise(slab->memory.data(), kSlabBytes, kCollapse) == 0;
     if (possible_) slab_ = std::move(slab);
   } catch (const Error&) {
