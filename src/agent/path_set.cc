@@ -3,9 +3,10 @@
 namespace halyard {
 namespace {
 
-// The first read takes little, in case what follows the header is a strip that can go straight to its place.
-constexpr size_t kFirstRead = 2 * kKiB;
-constexpr size_t kWorthLanding = 8 * kKiB;
+constexpr size_t kWorthLanding = 32 * kKiB;  // copying any less is cheaper than the system calls that would avoid it
+// These reads take little, in case the next frame is a strip that can go straight to its place.
+constexpr size_t kFirstRead = kWorthLanding + sizeof(Header);
+constexpr size_t kAfterLanding = 2 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
 }  // namespace
@@ -67,14 +68,14 @@ void PathSet::read(PathId id, Link& link, Time now) {
   for (int reads = 0; reads < kReadsAtOnce; ++reads) {
     const ByteSpan place =
         link.payload_to_come(id) >= kWorthLanding ? (++quay_.landings, link.landing(id, path.readable())) : ByteSpan();
-    const ByteSpan scratch(quay_.scratch.get(), place.empty() ? appetite : kFirstRead);
+    const ByteSpan scratch(quay_.scratch.get(), place.empty() ? appetite : kAfterLanding);
     const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);
     if (quay_.landings.load(std::memory_order_relaxed) % 2) ++quay_.landings;
     if (count == 0) return;
 
     last_heard_ = slots_[id]->last_used = now;
     const size_t landed = std::min(count, place.size());
-    slots_[id]->carried_bulk |= landed != 0;
+    slots_[id]->carried_bulk |= landed != 0 || count == scratch.size();
     if (landed != 0) link.on_landed(id, landed);
     link.on_bytes(id, scratch.first(count - landed), now);
     if (count < place.size() + scratch.size()) return;

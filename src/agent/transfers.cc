@@ -110,7 +110,8 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
   std::byte* to = place(*neighbour, target, source.size());
   std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
   visit(*neighbour, [&] {
-    working_set_.outgrows_cache(to, source.size()) ? stream_whole_words(to, source) : store_whole_words(to, source);
+    working_set_.store_outgrows_cache(to, source.size()) ? stream_whole_words(to, source)
+                                                         : store_whole_words(to, source);
     raise(word, signal);
   });
   after_put(*neighbour, signal, source.size());
@@ -122,7 +123,8 @@ void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView 
        {.header = write_header(target, signal),
         .source = source,
         .copy = buffer != Buffer::kLent,
-        .at_once = buffer == Buffer::kCopied},
+        .at_once = buffer == Buffer::kCopied,
+        .crowded = working_set_.frames_outgrow_cache(source.size())},
        buffer == Buffer::kReleased ? Until::kAdmitted : Until::kAccepted);
 }
 

@@ -28,6 +28,7 @@ struct Operation {
   bool copy = false;     // the source is released as soon as the operation has been admitted...
   bool at_once = false;  // ...or even if it must be queued; for at most one of Copies' slices
   bool ordered = false;  // it lands after the stream's earlier fragments, as if fenced
+  bool crowded = false;  // this host sends more than its cache holds, so even a lent source is best staged
   Epoch epoch = 0;
 
   Ticket ticket = 0;  // the link's own

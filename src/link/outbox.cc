@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "link/cold_copy.h"
+#include "base/cold_copy.h"
 
 namespace halyard {
 namespace {
@@ -104,10 +104,11 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   Fragment& fragment = window_.push(header, stream, operation.ticket);
   stream.end = window_.end();
   fragment.source = operation.source.data();
-  // In a quick rhythm the block would still be in its last reader's cache, and writing it costs more than it saves.
-  if (operation.copy && operation.cold && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
+  // Staging costs more than it saves while everything stays in the cache, and for a lent source in a slow rhythm.
+  const bool stage = operation.cold ? operation.copy : operation.crowded;
+  if (stage && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.tiny.size();
-  if (copy_first) keep_payload(fragment, operation.cold);
+  if (copy_first) keep_payload(fragment, true);
   offer(fragment);
   if (operation.copy && !copy_first) keep_payload(fragment, operation.cold);
 

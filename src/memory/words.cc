@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/cold_copy.h"
+
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
 #define HALYARD_WIDE_STORES
 #include <emmintrin.h>
@@ -60,19 +62,12 @@ void store_whole_words(std::byte* to, ByteView from) {
 void stream_whole_words(std::byte* to, ByteView from) {
   size_t done = 0;
 #ifdef HALYARD_WIDE_STORES
-  constexpr size_t kAhead = 2 * kKiB;  // the processor's own prefetching stops at the end of each page
   done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLine);
   store_any_range(to, from.first(done));
-  _mm_sfence();  // streamed stores keep no order of their own, with those before or those after
-  for (; from.size() - done >= kCacheLine; done += kCacheLine) {
-    if (from.size() - done > kAhead) __builtin_prefetch(&from[done + kAhead]);
-    const auto* source = reinterpret_cast<const __m128i*>(&from[done]);
-    auto* line = reinterpret_cast<__m128i*>(to + done);
-#pragma GCC unroll 4
-    for (size_t part = 0; part < kCacheLine / sizeof *line; ++part)
-      _mm_stream_si128(line + part, _mm_loadu_si128(source + part));
-  }
-  _mm_sfence();
+  _mm_sfence();  // streamed stores keep no order of their own
+  const size_t lines = (from.size() - done) / kCacheLine * kCacheLine;
+  cold_copy(to + done, from.subspan(done, lines));
+  done += lines;
 #endif
   store_any_range(to + done, from.subspan(done));
 }

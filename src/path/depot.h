@@ -1,5 +1,5 @@
 // Memory that the kernel sends from where it lies. A blocking put must be copied anyway, in case it has to go again; if
-// that copy is made here, it is the only one.
+// that copy is made here, it is the only one. On a busy host it is cheaper than the kernel's, for any put.
 //
 // The kernel may read a block at any time until the peer has its bytes. So a block must come back only when the peer
 // has acknowledged it, or else `retire` must follow.

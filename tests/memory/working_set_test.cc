@@ -12,7 +12,7 @@ class Rounds : public testing::Test {
   // How many of a round's strips are streamed.
   int streamed(size_t strips, size_t stride = kStrip, size_t bytes = kStrip) {
     int count = 0;
-    for (size_t strip = 0; strip < strips; ++strip) count += set.outgrows_cache(&memory[strip * stride], bytes);
+    for (size_t strip = 0; strip < strips; ++strip) count += set.store_outgrows_cache(&memory[strip * stride], bytes);
     set.end_round();
     return count;
   }
@@ -36,6 +36,15 @@ TEST_F(Rounds, AreStreamedFromTheStripThatOverflowsUntilOneFitsAgain) {
 TEST_F(Rounds, CountOnePlaceOnceAndSmallPutsNotAtAll) {
   EXPECT_EQ(streamed(100, 0), 0);
   EXPECT_EQ(streamed(384, kKiB, kKiB), 0);
+}
+
+TEST_F(Rounds, OfFramesOverflowSoonerAndAreCountedApart) {
+  EXPECT_FALSE(set.frames_outgrow_cache(kStrip / 4));
+  EXPECT_TRUE(set.frames_outgrow_cache(kStrip));
+  EXPECT_EQ(streamed(4), 0);
+  EXPECT_TRUE(set.frames_outgrow_cache(kStrip / 4));
+  set.end_round();
+  EXPECT_FALSE(set.frames_outgrow_cache(kStrip / 4));
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "link/cold_copy.h"
+#include "base/cold_copy.h"
 
 #include <gtest/gtest.h>
 
