@@ -1,5 +1,6 @@
 """A short audit, and proof that the judge objects when its record is doctored."""
 import copy
+import math
 import os
 import pathlib
 import shutil
@@ -9,6 +10,7 @@ import tempfile
 import unittest
 
 import network
+import quarrels
 import records
 from judge import Judge
 
@@ -44,7 +46,8 @@ class ShortRun(unittest.TestCase):
     def test_the_true_record_passes_and_is_not_empty(self):
         verdict = Judge(self.processes, self.faults).verdict()
         self.assertEqual(verdict["violations"], [])
-        for figure in ("Arrival checks", "Scope checks", "Release checks", "answer", "fenced desks", "recovery"):
+        for figure in ("Arrival checks", "Scope checks", "Release checks", "answer", "fenced desks", "recovery",
+                       "buffers given back"):
             self.assertGreater(verdict["seen"][figure], 0, figure)
 
     def test_getting_what_was_not_sent_is_caught(self):
@@ -85,7 +88,7 @@ class ShortRun(unittest.TestCase):
 
     def test_a_put_that_blocks_is_caught(self):
         start = self.processes[0].started
-        self.processes[0].events.append({"event": "slow put", "began": start - 3.1, "at": start})
+        self.processes[0].events.append({"event": "slow put", "rank": 1, "began": start - 3.1, "at": start})
         self.assert_broken("Answer")
 
     def test_a_ghost_is_excused_only_the_put_that_it_was_stopped_in(self):
@@ -93,7 +96,7 @@ class ShortRun(unittest.TestCase):
         stopped = process.events[-1]["at"] + 100
         self.faults.append({"kind": "ghost", "ranks": [process.rank], "fails": "all", "at": stopped, "until": stopped})
         for began in (stopped + 0.001, stopped + 10):
-            process.events.append({"event": "slow put", "began": began, "at": began + 5})
+            process.events.append({"event": "slow put", "rank": 1, "began": began, "at": began + 5})
         judge = Judge(self.processes, self.faults)
         judge.slow_puts()
         self.assertEqual(len(judge.violations), 1)
@@ -134,6 +137,85 @@ class ShortRun(unittest.TestCase):
         for running in (event for process in self.processes for event in process.all("running")):
             running["partings"] = [0] * len(running["partings"])
         self.assert_broken("Recover")
+
+    def test_a_buffer_that_is_touched_after_a_quiet_is_caught(self):
+        self.find("inspected")[1]["now"] += "0"
+        self.assert_broken("Quiet")
+
+    def test_a_quiet_that_succeeds_without_its_replies_is_caught(self):
+        self.find("quieted")[1].update(status=0, unanswered=1)
+        self.assert_broken("Quiet")
+
+    def test_a_failed_quiet_that_waits_for_the_living_is_caught(self):
+        process, quiet = self.find("quieted")
+        began = self.faults[-1]["until"] + 100
+        process.events.append(quiet | {"status": 1, "began": began, "at": began + 0.7})
+        self.assert_broken("Answer")
+
+    def test_a_fork_that_shares_variables_is_caught(self):
+        for child, kept in (256, 1), (0, 0):
+            self.setUp()
+            fork = {"event": "forked", "began": 0, "at": 0, "child": child, "kept": kept, "out": 0}
+            self.processes[0].events.append(fork)
+            self.assert_broken("Variables")
+
+    def test_a_failure_during_set_up_that_is_reported_late_is_caught(self):
+        process = self.processes[0]
+        other = next(rank for rank in process.joined["ranks"] if rank != process.rank)
+        at = process.joined["at"]
+        process.events = [event for event in process.events if event["event"] != "told"]
+        process.events.append({"event": "told", "at": at + 3.1})
+        judge = Judge([], [self.fault("kill") | {"ranks": [other], "at": at, "until": at, "in_set_up": True}])
+        judge.members = [process]
+        judge.set_ups()
+        self.assertEqual(len(judge.violations), 1)
+
+    def fill_link(self, ranks, lost=0.5):
+        self.faults.append({"kind": "full link", "ranks": ranks, "fails": "none", "at": 0, "until": math.inf,
+                            "lost": lost})
+
+    def test_a_full_link_excuses_a_late_answer_only_until_the_failing_call_began(self):
+        fault = self.fault("kill")
+        self.fill_link(fault["ranks"])
+        process = next(each for each in self.processes if each.joined and fault["ranks"][0] in each.joined["ranks"]
+                       and each.rank not in fault["ranks"] and each.started < fault["at"] < each.events[-1]["at"])
+        told = process.first("told", fault["at"])
+        process.events = [event for event in process.events if event["at"] < fault["at"]] + [told]
+        for since, violations in (9.9, 0), (9.4, 1), (1, 1):
+            told.update(at=fault["at"] + 10, since=fault["at"] + since)
+            judge = Judge([], [fault, self.faults[-1]])
+            judge.answer(fault, process)
+            self.assertEqual(len(judge.violations), violations, since)
+
+    def test_a_full_link_excuses_a_slow_put_only_if_its_target_lives(self):
+        fault = self.fault("kill")
+        process = next(each for each in self.processes if each.rank not in fault["ranks"])
+        self.fill_link([process.rank])
+        for rank, violations in (process.rank, 0), (fault["ranks"][0], 1):
+            judge = Judge([], [fault, self.faults[-1]])
+            judge.put_behind_a_full_link(process, {"rank": rank, "began": fault["at"] - 1, "at": fault["at"] + 3.1})
+            self.assertEqual(len(judge.violations), violations)
+
+    def test_a_full_link_excuses_no_failure(self):
+        fault = self.fault("long pause")
+        self.faults.remove(fault)
+        self.fill_link(fault["ranks"])
+        self.assert_broken("No false failure")
+
+    def test_a_link_that_was_not_full_is_caught(self):
+        self.fill_link([], lost=0)
+        self.assert_broken("The audit")
+
+    def test_a_quarrel_that_ends_wrongly_is_caught(self):
+        def member(rank, **doctored):
+            call = {"event": "quarrelled", "about": "tag", "began": 0, "at": quarrels.TIMEOUT,
+                    "status": quarrels.TIMED_OUT, "named": 1 - rank, "unchanged": 1}
+            return records.Process([{"event": "started", "rank": rank, "pid": 0, "at": 0}, call | doctored,
+                                    {"event": "finished", "at": 9}])
+
+        self.assertFalse(list(quarrels.violations([member(0), member(1)])))
+        for doctored in {"status": 0}, {"at": 1}, {"at": 9}, {"named": -1}, {"unchanged": 0}:
+            self.assertTrue(list(quarrels.violations([member(0), member(1, **doctored)])), doctored)
 
     def test_a_rank_that_never_finished_is_caught(self):
         process, finished = self.find("finished")

@@ -140,6 +140,14 @@ class Faults:
         self._compute(busy)
         self._kill("kill while another computes", [victim])
 
+    def kill_while_stopped(self):
+        """The others' quiets fail while one of their living targets takes nothing."""
+        stopped, victim = self._teammates(2)
+        kill = threading.Timer(self._random.uniform(0.1, 0.5), self._kill, ["kill while another is stopped", [victim]])
+        kill.start()
+        self._pause("short pause", [stopped], 1.5)
+        kill.join()
+
     def fault_in_recovery(self):
         busy, first, second = self._teammates(3)
         self._compute(busy)

@@ -26,8 +26,10 @@ def send(number, pids):
 class Job:
     def __init__(self, options, restarts=10000, wrapper=()):
         self.options, self.restarts, self.folder = options, restarts, pathlib.Path(options.records)
-        self.program = [*wrapper, options.client, self.folder, options.teams, options.seed, "inf"]
+        self.program = [*wrapper, options.client, self.folder, options.teams, options.seed, "inf", *options.habits]
         self.folder.mkdir(parents=True, exist_ok=True)
+        if any(self.folder.iterdir()):
+            raise FileExistsError(f"{self.folder} holds another run's records")
         self.tail = records.Tail(self.folder)
         self.machines = [network.Machine(options.loss) for _ in range(options.hosts)]
         self.spare = network.Machine(options.loss)

@@ -3,12 +3,14 @@ import argparse
 import collections
 import json
 import math
+import signal
 import sys
 
 import records
 
 ANSWER = 3.0
 NEXT_CALL = 0.5  # for a process that was not in a call when the answer came
+GRACE = 0.1  # what a quiet that fails gives the living
 PEER_FAILED = 1
 NO_MAJORITY, RECOVERING = 5, 7
 
@@ -19,6 +21,7 @@ class Judge:
         self.members = [process for process in processes if process.joined]
         self.harmful = [fault for fault in faults if fault["fails"] != "none"]
         self.rollbacks = [fault for fault in faults if fault["kind"] == "roll back"]
+        self.full_links = [fault for fault in faults if fault["kind"] == "full link"]
         self.teams = {tuple(process.joined["ranks"]) for process in self.members}
         self.named = {}
         for told in (event for process in processes for event in process.all("told")):
@@ -30,7 +33,8 @@ class Judge:
 
     def verdict(self):
         for check in (self.data, self.answers, self.slow_puts, self.doomed, self.false_failures, self.stickiness,
-                      self.fencing, self.progress, self.groups, self.partings, self.recoveries):
+                      self.fencing, self.progress, self.groups, self.partings, self.failed_quiets, self.forks,
+                      self.set_ups, self.links_were_full, self.recoveries):
             check()
         return {"ranks": sum(map(len, self.teams)), "processes": len(self.processes),
                 "faults": collections.Counter(fault["kind"] for fault in self.faults), "seen": self.seen,
@@ -104,10 +108,13 @@ class Judge:
             return  # It had been killed, and nobody had said so yet.
         # One that is itself cut off meanwhile has 3 s from its own cut.
         start = max([start] + [other["at"] for other in own])
-        told = (process.first("told", fault["at"] - self.skew) or {"at": math.inf})["at"]
+        error = process.first("told", fault["at"] - self.skew) or {"at": math.inf, "since": 0}
+        told = error["at"]
         if told == math.inf and own and self.replaced_in_a_nap(process, start + ANSWER):
             return
-        busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped")]
+        busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped", "forked")]
+        if self.hitting(process.joined["ranks"], start, start, self.full_links):
+            busy.append((start, error["since"]))  # Until then it was in calls that succeeded, to slow living ranks.
         self.in_time("answer when cut off" if own else "answer", fault, process, start, told, busy)
         for wait in process.all("stood"):
             if wait["began"] < fault["at"] < wait["at"] and (wait["in_group"] or fault not in self.rollbacks):
@@ -135,9 +142,19 @@ class Judge:
             # A ghost's fault is noted as the signal is sent. A put can begin just after, before its thread has stopped.
             ghost = any(fault["kind"] == "ghost" and process.started < fault["at"]
                         for fault in self.hitting([process.rank], put["began"] - NEXT_CALL, put["at"]))
-            if not ghost and not self.hitting([process.rank], put["began"], put["at"], self.faults):
+            if self.hitting([put["rank"], process.rank], put["began"], put["at"], self.full_links):
+                self.put_behind_a_full_link(process, put)
+            elif not ghost and not self.hitting([process.rank], put["began"], put["at"], self.faults):
                 self.measure("blocked put", put["at"] - put["began"])
                 self.require(put["at"] - put["began"] <= ANSWER, "Answer", f"{process} had a {put}")
+
+    def put_behind_a_full_link(self, process, put):
+        """It may take any time, unless its target fails."""
+        self.measure("put behind a full link", put["at"] - put["began"])
+        for fault in self.hitting([put["rank"]], put["began"], put["at"]):
+            if fault["fails"] == "all" and process.rank not in fault["ranks"]:
+                self.require(put["at"] <= max(fault["at"] + ANSWER + self.skew, put["began"] + NEXT_CALL), "Answer",
+                             f"{process} had a {put} during {fault}")
 
     def doomed(self):
         for fault in (fault for fault in self.faults if fault["fails"] == "all"):
@@ -211,6 +228,49 @@ class Judge:
                 if then["incarnations"][team.index(receiver.rank)] == receiver.joined["incarnation"]:
                     self.seen["puts that a recovery completed"] += 1
                     self.require(found == parted[0]["epoch"], "Recover", f"{receiver} lacks a put from {sender}")
+
+    def failed_quiets(self):
+        """One that fails does not wait for the living, and its buffers are never touched again."""
+        for process, quiet in self.each("quieted"):
+            self.require(quiet["status"] == PEER_FAILED or not quiet["unanswered"], "Quiet", f"{process} {quiet}")
+            if quiet["status"] != PEER_FAILED:
+                continue
+            self.seen["replies that a failed quiet gave up"] += quiet["unanswered"]
+            own = self.hitting([process.rank], quiet["began"] - NEXT_CALL, quiet["at"], self.faults)
+            if all(fault.get("cut") or fault in self.full_links for fault in own):
+                latest = self.latest_harm(process, quiet["began"], quiet["at"])
+                self.measure("failed quiet", quiet["at"] - max(quiet["began"], latest))
+                self.require(quiet["at"] <= max(latest + ANSWER + self.skew, quiet["began"] + GRACE + NEXT_CALL),
+                             "Answer", f"{process} {quiet}")
+        for process, buffers in self.each("inspected"):
+            self.seen["buffers given back"] += 1
+            self.require(buffers["when_given_back"] == buffers["now"], "Quiet", f"{process} had its buffers touched")
+
+    def latest_harm(self, process, began, ended):
+        """When the newest fault that a call may have met began. A partial cut counts from the call's first fragment."""
+        return max((max(fault["at"], began) if fault["fails"] == "some" and began < fault["until"] else fault["at"]
+                    for fault in self.hitting(process.joined["ranks"], 0, ended)), default=0)
+
+    def forks(self):
+        for process, fork in self.each("forked"):
+            self.seen["forks of a process that is out" if fork["out"] else "forks"] += 1
+            killed = fork["child"] == signal.SIGKILL and self.hitting([process.rank], process.started, fork["at"])
+            self.require(fork["kept"] and (fork["child"] == 0 or killed), "Variables", f"{process} {fork}")
+        self.seen["views of a neighbour's variables"] = sum(process.joined["direct"] for process in self.members)
+
+    def set_ups(self):
+        """A member that fails during the set-up must be reported by the first call after it."""
+        for fault in (fault for fault in self.faults if fault.get("in_set_up")):
+            for process in self.members:
+                if process.started < fault["at"] and process.rank not in fault["ranks"] and (
+                        set(fault["ranks"]) & set(process.joined["ranks"])):
+                    told = (process.first("told") or {"at": math.inf})["at"]
+                    self.in_time("answer after a set-up", fault, process, fault["at"], told,
+                                 [(process.started, process.joined["at"])])
+
+    def links_were_full(self):
+        for link in self.full_links:
+            self.require(link.get("lost") != 0, "The audit", f"no packet was lost in {link}")
 
     def recoveries(self):
         self.require(self.seen["chapters"], "Recover", "no chapter was finished")

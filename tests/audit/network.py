@@ -1,5 +1,6 @@
 """Machines made of network namespaces, on a bridge that reaches nothing else."""
 import itertools
+import json
 import os
 import subprocess
 import sys
@@ -51,6 +52,13 @@ class Machine:
 
         subprocess.run("tc -batch -".split(), input=queue(self.port), text=True, check=True)
         self.feed("tc -batch -", queue("eth0"))
+
+    def release(self):
+        """Lifts the cap, and returns the share of the packets for this machine that its queue lost."""
+        queue = json.loads(subprocess.check_output(f"tc -s -j qdisc show dev {self.port}".split()))[0]
+        subprocess.run(f"tc qdisc del dev {self.port} root".split(), check=True)
+        self.feed("tc -batch -", "qdisc del dev eth0 root\n")
+        return queue["drops"] / (queue["drops"] + queue["packets"])
 
     def filter(self, incoming=None, outgoing=None):
         """Replaces the rules for packets to and from other machines. With neither, the machine is healed."""

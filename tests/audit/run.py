@@ -25,6 +25,8 @@ def parse(client="build/tests/bin/audit_client"):
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
+    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite"], default=[],
+                        help="see client/habits.h")
     return parser.parse_args()
 
 
@@ -43,16 +45,21 @@ def run(options):
         raise Stalled("every launcher to exit with 0")
 
 
-def main():
-    options = parse()
-    network.enclose()
+def judged(options, attack):
+    """Makes the attack, prints the verdict on its records, and returns an exit status."""
     try:
-        run(options)
+        attack()
     except Stalled as what:
         print(f"Recover: waited in vain for {what}")
         judge.report([options.records])
         return 1
     return judge.report([options.records])
+
+
+def main():
+    options = parse()
+    network.enclose()
+    return judged(options, lambda: run(options))
 
 
 if __name__ == "__main__":

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cinttypes>
 
+#include "variables.h"
+
 namespace audit {
 namespace {
 
@@ -12,6 +14,11 @@ namespace {
 constexpr double kLinger = 0.25;
 
 bool one_in(uint64_t times) { return mix(static_cast<uint64_t>(now() * 1e6)) % times == 0; }
+
+bool is_out() {
+  int out = 0;
+  return halyard_is_out(&out) == HALYARD_OK && out != 0;
+}
 
 halyard_status test_rank(const Team& team, int member) {
   halyard_wait_options options = team.whole();
@@ -28,8 +35,8 @@ halyard_status note_error(const Ledger& ledger, const char* event) {
   std::string message = error.message;
   std::ranges::replace_if(
       message, [](char c) { return c == '"' || c == '\\' || c == '\n'; }, '\'');
-  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"message":"%s")", error.status, error.cause,
-              error.rank, error.incarnation, message.c_str());
+  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"since":%.4f,"message":"%s")", error.status,
+              error.cause, error.rank, error.incarnation, last_success, message.c_str());
   return error.status;
 }
 
@@ -47,20 +54,27 @@ void Aftermath::examine(Epoch* epoch) {
   freeze(*halyard_last_error());
   if (note_error(ledger_, "told") != HALYARD_PEER_FAILED) give_up(ledger_);
   find_the_failed();
+  if (is_out()) take_back_sources(epoch);
   if (one_in(4)) sleep_for(kLinger);
   for (const auto& [member, fenced] : fenced_) {
     if (epoch != nullptr) epoch->post().check_in_flight(member);
     try_calls(member);
   }
   exit_if_out();
-  leave(epoch);
+  leave(epoch, true);
 }
 
-void Aftermath::leave(const Epoch* epoch) {
+void Aftermath::leave(Epoch* epoch, bool broken) {
   drummer_.rest();
-  // It frees the sources of the non-blocking puts, whatever it returns.
-  halyard_quiet(team_.side);
+  if (epoch != nullptr) bequest_.emplace(team_, ledger_, epoch->id(), broken);
+  take_back_sources(epoch);
   if (epoch != nullptr) part(epoch->id());
+}
+
+// A quiet frees the sources of the non-blocking puts, whatever it returns.
+void Aftermath::take_back_sources(Epoch* epoch) {
+  halyard_quiet(team_.side);
+  if (epoch != nullptr) epoch->post().spoil_sources();
 }
 
 // From now until the recovery, the desk of the process that `error` names must not change.
@@ -109,13 +123,18 @@ bool Aftermath::try_to_recover() {
   return false;
 }
 
-std::vector<uint64_t> Aftermath::recover() {
+std::vector<uint64_t> Aftermath::recover(Epoch* epoch) {
   // Half of the attempts are made on a thread that has made no other call.
   while (!std::async(one_in(2) ? std::launch::async : std::launch::deferred, [this] { return try_to_recover(); }).get())
     exit_if_out();
   std::vector<uint64_t> partings(team_.size());
-  for (int member = 0; member < team_.size(); ++member)
-    partings[member] = std::ranges::min(team_.desks[member].parting);
+  for (int member = 0; member < team_.size(); ++member) {
+    const uint64_t stamp = std::ranges::min(team_.desks[member].parting);
+    partings[member] = Bequest::landed(team_.desks[member], stamp) ? stamp : 0;
+    if (epoch != nullptr) epoch->post().check_in_flight(member);
+  }
+  if (bequest_) bequest_->inspect();
+  bequest_.reset();
   ledger_.note("recovered", R"("team":%d)", team_.number);
   sentries_.debrief(!fenced_.empty());
   check_frozen();
@@ -132,13 +151,14 @@ void Aftermath::check_frozen() {
 }
 
 void Aftermath::exit_if_out() {
-  int out = 0;
-  must(halyard_is_out(&out));
-  if (out == 0) return;
+  if (!is_out()) return;
   ledger_.note("out", R"("team":%d)", team_.number);
   for (int member = 0; member < team_.size(); ++member)
     if (member != team_.me) try_calls(member);
-  sleep_for(kLinger);
+  if (habits.variables && one_in(2))
+    try_fork(team_, ledger_);
+  else
+    sleep_for(kLinger);
   sentries_.debrief(true);
   check_frozen();
   _exit(1);

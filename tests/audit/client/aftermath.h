@@ -2,7 +2,9 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
+#include "bequest.h"
 #include "epoch.h"
 
 namespace audit {
@@ -17,9 +19,9 @@ class Aftermath {
   // Call it straight after the failed call. `epoch` is null if none had begun.
   void examine(Epoch* epoch);
   // Stops all writing, but for the parting puts. `examine` ends with it.
-  void leave(const Epoch* epoch);
+  void leave(Epoch* epoch, bool broken);
   // Returns the stamp of each member's parting put. Ends the process if that is out.
-  std::vector<uint64_t> recover();
+  std::vector<uint64_t> recover(Epoch* epoch);
 
  private:
   struct Fenced {
@@ -30,6 +32,7 @@ class Aftermath {
   void freeze(const halyard_error& error);
   void find_the_failed();
   void try_calls(int member);
+  void take_back_sources(Epoch* epoch);
   void part(uint64_t epoch);
   bool try_to_recover();
   void check_frozen();
@@ -40,6 +43,7 @@ class Aftermath {
   Drummer& drummer_;
   Sentries& sentries_;
   std::map<int, Fenced> fenced_;  // by member
+  std::optional<Bequest> bequest_;
 };
 
 }  // namespace audit

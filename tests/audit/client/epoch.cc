@@ -4,6 +4,8 @@
 #include <cinttypes>
 #include <utility>
 
+#include "variables.h"
+
 namespace audit {
 namespace {
 
@@ -48,12 +50,13 @@ void Epoch::run(Requests& requests, double until) {
     const int waker = static_cast<int>(mix(key, 2) % team_.size());
     if (team_.me == napper && napper != waker) nap(key, waker);
     if (team_.me == waker && napper != waker) wake(key, napper);
+    if (habits.variables && mix(key, 3 + team_.me) % 16 == 0) try_fork(team_, ledger_);
     for (uint64_t step = 0; step < kStepsPerChapter; ++step) {
       if (requests.compute.exchange(false)) compute(kComputeSeconds);
       if (requests.roll_back.exchange(false)) throw RollBack{};
       post_.step();
       listen_to_drums();
-      if (step % 16 >= 13) exchange_.step(mix(key, step));
+      if (habits.bulk || step % 16 >= 13) exchange_.step(mix(key, step));
     }
     stop = close_chapter(key, requests.stop || now() > until);
   }

@@ -5,7 +5,7 @@
 namespace audit {
 namespace {
 
-Bytes strip(uint64_t key, int member, size_t edge) { return noise(mix(mix(key, member), edge), kEdges[edge].bytes); }
+Bytes strip(uint64_t key, int member, size_t edge) { return noise(mix(mix(key, member), edge), kEdges[edge].bytes()); }
 
 }  // namespace
 
@@ -21,14 +21,14 @@ void Exchange::step(uint64_t key) {
   // Now and then a member dawdles, so that its neighbours' next strips come while it may still read the last.
   if (mix(key, team_.me) % 16 == 0) sleep_for(0.003);
   for (size_t edge = 0; last_key_ && edge < kEdges.size(); ++edge)
-    ledger_.expect(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes), expected(*last_key_, edge),
+    ledger_.expect(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes()), expected(*last_key_, edge),
                    "a strip, just before the next start");
 
   must(halyard_halo_start(team_.halo));
   must(halyard_halo_wait(team_.halo));
   for (size_t edge = 0; edge < kEdges.size(); ++edge) {
     must(halyard_halo_inbox(team_.halo, edge, &inboxes_[edge]));
-    ledger_.got(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes), expected(key, edge), "a strip");
+    ledger_.got(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes()), expected(key, edge), "a strip");
   }
   last_key_ = key;
 }

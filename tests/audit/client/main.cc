@@ -6,8 +6,10 @@
 #include <cstdio>
 #include <cstdlib>
 #include <optional>
+#include <string_view>
 
 #include "aftermath.h"
+#include "variables.h"
 
 namespace audit {
 namespace {
@@ -18,26 +20,35 @@ void work(const Team& team, Ledger& ledger, uint64_t seed, double until) {
   Drummer drummer(team, ledger);
   Sentries sentries(team, ledger);
   Aftermath aftermath(team, ledger, drummer, sentries);
+  std::optional<Epoch> epoch;
   for (bool broken = team.incarnation != 0;; broken = true) {
-    const std::vector<uint64_t> partings = broken ? aftermath.recover() : std::vector<uint64_t>{};
-    std::optional<Epoch> epoch;
+    const std::vector<uint64_t> partings =
+        broken ? aftermath.recover(epoch ? &*epoch : nullptr) : std::vector<uint64_t>{};
     try {
       return epoch.emplace(team, ledger, drummer, sentries, seed, partings).run(requests, until);
     } catch (const CallFailed&) {
       aftermath.examine(epoch ? &*epoch : nullptr);
     } catch (const RollBack&) {
-      aftermath.leave(&*epoch);
+      aftermath.leave(&*epoch, false);
     }
   }
 }
 
+void join() {
+  halyard_init_options options{};
+  options.size = sizeof options;
+  if (habits.variables) options.variables = &variables, options.variables_bytes = sizeof variables;
+  options.set_up_despite_failure = habits.despite;
+  must(halyard_init(&options));
+}
+
 void take_part(Ledger& ledger, int teams, uint64_t seed, double until) {
-  must(halyard_init(nullptr));
-  const Team team(teams, seed % 2 == 1);
+  join();
+  const Team team(ledger, teams, seed % 2 == 1);
   int host = 0;
   must(halyard_host_of(team.ranks[team.me], &host));
-  ledger.note("joined", R"("incarnation":%u,"host":%d,"team":%d,"ranks":%s)", team.incarnation, host, team.number,
-              listed(team.ranks).c_str());
+  ledger.note("joined", R"("incarnation":%u,"host":%d,"team":%d,"ranks":%s,"direct":%d)", team.incarnation, host,
+              team.number, listed(team.ranks).c_str(), habits.variables && team.direct());
   work(team, ledger, seed, until);
   uint64_t retransmits = 0;
   must(halyard_counter("retransmits", &retransmits));
@@ -50,9 +61,15 @@ void take_part(Ledger& ledger, int teams, uint64_t seed, double until) {
 
 int main(int count, char** arguments) {
   const char* rank = std::getenv("HALYARD_RANK");
-  if (count != 5 || rank == nullptr) {
-    std::fputs("usage: halyard run --restarts K ... -- audit_client FOLDER TEAMS SEED UNIX_TIME_TO_STOP\n", stderr);
+  if (count < 5 || rank == nullptr) {
+    std::fputs("usage: halyard run --restarts K ... -- audit_client FOLDER TEAMS SEED UNIX_TIME_TO_STOP [HABIT...]\n",
+               stderr);
     return 2;
+  }
+  for (const std::string_view habit : std::span(arguments + 5, count - 5)) {
+    audit::habits.bulk |= habit == "bulk";
+    audit::habits.variables |= habit == "variables";
+    audit::habits.despite |= habit == "despite";
   }
   std::signal(SIGUSR1, [](int) { audit::requests.stop = true; });
   std::signal(SIGUSR2, [](int) { audit::requests.compute = true; });

@@ -30,9 +30,13 @@ void Post::step() {
   for (const Letter& letter : letters)
     if (letter.receiver == team_.me) receive(letter);
   must(halyard_quiet(team_.side));
+  spoil_sources();
+  ++step_;
+}
+
+void Post::spoil_sources() {
   for (Bytes& source : kept_) spoil(source);
   kept_.clear();
-  ++step_;
 }
 
 void Post::send(const Letter& letter) {

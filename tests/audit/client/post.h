@@ -17,7 +17,9 @@ class Post {
   void step();
   // Only while no member is inside a step.
   void check_idle(int sender);
-  // After `sender` has failed: if its last letter's signal is there, the bytes must be too.
+  // Only after a quiet of the side context, whatever that returned.
+  void spoil_sources();
+  // After `sender` has failed, or a recovery: if its last letter's signal is there, the bytes must be too.
   void check_in_flight(int sender);
 
  private:

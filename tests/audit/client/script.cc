@@ -4,12 +4,15 @@
 #include <cstring>
 #include <string_view>
 
+#include "habits.h"
+
 namespace audit {
 namespace {
 
 constexpr size_t kMostOffset = 64;
 
 size_t draw_size(uint64_t key) {
+  if (habits.bulk) return (32 << 10) + mix(key, 2) % ((224 << 10) + 1);
   const uint64_t kind = mix(key, 1) % 100;
   if (kind < 5) return 0;
   const size_t most = kind < 60 ? 512 : kind < 85 ? 16 << 10 : kind < 98 ? 128 << 10 : kSlotBytes - kMostOffset;
@@ -24,6 +27,7 @@ Letter draw_letter(uint64_t key, int sender, int members) {
   if (mix(key, 5) % 3 == 0) letter.receiver = members - 1 - letter.receiver;
   letter.witness = static_cast<int>(mix(key, 6) % members);
   letter.form = static_cast<Form>(mix(key, 7) % static_cast<uint64_t>(Form::Count));
+  if (habits.bulk && mix(key, 11) % 2 == 0) letter.form = Form::NonBlocking;
   letter.offset = mix(key, 8) % kMostOffset;
   letter.bytes = draw_size(key);
   letter.pieces = letter.form == Form::Pieces ? static_cast<int>(2 + mix(key, 9) % 30) : 1;

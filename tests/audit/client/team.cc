@@ -5,6 +5,8 @@
 #include <cstring>
 #include <stdexcept>
 
+#include "variables.h"
+
 namespace audit {
 namespace {
 
@@ -20,9 +22,22 @@ void* symmetric(size_t bytes, bool registered) {
   return memory;
 }
 
+Desk* make_desks(bool registered) {
+  if (!habits.variables) return static_cast<Desk*>(symmetric(kMostMembers * sizeof(Desk), registered));
+  must(halyard_register(&variables, sizeof variables));
+  return variables.desks;
+}
+
+// Says that a call of the set-up is next, and lets the members come to it at different times.
+void dawdle(const Ledger& ledger, const char* call) {
+  if (!habits.despite) return;
+  ledger.note("setting up", R"("call":"%s")", call);
+  sleep_for(static_cast<double>(mix(static_cast<uint64_t>(now() * 1e6)) % 50) / 1000);
+}
+
 }  // namespace
 
-Team::Team(int teams, bool registered) {
+Team::Team(const Ledger& ledger, int teams, bool registered) {
   int rank = 0, job = 0;
   must(halyard_rank(&rank));
   must(halyard_size(&job));
@@ -30,17 +45,23 @@ Team::Team(int teams, bool registered) {
   number = team_of(rank, teams);
   for (int other = 0; other < job; ++other)
     if (team_of(other, teams) == number) ranks.push_back(other);
-  if (size() > kMostMembers) throw std::length_error("a team is too large; ask for more teams");
+  if (size() > (habits.variables ? std::ssize(variables.desks) : kMostMembers))
+    throw std::length_error("a team is too large; ask for more teams");
 
-  desks = static_cast<Desk*>(symmetric(kMostMembers * sizeof(Desk), registered));
+  dawdle(ledger, "desks");
+  desks = make_desks(registered);
+  dawdle(ledger, "commons");
   commons = static_cast<Commons*>(symmetric(sizeof(Commons), false));
   must(halyard_context_create(&side));
+  dawdle(ledger, "group");
   if (teams > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
+  dawdle(ledger, "inner group");
   must(halyard_group_create_within(group, ranks.data(), ranks.size(), 1, &inner));
   must(halyard_group_member(group, &me));
   std::vector<halyard_edge> edges;
   for (int edge = 0; edge < std::ssize(kEdges); ++edge)
-    edges.push_back({neighbour(edge), edge, edge ^ 1, kEdges[edge].bytes, kEdges[edge ^ 1].bytes});
+    edges.push_back({neighbour(edge), edge, edge ^ 1, kEdges[edge].bytes(), kEdges[edge ^ 1].bytes()});
+  dawdle(ledger, "halo");
   must(halyard_halo_create(group, edges.data(), edges.size(), &halo));
 }
 
@@ -65,6 +86,13 @@ uint64_t Team::wait(const uint64_t& word, halyard_compare compare, uint64_t valu
 
 void Team::signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op) const {
   must(halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &word, value, op, ranks[member]));
+}
+
+bool Team::direct() const {
+  return std::ranges::any_of(ranks, [&](int rank) {
+    void* pointer = nullptr;
+    return rank != ranks[me] && halyard_pointer_to(desks, rank, &pointer) == HALYARD_OK && pointer != nullptr;
+  });
 }
 
 void Team::wipe() const {

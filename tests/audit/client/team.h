@@ -6,6 +6,7 @@
 #include <array>
 #include <vector>
 
+#include "habits.h"
 #include "script.h"
 
 namespace audit {
@@ -16,15 +17,27 @@ constexpr size_t kStripBytes = 64 << 10;
 // The halo object's edges, in pairs that answer each other: a ring, a ring that sends one way, and a member to itself.
 struct Edge {
   int distance;
-  size_t bytes;  // sent along it
+  size_t plain_bytes, bulk_bytes;
+
+  // What is sent along it.
+  size_t bytes() const { return habits.bulk ? bulk_bytes : plain_bytes; }
 };
-constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes}, {-1, kStripBytes}, {2, 3001}, {-2, 0}, {0, 7}, {0, 4096}}};
+constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes, 256 << 10},
+                                      {-1, kStripBytes, 32 << 10},
+                                      {2, 3001, 100'001},
+                                      {-2, 0, 0},
+                                      {0, 7, 7},
+                                      {0, 4096, kStripBytes}}};
 
 // Thrown when a call fails. halyard_last_error has the rest.
 struct CallFailed {};
 
+// When this thread last had a call succeed. The call that fails began after that.
+inline thread_local double last_success = 0;
+
 inline void must(halyard_status status) {
   if (status != HALYARD_OK) throw CallFailed{};
+  last_success = now();
 }
 
 // A look at a word that is no call to the library.
@@ -46,7 +59,8 @@ struct Desk {
   uint64_t testimony[kMostMembers];  // that the writer has witnessed that member's letter
   uint64_t napping, alarm;
   uint8_t dream[kStripBytes];
-  uint64_t parting[kStripBytes / 8];  // the only part that outlasts a recovery
+  uint64_t parting[kStripBytes / 8];  // from here on, the desk outlasts a recovery
+  uint64_t bequeathed, bequest[12 << 10];
 };
 
 struct Commons {
@@ -57,7 +71,7 @@ struct Commons {
 
 struct Team {
   // Hosts are dealt to the teams in turn. This is all of the set-up, which a replacement repeats.
-  Team(int teams, bool registered);
+  Team(const Ledger& ledger, int teams, bool registered);
 
   int size() const { return static_cast<int>(ranks.size()); }
   // The name, here, of this member's desk at any other.
@@ -70,6 +84,8 @@ struct Team {
   halyard_wait_options whole() const;
   void signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op = HALYARD_SIGNAL_SET) const;
   void wipe() const;
+  // Whether another member's desks are mapped here.
+  bool direct() const;
 
   int number = 0, me = 0;
   uint32_t incarnation = 0;

@@ -1,0 +1,72 @@
+#include "bequest.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <new>
+
+namespace audit {
+namespace {
+
+constexpr uint64_t kUnanswered = 0xa5a5a5a5a5a5a5a5, kSpoilt = 0xeeeeeeeeeeeeeeee;
+
+std::span<uint64_t> map_words(size_t count) {
+  void* memory = mmap(nullptr, count * 8, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return {static_cast<uint64_t*>(memory), count};
+}
+
+}  // namespace
+
+Bequest::Bequest(const Team& team, const Ledger& ledger, uint64_t stamp, bool broken)
+    : team_(team), ledger_(ledger), words_(map_words(kSourceWords + kDecoyWords + team.size() * kReplyWords)) {
+  const uint64_t key = mix(stamp, team.me);
+  const bool barrier = broken && key % 3 == 0;
+  const halyard_context context = barrier ? HALYARD_DEFAULT_CONTEXT : team.side;
+  std::ranges::fill(words_, kUnanswered);
+  std::ranges::fill(words_.first(kSourceWords), stamp);
+  for (int member = 0; member < team.size(); ++member) send(context, member, stamp);
+
+  const double began = now();
+  const halyard_status status = barrier        ? halyard_barrier(team.group)
+                                : key % 3 == 1 ? halyard_quiet(context)
+                                               : halyard_quiet_ranks(context, team.ranks.data(), team.ranks.size());
+  int unanswered = 0;
+  for (int member = 0; member < team.size(); ++member) unanswered += reply(member).back() == kUnanswered;
+  std::ranges::fill(words_, kSpoilt);
+  ledger.note("quieted", R"("began":%.4f,"status":%d,"unanswered":%d)", began, status, unanswered);
+  digest_ = digest(words_.data(), words_.size_bytes());
+  if (mix(key) % 2 == 0) mprotect(words_.data(), words_.size_bytes(), PROT_NONE);
+}
+
+Bequest::~Bequest() { munmap(words_.data(), words_.size_bytes()); }
+
+std::span<uint64_t> Bequest::reply(int member) const {
+  return words_.subspan(kSourceWords + kDecoyWords + member * kReplyWords, kReplyWords);
+}
+
+// A member that refuses these calls refuses the parting put too, and so is not expected to have either.
+void Bequest::send(halyard_context context, int member, uint64_t stamp) const {
+  Desk& desk = team_.my_desk();
+  const int rank = team_.ranks[member];
+  const std::span<uint64_t> answer = reply(member);
+  halyard_put_signal_nbi(context, desk.bequest, &words_[kSourceWords], kDecoyWords * 8, &desk.bequeathed, 0,
+                         HALYARD_SIGNAL_SET, rank);
+  halyard_fence(context);
+  halyard_put_signal_nbi(context, desk.bequest, words_.data(), sizeof desk.bequest, &desk.bequeathed, stamp,
+                         HALYARD_SIGNAL_ADD, rank);
+  if (halyard_get_nbi(context, answer.data(), desk.parting, answer.size_bytes(), rank) != HALYARD_OK) answer.back() = 0;
+}
+
+void Bequest::inspect() const {
+  mprotect(words_.data(), words_.size_bytes(), PROT_READ);
+  ledger_.note("inspected", R"("when_given_back":"%)" PRIx64 R"(","now":"%)" PRIx64 "\"", digest_,
+               digest(words_.data(), words_.size_bytes()));
+}
+
+bool Bequest::landed(const Desk& desk, uint64_t stamp) {
+  return desk.bequeathed == stamp && std::ranges::all_of(desk.bequest, [&](uint64_t word) { return word == stamp; });
+}
+
+}  // namespace audit

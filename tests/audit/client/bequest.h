@@ -1,0 +1,37 @@
+// Non-blocking puts and gets that are left to a quiet or a barrier that fails.
+//
+// When that returns, the sources are spoilt, and half of the time made unreadable. The puts must land all the same,
+// once and in their fences' order, and nothing may touch the buffers again.
+#pragma once
+
+#include <span>
+
+#include "team.h"
+
+namespace audit {
+
+class Bequest {
+ public:
+  // Sends `stamp` to every member that will take it. A barrier is tried only if the team is known to be `broken`.
+  Bequest(const Team& team, const Ledger& ledger, uint64_t stamp, bool broken);
+  Bequest(const Bequest&) = delete;
+  ~Bequest();
+
+  // Records whether the buffers have been left alone.
+  void inspect() const;
+  // Whether `desk` holds all of the bequest with this stamp.
+  static bool landed(const Desk& desk, uint64_t stamp);
+
+ private:
+  static constexpr size_t kSourceWords = sizeof(Desk::bequest) / 8, kDecoyWords = 512, kReplyWords = 4096;
+
+  void send(halyard_context context, int member, uint64_t stamp) const;
+  std::span<uint64_t> reply(int member) const;
+
+  const Team& team_;
+  const Ledger& ledger_;
+  std::span<uint64_t> words_;  // the source, the decoy, and a reply from each member
+  uint64_t digest_ = 0;
+};
+
+}  // namespace audit

@@ -1,0 +1,45 @@
+#include "variables.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+
+namespace audit {
+namespace {
+
+static_assert(sizeof(Variables) <= 64 << 20);
+
+uint64_t drums(const Team& team) {
+  uint64_t sum = 0;
+  for (int member = 0; member < team.size(); ++member) sum += digest(team.desks[member].drum);
+  return sum;
+}
+
+// If its wiping reached the parent's desks, the parent's other checks would fail as well.
+[[noreturn]] void be_child(const Team& team, uint64_t keepsake) {
+  const uint64_t heard = drums(team);
+  sleep_for(0.02);
+  const bool undisturbed = peek(variables.keepsake) == keepsake && drums(team) == heard;
+  std::memset(&variables, 0, offsetof(Variables, desks) + team.size() * sizeof(Desk));
+  _exit(undisturbed ? 0 : 1);
+}
+
+}  // namespace
+
+Variables variables;
+
+void try_fork(const Team& team, const Ledger& ledger) {
+  static uint64_t forks = 0;
+  const double began = now();
+  const pid_t child = fork();
+  if (child == 0) be_child(team, forks);
+  __atomic_add_fetch(&variables.keepsake, 1, __ATOMIC_ACQ_REL);
+  int status = -1, out = 0;
+  if (child > 0) waitpid(child, &status, 0);
+  halyard_is_out(&out);
+  ledger.note("forked", R"("began":%.4f,"child":%d,"kept":%d,"out":%d)", began, status,
+              peek(variables.keepsake) == ++forks, out);
+}
+
+}  // namespace audit

@@ -1,0 +1,50 @@
+"""Ranks fail while the job is setting up, with set_up_despite_failure. Each job must recover, work and end well.
+
+It takes the options of run.py, and needs root. A round is one job for each call of the set-up."""
+import pathlib
+import random
+import sys
+import time
+from signal import SIGKILL, SIGSTOP
+
+import faults
+import network
+import run
+from job import Job, Stalled, send
+
+STAGES = 6  # halyard_init, two allocations, two groups and the halo object
+
+
+def attempt(job, stage, draws):
+    """Until halyard_init has returned, silence does not count, so that stage has only kills."""
+    ranks = draws.sample(range(job.size), draws.choice([1, 1, 2]))
+    kind, signal = draws.choice([("kill in set-up", SIGKILL)] * 2 + [("stop in set-up", SIGSTOP)] * (stage > 0))
+
+    def arrived():
+        newest = job.tail.newest(joined=False)
+        return all(rank in newest and len(newest[rank].all("setting up")) >= stage for rank in ranks)
+
+    job.await_(arrived, f"stage {stage} of the set-up")
+    time.sleep(draws.uniform(0, 0.04))
+    victims = [job.tail.newest(joined=False)[rank] for rank in ranks]
+    with faults.noted(job.folder, kind, ranks, "all", in_set_up=all(victim.first("setting up") for victim in victims)):
+        send(signal, [victim.pid for victim in victims])
+    job.settle()
+    if not job.finish():
+        raise Stalled("every launcher to exit with 0")
+
+
+def main():
+    options = run.parse()
+    network.enclose()
+    folder, draws, statuses = pathlib.Path(options.records), random.Random(options.seed), []
+    options.habits.append("despite")
+    for number in range(options.rounds * STAGES):
+        options.records, options.teams = folder / f"job{number}", draws.choice([1, 2])
+        options.seed += 1
+        statuses.append(run.judged(options, lambda: attempt(Job(options), number % STAGES, draws)))
+    return max(statuses)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
