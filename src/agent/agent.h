@@ -39,6 +39,7 @@ enum class Buffer {
   kReleased,  // when it returns
   kCopied,    // the same, but a full window does not hold it up; for the library's own puts, which are few and short
   kLent,      // at the next quiet
+  kAwaited,   // at `await_replies`, which must follow; for the parts of one blocking get
 };
 
 inline constexpr auto kNoConcern = [] {};
@@ -71,6 +72,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void put_strided(Context& context, Rank rank, Address target, const std::byte* source, const halyard_strides& strides,
                    const Signal* signal);
   void get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer);
+  // Ends a blocking get, before which the news was `began`. Unlike a quiet, it fails only if that rank has.
+  void await_replies(Context& context, Rank rank, uint64_t began);
   void atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer);
   void fence(Context& context);
   // One that fails gives the caller's buffers back, but may leave operations with the living under way. It fails too if
@@ -172,6 +175,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
     std::optional<Identity> lost;  // a peer that was cut off before it had reached its own
   };
   Debts call_in(FunctionRef<bool(StreamId, Rank)> chosen);
+  void settle_with(const Context& context, Rank rank);
   void settle(Debts& debts, Concern concern = kNoConcern, Time deadline = kNever);
   std::optional<Identity> settle_or_detach(Context& context, FunctionRef<bool(Rank)> chosen, Concern concern);
   void give_up(Context& context, Debts& debts, const Error& failure);

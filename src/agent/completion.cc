@@ -117,6 +117,11 @@ Agent::Debts Agent::call_in(FunctionRef<bool(StreamId, Rank)> chosen) {
   return debts;
 }
 
+void Agent::settle_with(const Context& context, Rank rank) {
+  Debts debts = call_in([&](StreamId stream, Rank with) { return stream == context.stream() && with == rank; });
+  settle(debts);
+}
+
 // Waits until each mark has been reached or its peer is cut off. `concern` runs under the lock, if there is news while
 // something is still owed.
 void Agent::settle(Debts& debts, Concern concern, Time deadline) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <pthread.h>
-
 #include <atomic>
 #include <map>
 #include <vector>
@@ -13,7 +11,12 @@
 
 namespace halyard {
 
-inline Lender this_lender() { return pthread_self(); }
+// The C library's name for a thread would not do, since it passes to the next one.
+inline Lender this_lender() {
+  static std::atomic<Lender> lenders{0};
+  [[gnu::tls_model("initial-exec")]] static thread_local const Lender own = ++lenders;
+  return own;
+}
 
 // A stream of operations that is fenced and completed apart from the others.
 class Context {

@@ -73,8 +73,7 @@ Neighbour* Agent::route_slowly(Context& context, Rank rank) {
   if (!connection || !connection->link().unfinished()) peer.framed = false;
   if (stream && stream->unfinished != 0 && stream->oldest_epoch != context.epoch()) {  // frames from before a fence
     lock.unlock();
-    Debts debts = call_in([&](StreamId each, Rank with) { return each == context.stream() && with == rank; });
-    settle(debts);
+    settle_with(context, rank);
     lock.lock();
   }
   check([&](Rank failed) { return failed == rank; });
@@ -180,8 +179,7 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
     const ByteView from(place(*neighbour, target, destination.size()), destination.size());
     return visit(*neighbour, [&] { store_whole_words(destination.data(), from); });
   }
-  const auto is_target = [&](Rank each) { return each == rank; };
-  if (destination.empty()) return check(is_target);
+  if (destination.empty()) return check([&](Rank each) { return each == rank; });
   const uint64_t began = news();
   const bool blocking = buffer == Buffer::kReleased;
   const bool awaited = blocking && destination.size() <= kMaxPayload;  // one request
@@ -190,11 +188,16 @@ void Agent::get(Context& context, Rank rank, Address target, ByteSpan destinatio
     send(context, rank,
          {.header = {.kind = FrameKind::kGet, .address = (target + done).bits(), .operand = part.size()},
           .destination = part,
-          .lender = awaited ? 0 : this_lender()},
+          .lender = buffer == Buffer::kLent ? this_lender() : 0},
          awaited ? Until::kAnswered : Until::kAccepted);
   }
-  if (!blocking || awaited) return;
-  quiet_ranks(context, is_target);
+  if (blocking && !awaited) await_replies(context, rank, began);
+}
+
+void Agent::await_replies(Context& context, Rank rank, uint64_t began) {
+  if (context.has_sent_frames()) settle_with(context, rank);
+  const auto is_target = [&](Rank each) { return each == rank; };
+  check(is_target);
   check_since(began, is_target);
 }
 

@@ -165,11 +165,9 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     const uint64_t began = agent.news();
     for_each_block(*strides, [&](size_t local, size_t remote) {
       agent.get(stream, rank, address + remote, {static_cast<std::byte*>(destination) + local, strides->block_bytes},
-                Buffer::kLent);
+                Buffer::kAwaited);
     });
-    const auto is_target = [&](Rank each) { return each == rank; };
-    agent.quiet_ranks(stream, is_target);
-    agent.check_since(began, is_target);
+    agent.await_replies(stream, rank, began);
   });
 }
 

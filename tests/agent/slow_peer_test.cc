@@ -190,6 +190,58 @@ TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) 
   });
 }
 
+// These two take several requests each, and wait for them much as a quiet does.
+void get_at_length(Scene& scene) {
+  std::vector<uint8_t> into(kBytes);
+  EXPECT_OK(halyard_get(kDefault, into.data(), scene.buffer, kBytes, kSlow));
+}
+
+void get_in_strides(Scene& scene) {
+  uint64_t into[2];
+  const halyard_strides strides{.block_bytes = 8, .count = {2, 1}, .local_stride = {8, 0}, .remote_stride = {16, 0}};
+  EXPECT_OK(halyard_get_strided(kDefault, into, scene.buffer, &strides, kSlow));
+}
+
+// Runs `body` on a thread of its own, and fails a quiet meanwhile.
+void beside_a_failed_quiet(Scene& scene, const std::function<void(const std::atomic<bool>& failed)>& body) {
+  std::atomic<bool> failed = false;
+  const std::jthread other([&] { body(failed); });
+  std::this_thread::sleep_for(200ms);
+  scene.lend_two_puts();
+  const std::jthread killer = scene.kill_later();
+  EXPECT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+  scene.job.resume(kSlow);
+  failed = true;
+}
+
+TEST(SlowPeer, AnswersABlockingGetThoughAnotherThreadsQuietFails) {
+  for (const auto get : {get_at_length, get_in_strides})
+    stage([&](Scene& scene) { beside_a_failed_quiet(scene, [&](const std::atomic<bool>&) { get(scene); }); });
+}
+
+TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
+  for (const auto get : {get_at_length, get_in_strides}) {
+    stage([&](Scene& scene) {
+      beside_a_failed_quiet(scene, [&](const std::atomic<bool>& failed) {
+        EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+        while (!failed) std::this_thread::sleep_for(1ms);
+        get(scene);
+        EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+      });
+    });
+  }
+}
+
+// The C library gives a new thread the name of one that has ended.
+TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsNoLaterThread) {
+  stage([](Scene& scene) {
+    beside_a_failed_quiet(scene, [&](const std::atomic<bool>&) {
+      EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+    });
+    std::jthread([] { EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1)); });
+  });
+}
+
 TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
   const auto play = [](Scene& scene) {
     const halyard_context context = make_context();
