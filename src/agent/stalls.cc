@@ -28,9 +28,11 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
   // No excuse lasts for ever, except a full link that is seen to carry data.
   if (std::max(owed, std::min(congested_, found.carried)) <= hopeless) return owed;
 
+  // What comes from the peer does not show that anything reaches it.
+  const Time heard = pinger.many_lost() && !is_full(now) ? owed : std::max(owed, found.answered);
+
   // Some networks pass every probe and no strip. So while data is being lost, small answers are not enough. But a full
   // link explains the loss, and is burdened with large pings only now and then.
-  const Time heard = std::max(owed, found.answered);
   const Time carried = std::max(owed, found.carried);
   const bool laden =
       is_full(now) ? carried < now - settings_.startup_timeout / 2 : call_timing_out || connection.timing_out();

@@ -25,7 +25,7 @@ void Pinger::go_on(bool laden, Time now) {
   if (due_ != kNever) return;
   keep_newest(0);
   findings_.began = due_ = now;
-  sent_ = connected_ = laden_sent_ = 0;
+  sent_ = connected_ = laden_tried_ = laden_sent_ = 0;
 }
 
 const Pinger::Findings& Pinger::look(Time now) {
@@ -48,6 +48,7 @@ void Pinger::ping(Duration least_gap, Time now) {
   const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
   due_ = now + gap / 2 + Duration(random_word() % (gap.count() + 1));
   const int number = sent_++;
+  laden_tried_ += laden_;
   try {
     Fd socket = dial_tcp(card_.addresses[number % card_.address_count()], card_.stream_port);
     if (!socket) return;

@@ -33,6 +33,8 @@ class Pinger final : private Poller::Handler {
   const Findings& look(Time now);
   // Many laden pings of this series have connected, so if none has been carried, that is no accident.
   bool many_laden() const { return laden_sent_ >= kManyLaden; }
+  // The series under way has sent many that were to be laden, and not one of its pings has connected.
+  bool many_lost() const { return sent() != 0 && connected_ == 0 && laden_tried_ >= kManyLost; }
 
   Time due() const { return due_; }
   // How many the series under way has sent, or zero.
@@ -44,6 +46,7 @@ class Pinger final : private Poller::Handler {
 
  private:
   static constexpr int kManyLaden = 12;
+  static constexpr int kManyLost = 25;
 
   struct Ping {
     Fd socket;
@@ -66,6 +69,7 @@ class Pinger final : private Poller::Handler {
   Time due_ = kNever;
   int sent_ = 0;
   int connected_ = 0;
+  int laden_tried_ = 0;
   int laden_sent_ = 0;
 };
 

@@ -47,15 +47,23 @@ bool may_filter_tcp() {
   return !refused;
 }
 
+int option_of(int socket, int name) {
+  int value = 0;
+  socklen_t size = sizeof value;
+  return getsockopt(socket, SOL_SOCKET, name, &value, &size) == 0 ? value : 0;
+}
+
 // On every TCP socket of this process, and so on those that its listener will accept.
 void drop_segments_over(uint32_t bytes) {
-  for (int descriptor = 0; descriptor < 256; ++descriptor) {
-    int protocol = 0;
-    socklen_t size = sizeof protocol;
-    if (getsockopt(descriptor, SOL_SOCKET, SO_PROTOCOL, &protocol, &size) == 0 && protocol == IPPROTO_TCP &&
-        !drop_segments_over(bytes, descriptor))
+  for (int descriptor = 0; descriptor < 256; ++descriptor)
+    if (option_of(descriptor, SO_PROTOCOL) == IPPROTO_TCP && !drop_segments_over(bytes, descriptor))
       ADD_FAILURE() << "cannot filter a socket";
-  }
+}
+
+void drop_calls() {
+  for (int descriptor = 0; descriptor < 256; ++descriptor)
+    if (option_of(descriptor, SO_ACCEPTCONN) && !drop_segments_over(0, descriptor))
+      ADD_FAILURE() << "cannot filter a listener";
 }
 
 // Ranks 1 and 2 have not met. Rank 1 puts to rank 2, and must get a failure for an answer.
@@ -121,6 +129,34 @@ TEST(Stall, InTheMiddleOfAFirstHandshakeIsAnsweredInThreeSeconds) {
   EXPECT_EQ(job.await_exit(1), 0);
 }
 
+// Rank 2 hears nothing, and only begins to send when rank 1 has been waiting for 2 s. What it sends does arrive.
+TEST(Stall, OfOneDirectionIsAnsweredInThreeSecondsThoughDataComesTheOtherWay) {
+  if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+  ForkedJob job(3, kLoopback);
+  const auto body = [&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    if (rank != 0) signal_to(3 - rank, word);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    std::this_thread::sleep_for(300ms);
+    if (rank == 2) drop_segments_over(0);
+    if (rank == 1) drop_calls();  // since rank 2 would not hear them answered
+    job.next_stage();
+    job.await_stage(3);
+    if (rank == 1) {
+      const auto began = Clock::now();
+      signal_to(2, word);
+      ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+      EXPECT_LT(Clock::now() - began, 3s);
+      return;
+    }
+    std::this_thread::sleep_for(2s);
+    if (rank == 2) (void)halyard_put(kDefault, word, word, 8, 1);
+    job.await_stage(4);
+  };
+  job.start(body, on_a_host_each);
+  EXPECT_EQ(job.await_exit(1), 0);
+}
+
 // Most of those that stop have no watcher left, nor have their watchers.
 TEST(Stall, OfAllButOneRankOfALargeHostIsAnsweredInThreeSeconds) {
   constexpr int kRanks = 24;
@@ -162,6 +198,28 @@ TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
       ASSERT_OK(halyard_group_create(pair, 2, 0, &group));
     };
     job.run(body, placement);
+  }
+}
+
+// Its machine answers every ping, so only the start-up timeout ends the excuse.
+TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
+  for (const auto placement : {on_one_host, on_a_host_each}) {
+    ForkedJob job(3, std::string(kLoopback) + "HALYARD_STARTUP_TIMEOUT=10s");
+    const auto body = [&](int rank) {
+      std::signal(SIGUSR1, [](int) { sleep(30); });
+      auto* word = allocate<uint64_t>(1);
+      ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+      if (rank == 2) (void)halyard_wait(word, HALYARD_EQ, 2, nullptr, nullptr);
+      if (rank != 1) return job.await_stage(1);
+      std::this_thread::sleep_for(300ms);
+      kill(job.pid(2), SIGUSR1);
+      const auto began = Clock::now();
+      signal_to(2, word);
+      ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
+      EXPECT_LT(Clock::now() - began, 13s);
+    };
+    job.start(body, placement);
+    EXPECT_EQ(job.await_exit(1), 0);
   }
 }
 
