@@ -72,6 +72,19 @@ TEST(FullLink, IsNoFailureThoughTwoRanksLoseEveryBeatForSeconds) {
   });
 }
 
+// A longer loss of everything would be a cut, which must be answered.
+TEST(FullLink, IsNoFailureThoughTheyAlsoHearNothingAtAllOfEachOtherForAsLongAsAPauseMayLast) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    const Time until = job.world.now() + 1500ms;
+    job.world.loses_beats = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.world.is_cut = [&, until](HostIndex from, HostIndex to) {
+      return job.world.now() < until && job.world.loses_beats(from, to);
+    };
+    job.world.run_for(5s);
+  });
+}
+
 TEST(FullLink, ThatTakesOnlyTheHeadOfEachBurstShutsNobodyOut) {
   for_each_seed([](Crowded& job) {
     job.world.queueing = [&job, burst = Time(), length = 0](HostIndex from, HostIndex) mutable -> Duration {
@@ -97,14 +110,16 @@ TEST(FullLink, DoesNotDelayTheAnswerForALostHost) {
 }
 
 TEST(FullLink, DoesNotDelayTheAnswerForACut) {
-  for_each_seed([](Crowded& job) {
-    job.lose(0.5, 0.5);
-    job.world.run_for(3s);
-    job.fault(job.on_hosts({job.host, job.far().card.host}));
-    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
-    job.await_answers();
-    job.expect_either_end_out();
-  });
+  for (const Duration full_for : {0s, 3s}) {
+    for_each_seed([&](Crowded& job) {
+      job.lose(0.5, 0.5);
+      job.world.run_for(full_for);
+      job.fault(job.on_hosts({job.host, job.far().card.host}));
+      job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+      job.await_answers();
+      job.expect_either_end_out();
+    });
+  }
 }
 
 TEST(FullLink, DoesNotDelayTheAnswerForACutOfDataAlone) {
