@@ -35,10 +35,15 @@ struct Crowded : Trial {
     };
   }
   void stall() { world.black_holes.insert(std::minmax(near().rank, far().rank)); }
-  void stall_everything() {
+  void back_off(const Processes& others) {
     for (const Process* one : on_hosts({host}))
-      for (const Process* other : all_but(on_hosts({host})))
-        world.backed_off.insert(std::minmax(one->rank, other->rank));
+      for (const Process* other : others) world.backed_off.insert(std::minmax(one->rank, other->rank));
+  }
+  void stall_everything() { back_off(all_but(on_hosts({host}))); }
+  // No beat gets there, and no data, which would be a sign of life too.
+  void silence_towards_far_host() {
+    world.loses_beats = [this](HostIndex from, HostIndex to) { return from == host && to == far().card.host; };
+    back_off(on_hosts({far().card.host}));
   }
   void expect_either_end_out() { expect(near().out || far().out, "the two ends still wait for each other"); }
 };
@@ -67,7 +72,7 @@ TEST(FullLink, IsNoFailureThoughDataStallsUntilAfterItHasDrained) {
 TEST(FullLink, IsNoFailureThoughTwoRanksLoseEveryBeatForSeconds) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
-    job.world.loses_beats = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.silence_towards_far_host();
     job.world.run_for(5s);
   });
 }
@@ -77,7 +82,7 @@ TEST(FullLink, IsNoFailureThoughTheyAlsoHearNothingAtAllOfEachOtherForAsLongAsAP
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
     const Time until = job.world.now() + 1500ms;
-    job.world.loses_beats = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+    job.silence_towards_far_host();
     job.world.is_cut = [&, until](HostIndex from, HostIndex to) {
       return job.world.now() < until && job.world.loses_beats(from, to);
     };
