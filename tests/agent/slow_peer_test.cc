@@ -202,11 +202,12 @@ void get_in_strides(Scene& scene) {
   EXPECT_OK(halyard_get_strided(kDefault, into, scene.buffer, &strides, kSlow));
 }
 
-// Runs `body` on a thread of its own, and fails a quiet meanwhile.
+// Runs `body` on a thread of its own, and fails a quiet once that has sent something.
 void beside_a_failed_quiet(Scene& scene, const std::function<void(const std::atomic<bool>& failed)>& body) {
   std::atomic<bool> failed = false;
+  const uint64_t sent = counter("fragments_sent");
   const std::jthread other([&] { body(failed); });
-  std::this_thread::sleep_for(200ms);
+  while (counter("fragments_sent") == sent) std::this_thread::sleep_for(1ms);
   scene.lend_two_puts();
   const std::jthread killer = scene.kill_later();
   EXPECT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
