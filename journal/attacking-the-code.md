@@ -101,3 +101,42 @@ left. In the other, finalize did not fail until the writer had been silent for 2
 scenarios only gained checks. The judge excuses a ghost's put that began up to 0.5 s after its stop was sent, which is right, since that
 process stays stopped for over 3 s. The stall tests are skipped where the kernel refuses their filter. `SlowPeer` had come to *wait* for a
 signal that a quiet had already vouched for, which was weaker; it looks first again.
+
+## A third reading: disowned replies, pings, set-up that goes ahead, and staged puts
+
+Again each test failed before its cure.
+
+| What happened | Why | Cure | Test |
+|---|---|---|---|
+| A long or strided blocking get from a living rank failed, because another thread's quiet had. | It lent its buffer as an `_nbi` get does, and ended with a quiet. | It lends nothing, and waits only for its replies or its target's failure. | `SlowPeer.AnswersABlockingGet…` |
+| The same get used up the news that an earlier `_nbi` reply was lost, so the next quiet would have vouched for an empty buffer. | The same | The same | `SlowPeer.OwesAReplyWhoseLoss…` |
+| A new thread's first quiet failed, for a reply that a thread which had ended was owed. | Lenders were named by `pthread_self`, which is reused. | They are numbered. | `SlowPeer.OwesAReplyToAThread…` |
+| A one-way cut of data was answered after 4.6 s. | The deaf end began to send 2 s into it, and that counted as an answer. | Once 25 laden pings have all failed to connect, only a ping counts, unless the link is full. It now takes 2.5 to 2.6 s, whenever that end begins. | `Stall.OfOneDirection…` |
+
+The last cure could cost a healthy rank behind a full link. It cost none in 130 s with 24 ranks, nor in three runs with 64, of 165 s in all.
+The first form of its test was healed by the deaf end, which dialled a new path that had no filter.
+
+**Tried in vain.**
+- Two ranks swapped 9 MB of lent puts through the depot 40 times, with drops, duplicates and resets. One forked and was made to wait for the
+  other, a third was killed with blocks in hand, and 31 quiets failed, after each of which the source was spoilt. Six runs had no wrong byte, and none late.
+- Pings might fill the accept queue of a starved rank, which would then look cut off. With 40 senders and 35 s it stayed empty.
+- By reading only: two failed quiets that copy one buffer at once; reusing a destroyed context's stream; a member that gives up on a group as the
+  rest finish its first round; a pulse that is taken across a pause of the whole machine.
+
+**Seen by reading, and left.**
+- Each attempt to make a group that times out abandons its block of the arena, up to a few MiB of addresses and no memory. The 4 GiB last for about a day of attempts.
+- A recovery does not clear the news of a lost reply, so a thread that first quiets after it is sent round once more.
+- While the sender takes its link to be full, data from the deaf end of a one-way cut still puts the answer off.
+
+**The tests that had been changed.**
+
+| Test | As strict? |
+|---|---|
+| `SlowPeer.IsAwaitedByAFailedQuiet…` | Replaced rightly, since it demanded the late answer. The new one has 12 MiB of replies for 8 bytes, and checks that none is written. |
+| `FullLink.IsNoFailureThoughTwoRanks…` | **No.** It could not keep its cut of 5 s, which must be answered. But it also let the data flow, and so passed with no pressing at all. It now stops the data, and a second test adds a total cut of 1.5 s. Both fail without pressing. |
+| The two that stall everything | Their stalls now pass pings, as they must, and both fail without pressing. The pings are the simulator's own, so only `calm` and `saturated.py` test the agent's. |
+| `FullLink.DoesNotDelayTheAnswerForACut` | It allows 3 s for 12, but had lost the cut that comes just as the link fills. It has both now. |
+| `Stall.OfLargePacketsAlone…` | It allows 3 s for 13, but had been the only test of the start-up timeout as a last resort. `Stall.OfAPeerThatStaysStarved…` is that now. |
+| `saturated.py`, `calm`, the link's simulator, the audit's judge | Yes. The first runs for 130 s and not 40. The judge's new excuses apply only to its new faults. |
+
+With half of the simulator's puts staged, 59 of 400 seeds still notice when a failed quiet does not copy the window's fragments; 60 did before.
