@@ -118,8 +118,8 @@ The first form of its test was healed by the deaf end, which dialled a new path 
 
 **Tried in vain.**
 - Two ranks swapped 9 MB of lent puts through the depot 40 times, with drops, duplicates and resets. One forked and was made to wait for the
-  other, a third was killed with blocks in hand, and 31 quiets failed, after each of which the source was spoilt. Six runs had no wrong byte, and none late.
-- Pings might fill the accept queue of a starved rank, which would then look cut off. With 40 senders and 35 s it stayed empty.
+  other, a third was killed with blocks in hand, and 31 quiets failed, after each of which the source was spoilt. Six runs, two of them unimpaired, had no wrong byte and no write after a signal.
+- Pings might fill the accept queue of a starved rank, which would then look cut off. With 40 senders on open paths, it was empty at each look for 35 s.
 - By reading only: two failed quiets that copy one buffer at once; reusing a destroyed context's stream; a member that gives up on a group as the
   rest finish its first round; a pulse that is taken across a pause of the whole machine.
 
