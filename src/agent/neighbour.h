@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/card.h"
+#include "memory/copy_trial.h"
 #include "memory/segment.h"
 #include "memory/words.h"
 #include "path/doorbell.h"
@@ -25,6 +26,7 @@ class Neighbour {
   Identity identity() const { return identity_; }
   Gate& gate() const { return gate_; }
   Sleepers& sleepers() const { return sleepers_; }
+  CopyTrial& trial() { return trial_; }
 
   bool holds(Address address) const { return address.shareable() || own_regions_ || mapped_->holds(address); }
   std::byte* locate(Address address, uint64_t bytes) const {
@@ -59,6 +61,7 @@ class Neighbour {
   Sleepers& sleepers_;
   Gate& gate_;
   uint64_t token_;
+  CopyTrial trial_;
 };
 
 }  // namespace halyard

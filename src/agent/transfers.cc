@@ -109,8 +109,9 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
   std::byte* to = place(*neighbour, target, source.size());
   std::byte* word = signal ? place(*neighbour, signal->word, 8) : nullptr;
   visit(*neighbour, [&] {
-    working_set_.store_outgrows_cache(to, source.size()) ? stream_whole_words(to, source)
-                                                         : store_whole_words(to, source);
+    const auto copy = [&](bool stream) { stream ? stream_whole_words(to, source) : store_whole_words(to, source); };
+    working_set_.store_outgrows_cache(to, source.size()) ? copy(true)
+                                                         : neighbour->trial().run(source.size(), copy, now);
     raise(word, signal);
   });
   after_put(*neighbour, signal, source.size());
