@@ -142,6 +142,10 @@ class ShortRun(unittest.TestCase):
         self.find("inspected")[1]["now"] += "0"
         self.assert_broken("Quiet")
 
+    def test_a_blocking_get_that_a_quiet_gave_up_is_caught(self):
+        self.find("inspected")[1]["gets_cut_short"] = 1
+        self.assert_broken("Quiet")
+
     def test_a_quiet_that_succeeds_without_its_replies_is_caught(self):
         self.find("quieted")[1].update(status=0, unanswered=1)
         self.assert_broken("Quiet")

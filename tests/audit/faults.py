@@ -201,6 +201,11 @@ class Faults:
     def cut_tcp(self):
         self._cut("cut TCP alone", self._host(), "some", 3.5, "ip protocol tcp drop", "ip protocol tcp drop")
 
+    def cut_tcp_one_way(self):
+        host, other = self._random.sample(self._team(), 2)
+        rule = f"ip saddr {self._job.machines[other].address} ip protocol tcp drop"
+        self._cut("cut a pair's TCP one way", host, "some", 3.5, rule, None, [other])
+
     def split(self):
         """Two hosts hear each other, and nobody else."""
         hosts = self._random.sample(range(self._job.options.hosts), 2)

@@ -40,11 +40,11 @@ class Behind:
             time.sleep(3.5)
             self._job.machines[host].filter()
 
-    def _part(self, kind, hosts, only=""):
+    def _part(self, kind, hosts, only="", ways=2):
         """The packets are lost as they arrive, so no sender is told, and they still fill the link."""
         machines = [self._job.machines[host] for host in hosts]
         with faults.noted(self._job.folder, kind, self._job.ranks_on(*hosts), "some", cut=True):
-            for machine, other in (machines, reversed(machines)):
+            for machine, other in (machines, reversed(machines))[:ways]:
                 machine.filter(f"ip saddr {other.address} {only} drop")
             time.sleep(3.5)
             for machine in machines:
@@ -55,6 +55,10 @@ class Behind:
 
     def cut_pair_for_tcp(self):
         self._part("cut a pair's TCP, across a full link", [self.near, self.far], "ip protocol tcp")
+
+    def cut_one_way(self):
+        hosts = self._draws.sample([self.near, self.far], 2)
+        self._part("cut a pair's TCP one way, across a full link", hosts, "ip protocol tcp", ways=1)
 
     def cut_pair_beside(self):
         self._part("cut a pair, beside a full link", [self.far, self._third])

@@ -31,8 +31,8 @@ class Job:
         if any(self.folder.iterdir()):
             raise FileExistsError(f"{self.folder} holds another run's records")
         self.tail = records.Tail(self.folder)
-        self.machines = [network.Machine(options.loss) for _ in range(options.hosts)]
-        self.spare = network.Machine(options.loss)
+        *self.machines, self.spare = (network.Machine(options.loss, within="bulk" in options.habits)
+                                      for _ in range(options.hosts + 1))
         self.rendezvous = ",".join(f"{machine.address}:7000" for machine in self.machines[:2])
         self.environment = os.environ | {"HALYARD_SECRET": secrets.token_hex(16)}
         self.size = options.hosts * options.ranks_per_host

@@ -245,6 +245,7 @@ class Judge:
         for process, buffers in self.each("inspected"):
             self.seen["buffers given back"] += 1
             self.require(buffers["when_given_back"] == buffers["now"], "Quiet", f"{process} had its buffers touched")
+            self.require(not buffers["gets_cut_short"], "Quiet", f"{process} lost another thread's blocking get")
 
     def latest_harm(self, process, began, ended):
         """When the newest fault that a call may have met began. A partial cut counts from the call's first fragment."""

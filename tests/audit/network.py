@@ -23,7 +23,8 @@ def enclose():
 class Machine:
     numbers = itertools.count()
 
-    def __init__(self, loss):
+    def __init__(self, loss, within=False):
+        """If `within` is set, TCP between the machine's own processes loses packets too."""
         number = next(self.numbers)
         self.address = f"198.18.{number // 250}.{number % 250 + 1}"
         self.port = f"port{number}"
@@ -34,12 +35,15 @@ class Machine:
         subprocess.run(f"ip link add {self.port} up master bridge0 type veth peer eth0 netns {self.holder.pid}",
                        shell=True, check=True)
         self.feed("ip -batch -", f"link set lo up\nlink set eth0 up\naddress add {self.address}/16 dev eth0\n")
+        lose = f"numgen random mod 100000 < {round(loss * 100000)} drop"
         self.feed("nft -f -", f"""table ip audit {{
             chain loss {{ type filter hook input priority 0
-                          iifname eth0 numgen random mod 100000 < {round(loss * 100000)} drop; }}
+                          iifname eth0 {lose}; }}
             chain in {{ type filter hook input priority 1; }}
             chain out {{ type filter hook postrouting priority 1; }}
         }}""")
+        if within:
+            self.feed("nft -f -", f"add rule ip audit loss iifname lo ip protocol tcp {lose}")
 
     def feed(self, command, text):
         subprocess.run(self.enter + command.split(), input=text, text=True, check=True)

@@ -15,11 +15,6 @@ constexpr double kLinger = 0.25;
 
 bool one_in(uint64_t times) { return mix(static_cast<uint64_t>(now() * 1e6)) % times == 0; }
 
-bool is_out() {
-  int out = 0;
-  return halyard_is_out(&out) == HALYARD_OK && out != 0;
-}
-
 halyard_status test_rank(const Team& team, int member) {
   halyard_wait_options options = team.whole();
   options.ranks = &team.ranks[member];

@@ -26,6 +26,7 @@ Bequest::Bequest(const Team& team, const Ledger& ledger, uint64_t stamp, bool br
   const halyard_context context = barrier ? HALYARD_DEFAULT_CONTEXT : team.side;
   std::ranges::fill(words_, kUnanswered);
   std::ranges::fill(words_.first(kSourceWords), stamp);
+  gets_cut_short_ = std::async(std::launch::async, &Bequest::fetch_from_each, this, context);
   for (int member = 0; member < team.size(); ++member) send(context, member, stamp);
 
   const double began = now();
@@ -59,10 +60,23 @@ void Bequest::send(halyard_context context, int member, uint64_t stamp) const {
   if (halyard_get_nbi(context, answer.data(), desk.parting, answer.size_bytes(), rank) != HALYARD_OK) answer.back() = 0;
 }
 
-void Bequest::inspect() const {
+// A get may fail only because its own target has, or because this process is out.
+int Bequest::fetch_from_each(halyard_context context) const {
+  int cut_short = 0;
+  for (const int rank : team_.ranks) {
+    std::vector<uint64_t> answer(kReplyWords, kUnanswered);
+    if (halyard_get(context, answer.data(), team_.my_desk().parting, kReplyWords * 8, rank) == HALYARD_OK)
+      cut_short += std::ranges::count(answer, kUnanswered) != 0;
+    else
+      cut_short += halyard_last_error()->rank != rank && !is_out();
+  }
+  return cut_short;
+}
+
+void Bequest::inspect() {
   mprotect(words_.data(), words_.size_bytes(), PROT_READ);
-  ledger_.note("inspected", R"("when_given_back":"%)" PRIx64 R"(","now":"%)" PRIx64 "\"", digest_,
-               digest(words_.data(), words_.size_bytes()));
+  ledger_.note("inspected", R"("when_given_back":"%)" PRIx64 R"(","now":"%)" PRIx64 R"(","gets_cut_short":%d)", digest_,
+               digest(words_.data(), words_.size_bytes()), gets_cut_short_.get());
 }
 
 bool Bequest::landed(const Desk& desk, uint64_t stamp) {

@@ -1,9 +1,11 @@
 // Non-blocking puts and gets that are left to a quiet or a barrier that fails.
 //
 // When that returns, the sources are spoilt, and half of the time made unreadable. The puts must land all the same,
-// once and in their fences' order, and nothing may touch the buffers again.
+// once and in their fences' order, and nothing may touch the buffers again. Another thread's blocking gets must be
+// whole.
 #pragma once
 
+#include <future>
 #include <span>
 
 #include "team.h"
@@ -18,7 +20,7 @@ class Bequest {
   ~Bequest();
 
   // Records whether the buffers have been left alone.
-  void inspect() const;
+  void inspect();
   // Whether `desk` holds all of the bequest with this stamp.
   static bool landed(const Desk& desk, uint64_t stamp);
 
@@ -26,12 +28,14 @@ class Bequest {
   static constexpr size_t kSourceWords = sizeof(Desk::bequest) / 8, kDecoyWords = 512, kReplyWords = 4096;
 
   void send(halyard_context context, int member, uint64_t stamp) const;
+  int fetch_from_each(halyard_context context) const;
   std::span<uint64_t> reply(int member) const;
 
   const Team& team_;
   const Ledger& ledger_;
   std::span<uint64_t> words_;  // the source, the decoy, and a reply from each member
   uint64_t digest_ = 0;
+  std::future<int> gets_cut_short_;
 };
 
 }  // namespace audit

@@ -40,6 +40,11 @@ inline void must(halyard_status status) {
   last_success = now();
 }
 
+inline bool is_out() {
+  int out = 0;
+  return halyard_is_out(&out) == HALYARD_OK && out != 0;
+}
+
 // A look at a word that is no call to the library.
 inline uint64_t peek(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_ACQUIRE); }
 

@@ -35,11 +35,10 @@ void try_fork(const Team& team, const Ledger& ledger) {
   const pid_t child = fork();
   if (child == 0) be_child(team, forks);
   __atomic_add_fetch(&variables.keepsake, 1, __ATOMIC_ACQ_REL);
-  int status = -1, out = 0;
+  int status = -1;
   if (child > 0) waitpid(child, &status, 0);
-  halyard_is_out(&out);
   ledger.note("forked", R"("began":%.4f,"child":%d,"kept":%d,"out":%d)", began, status,
-              peek(variables.keepsake) == ++forks, out);
+              peek(variables.keepsake) == ++forks, is_out());
 }
 
 }  // namespace audit
