@@ -21,6 +21,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [small-puts](small-puts.md) | What does an 8-byte put on one host cost? |
 | [slow-rhythms](slow-rhythms.md) | What does a step cost once the cache has gone cold? |
 | [crowded-memory](crowded-memory.md) | When does a copy go round the cache? |
+| [fresh-strips](fresh-strips.md) | Why stream strips that would fit in the cache? |
+| [crowded-tcp](crowded-tcp.md) | What limits 216 ranks over TCP? |
 
 | Failure | |
 |---|---|

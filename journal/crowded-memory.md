@@ -44,7 +44,7 @@ from commit `f482d96`, with a last-level cache of 32 MiB:
 | 27, 256 KiB | 41 MiB | 1,480, **2,130** | 490, **840** |
 
 So a rank [streams](../src/memory/working_set.h) when what it writes between two waits, times the ranks on its host, exceeds that cache.
-Above that size streaming won every case, and it won by more where every word is written and read. Below it some gain is left unused.
+Above that size streaming won every case, and it won by more where every word is written and read. Below it some gain was left unused, [and much more than we thought](fresh-strips.md).
 
 The rule reads no clock. One that went by the length of a step, or of a copy, would be changed by its own decision, and
 [we have met such a loop before](waiting.md#wrong-guesses). It takes the other ranks to write as much as this one, so a lone heavy writer among many

@@ -70,6 +70,34 @@ The two series disagree about 8 ms, so the gain is probably 5 to 10%, and not su
 seemed to slow loopback under 1% loss (median 1,570 against 1,800, with ranges that overlap), where a busy peer can stretch a round trip as far. So the path's
 quickest round trip must also be over 0.1 ms.
 
+### The stalls that were left
+
+On loopback at 1% loss we had become 10% slower than our first exchange, and switching off each later change had shown nothing. A histogram of the steps did: a sixth of the time was in steps of
+over 4 ms. So we printed the kernel's state for every path whenever a fragment was that late, and found four causes.
+
+- **Each process began in calm weather,** and learnt otherwise by stalling for 12 ms, up to three times. Now it is wary for the first 100 ms after its first strip.
+- **TCP's smoothed round trip reached 13 ms,** on a network of 7 µs, since it counts delayed acknowledgements and a peer's time to read. It is now capped by the quickest round trip.
+- **A spare path still had the 200 ms timeout** when it was needed, having carried too little to lose anything. The first exchange gave every path the short one, which is probably the 10%. Now one near path's losses tune them all.
+- **A lost repair, with no other path answering,** waited 40 ms for a new dial. Now the fifth probe dials.
+
+The variants are in commit `e85754f`. 27 ranks, six runs in turn; each line adds to the one above.
+
+| | Steps/s | A run's slowest step, median, ms |
+|---|---|---|
+| Bare sockets, short | 703 (627 to 772) | 46 |
+| As it was | 1,344 (1,310 to 1,496) | 45 |
+| Wary at first | 1,525 (1,351 to 1,727) | 24 |
+| The cap | 1,585 (1,477 to 1,749) | 50 |
+| A [home core](binding.md#a-home-core-without-pinning) while frames flow too | 1,643 (1,363 to 1,717) | 44 |
+| Every path tuned | 1,718 (1,495 to 1,738) | 13 |
+| The early dial | 1,689 (1,480 to 1,757) | 13 |
+
+The early dial is for kernels with no short timeout. Without that option it gave 1,413 against 1,259, on a noisy machine where the ranges overlapped. The final form made 1,687 against 1,392, and 1,329 against 1,194 with
+uneven, shuffled ranks. At MTU 1,500 nothing changed. The same logs showed that a loss in calm weather cost 24 ms and not 12, because progress since a look long ago passed for progress now. That is mended for near paths.
+
+Not kept: staying on CUBIC (the same here, and 349 against 473 at MTU 1,500); staying awake for 10 ms; a least patience of 50 or 400 µs; no probe while the path moves; and taking the first repair for lossy weather,
+which left as many steps late at 0.1% loss and cost a crowded job 7%. Bursts of 4 to 8 ms steps remain, in which a peer does not run at all; we do not know why.
+
 ## A loss while everyone computes
 
 At 200 steps a second, with 3 ms of compute and `drop=0.001`, one step in seven loses a strip, and a step has 1 ms to spare. Up to a quarter of the steps

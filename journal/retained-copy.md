@@ -61,7 +61,7 @@ and `c695050`, which also has [the mended lease](who-runs-the-loop.md):
 
 The last row is the price, and the usual, mostly constant strips did not show it. So the depot is used only after a link has rested for 2 ms. That
 row then gave 2,837, 2,880 and 2,720, against 2,760, 2,968 and 3,012 with no depot. With every byte fresh, 216 ranks gave 145, 151 and 144 against 121, 123
-and 123. Our guess at the cause is that a block in quick use is still in its last reader's cache.
+and 123. Our guess at the cause is that a block in quick use is still in its last reader's cache. (That rule was [later found wrong](fresh-strips.md).)
 
 **The danger** noted above is real, and has two cures. A block is reused only when the peer has acknowledged it, so whatever the kernel still
 sends from it is a duplicate; the simulator turns such bytes to rubbish to check that. When a link is dropped, the whole page is retired and never
