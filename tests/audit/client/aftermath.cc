@@ -30,8 +30,8 @@ halyard_status note_error(const Ledger& ledger, const char* event) {
   std::string message = error.message;
   std::ranges::replace_if(
       message, [](char c) { return c == '"' || c == '\\' || c == '\n'; }, '\'');
-  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"since":%.4f,"message":"%s")", error.status,
-              error.cause, error.rank, error.incarnation, last_success, message.c_str());
+  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"since":%.4f,"returned":%.4f,"message":"%s")",
+              error.status, error.cause, error.rank, error.incarnation, last_success, last_failure, message.c_str());
   return error.status;
 }
 

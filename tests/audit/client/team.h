@@ -32,12 +32,12 @@ constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes, 256 << 10},
 // Thrown when a call fails. halyard_last_error has the rest.
 struct CallFailed {};
 
-// When this thread last had a call succeed. The call that fails began after that.
-inline thread_local double last_success = 0;
+// When this thread last had a call succeed, and fail. The call that failed ran between the two.
+inline thread_local double last_success = 0, last_failure = 0;
 
 inline void must(halyard_status status) {
+  (status == HALYARD_OK ? last_success : last_failure) = now();
   if (status != HALYARD_OK) throw CallFailed{};
-  last_success = now();
 }
 
 inline bool is_out() {
