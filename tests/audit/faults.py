@@ -184,6 +184,13 @@ class Faults:
     def cut(self):
         self._cut("cut", self._host(), "all", self._random.uniform(3, 5), "drop", "drop")
 
+    def cut_in_stages(self):
+        """A host misses one other for a second, and is then cut off. What it concludes must cost nobody else."""
+        host, other = self._random.sample(self._team(), 2)
+        self._job.machines[host].filter(f"ip saddr {self._job.machines[other].address} drop")
+        time.sleep(self._random.uniform(0.8, 1.1))
+        self._cut("cut in stages", host, "all", 3.5, "drop", "drop")
+
     def deaf(self):
         self._cut("deaf host", self._host(), "all", 3.5, "drop", None)
 
