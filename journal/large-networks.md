@@ -17,9 +17,15 @@ For the last try we could have asked for 256. That would have shown no more mach
 kept the count of ranks and gave up the count of machines. The price is 32 ranks on two cores, eight times Tidewater's crowding. Past 256 machines a first packet
 can be held up for seconds, and only the 300 tested that.
 
+A second attempt went the same way. 300 were up after 11 minutes. 1,000, asked for at once, were refused after 20: no machines could be started then, and we
+were to try later, with fewer. Machines had come up at about 29 a minute, and the two refusals came after 15 and 20 minutes, so we guessed that no more than about
+380 could start in time, and asked for 360.
+
 ## Wrong guesses
 
-- **That the number of machines was the risk.** Start-up never took over 1.7 s. What broke was the number of ranks that join at once.
+- **That the number of machines was the risk.** The first runs never took over 1.7 s to start, and what broke was the number of ranks that join at once.
+- **That start-up is therefore quick.** When no job has lately used the same pairs of machines, it takes 11 to 29 s on 300, against 0.5 s straight after another
+  job. The floor's cold runs took 20 to 35 s longer than their steps did, so the wait is mostly the network's. We did not find out which pairs are slow.
 - **That a machine moves 130 MB/s.** The floor moved 170 on sixteen machines and under 100 on 128 of the same kind. With one rank a machine, Halyard fell from 273 steps
   a second to 105. A lock-step job waits for the slowest of more machines, and they may share a network; we did not separate the two. So no rate is projected from these.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132
@@ -62,3 +68,25 @@ and 4.6 s after.
 
 On 128 machines the cut that had failed twice then passed twice, with no false verdict; [scale.md](../docs/scale.md#the-cut-that-ended-the-job) has the times. Neither
 of the first two ideas was built. The simulator had missed the storm because it charges nothing for a datagram, so its test now counts them.
+
+## Knocking at every door
+
+On 300 machines at `7e66b56`, 30 were cut off for 8 s. Every rank had its answer in time and no verdict was false, but the job did not step again until 93 s after the
+cut had healed. The processors were idle. Two of the 30 machines stayed unreachable, one for most of that time, and nearly every other machine was trying to answer it.
+
+A replacement knocked once at its watchers, and then at eight more ranks every 0.1 s, in order. So during the cut each of the 30 machines called on 20 strangers a
+second, and never again on the six that it already had a way to. On this network each new pair of machines needs a tunnel. That those thousands of tunnels jammed the
+two machines is our inference; we cannot see inside the network.
+
+| Option | For | Against |
+|---|---|---|
+| Sweep every rank, as before | Finds a lone survivor of 4,096 in 51 s | 63 of 63 other hosts called on, in the simulator's test |
+| Knock only at the watchers | No new pairs | Never joins if they have all gone |
+| **The watchers, and one random host a second** | At most 12 hosts in that test | If only one of *n* hosts is left, it takes about *n* seconds to find |
+
+Commit `1bd25ce` does the last, in jobs of over 32 hosts. The same cut was then made once more on the same machines, and the job was stepping 0.8 s after it had
+healed. One run before and one after is thin evidence, and an earlier cut of 30, at `fbfca16`, had recovered in 6.9 s with the sweep.
+
+To try 400 joins at once on machines that the pace does not slow, we then cut off a third. There was no storm: the median machine sent at most 1,300 datagrams a
+second and stayed over 90% idle, none was dropped, and no verdict was false. Stepping again took 17 s after the heal, of which some pairs of machines were still silent
+for 12. A rank that is cut off still tries eight random hosts before it gives up, which may be why.

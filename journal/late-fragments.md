@@ -70,6 +70,22 @@ The two series disagree about 8 ms, so the gain is probably 5 to 10%, and not su
 seemed to slow loopback under 1% loss (median 1,570 against 1,800, with ranges that overlap), where a busy peer can stretch a round trip as far. So the path's
 quickest round trip must also be over 0.1 ms.
 
+After a third set of machines we went to 8 ms. The variants are in commit `612dd23`; five runs each, in shuffled order. The gain in speed is within the
+noise, but the probes are a quarter as many, and the machines send 5% fewer packets. 12 ms was as good, but is over two steps at 200 a second.
+
+| Least wait before a probe | Steps a second | Probes | Packets from a machine |
+|---|---|---|---|
+| Bare sockets, CUBIC, short | 205 (177 to 215) | | 27,800 |
+| 4 ms | 191 (184 to 202) | 17,300 | 34,800 |
+| **8 ms** | 188 (151 to 204) | 4,400 | 33,000 |
+| 8 ms, short from the start | 195 (188 to 200) | 4,200 | 33,000 |
+| 12 ms | 200 (185 to 209) | 1,600 | 32,600 |
+| 4 ms, without the short timeout | 191 (176 to 206) | 16,800 | 34,600 |
+| 8 ms, without the short timeout | 195 (188 to 204) | 4,500 | 32,900 |
+
+In the series before that one, with no yield in the wait, 4 ms made 199 (184 to 211), and 8 ms with the short timeout from the start 206 (203 to 210).
+Staying on CUBIC under loss made 181 (166 to 202), and a long lease 203 (180 to 207).
+
 ### The stalls that were left
 
 On loopback at 1% loss we had become 10% slower than our first exchange, and switching off each later change had shown nothing. A histogram of the steps did: a sixth of the time was in steps of
