@@ -19,13 +19,12 @@ can be held up for seconds, and only the 300 tested that.
 
 A second attempt went the same way. 300 were up after 11 minutes. 1,000, asked for at once, were refused after 20: no machines could be started then, and we
 were to try later, with fewer. Machines had come up at about 29 a minute, and the two refusals came after 15 and 20 minutes, so we guessed that no more than about
-380 could start in time, and asked for 360.
+380 could start in time, and asked for 360. They were up after 13 minutes.
 
 ## Wrong guesses
 
 - **That the number of machines was the risk.** The first runs never took over 1.7 s to start, and what broke was the number of ranks that join at once.
-- **That start-up is therefore quick.** When no job has lately used the same pairs of machines, it takes 11 to 29 s on 300, against 0.5 s straight after another
-  job. The floor's cold runs took 20 to 35 s longer than their steps did, so the wait is mostly the network's. We did not find out which pairs are slow.
+- **That start-up is therefore quick.** On later machines it [often was not](#slow-starts-and-an-eviction).
 - **That a machine moves 130 MB/s.** The floor moved 170 on sixteen machines and under 100 on 128 of the same kind. With one rank a machine, Halyard fell from 273 steps
   a second to 105. A lock-step job waits for the slowest of more machines, and they may share a network; we did not separate the two. So no rate is projected from these.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132
@@ -85,8 +84,22 @@ two machines is our inference; we cannot see inside the network.
 | **The watchers, and one random host a second** | At most 12 hosts in that test | If only one of *n* hosts is left, it takes about *n* seconds to find |
 
 Commit `1bd25ce` does the last, in jobs of over 32 hosts. The same cut was then made once more on the same machines, and the job was stepping 0.8 s after it had
-healed. One run before and one after is thin evidence, and an earlier cut of 30, at `fbfca16`, had recovered in 6.9 s with the sweep.
+healed. One run before and one after is thin evidence, and an earlier cut of 30, at `fbfca16`, had recovered in 6.9 s with the sweep. With 4,096 ranks on 360 machines, the job was stepping 1.7 s after the heal.
 
 To try 400 joins at once on machines that the pace does not slow, we then cut off a third. There was no storm: the median machine sent at most 1,300 datagrams a
 second and stayed over 90% idle, none was dropped, and no verdict was false. Stepping again took 17 s after the heal, of which some pairs of machines were still silent
 for 12. A rank that is cut off still tries eight random hosts before it gives up, which may be why.
+
+## Slow starts, and an eviction
+
+Seven of 41 jobs on 300 and 360 machines [took over 10 s to start, or never did](../docs/scale.md#start-up). The first job on the 360 ended after 10 s, before any step, when ranks of one machine were
+evicted as unreachable. **This is open.** What we know:
+
+- It is not the rendezvous. In the job that never began, the table had gone out and the ranks were beating for all of the 48 s. A slow start on 300 was the same.
+- It is not every new pair. When each machine greeted six strangers at once, all 1,080 pairs answered within 0.1 s, and none then fell silent for over 0.5 s.
+- It is not idleness alone. Jobs that were started after 46 and 68 s of silence took 1.6 and 2.6 s.
+- Single machines do stall. In one running job, `halyard why` showed a wait of 1.1 s, and the only unanswered dials anywhere were between one machine and two of its neighbours. While the floor was
+  slow to start on 300, the network itself reported two machines that their neighbours could not reach.
+
+As we read the code, a pair that has never been heard is not evicted during start-up. So our guess is that a pair was heard, and then stalled for 2.4 s, which is a cut as far as anyone inside can tell.
+We could suspend evictions while a large job starts, but that gives up the answer in 3 s on a guess, and we had no machines left to try it on. A longer `HALYARD_FAILURE_TIMEOUT` would cover such a stall.
