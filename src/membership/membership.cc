@@ -48,7 +48,10 @@ Membership::Membership(const Setup& setup, Time now)
 }
 
 void Membership::handle_exit(Identity process) {
-  if (is_member() || phase_ == Phase::kKnocking) view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
+  if (!is_member() && phase_ != Phase::kKnocking) return;
+  // This may be the only witness, and its program may exit as soon as it is told. So the news cannot wait for company.
+  if (view_.living(process)) next_flush_ = kLongAgo;
+  view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
 }
 
 // It needs no second opinion, since a process that wakes after so long finds by itself that it is out.

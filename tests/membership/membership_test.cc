@@ -30,6 +30,17 @@ TEST(Membership, WithTheTimeoutOffNoPauseIsAFailureButAnExitIs) {
   EXPECT_NE(job[0].told_of({3, 0}), kNever);
 }
 
+TEST(Membership, TheOnlyWitnessOfAnExitPassesItOnBeforeItsProgramCanExitToo) {
+  Staged job({0, 0, 0, 0, 1, 1, 1});
+  for (const Rank rank : {6, 5}) {  // the news of the first has only just gone when the second comes
+    job.world.kill(job[rank]);
+    while (job[4].told_of({rank, 0}) == kNever) job.world.run_for(100us);
+  }
+  job.world.kill(job[4]);
+  job.world.run_for(500ms);
+  EXPECT_NE(job[0].told_of({5, 0}), kNever);
+}
+
 TEST(Membership, OnePausedRankDoesNotSilenceAHostThatIsFullerThanTheRest) {
   Staged job({0, 0, 1, 2, 3});
   job.world.pause(job[0], 10s);
