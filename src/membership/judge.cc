@@ -56,13 +56,19 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
   suspicion.contested = contested ? std::min(suspicion.contested, now) : kNever;
 }
 
+// A process that is cut off while it waits for word of a peer must not take the lack of word for agreement.
+bool Judge::majority_has_answered(Time last_word) const {
+  return roll_.majority_since(last_word + timing_.suspect_after + timing_.round_trip);
+}
+
 bool Judge::host_is_silent(const Edge& edge, Time now) const {
   const HostIndex host = view_.host_of(edge.peer.rank);
   const auto silent = [&](HostIndex other) { return roll_.host_alive(other) <= now - timing_.silent_after; };
   if (!edge.guards(now) || !silent(host) || edge.counts_from > now) return false;
   if (edge.ever_heard() || edge.quiet_since() <= now - timing_.silent_after)
     return edge.suspicion && edge.suspicion->began <= now - timing_.round_trip &&
-           edge.quiet_since() <= now - timing_.silent_after;
+           edge.quiet_since() <= now - timing_.silent_after &&
+           majority_has_answered(std::max(edge.quiet_since(), roll_.host_alive(host)));
 
   // The edge is new, because a ring has closed. If the host's first watchers went with it, nobody else will speak up.
   return roll_.listened(now) >= timing_.roll_call && majority_since_ <= now - timing_.round_trip &&
@@ -70,8 +76,9 @@ bool Judge::host_is_silent(const Edge& edge, Time now) const {
 }
 
 bool Judge::rank_is_silent(const Edge& edge, Time now) const {
+  const Time last_word = std::max(edge.quiet_since(), last_alive(edge));
   return edge.guards(now) && edge.suspicion && edge.suspicion->inquired <= now - timing_.round_trip &&
-         std::max(edge.quiet_since(), last_alive(edge)) <= now - timing_.silent_after;
+         last_word <= now - timing_.silent_after && majority_has_answered(last_word);
 }
 
 bool Judge::is_deadlocked(const Edge& edge, Time now) const {

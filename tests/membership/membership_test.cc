@@ -56,6 +56,18 @@ TEST(Membership, AHostThatHearsButIsNotHeardIsToldThatItIsOut) {
   EXPECT_EQ(job[0].out.value().verdict, (Verdict{{0, 0}, HALYARD_CAUSE_SILENT}));
 }
 
+TEST(Membership, AHostThatMissesAnotherAndIsThenCutOffDoesNotCallItSilent) {
+  for (Duration before = 500ms; before <= 1500ms; before += 50ms) {
+    Staged job({0, 0, 1, 1, 2, 2, 3, 3, 4, 4, 5, 5});
+    job.world.is_cut = [](HostIndex from, HostIndex to) { return from == 3 && to == 5; };
+    job.world.run_for(before);
+    job.world.is_cut = [](HostIndex from, HostIndex to) { return (from == 5) != (to == 5); };
+    job.world.run_for(4s);
+    for (const Rank accuser : {10, 11})
+      for (const Rank healthy : {6, 7}) EXPECT_EQ(job[accuser].told_of({healthy, 0}), kNever) << before / 1ms << " ms";
+  }
+}
+
 TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
   std::vector<HostIndex> placement(100);
   std::iota(placement.begin(), placement.end(), 0);
