@@ -59,6 +59,15 @@ One scenario was wrong. When nine ranks of ten exit within a second, on a networ
 of one exit can be held, and the last rank rightly finds no majority. The scenario now allows that on such a network alone, and
 only if the rank that it blames is dead. A second reader found that still too loose, and [tightened it](attacking-the-code.md).
 
+## What the simulator missed
+
+- **A host that was being cut off condemned a healthy one.** The audit had it stop hearing one host, and a second later cut it from all. At 2.3 s
+  it still counted the majority that it had heard 1.3 s before, and took their lack of word for agreement. Its verdict never spread among the ranks, but after the
+  heal the launchers killed the accused. Now the majority must have been heard half a second after the alarm. A shorter memory than 1.5 s would have done it too, but on a
+  large network the roll is often older than that would allow. The slowest answers at 4,096 simulated ranks did not change. The window was 0.1 s wide in the simulator, and no scenario had staged the two cuts so.
+- **The only witness of an exit could exit before it told anyone.** News that follows other news waits up to 20 ms for company, while the program is told at once. A launcher's test failed
+  that way once, and not in 48 more tries; we found the cause by reading. Such news now goes at once.
+
 ## Can the simulator fail?
 
 Each of these was taken out in turn, for 1,200 seeds.

@@ -35,4 +35,5 @@ over 64 MiB stay where they are; that limit is a judgement, and these costs were
 `_Fork` and a bare `clone` run no handlers. At first their child shared its parent's variables, and could change them unseen. We had written that down as a
 limit, but it is a silent wrong answer. Now the annex is `MADV_DONTFORK`, so such a child crashes instead, and its program needs `HALYARD_SHARE_VARIABLES=off`.
 Lifting that advice just for the length of a `fork` would be kinder to other libraries' handlers, but another thread could use the gap. `vfork`, `posix_spawn`
-and `system` borrow the parent's memory anyway, and are not affected.
+and `system` borrow the parent's memory anyway, and are not affected. The price is that whatever runs in a child before our handler must not touch the program's variables.
+The address sanitizer's checks did, in the handler itself, and a test caught that. A handler of a library that was loaded before ours could too.

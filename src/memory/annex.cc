@@ -56,7 +56,7 @@ bool are_plain_variables(ByteView pages) {
     if (const uint64_t word = words[index]) static_cast<uint64_t*>(fresh)[index] = word;
 }
 
-bool put_in_place(void* fresh, ByteSpan pages) {
+[[gnu::no_sanitize_address]] bool put_in_place(void* fresh, ByteSpan pages) {
   return syscall(SYS_mremap, fresh, pages.size(), pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) != -1;
 }
 
@@ -80,8 +80,9 @@ void after_fork_in_parent() {
   restore_signals(signals_before_fork);
 }
 
-// If there was no room for a copy, the child is left with a hole, and will crash.
-void after_fork_in_child() {
+// If there was no room for a copy, the child is left with a hole, and will crash. The address sanitizer's checks read
+// one of the program's variables, so there can be none until the hole is filled.
+[[gnu::no_sanitize_address]] void after_fork_in_child() {
   if (annexed.empty()) return;
   put_in_place(copy_for_child, annexed);
   annexed = {};
