@@ -36,6 +36,11 @@ Doctored records test the judge, in `make test`. To test the clients, the librar
 | A wait on another thread ignores the failure, and sleeps through the recovery | Answer |
 | A wait on another thread reports it 1 s late | Answer |
 | A halo's inbox is spoilt before the next start | Halo |
+| A get's destination is written after its quiet has failed | Quiet, and as a crash where the buffer had been made unreadable |
+| A put that was left to a failed quiet is dropped, or is made twice | Recover, both |
+| `halyard_quiet` does nothing, with large puts | Arrival, Once and Scope |
+| The static variables are shared with a child of `fork` | Variables |
+| `set_up_despite_failure` is ignored | Recover |
 
 The fifth looked like a blind spot in the audit. The sixth suggests that the library takes those mappings away from a
 process that is out, which is more than it promises.
@@ -69,10 +74,40 @@ process that is out, which is more than it promises.
   was due to begin a nap, with no call on any thread. A nap was written down only when it ended. Now one that passes 0.1 s is written down at once, and
   the judge excuses a napper that was replaced within the 3 s. A second reader checked that, and noted that it would also excuse a crash in such a nap.
 - Two audits were once started in one folder by mistake. Each driver read the other's records, and the runs that they shared ended in false
-  violations. `run.py` does not refuse a folder that is in use, so give each run a new one.
+  violations. A run now refuses a folder that is not empty.
 
 ## The second audit
 
 It repeated the tabled runs with new seeds, and the saturated link evicted nobody, on one machine or on sixteen. A pause that was meant to last
-2.4 s took hold late, and the witness measured 1.8 s, so it is counted as a short one. The audit still deals no fault while a link is
-full, so the late quiet that it found has been mended but not measured again.
+2.4 s took hold late, and the witness measured 1.8 s, so it is counted as a short one. It dealt no fault while a link was full.
+
+## The third audit
+
+It added faults behind a full link, what a failed quiet leaves, failures during set-up, large puts, forks, and members that disagree.
+
+**Timing an answer behind a full link.** A call to a slow living rank may take any time, so its thread may hear late of another's failure.
+Judging no times, as `saturated.py` does, would miss the point. Instead each thread notes when it last had a call succeed. While a link is
+full, the call that fails has until 3 s after the fault, or 0.5 s after it began if that is later. Waits on other threads get no such excuse.
+A put to or from that host may block for as long as its target lives. Doctored records test both excuses. [Another reader](attacking-the-code.md) found that they apply only to the new faults.
+
+**Making a quiet fail with work unfinished.** On a sound network its 100 ms are nearly always enough, so the check would pass without meaning
+anything. One kind of fault therefore stops one member while it kills another, and the clients count the replies that had not come.
+
+It found three things before the final code, and the runs that showed them count as failed.
+
+- **A host that was cut off cost a healthy rank its life,** at 5615670. It had not heard that rank for a second, because of a full link,
+  and was then cut off wholly. 1.3 s later it still counted a majority, which could no longer speak for the accused, and gave a verdict of
+  silence. Membership never spread that, but after the cut had healed the rank's launcher killed it. That came once in 45 such cuts;
+  40 of those were vain tries to repeat it. Dropping one host's packets for a second before the cut brought it in two short runs of three, with no full
+  link. That is now the fault `cut_in_stages`. 9453457 asks for a majority that was heard after the alarm.
+- **One answer took 3.02 s,** with 48 ranks on three cores and a load average of 83. Other threads had it from 2.46 s. The figure includes
+  the client's own unwinding, so the records now also say when the call returned; the judge still uses the later time. The library
+  was not changed, and [the limits](../docs/semantics.md#limits-of-the-promises) now name a starved caller.
+- **Launchers waited 20 s** after a job of 1.5 s with two rendezvous addresses and no fault. That is now [documented](../docs/cluster.md#on-many).
+
+One trial was too heavy to judge. With 72 ranks on three cores, large puts and 0.5% loss, a chapter took 65 s, and the driver gave up before
+its first fault. It saw no wrong byte and no verdict. 40 ranks on six cores passed.
+
+At 9453457 every run then passed at the first try. The crowded run's slowest answer was 2.93 s, which is a new seed's luck and no cure.
+On the sixteen machines the witnesses' calls cross the full link too, so a gap in them could pass for a fault and excuse a false verdict.
+Each of the 17 failures in that run was therefore also matched by hand to a fault that had been dealt.
