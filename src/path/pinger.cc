@@ -11,8 +11,8 @@ namespace {
 constexpr int kLeastLost = 3;
 
 // The peer takes it for a stranger's noise.
-bool send_full_packet(const Fd& socket) {
-  const Bytes noise(TcpFacts(socket).tcpi_snd_mss);
+bool send_noise(const Fd& socket, size_t bytes) {
+  const Bytes noise(bytes);
   return send(socket.get(), noise.data(), noise.size(), MSG_NOSIGNAL) > 0;
 }
 
@@ -71,17 +71,17 @@ void Pinger::on_ready(int descriptor, uint32_t /*events*/) {
   if (facts.connecting()) return;
   poller_.forget(ping->socket);
   ping->ringing = false;
-  if (facts.established()) on_connected(*ping, now());
+  if (facts.established()) on_connected(*ping, facts, now());
   if (!ping->laden) pings_.erase(ping);
 }
 
-void Pinger::on_connected(Ping& ping, Time now) {
+void Pinger::on_connected(Ping& ping, const TcpFacts& facts, Time now) {
   findings_.answered = now;
   ++connected_;
   const int lost = ping.number + 1 - connected_;
-  const bool slow = std::chrono::microseconds(TcpFacts(ping.socket).tcpi_rtt) > timeout_ / 10;
+  const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;
   if (slow || (lost >= kLeastLost && 2 * lost > connected_)) findings_.congested = now;
-  ping.laden = laden_ && send_full_packet(ping.socket);
+  ping.laden = laden_ && send_noise(ping.socket, facts.tcpi_snd_mss);
   laden_sent_ += ping.laden;
 }
 

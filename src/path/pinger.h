@@ -9,6 +9,8 @@
 
 namespace halyard {
 
+struct TcpFacts;
+
 class Pinger final : private Poller::Handler {
  public:
   // The latest time of each.
@@ -56,7 +58,7 @@ class Pinger final : private Poller::Handler {
   };
 
   void on_ready(int descriptor, uint32_t events) override;
-  void on_connected(Ping& ping, Time now);
+  void on_connected(Ping& ping, const TcpFacts& facts, Time now);
 
   Card card_;
   Duration timeout_;
