@@ -50,6 +50,7 @@ struct Edge {
   bool guards(Time now) const { return fixed || now < watched_until; }
   bool watched(Time now) const { return guards(now) || now < engaged_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
+  Time disputably_quiet_since() const { return std::max(quiet_since(), disputes_from); }
   bool contested() const { return suspicion && suspicion->contested != kNever; }
 
   void hear(Time when) {

@@ -85,7 +85,7 @@ bool Judge::is_deadlocked(const Edge& edge, Time now) const {
   if (!edge.suspicion || edge.suspicion->contested > now - timing_.round_trip) return false;
   // A peer that has paused since could not have answered, however hard it was pressed.
   if (last_alive(edge) < std::max(now - timing_.recent, edge.suspicion->contested + timing_.fair_trial)) return false;
-  const bool long_quiet = std::max(edge.quiet_since(), edge.disputes_from) <= now - timing_.evict_after;
+  const bool long_quiet = edge.disputably_quiet_since() <= now - timing_.evict_after;
   // A stall counts only if it was still being reported once it had lasted long enough.
   return (long_quiet && edge.unanswered >= kLeastUnanswered) ||
          stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;

@@ -42,7 +42,7 @@ void Membership::send_probe(Identity to, uint8_t flags, Time now) {
 void Membership::press(Time now) {
   next_press_ = kNever;
   for (const auto& [rank, edge] : edges_) {
-    if (!edge.contested() || std::max(edge.quiet_since(), edge.disputes_from) > now - timing_.suspect_after) continue;
+    if (!edge.contested() || edge.disputably_quiet_since() > now - timing_.suspect_after) continue;
     send_probe(edge.peer, Datagram::kAnswerMe, now);
     next_press_ = now + timing_.press / 2 +
                   Duration(mix(self_.rank, rank, now.time_since_epoch().count()) % timing_.press.count());
