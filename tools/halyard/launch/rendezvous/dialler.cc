@@ -14,7 +14,6 @@ namespace {
 
 constexpr Duration kTick = 1s;
 constexpr int kTicksToConnect = 8;  // on a large virtual network the first packet can take seconds
-constexpr int kTicksBetweenPings = 5;
 constexpr int kTicksOfSilence = 20;
 constexpr int kTicksInDoubt = 3;
 
@@ -23,6 +22,11 @@ constexpr Duration kLongestBackoff = 1s;
 constexpr Duration kTimeToRedial = 1500ms;
 constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
 constexpr Duration kHeadStart = 1s;            // for host 0, where launchers share a machine
+
+// The hub shares its machine with ranks that the whole job waits for, so many hosts ping it seldom, and in turn.
+bool is_time_to_ping(unsigned tick, const JobOptions& options) {
+  return (tick + options.host_index) % std::clamp<unsigned>(options.hosts / 64, 5, 12) == 0;
+}
 
 }  // namespace
 
@@ -119,7 +123,7 @@ void Dialler::tick() {
     return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", endpoint_.text()));
   const bool calling_roll = roll_ && roll_->meeting == 0;
   // However much the hub says, it must hear something in return.
-  if (calling_roll || ++ticks_ % kTicksBetweenPings == 0) send(Ping{});
+  if (calling_roll || is_time_to_ping(++ticks_, options_)) send(Ping{});
   timer_.set(kTick, [this] { tick(); });
 }
 
