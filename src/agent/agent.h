@@ -190,6 +190,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void on_joined(Rank rank, const Card& card) override;
   void on_out(const Verdict& reason) override;
   void on_notice(const Notice& notice) override;
+  void on_eviction(const Eviction& eviction) override { bootstrap_->report_eviction(eviction); }
   void cut_off(Rank rank);
   void stop(const Error& reason);
   void wake_everyone();

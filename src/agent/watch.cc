@@ -157,6 +157,7 @@ class Watch::Running {
   void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
   void tell(const Admission& admission) { listener_.on_joined(admission.rank, admission.card); }
   void tell(const Notice& notice) { listener_.on_notice(notice); }
+  void tell(const Eviction& eviction) { listener_.on_eviction(eviction); }
   void tell(const Membership::Ready& ready) {
     announce([&] { incarnation_ = ready.incarnation; });
   }

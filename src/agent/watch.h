@@ -29,6 +29,8 @@ class Watch {
     // This process is out. `reason` is what its calls report from now on. Nothing follows it.
     virtual void on_out(const Verdict& reason) = 0;
     virtual void on_notice(const Notice& notice) = 0;
+    // This process has ended a dispute. The verdict follows.
+    virtual void on_eviction(const Eviction& eviction) = 0;
 
    protected:
     ~Listener() = default;
@@ -38,8 +40,9 @@ class Watch {
   Watch(const Settings& settings, const Job& job, const Card& mine, Fd socket, Counters& counters, Listener& listener);
   ~Watch();
 
-  // Returns this process's incarnation, once its fixed watchers answer. A replacement first learns the membership,
-  // which the listener hears as verdicts and joins, and returns when every living process has fenced its predecessor.
+  // Returns this process's incarnation, once its fixed watchers answer (on a large network, half of them). A
+  // replacement first learns the membership, which the listener hears as verdicts and joins, and returns when every
+  // living process has fenced its predecessor.
   Incarnation join(Time deadline);
 
   // The rest never block for long, and may be called with the agent's lock held.

@@ -20,6 +20,13 @@ struct Verdict {
   bool operator==(const Verdict&) const = default;
 };
 
+// Why a process ended a dispute. Only it knows, since its verdict names nobody but the loser.
+struct Eviction {
+  Rank peer = kNoRank;
+  Rank loser = kNoRank;  // the peer, or the process itself
+  bool beats_passed = false;
+};
+
 class Error : public std::runtime_error {
  public:
   Error(halyard_status status, const std::string& message, Identity culprit = {})

@@ -55,6 +55,7 @@ class Bootstrap {
   virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
   virtual void report_page(const Fd& /*status_page*/) {}
   virtual void report_verdict(const Verdict& /*verdict*/) {}
+  virtual void report_eviction(const Eviction& /*eviction*/) {}
   virtual void report_out(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}
   virtual void abort(int /*exit_status*/) {}

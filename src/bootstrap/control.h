@@ -21,12 +21,14 @@ struct Report {
     kFinalized,
     kAbort,  // `exit_status`
     kPage,   // it carries my status page, for a trace if the job fails
+    kEviction,
   };
 
   Kind kind{};
   Rank rank = kNoRank;
   Card card;
   Verdict verdict;
+  Eviction eviction;
   int32_t exit_status = 0;
 };
 

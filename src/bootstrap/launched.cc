@@ -64,6 +64,9 @@ class Launched final : public Bootstrap {
   void report_verdict(const Verdict& verdict) override {
     if (verdict.cause != HALYARD_CAUSE_LEFT) offer({.kind = Report::Kind::kVerdict, .verdict = verdict});
   }
+  void report_eviction(const Eviction& eviction) override {
+    offer({.kind = Report::Kind::kEviction, .eviction = eviction});
+  }
 
   void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
   void report_out(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }

@@ -11,7 +11,6 @@ namespace {
 
 constexpr size_t kDoorsAtOnce = 8;
 constexpr size_t kExitsAtOnce = 8;
-constexpr HostIndex kFewHosts = 32;  // so few that it does no harm to call on all of them
 
 }  // namespace
 
@@ -36,7 +35,7 @@ std::vector<Claim::Door> Claim::take_doors(Time now) {
     // The launcher may have known of a later claimant than the last sponsor did.
     if (view_.first_card(rank).token != view_.card(rank).token) doors.push_back({rank, view_.first_card(rank)});
   };
-  const bool few = view_.host_count() <= kFewHosts;
+  const bool few = !timing_.large_network;
   if (!few && untried_.empty()) untried_ = doors_in_large_job(now);
   for (; !untried_.empty() && doors.size() < kDoorsAtOnce; untried_.pop_back()) add(untried_.back());
   for (Rank tried = 0; few && tried < view_.size() && doors.size() < kDoorsAtOnce && now > quiet_until_; ++tried) {

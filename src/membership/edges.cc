@@ -43,7 +43,7 @@ void Edges::rewire(Time now, Time patient_until) {
     if (!edge.watched(now)) edge.counts_from = now;
     if (!edge.fixed && !edge.ever_heard()) {
       edge.counts_from = std::max(now, patient_until);
-      edge.disputes_from = now + timing_.startup;
+      edge.first_contact.await(now + timing_.startup, now);
     }
     edge.fixed = true;
   }
@@ -96,31 +96,33 @@ bool Edges::room_to_engage(Rank rank, Time now) const {
 void Edges::engage(Identity peer, bool lasting, Time patient_until, Time now) {
   if (!is_peer(peer)) return;
   const Rank rank = peer.rank;
-  if (!framed_[rank] && patient_until > now) patience_[rank] = std::max(patience_[rank], patient_until);
+  if (!framed_[rank] && patient_until > now) first_frames_[rank].await(patient_until, now);
   if (lasting && view_.host_of(rank) != view_.host_of(own_rank_)) kept_warm_[view_.host_of(rank)] = rank;
   if (!room_to_engage(rank, now)) return;
 
   Edge& edge = to(rank, now);
   if (!edge.watched(now)) edge.counts_from = now;
-  if (!edge.guards(now) && !edge.ever_heard() && !framed_[rank])
+  if (!edge.guards(now) && !edge.ever_heard() && !framed_[rank]) {
     edge.counts_from = std::max(edge.counts_from, patient_until);
+    edge.first_contact.await(patient_until, now);
+  }
   edge.engaged_until = std::max(edge.engaged_until, lasting ? kNever : now + timing_.linger);
 }
 
 void Edges::heard(Identity peer, Time when) {
   if (!is_peer(peer)) return;
   framed_[peer.rank] = true;
-  patience_.erase(peer.rank);
+  if (const auto found = first_frames_.find(peer.rank); found != first_frames_.end()) found->second.hear(when, timing_);
   Edge* edge = find(peer);
   if (!edge) return;
-  edge->hear(when);
+  edge->hear(when, timing_);
   if (when > edge->stalled_since) edge->stalled_since = kNever;
 }
 
 void Edges::stalled(Identity peer, Time since, Time now) {
   if (!is_peer(peer) || (!find(peer) && edges_.size() >= kMostEdges)) return;
-  if (const auto found = patience_.find(peer.rank); found != patience_.end())
-    since = std::max(since, found->second - timing_.timeout);
+  if (const auto found = first_frames_.find(peer.rank); found != first_frames_.end())
+    since = std::max(since, found->second.deadline() - timing_.timeout);
   if (since > now) return;
   Edge& edge = to(peer.rank, now);
   edge.stalled_since = since;
@@ -130,7 +132,7 @@ void Edges::stalled(Identity peer, Time since, Time now) {
 std::vector<Rank> Edges::take_cooling(Time now) {
   if (now < next_warming_) return {};
   next_warming_ = now + timing_.warm;
-  std::erase_if(patience_, [&](const auto& entry) { return entry.second + timing_.linger < now; });
+  std::erase_if(first_frames_, [&](const auto& entry) { return entry.second.deadline() + timing_.linger < now; });
   std::vector<Rank> cooling;
   for (const auto& [host, rank] : kept_warm_)
     if (view_.living(rank) && !edges_.contains(rank)) cooling.push_back(rank);

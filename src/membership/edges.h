@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "membership/feed.h"
+#include "membership/first_contact.h"
 
 namespace halyard {
 
@@ -28,8 +29,9 @@ struct Edge {
   Time engaged_until = kLongAgo;   // there is traffic
 
   Time heard_at = kLongAgo;
-  Time counts_from = kLongAgo;    // silence before this is nobody's fault
-  Time disputes_from = kLongAgo;  // the same for evictions, since a new pair of hosts may be slow to connect
+  Time counts_from = kLongAgo;  // silence before this is nobody's fault
+  FirstContact
+      first_contact;  // nor is one evicted before its deadline, since a new pair of hosts may be slow to connect
   Time stalled_since = kNever;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a sign of life, since the last one
@@ -50,13 +52,13 @@ struct Edge {
   bool guards(Time now) const { return fixed || now < watched_until; }
   bool watched(Time now) const { return guards(now) || now < engaged_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
-  Time disputably_quiet_since() const { return std::max(quiet_since(), disputes_from); }
+  Time disputably_quiet_since() const { return std::max(quiet_since(), first_contact.deadline()); }
   bool contested() const { return suspicion && suspicion->contested != kNever; }
 
-  void hear(Time when) {
+  void hear(Time when, const Timing& timing) {
     heard_at = std::max(heard_at, when);
     counts_from = std::min(counts_from, heard_at);
-    disputes_from = kLongAgo;
+    first_contact.hear(when, timing);
     unanswered = 0;
   }
 };
@@ -97,8 +99,8 @@ class Edges {
   const View& view_;
   Rank own_rank_;
   std::map<Rank, Edge> edges_;
-  std::vector<bool> framed_;                 // by rank: a frame has come from it since it last failed
-  std::unordered_map<Rank, Time> patience_;  // for engaged peers from which none has
+  std::vector<bool> framed_;                             // by rank: a frame has come from it since it last failed
+  std::unordered_map<Rank, FirstContact> first_frames_;  // of engaged peers
   std::map<HostIndex, Rank> kept_warm_;
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;

@@ -90,6 +90,17 @@ void Membership::knock_again(Time now) {
   if (claim_) claim_->start_over(now);
 }
 
+// Of the thousands of ways that a large job opens at once, a few take very long, and the whole job would wait for them.
+bool Membership::watchers_have_answered() const {
+  int abroad = 0;
+  int unheard = 0;
+  for (const auto& [rank, edge] : edges_) {
+    abroad += edge.fixed && view_.host_of(rank) != mine_.host;
+    unheard += edge.fixed && !edge.ever_heard();
+  }
+  return unheard <= (timing_.large_network ? abroad / 2 : 0);
+}
+
 void Membership::finish_starting() {
   if (view_.has_news()) return;
   if (replacement_) {
@@ -99,8 +110,7 @@ void Membership::finish_starting() {
     for (auto& [rank, edge] : edges_) edge.gossip_until = std::min(edge.gossip_until, awake_at_ + timing_.linger);
   } else {
     // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.
-    const auto answered = [](const auto& entry) { return !entry.second.fixed || entry.second.ever_heard(); };
-    if (std::ranges::all_of(edges_, answered))
+    if (watchers_have_answered())
       patient_until_ = std::min(patient_until_, awake_at_ + timing_.linger);
     else if (view_.digest() == 0)
       return;

@@ -45,7 +45,8 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
   const Rank rank = edge.peer.rank;
   Suspicion& suspicion = edge.suspicion ? *edge.suspicion : edge.suspicion.emplace(Suspicion{now});
   roll_.raise_alarm(clock_.stamp(now) + timing_.alarm, now);
-  if (now >= edge.disputes_from || stalled_since(edge, now) != kNever) disputes_.complain(own_rank_, rank, now);
+  if (now >= edge.first_contact.deadline() || stalled_since(edge, now) != kNever)
+    disputes_.complain(own_rank_, rank, now);
 
   // When whole hosts go, the roll of hosts says it all, and asking after each of their ranks would only swell it.
   if (roll_.host_alive(view_.host_of(rank)) > since + timing_.round_trip) {
@@ -91,9 +92,10 @@ bool Judge::is_deadlocked(const Edge& edge, Time now) const {
          stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
 }
 
-std::vector<Verdict> Judge::rule(Time now) const {
-  std::vector<Verdict> verdicts;
-  if (majority_since_ > now - timing_.steady) return verdicts;
+Judge::Ruling Judge::rule(Time now) const {
+  Ruling ruling;
+  auto& [verdicts, evictions] = ruling;
+  if (majority_since_ > now - timing_.steady) return ruling;
   for (const auto& [rank, edge] : edges_) {
     if (host_is_silent(edge, now)) {
       for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
@@ -101,10 +103,12 @@ std::vector<Verdict> Judge::rule(Time now) const {
     } else if (rank_is_silent(edge, now)) {
       verdicts.push_back({edge.peer, HALYARD_CAUSE_SILENT});
     } else if (is_deadlocked(edge, now)) {
-      verdicts.push_back({view_.holder(disputes_.loser(own_rank_, rank, now)), HALYARD_CAUSE_UNREACHABLE});
+      const Rank loser = disputes_.loser(own_rank_, rank, now);
+      verdicts.push_back({view_.holder(loser), HALYARD_CAUSE_UNREACHABLE});
+      evictions.push_back({.peer = rank, .loser = loser, .beats_passed = edge.heard_at > now - timing_.suspect_after});
     }
   }
-  return verdicts;
+  return ruling;
 }
 
 bool Judge::troubled_for(Duration span, Time now) const {

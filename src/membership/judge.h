@@ -23,8 +23,12 @@ class Judge {
 
   // Looks over every edge, raising the alarm and asking after the peers that it misses.
   void suspect(Time now);
-  // The verdicts that are due. One may name this process.
-  std::vector<Verdict> rule(Time now) const;
+  // The verdicts that are due, and the grounds of those that end disputes. One may name this process.
+  struct Ruling {
+    std::vector<Verdict> verdicts;
+    std::vector<Eviction> evictions;
+  };
+  Ruling rule(Time now) const;
 
   // Whether an edge has been in trouble for at least this long.
   bool troubled_for(Duration span, Time now) const;

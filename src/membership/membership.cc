@@ -24,13 +24,13 @@ Card with_host(Card card, HostIndex host) {
 }  // namespace
 
 Membership::Membership(const Setup& setup, Time now)
-    : timing_(setup.failure_timeout, setup.startup_timeout),
+    : view_(setup.cards, setup.rank),
+      timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
       mine_(with_host(setup.mine, setup.cards[setup.rank].host)),
       replacement_(setup.replacement),
       patient_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
       phase_(setup.replacement ? Phase::kKnocking : Phase::kStarting),
-      view_(setup.cards, setup.rank),
       clock_(now, timing_.grain),
       edges_(timing_, view_, setup.rank),
       pace_(timing_, view_.ranks_on(mine_.host).size()),
@@ -163,7 +163,8 @@ void Membership::hold_court(Time now) {
   roll_.witness(self_.rank, clock_.stamp(now));
   for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
     judge_.suspect(now);
-    const std::vector<Verdict> verdicts = judge_.rule(now);
+    const auto [verdicts, evictions] = judge_.rule(now);
+    events_.insert(events_.end(), evictions.begin(), evictions.end());
     for (const Verdict& verdict : verdicts) view_.add(verdict);
     more = !verdicts.empty();
     if (more) follow_view(now);

@@ -45,7 +45,7 @@ class Membership {
     Verdict reason;
   };
   struct Gone {};  // after `leave`: the watchers have been told, or have had long enough to listen
-  using Event = std::variant<Verdict, Admission, Notice, Ready, Refused, Out, Gone>;
+  using Event = std::variant<Verdict, Admission, Notice, Eviction, Ready, Refused, Out, Gone>;
 
   Membership(const Setup& setup, Time now);
   Membership(const Membership&) = delete;
@@ -102,6 +102,7 @@ class Membership {
   void handle_knock(const Datagram& knock, Time now);
   void handle_answer(const Datagram& answer, Time now);
   void knock_again(Time now);
+  bool watchers_have_answered() const;
   void finish_starting();
 
   // receiving.cc
@@ -124,6 +125,7 @@ class Membership {
   void tell_condemned(Time now);
   void say_farewell(Time now);
 
+  View view_;
   const Timing timing_;
   const Card mine_;
   const bool replacement_;
@@ -131,7 +133,6 @@ class Membership {
   Identity self_;
   Phase phase_;
 
-  View view_;
   JobClock clock_;
   Edges edges_;
   Pace pace_;

@@ -53,7 +53,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
   const bool newest = header.stamp >= edge->stamp;
   if (header.stamp > edge->stamp) {  // not a copy, nor a replay
     edge->stamp = header.stamp;
-    edge->hear(std::max(clock_.local(header.stamp), advanced_at_));
+    edge->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
     if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
       send_probe(from, 0, now);
     else if (datagram.has(Datagram::kAnswerMe))

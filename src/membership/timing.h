@@ -1,6 +1,7 @@
 // Every interval in membership. The figures in the comments are for the default failure timeout of 2 s.
 #pragma once
 
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace halyard {
@@ -8,14 +9,16 @@ namespace halyard {
 constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the limit to subtract from
 
 struct Timing {
-  Timing(Duration failure_timeout, Duration startup_timeout)
+  Timing(Duration failure_timeout, Duration startup_timeout, HostIndex hosts)
       : enforced(failure_timeout > Duration::zero()),
         timeout(enforced ? failure_timeout : 2s),
-        startup(startup_timeout) {}
+        startup(startup_timeout),
+        large_network(hosts > 32) {}
 
   bool enforced;  // whether silence is ever a failure
   Duration timeout;
   Duration startup;
+  bool large_network;  // one that may pay dearly for each new pair of hosts
 
   // Sending. A longer timeout does not slow these, so that exits and joins stay quick.
   Duration beat = std::min<Duration>(timeout / 10, 200ms);
@@ -35,6 +38,8 @@ struct Timing {
   Duration stalled_after = percent(125);  // 2.5 s
   Duration strand_after = percent(125);   // 2.5 s without word from a majority
   Duration linger = percent(200);         // 4 s: how long an edge outlives its reason
+  Duration held_up = percent(50);         // 1 s: a new way that keeps a word this long is not to be trusted yet
+  Duration settling = percent(250);       // 5 s without that, and it is
 
   // Hearsay.
   Duration grain = std::max<Duration>(timeout / 64, 1ns);

@@ -260,6 +260,9 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
             network.heal()
             job.await_exit(30, success=False)
+            named = re.findall(r"between rank \d+ on host (\d+) and rank \d+ on host (\d+)", job.output())
+            expect({frozenset(map(int, pair)) for pair in named} == {frozenset((host, other))},
+                   f"the launchers do not name just the two hosts:\n{job.output()[-2000:]}")
             answers.append({"fault": f"cut-pair-{cut}", "answered": len(delays), "slowest_s": round(max(delays), 3),
                             "running_again_s": None})
     return {"answers": answers}

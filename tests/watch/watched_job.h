@@ -58,6 +58,7 @@ class Told : public Watch::Listener {
   void on_notice(const Notice& notice) override {
     note([&] { record_.notices.push_back(notice); });
   }
+  void on_eviction(const Eviction&) override {}
   void note(FunctionRef<void()> change) {
     const std::lock_guard lock(mutex_);
     change();

@@ -203,6 +203,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
                      violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
                  },
                  [&](const Notice& notice) { process.rounds[notice.topic] = notice.round; },
+                 [&](const Eviction& eviction) { trace(fmt::format("ends its dispute with rank {}", eviction.peer)); },
                  [&](const Membership::Ready& ready) {
                    trace(fmt::format("ready as {}", ready.incarnation));
                    process.incarnation = ready.incarnation;

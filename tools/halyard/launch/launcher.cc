@@ -126,6 +126,8 @@ void Launcher::on_report(RankProcess& process, const Report& report, const Fd& a
       if (!job.holds(report.verdict.process.rank)) return;
       if (!process.heard && report.verdict.process.rank != process.rank()) process.heard = report.verdict;
       return on_verdict(report.verdict);
+    case Report::Kind::kEviction:
+      return on_eviction(process.rank(), report.eviction);
     case Report::Kind::kOut:
       return on_out(process, report.verdict);
     case Report::Kind::kFinalized:

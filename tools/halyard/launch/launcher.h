@@ -47,6 +47,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
 
   // Failing and ending, in launcher_faults.cc.
   void on_verdict(const Verdict& verdict);
+  void on_eviction(Rank witness, const Eviction& eviction);
   void on_relayed(JobId job, const Verdict& verdict) override;
   void on_founder(const rendezvous::Founder& founder) override { admissions_.note_founder(founder.job, founder.card); }
   void on_long_stop(RankProcess& process) override;

@@ -38,6 +38,15 @@ void Launcher::on_verdict(const Verdict& verdict) {
   review_vacancies();
 }
 
+// Everyone hears who was evicted, but only here is it known which two hosts the network has failed.
+void Launcher::on_eviction(Rank witness, const Eviction& eviction) {
+  if (!Block{0, options_.ranks}.holds(eviction.peer)) return;
+  output_.say(fmt::format("{} between rank {} on host {} and rank {} on host {}, so rank {} is evicted",
+                          eviction.beats_passed ? "heartbeats pass but data does not" : "heartbeats do not pass",
+                          witness, options_.host_index, eviction.peer, options_.host_of(eviction.peer),
+                          eviction.loser));
+}
+
 void Launcher::on_relayed(JobId job, const Verdict& verdict) {
   if (const Roster* roster = admissions_.roster(); roster && roster->job() == job) on_verdict(verdict);
 }

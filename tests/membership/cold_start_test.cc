@@ -1,0 +1,103 @@
+// A large job starts on a network that is slow to open the way between two of its hosts.
+#include <gtest/gtest.h>
+
+#include "membership/sim/trial.h"
+#include "membership/watch_graph.h"
+
+namespace halyard::sim {
+namespace {
+
+class ColdStart : public testing::Test {
+ protected:
+  static constexpr HostIndex kHosts = 64;  // of one rank each
+
+  static std::vector<HostIndex> placement() {
+    std::vector<HostIndex> hosts(kHosts);
+    std::iota(hosts.begin(), hosts.end(), 0);
+    return hosts;
+  }
+
+  ColdStart() {
+    for (Process& process : world_.processes) world_.start(process);
+  }
+
+  // Each runs the job for that long.
+  void shut_way_from(HostIndex host, Duration span) {
+    world_.is_cut = [host](HostIndex from, HostIndex to) { return from == host && to == 0; };
+    world_.run_for(span);
+  }
+  void open_all_ways(Duration span) { shut_way_from(kHosts, span); }
+
+  Rank stranger() const {
+    Rank rank = 1;
+    while (std::ranges::count(watchers_, rank)) ++rank;
+    return rank;
+  }
+  int in_job() const { return static_cast<int>(std::ranges::count_if(world_.processes, &Process::in_job)); }
+
+  Dice dice_{1};
+  World world_{placement(), 2s, dice_};
+  const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_cards(), 0), 0);
+};
+
+TEST_F(ColdStart, DoesNotWaitForOneWatcherThatCannotBeHeard) {
+  shut_way_from(watchers_[0], 1s);
+  EXPECT_EQ(in_job(), kHosts);
+}
+
+TEST_F(ColdStart, WaitsWhileMostOfAHostsWatchersCannotBeHeard) {
+  world_.is_cut = [&](HostIndex from, HostIndex to) { return to == 0 && from != 0 && Rank(from) != watchers_[0]; };
+  world_.run_for(5s);
+  EXPECT_FALSE(world_.processes[0].incarnation);
+}
+
+TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgain) {
+  for (int flaps = 0; flaps < 3; ++flaps) {
+    shut_way_from(watchers_[0], 7s);
+    open_all_ways(500ms);
+  }
+  open_all_ways(5s);
+  EXPECT_EQ(in_job(), kHosts);
+}
+
+TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgainUnderData) {
+  world_.run_for(2s);
+  world_.converse(world_.processes[0], world_.processes[stranger()]);
+  shut_way_from(stranger(), 7s);
+  open_all_ways(500ms);
+  shut_way_from(stranger(), 7s);
+  open_all_ways(5s);
+  EXPECT_EQ(in_job(), kHosts);
+}
+
+TEST_F(ColdStart, AnswersACutOfAWayThatOpenedAtOnce) {
+  open_all_ways(500ms);
+  shut_way_from(watchers_[0], 3s);
+  EXPECT_EQ(in_job(), kHosts - 1);
+}
+
+TEST_F(ColdStart, AnswersACutOfASlowWayOnceItHasSettled) {
+  shut_way_from(watchers_[0], 7s);
+  open_all_ways(5500ms);
+  shut_way_from(watchers_[0], 3s);
+  EXPECT_EQ(in_job(), kHosts - 1);
+}
+
+TEST_F(ColdStart, AnswersACutOfASlowWayThatNeverSettlesByTheDeadline) {
+  shut_way_from(watchers_[0], 7s);
+  open_all_ways(500ms);
+  shut_way_from(watchers_[0], 63s - 7500ms);
+  EXPECT_EQ(in_job(), kHosts - 1);
+}
+
+TEST_F(ColdStart, AnswersTheLossOfAHostWhoseWaysHaveNotSettled) {
+  world_.is_cut = [](HostIndex from, HostIndex to) { return from != to; };
+  world_.run_for(2s);
+  open_all_ways(1s);
+  world_.kill(world_.processes[0]);
+  world_.run_for(3s);
+  for (const Process& process : world_.processes) EXPECT_TRUE(process.dead || process.told_of({0, 0}) != kNever);
+}
+
+}  // namespace
+}  // namespace halyard::sim
