@@ -36,6 +36,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
+| [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |
 
 | Groups and interfaces | |
 |---|---|

@@ -90,16 +90,4 @@ To try 400 joins at once on machines that the pace does not slow, we then cut of
 second and stayed over 90% idle, none was dropped, and no verdict was false. Stepping again took 17 s after the heal, of which some pairs of machines were still silent
 for 12. A rank that is cut off still tries eight random hosts before it gives up, which may be why.
 
-## Slow starts, and an eviction
-
-Seven of 41 jobs on 300 and 360 machines [took over 10 s to start, or never did](../docs/scale.md#start-up). The first job on the 360 ended after 10 s, before any step, when ranks of one machine were
-evicted as unreachable. **This is open.** What we know:
-
-- It is not the rendezvous. In the job that never began, the table had gone out and the ranks were beating for all of the 48 s. A slow start on 300 was the same.
-- It is not every new pair. When each machine greeted six strangers at once, all 1,080 pairs answered within 0.1 s, and none then fell silent for over 0.5 s.
-- It is not idleness alone. Jobs that were started after 46 and 68 s of silence took 1.6 and 2.6 s.
-- Single machines do stall. In one running job, `halyard why` showed a wait of 1.1 s, and the only unanswered dials anywhere were between one machine and two of its neighbours. While the floor was
-  slow to start on 300, the network itself reported two machines that their neighbours could not reach.
-
-As we read the code, a pair that has never been heard is not evicted during start-up. So our guess is that a pair was heard, and then stalled for 2.4 s, which is a cut as far as anyone inside can tell.
-We could suspend evictions while a large job starts, but that gives up the answer in 3 s on a guess, and we had no machines left to try it on. A longer `HALYARD_FAILURE_TIMEOUT` would cover such a stall.
+Slow starts, and an eviction during one, have [a file of their own](cold-start.md).

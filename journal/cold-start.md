@@ -1,0 +1,45 @@
+# Starting on a network that is slow to open its ways
+
+## The problem
+
+Seven of 41 jobs on 300 and 360 machines took over 10 s to start, or never did. The first job on the 360 ended after 9.5 s, before any step, when three ranks of
+one machine were evicted as unreachable. No fault had been injected. What we found at the time:
+
+- It is not the rendezvous. In the job that never began, the table had gone out and the ranks were beating for all of the 48 s. A slow start on 300 was the same.
+- It is not every new pair. When each machine greeted six strangers at once, all 1,080 pairs answered within 0.1 s, and none then fell silent for over 0.5 s.
+- It is not idleness alone. Jobs that were started after 46 and 68 s of silence took 1.6 and 2.6 s.
+- Single machines do stall. In one running job, `halyard why` showed a wait of 1.1 s, and the only unanswered dials anywhere were between one machine and two of its neighbours.
+
+We could not make it happen again, and left it open. The verdict named only its victim, so we did not even know which two machines had lost each other.
+
+## What the logs had been saying
+
+Each machine had logged its kernel's counters before and after the job. Apart from the rendezvous, only four had resent more than five TCP packets: 16 to 27 each. They
+seemed unrelated, until we worked out the watch graph and the tree for that job. **Three were watchers of one and the same fifth machine, and the fourth was its parent in the tree.**
+That fifth machine was also the first to end, by 60 ms. The evicted ranks were on one of the three.
+
+The rest is inference. The ways *to* one machine were shut from the start, and the resends were the network's own tunnels trying to open. A pair that has never been heard is not judged
+during start-up, so one of those ways must have passed something at about 7 s, and then stalled again.
+
+There was a second cost. Start-up waited for every one of a thousand pairs of watching machines, though it needs none of them to move data.
+
+## Options
+
+| | For | Against |
+|---|---|---|
+| A longer failure timeout | No code | Every answer is late, for the whole run |
+| Evict nobody until the whole job has started | Simple | The last way to open is the likeliest to stall, and would be trusted at once |
+| Evict only if data needs the way | A way between mere watchers would never cost a rank | A replacement's fencing is confirmed along those ways, so one that stays shut blocks every join |
+| Set-up calls wait until each slow way has settled | The 3 s would hold without exception afterwards | 5 s more for each of three phases, against a target of 30 s |
+| **A way that was slow keeps its start-up deadline until it has settled** | Only ways that have shown themselves to be bad get the excuse | A true cut of such a way, in its first seconds, is answered late |
+
+`first_contact.h` is the last. It applies only to disputes, so the loss of a host or a rank is answered in 3 s as before. It applies only in jobs of over 32 hosts, since on a small network a
+late first word means a late process. In those jobs start-up also goes ahead with half of the watchers on other hosts, which is enough for a later crash to be seen.
+
+`tests/membership/cold_start_test.cc` stages the failure. Three of its tests fail without the cure, and the rest show what it must not give up. The launcher of a process that evicts now
+prints both ends.
+
+## Wrong guesses
+
+- That there was nothing more to learn without the machines. The logs had the answer; we had read them one machine at a time.
+- That one word from a peer shows that the way is open.
