@@ -4,9 +4,14 @@ namespace halyard {
 namespace {
 
 constexpr int kSharingTheFullRate = 8;
-constexpr int kLongSeries = 25;
+constexpr int kLongRun = 25;
+constexpr int kManyLaden = 12;  // if so many connect and none is carried, that is no accident
 // If the link passed only one round trip in twelve, it would lose so many in a row about once in a million tries.
-constexpr int kDecisiveSeries = 160;
+constexpr int kDecisiveRun = 160;
+// A link that has only just filled is not yet known for it, until one ping in a long series gets through. These are
+// nearly all that the lower rate has time for: to one peer, and to all that share it.
+constexpr int kFirstRun = 80;
+constexpr int kFirstRuns = 480;
 
 }  // namespace
 
@@ -25,17 +30,18 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
   pinger.note_answer(std::max(connection.last_heard(), connection.host_last_heard(now)));
   const Pinger::Findings& found = pinger.look(now);
   congested_ = std::max(congested_, found.congested);
-  // No excuse lasts for ever, except a full link that is seen to carry data.
-  if (std::max(owed, std::min(congested_, found.carried)) <= hopeless) return owed;
+  const bool full = is_full(now);
+  // No excuse lasts for ever, except a full link that is seen to carry data, or has yet to be put to the test.
+  const bool untested = full && pinger.laden_sent() < kDecisiveRun;
+  if (std::max(owed, std::min(congested_, found.carried)) <= hopeless && !untested) return owed;
 
   // What comes from the peer does not show that anything reaches it.
-  const Time heard = pinger.many_lost() && !is_full(now) ? owed : std::max(owed, found.answered);
+  const Time heard = pinger.many_lost() && !full ? owed : std::max(owed, found.answered);
 
   // Some networks pass every probe and no strip. So while data is being lost, small answers are not enough. But a full
   // link explains the loss, and is burdened with large pings only now and then.
   const Time carried = std::max(owed, found.carried);
-  const bool laden =
-      is_full(now) ? carried < now - settings_.startup_timeout / 2 : call_timing_out || connection.timing_out();
+  const bool laden = full ? carried < now - settings_.startup_timeout / 2 : call_timing_out || connection.timing_out();
   if ((laden ? carried : heard) >= doubtful) {
     pinger.cease();
     return kNever;
@@ -45,15 +51,19 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
 
   // Time alone is not evidence, since this process may have been too starved to ask.
   const Time asked = found.began - timeout * 3 / 10;
-  const Time since = std::max(pinger.many_laden() && !is_full(now) ? carried : heard, asked);
-  return is_full(now) && pinger.sent() < kDecisiveSeries ? std::max(since, now - timeout) : since;
+  if (pinger.laden_sent() >= kManyLaden && !full) return std::max(carried, asked);
+  return std::max({heard, asked, is_decisive(pinger, now) ? Time() : now - timeout});
+}
+
+bool Stalls::is_decisive(const Pinger& pinger, Time now) const {
+  return is_full(now) ? pinger.lost() >= kDecisiveRun : pinger.lost() >= kFirstRun || lost_ >= kFirstRuns;
 }
 
 // When many peers are lost at once, pinging each at the full rate would only starve this machine. Behind a full link
 // it takes a higher rate to be sure, and the many short series must not count against it.
 Duration Stalls::least_gap(Time now) const {
   const bool full = is_full(now);
-  const auto competes = [&](const auto& entry) { return entry.second.sent() > (full ? kLongSeries : 0); };
+  const auto competes = [&](const auto& entry) { return entry.second.lost() > (full ? kLongRun : 0); };
   return settings_.failure_timeout / (full ? 800 : 200) *
          (1 + std::ranges::count_if(pingers_, competes) / kSharingTheFullRate);
 }
@@ -61,16 +71,22 @@ Duration Stalls::least_gap(Time now) const {
 void Stalls::on_timer(Time now) {
   size_t sockets = 0;
   size_t holders = 0;
-  for (const auto& [rank, pinger] : pingers_) {
+  std::vector<Pinger*> in_turn;
+  for (auto& [rank, pinger] : pingers_) {
     sockets += pinger.sockets();
     holders += pinger.sockets() != 0;
+    in_turn.push_back(&pinger);
   }
+  // A starved process finds every ping due at once, and only the head of that burst gets into a full queue.
+  std::ranges::sort(in_turn, std::greater(), &Pinger::lost);
   const Duration gap = least_gap(now);
   due_ = kNever;
-  for (auto& [rank, pinger] : pingers_) {
-    if (pinger.due() <= now) pinger.ping(gap, now);
-    if (sockets >= max_sockets_) pinger.keep_newest(std::max<size_t>(max_sockets_ / holders, 1));
-    due_ = std::min(due_, pinger.due());
+  lost_ = 0;
+  for (Pinger* pinger : in_turn) {
+    lost_ += pinger->lost();
+    if (pinger->due() <= now) pinger->ping(gap, now);
+    if (sockets >= max_sockets_) pinger->keep_newest(std::max<size_t>(max_sockets_ / holders, 1));
+    due_ = std::min(due_, pinger->due());
   }
 }
 

@@ -23,6 +23,7 @@ class Stalls {
   void on_timer(Time now);
 
  private:
+  bool is_decisive(const Pinger& pinger, Time now) const;
   Duration least_gap(Time now) const;
   bool is_full(Time now) const { return congested_ > now - 5 * settings_.failure_timeout; }
 
@@ -32,6 +33,7 @@ class Stalls {
   size_t max_sockets_;
   std::map<Rank, Pinger> pingers_;  // each lasts as long as its peer's oldest fragment is stuck
   Time congested_{};                // the latest that any has found
+  int lost_ = 0;                    // the sum of their runs of lost pings
   Time due_ = kNever;
 };
 

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstdint>
 #include <ctime>
 
 namespace halyard {
@@ -15,6 +16,10 @@ using Time = std::chrono::time_point<std::chrono::steady_clock, Duration>;
 constexpr Time kNever = Time::max();
 
 inline Time now() { return std::chrono::steady_clock::now(); }
+
+// From half of `gap` to one and a half, by `luck`. A full queue takes the head of a burst and loses the rest, so probes
+// must not fall into step with anything.
+inline Duration scattered(Duration gap, uint64_t luck) { return gap / 2 + Duration(luck % (gap.count() + 1)); }
 
 inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 

@@ -44,8 +44,7 @@ void Membership::press(Time now) {
   for (const auto& [rank, edge] : edges_) {
     if (!edge.contested() || edge.disputably_quiet_since() > now - timing_.suspect_after) continue;
     send_probe(edge.peer, Datagram::kAnswerMe, now);
-    next_press_ = now + timing_.press / 2 +
-                  Duration(mix(self_.rank, rank, now.time_since_epoch().count()) % timing_.press.count());
+    next_press_ = now + scattered(timing_.press, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 

@@ -25,7 +25,7 @@ void Pinger::go_on(bool laden, Time now) {
   if (due_ != kNever) return;
   keep_newest(0);
   findings_.began = due_ = now;
-  sent_ = connected_ = laden_tried_ = laden_sent_ = 0;
+  sent_ = in_a_row_ = connected_ = laden_tried_ = laden_sent_ = 0;
 }
 
 const Pinger::Findings& Pinger::look(Time now) {
@@ -43,11 +43,11 @@ const Pinger::Findings& Pinger::look(Time now) {
 }
 
 // The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
-// A full queue takes the head of a burst and loses the rest, so pings must not fall into step with anything.
 void Pinger::ping(Duration least_gap, Time now) {
   const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
-  due_ = now + gap / 2 + Duration(random_word() % (gap.count() + 1));
+  due_ = now + scattered(gap, random_word());
   const int number = sent_++;
+  ++in_a_row_;
   laden_tried_ += laden_;
   try {
     Fd socket = dial_tcp(card_.addresses[number % card_.address_count()], card_.stream_port);
@@ -77,6 +77,7 @@ void Pinger::on_ready(int descriptor, uint32_t /*events*/) {
 
 void Pinger::on_connected(Ping& ping, const TcpFacts& facts, Time now) {
   findings_.answered = now;
+  in_a_row_ = 0;
   ++connected_;
   const int lost = ping.number + 1 - connected_;
   const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;

@@ -33,21 +33,20 @@ class Pinger final : private Poller::Handler {
   // The far machine has answered in some other way.
   void note_answer(Time when) { findings_.answered = std::max(findings_.answered, when); }
   const Findings& look(Time now);
-  // Many laden pings of this series have connected, so if none has been carried, that is no accident.
-  bool many_laden() const { return laden_sent_ >= kManyLaden; }
+  // How many laden pings of the latest series have connected.
+  int laden_sent() const { return laden_sent_; }
   // The series under way has sent many that were to be laden, and not one of its pings has connected.
-  bool many_lost() const { return sent() != 0 && connected_ == 0 && laden_tried_ >= kManyLost; }
+  bool many_lost() const { return lost() != 0 && connected_ == 0 && laden_tried_ >= kManyLost; }
 
   Time due() const { return due_; }
-  // How many the series under way has sent, or zero.
-  int sent() const { return due_ == kNever ? 0 : sent_; }
+  // How many the series under way has sent since one connected, or zero.
+  int lost() const { return due_ == kNever ? 0 : in_a_row_; }
   void ping(Duration least_gap, Time now);
 
   size_t sockets() const { return pings_.size(); }
   void keep_newest(size_t count);
 
  private:
-  static constexpr int kManyLaden = 12;
   static constexpr int kManyLost = 25;
 
   struct Ping {
@@ -70,6 +69,7 @@ class Pinger final : private Poller::Handler {
   bool laden_ = false;
   Time due_ = kNever;
   int sent_ = 0;
+  int in_a_row_ = 0;
   int connected_ = 0;
   int laden_tried_ = 0;
   int laden_sent_ = 0;

@@ -1,0 +1,143 @@
+// When pings make a stall, and when they are too few to tell. The sockets are real, but the test keeps the clock,
+// chooses which pings connect, and loses every large packet.
+#include "agent/stalls.h"
+
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <deque>
+
+#include "path/interfaces.h"
+#include "path/sockets.h"
+
+namespace {
+
+halyard::Time present(std::chrono::hours(1));
+bool queue_has_room = false;  // for one ping
+
+}  // namespace
+
+#pragma GCC visibility push(default)
+extern "C" {
+
+int clock_gettime(clockid_t /*clock*/, timespec* time) noexcept {
+  *time = halyard::to_timespec(present.time_since_epoch());
+  return 0;
+}
+
+int connect(int socket, const sockaddr* address, socklen_t size) {
+  if (std::exchange(queue_has_room, false)) return static_cast<int>(syscall(SYS_connect, socket, address, size));
+  errno = ENETUNREACH;
+  return -1;
+}
+
+ssize_t send(int /*socket*/, const void* /*data*/, size_t bytes, int /*flags*/) { return static_cast<ssize_t>(bytes); }
+}
+#pragma GCC visibility pop
+
+namespace halyard {
+namespace {
+
+constexpr Duration kReviewPeriod = 100ms;
+constexpr Duration kVerdict = 2500ms;
+
+struct Conditions {
+  Duration between_turns{};  // of the agent's loop, at least
+  int room_every = 0;        // so many bursts of pings, for the first of the burst
+};
+
+class Pings : public testing::Test, Connection::Owner {
+ protected:
+  // Each owes an acknowledgement from the start.
+  void add_peers(Rank count) {
+    Card card = machine_.card;
+    card.host = 1;
+    for (Rank rank = 1; rank <= count; ++rank) peers_.emplace_back(shared_, rank, card, 1);
+  }
+
+  bool stalls_within(Duration span, const Conditions& conditions = {}) {
+    for (const Time end = present + span; present < end;) {
+      present = std::max(present + conditions.between_turns, std::min(stalls_.due(), review_at_));
+      if (present >= review_at_ && review()) return true;
+      if (present >= stalls_.due()) ping(conditions.room_every != 0 && ++bursts_ % conditions.room_every == 0);
+    }
+    return false;
+  }
+
+ private:
+  bool review() {
+    review_at_ = present + kReviewPeriod;
+    return std::ranges::any_of(peers_, [&](const Connection& peer) {
+      return stalls_.examine(peer, start_, false, present) <= present - kVerdict;
+    });
+  }
+
+  void ping(bool room) {
+    queue_has_room = room;
+    stalls_.on_timer(present);
+    Poller::Events storage;
+    poller_.dispatch(poller_.collect(storage, room && !queue_has_room ? kNever : Time()));
+  }
+
+  Connection::Dialled dial(const Connection& /*connection*/, uint16_t /*ordinal*/) override { return {}; }
+  void needs_service(Connection& /*connection*/) override {}
+
+  Settings settings_ = Settings::parse();
+  Listeners machine_{settings_, std::vector{loopback_address()}};
+  Poller poller_;
+  Counters counters_;
+  Quay quay_{poller_, counters_};
+  Commons commons_{counters_};
+  Regions regions_;
+  Mailbox mailbox_;
+  Connection::Shared shared_{*this, quay_, commons_, regions_, mailbox_, settings_, 0, present};
+  std::deque<Connection> peers_;
+  Stalls stalls_{settings_, 0, poller_, 64};
+  Time start_ = present;
+  Time review_at_ = present;
+  int bursts_ = 0;
+};
+
+class PingsToSoManyPeers : public Pings, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, PingsToSoManyPeers, testing::Values(1, 7, 8, 15, 56, 200));
+
+TEST_P(PingsToSoManyPeers, ThatAreAllLostMakeAStallInTime) {
+  add_peers(GetParam());
+  EXPECT_TRUE(stalls_within(2800ms));
+}
+
+// The link may only just have filled.
+TEST_F(Pings, OfAStarvedProcessAreTooFewToMakeAStall) {
+  add_peers(8);
+  EXPECT_FALSE(stalls_within(6s, {300ms}));
+  EXPECT_TRUE(stalls_within(30s, {300ms}));
+}
+
+TEST_F(Pings, OfAStarvedProcessTakeTurnsAtTheHeadOfTheBurst) {
+  add_peers(56);
+  EXPECT_FALSE(stalls_within(29s, {100ms, 1}));
+}
+
+// From 30 s on they are laden, so the series goes on although they connect.
+TEST_F(Pings, BehindAFullLinkCountOnlySinceOneLastConnected) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(50s, {30ms, 10}));
+  EXPECT_FALSE(stalls_within(4s, {30ms}));
+  EXPECT_TRUE(stalls_within(2s, {30ms}));
+}
+
+TEST_F(Pings, BehindAFullLinkMustHaveOfferedManyLargePacketsBeforeTheExcuseRunsOut) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(70s, {300ms, 5}));
+  EXPECT_TRUE(stalls_within(300s, {300ms, 5}));
+}
+
+TEST_F(Pings, BehindAFullLinkThatPassesNoLargePacketAreNoExcuseAfterTheStartUpTimeout) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(59s, {.room_every = 12}));
+  EXPECT_TRUE(stalls_within(2s, {.room_every = 12}));
+}
+
+}  // namespace
+}  // namespace halyard
