@@ -1,11 +1,19 @@
-file(GLOB sources CONFIGURE_DEPENDS client/*.cc)
-add_executable(audit_client ${sources})
-target_link_libraries(audit_client PRIVATE halyard Threads::Threads)
-add_executable(audit_shmem_client shmem_client.cc client/ledger.cc client/script.cc)
-target_link_libraries(audit_shmem_client PRIVATE halyard halyard_shmem)
-add_executable(audit_quarrel_client quarrel_client.cc client/ledger.cc client/script.cc)
-target_link_libraries(audit_quarrel_client PRIVATE halyard)
+set(shared client/calls.cc client/ledger.cc client/script.cc)
+add_library(audit_shared OBJECT ${shared})
+target_link_libraries(audit_shared PUBLIC halyard)
 
-# It holds the library to its 3 s, and reads memory that failed processes may be writing.
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} client/*.cc)
+list(REMOVE_ITEM sources ${shared})
+add_executable(audit_client ${sources})
+target_link_libraries(audit_client PRIVATE audit_shared Threads::Threads)
+add_executable(audit_shmem_client shmem/main.cc shmem/rounds.cc)
+target_link_libraries(audit_shmem_client PRIVATE audit_shared halyard_shmem)
+add_executable(audit_quarrel_client quarrel_client.cc)
+target_link_libraries(audit_quarrel_client PRIVATE audit_shared)
+add_executable(audit_puppet puppet.cc)
+target_link_libraries(audit_puppet PRIVATE audit_shared)
+
+# They hold the library to its 3 s, and read memory that failed processes may be writing.
 halyard_python_tests(audit audit_test.py ShortRun)
-set_tests_properties(audit.ShortRun PROPERTIES RUN_SERIAL ON LABELS unsanitized SKIP_RETURN_CODE 77)
+halyard_python_tests(audit rarities_test.py Rarities)
+set_tests_properties(audit.ShortRun audit.Rarities PROPERTIES RUN_SERIAL ON LABELS unsanitized SKIP_RETURN_CODE 77)

@@ -24,7 +24,7 @@ def send(number, pids):
 
 
 class Job:
-    def __init__(self, options, restarts=10000, wrapper=()):
+    def __init__(self, options, restarts=10000, wrapper=(), launched=True):
         self.options, self.restarts, self.folder = options, restarts, pathlib.Path(options.records)
         self.program = [*wrapper, options.client, self.folder, options.teams, options.seed, "inf", *options.habits]
         self.folder.mkdir(parents=True, exist_ok=True)
@@ -37,13 +37,15 @@ class Job:
         self.environment = os.environ | {"HALYARD_SECRET": secrets.token_hex(16)}
         self.size = options.hosts * options.ranks_per_host
         self.launchers = {}
-        for host in range(options.hosts):
+        for host in range(options.hosts if launched else 0):
             self.launch(host)
 
+    def place(self, host):
+        return ["--hosts", self.options.hosts, "--host-index", host, "--rendezvous", self.rendezvous]
+
     def launch(self, host):
-        o = self.options
-        command = [o.halyard, "run", "-n", self.size, "--hosts", o.hosts, "--host-index", host, "--rendezvous",
-                   self.rendezvous, "--restarts", self.restarts, "--", *self.program]
+        command = [self.options.halyard, "run", "-n", self.size, *self.place(host), "--restarts", self.restarts, "--",
+                   *self.program]
         with open(self.folder / f"host{host}.log", "a") as log:
             self.launchers[host] = subprocess.Popen(self.machines[host].enter + list(map(str, command)), stdout=log,
                                                     stderr=log, stdin=subprocess.DEVNULL, env=self.environment)

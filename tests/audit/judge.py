@@ -236,6 +236,7 @@ class Judge:
             if quiet["status"] != PEER_FAILED:
                 continue
             self.seen["replies that a failed quiet gave up"] += quiet["unanswered"]
+            self.seen["contexts destroyed by a failed quiet"] += quiet["destroyed"]
             own = self.hitting([process.rank], quiet["began"] - NEXT_CALL, quiet["at"], self.faults)
             if all(fault.get("cut") or fault in self.full_links for fault in own):
                 latest = self.latest_harm(process, quiet["began"], quiet["at"])
@@ -246,6 +247,9 @@ class Judge:
             self.seen["buffers given back"] += 1
             self.require(buffers["when_given_back"] == buffers["now"], "Quiet", f"{process} had its buffers touched")
             self.require(not buffers["gets_cut_short"], "Quiet", f"{process} lost another thread's blocking get")
+        for process, pursuit in self.each("pursued"):
+            self.seen["puts awaited after a failed quiet"] += pursuit["landed"]
+            self.require(not pursuit["missing"], "Quiet", f"{process} {pursuit}")
 
     def latest_harm(self, process, began, ended):
         """When the newest fault that a call may have met began. A partial cut counts from the call's first fragment."""

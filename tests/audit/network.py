@@ -1,4 +1,6 @@
 """Machines made of network namespaces, on a bridge that reaches nothing else."""
+import contextlib
+import ctypes
 import itertools
 import json
 import os
@@ -47,6 +49,18 @@ class Machine:
 
     def feed(self, command, text):
         subprocess.run(self.enter + command.split(), input=text, text=True, check=True)
+
+    @contextlib.contextmanager
+    def inside(self):
+        """The sockets that this thread makes meanwhile are the machine's."""
+        setns = ctypes.CDLL(None).setns
+        with open("/proc/thread-self/ns/net") as home, open(f"/proc/{self.holder.pid}/ns/net") as there:
+            if setns(there.fileno(), 0) != 0:
+                raise OSError("cannot enter the machine's namespace")
+            try:
+                yield
+            finally:
+                setns(home.fileno(), 0)
 
     def throttle(self, rate):
         """Caps the link each way. Its queue is counted in packets, as many a switch's is, so small ones are lost too."""

@@ -4,7 +4,8 @@
 #include <numeric>
 #include <utility>
 
-#include "client/team.h"
+#include "client/calls.h"
+#include "client/script.h"
 
 namespace audit {
 namespace {

@@ -3,6 +3,7 @@ import gzip
 import json
 import pathlib
 
+TICK = 0.0002  # records round their times
 STATES = ("joined", "running", "told", "recovering", "recovered", "out", "gave up", "finished")
 
 

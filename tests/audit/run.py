@@ -12,7 +12,7 @@ import network
 from job import Job, Stalled
 
 
-def parse(client="build/tests/bin/audit_client"):
+def parser_for(client):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", help="a new folder")
     parser.add_argument("--halyard", default="build/bin/halyard")
@@ -25,9 +25,13 @@ def parse(client="build/tests/bin/audit_client"):
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
-    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite"], default=[],
+    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite", "errands"], default=[],
                         help="see client/habits.h")
-    return parser.parse_args()
+    return parser
+
+
+def parse(client="build/tests/bin/audit_client"):
+    return parser_for(client).parse_args()
 
 
 def run(options):

@@ -1,5 +1,6 @@
-"""Ranks fail while the job is setting up, with set_up_despite_failure. Each job must recover, work and end well.
+"""Ranks are killed, stopped or cut off while the job is setting up, with set_up_despite_failure.
 
+Each job must recover, work and end well.
 It takes the options of run.py, and needs root. A round is one job for each call of the set-up."""
 import pathlib
 import random
@@ -18,7 +19,9 @@ STAGES = 6  # halyard_init, two allocations, two groups and the halo object
 def attempt(job, stage, draws):
     """Until halyard_init has returned, silence does not count, so that stage has only kills."""
     ranks = draws.sample(range(job.size), draws.choice([1, 1, 2]))
-    kind, signal = draws.choice([("kill in set-up", SIGKILL)] * 2 + [("stop in set-up", SIGSTOP)] * (stage > 0))
+    kind = draws.choice(["kill"] * 2 + ["stop", "cut"] * (stage > 0))
+    host = ranks[0] // job.options.ranks_per_host
+    ranks = job.ranks_on(host) if kind == "cut" else ranks
 
     def arrived():
         newest = job.tail.newest(joined=False)
@@ -27,8 +30,14 @@ def attempt(job, stage, draws):
     job.await_(arrived, f"stage {stage} of the set-up")
     time.sleep(draws.uniform(0, 0.04))
     victims = [job.tail.newest(joined=False)[rank] for rank in ranks]
-    with faults.noted(job.folder, kind, ranks, "all", in_set_up=all(victim.first("setting up") for victim in victims)):
-        send(signal, [victim.pid for victim in victims])
+    with faults.noted(job.folder, f"{kind} in set-up", ranks, "all", cut=kind == "cut",
+                      in_set_up=all(victim.first("setting up") for victim in victims)):
+        if kind == "cut":
+            job.machines[host].filter("drop", "drop")
+            time.sleep(3.5)
+            job.machines[host].filter()
+        else:
+            send(SIGKILL if kind == "kill" else SIGSTOP, [victim.pid for victim in victims])
     job.settle()
     if not job.finish():
         raise Stalled("every launcher to exit with 0")

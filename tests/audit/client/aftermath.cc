@@ -24,23 +24,7 @@ halyard_status test_rank(const Team& team, int member) {
   return halyard_test(&team.commons->tally, HALYARD_GE, 0, &options, &met, &seen);
 }
 
-// Records the calling thread's last error as `event`, and returns its status.
-halyard_status note_error(const Ledger& ledger, const char* event) {
-  const halyard_error& error = *halyard_last_error();
-  std::string message = error.message;
-  std::ranges::replace_if(
-      message, [](char c) { return c == '"' || c == '\\' || c == '\n'; }, '\'');
-  ledger.note(event, R"("status":%d,"cause":%d,"rank":%d,"incarnation":%u,"since":%.4f,"returned":%.4f,"message":"%s")",
-              error.status, error.cause, error.rank, error.incarnation, last_success, last_failure, message.c_str());
-  return error.status;
-}
-
 }  // namespace
-
-void give_up(const Ledger& ledger) {
-  note_error(ledger, "gave up");
-  _exit(1);
-}
 
 Aftermath::Aftermath(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries)
     : team_(team), ledger_(ledger), drummer_(drummer), sentries_(sentries) {}

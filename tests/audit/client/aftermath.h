@@ -9,9 +9,6 @@
 
 namespace audit {
 
-// Records the calling thread's last error, and ends the process.
-[[noreturn]] void give_up(const Ledger& ledger);
-
 class Aftermath {
  public:
   Aftermath(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries);

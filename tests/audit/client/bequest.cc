@@ -20,25 +20,33 @@ std::span<uint64_t> map_words(size_t count) {
 }  // namespace
 
 Bequest::Bequest(const Team& team, const Ledger& ledger, uint64_t stamp, bool broken)
-    : team_(team), ledger_(ledger), words_(map_words(kSourceWords + kDecoyWords + team.size() * kReplyWords)) {
+    : team_(team), ledger_(ledger), words_(map_words(kSourceWords + kDecoyWords + team.size() * (kReplyWords + 1))) {
   const uint64_t key = mix(stamp, team.me);
   const bool barrier = broken && key % 3 == 0;
-  const halyard_context context = barrier ? HALYARD_DEFAULT_CONTEXT : team.side;
+  const bool destroy = !barrier && habits.errands && mix(key, 1) % 2 == 0;
+  const halyard_context shared = barrier ? HALYARD_DEFAULT_CONTEXT : team.side;
+  halyard_context context = shared;
+  if (destroy) must(halyard_context_create(&context));
   std::ranges::fill(words_, kUnanswered);
   std::ranges::fill(words_.first(kSourceWords), stamp);
-  gets_cut_short_ = std::async(std::launch::async, &Bequest::fetch_from_each, this, context);
-  for (int member = 0; member < team.size(); ++member) send(context, member, stamp);
+  gets_cut_short_ = std::async(std::launch::async, &Bequest::fetch_from_each, this, shared);
+  std::vector<int> heirs;
+  for (int member = 0; member < team.size(); ++member)
+    if (send(context, member, stamp)) heirs.push_back(team.ranks[member]);
 
   const double began = now();
   const halyard_status status = barrier        ? halyard_barrier(team.group)
+                                : destroy      ? halyard_context_destroy(context)
                                 : key % 3 == 1 ? halyard_quiet(context)
                                                : halyard_quiet_ranks(context, team.ranks.data(), team.ranks.size());
   int unanswered = 0;
   for (int member = 0; member < team.size(); ++member) unanswered += reply(member).back() == kUnanswered;
   std::ranges::fill(words_, kSpoilt);
-  ledger.note("quieted", R"("began":%.4f,"status":%d,"unanswered":%d)", began, status, unanswered);
+  ledger.note("quieted", R"("began":%.4f,"status":%d,"unanswered":%d,"destroyed":%d)", began, status, unanswered,
+              destroy);
   digest_ = digest(words_.data(), words_.size_bytes());
   if (mix(key) % 2 == 0) mprotect(words_.data(), words_.size_bytes(), PROT_NONE);
+  if (habits.errands && status != HALYARD_OK && !destroy) pursue(context, heirs, stamp);
 }
 
 Bequest::~Bequest() { munmap(words_.data(), words_.size_bytes()); }
@@ -48,7 +56,7 @@ std::span<uint64_t> Bequest::reply(int member) const {
 }
 
 // A member that refuses these calls refuses the parting put too, and so is not expected to have either.
-void Bequest::send(halyard_context context, int member, uint64_t stamp) const {
+bool Bequest::send(halyard_context context, int member, uint64_t stamp) const {
   Desk& desk = team_.my_desk();
   const int rank = team_.ranks[member];
   const std::span<uint64_t> answer = reply(member);
@@ -57,7 +65,27 @@ void Bequest::send(halyard_context context, int member, uint64_t stamp) const {
   halyard_fence(context);
   halyard_put_signal_nbi(context, desk.bequest, words_.data(), sizeof desk.bequest, &desk.bequeathed, stamp,
                          HALYARD_SIGNAL_ADD, rank);
-  if (halyard_get_nbi(context, answer.data(), desk.parting, answer.size_bytes(), rank) != HALYARD_OK) answer.back() = 0;
+  if (habits.errands)
+    halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, &desk.bequeathed, 8, 0, 0, &words_[words_.size() - 1 - member],
+                       rank);
+  if (halyard_get_nbi(context, answer.data(), desk.parting, answer.size_bytes(), rank) == HALYARD_OK) return true;
+  answer.back() = 0;
+  return false;
+}
+
+// Waits for each living heir without a recovery, and looks on another context, so that only the quiet orders the look.
+void Bequest::pursue(halyard_context context, const std::vector<int>& heirs, uint64_t stamp) const {
+  const halyard_context other = context == team_.side ? HALYARD_DEFAULT_CONTEXT : team_.side;
+  int landed = 0, missing = 0;
+  for (const int rank : heirs) {
+    uint64_t found = 0;
+    if (halyard_quiet_ranks(context, &rank, 1) == HALYARD_OK &&
+        halyard_get(other, &found, &team_.my_desk().bequeathed, 8, rank) == HALYARD_OK)
+      ++(found == stamp ? landed : missing);
+    else
+      missing += halyard_last_error()->rank != rank && !is_out();
+  }
+  ledger_.note("pursued", R"("landed":%d,"missing":%d)", landed, missing);
 }
 
 // A get may fail only because its own target has, or because this process is out.

@@ -1,4 +1,4 @@
-// Non-blocking puts and gets that are left to a quiet or a barrier that fails.
+// Non-blocking puts and gets that are left to a quiet, a barrier or the end of a context, which fails.
 //
 // When that returns, the sources are spoilt, and half of the time made unreadable. The puts must land all the same,
 // once and in their fences' order, and nothing may touch the buffers again. Another thread's blocking gets must be
@@ -27,13 +27,14 @@ class Bequest {
  private:
   static constexpr size_t kSourceWords = sizeof(Desk::bequest) / 8, kDecoyWords = 512, kReplyWords = 4096;
 
-  void send(halyard_context context, int member, uint64_t stamp) const;
+  bool send(halyard_context context, int member, uint64_t stamp) const;
+  void pursue(halyard_context context, const std::vector<int>& heirs, uint64_t stamp) const;
   int fetch_from_each(halyard_context context) const;
   std::span<uint64_t> reply(int member) const;
 
   const Team& team_;
   const Ledger& ledger_;
-  std::span<uint64_t> words_;  // the source, the decoy, and a reply from each member
+  std::span<uint64_t> words_;  // the source, the decoy, a reply from each member, and a word fetched from each
   uint64_t digest_ = 0;
   std::future<int> gets_cut_short_;
 };

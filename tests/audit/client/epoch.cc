@@ -41,7 +41,7 @@ uint64_t Epoch::meet() {
   return id;
 }
 
-void Epoch::run(Requests& requests, double until) {
+void Epoch::run(Requests& requests, double until, Errands* errands) {
   drummer_.play();
   post_sentries();
   for (bool stop = false; !stop; ++chapter_) {
@@ -58,7 +58,8 @@ void Epoch::run(Requests& requests, double until) {
       listen_to_drums();
       if (habits.bulk || step % 16 >= 13) exchange_.step(mix(key, step));
     }
-    stop = close_chapter(key, requests.stop || now() > until);
+    if (errands != nullptr) errands->run(~key);
+    stop = close_chapter(key, requests.stop || now() > until, errands);
   }
   drummer_.rest();
   sentries_.relieve();
@@ -151,11 +152,12 @@ void Epoch::check_collectives(uint64_t key) {
   ledger_.expect(Promise::Collectives, std::ranges::count(sums, sum), sums.size(), "members with the same bits");
 }
 
-bool Epoch::close_chapter(uint64_t key, bool stop) {
+bool Epoch::close_chapter(uint64_t key, bool stop, Errands* errands) {
   std::array<uint64_t, 3> sums{stop, draw_tickets(key), mix(key, team_.me)};
   must(halyard_barrier(team_.group));
   post_.check_idle(static_cast<int>(chapter_ % team_.size()));
   team_.commons->tickets = 0;
+  if (errands != nullptr) errands->settle(~key);
   must(halyard_allreduce(team_.inner, sums.data(), sums.data(), sums.size(), HALYARD_UINT64, HALYARD_SUM));
 
   uint64_t tickets = 0, shares = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "drummer.h"
+#include "errands.h"
 #include "exchange.h"
 #include "post.h"
 #include "sentries.h"
@@ -22,8 +23,8 @@ class Epoch {
   Epoch(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries, uint64_t seed,
         const std::vector<uint64_t>& partings);
 
-  // Returns when some member has been asked to stop, or has seen the time `until`.
-  void run(Requests& requests, double until);
+  // Returns when some member has been asked to stop, or has seen the time `until`. `errands` may be null.
+  void run(Requests& requests, double until, Errands* errands);
 
   uint64_t id() const { return id_; }
   Post& post() { return post_; }
@@ -37,7 +38,7 @@ class Epoch {
   void compute(double seconds);
   uint64_t draw_tickets(uint64_t key);
   void check_collectives(uint64_t key);
-  bool close_chapter(uint64_t key, bool stop);
+  bool close_chapter(uint64_t key, bool stop, Errands* errands);
 
   const Team& team_;
   Ledger& ledger_;

@@ -25,6 +25,7 @@ void Exchange::step(uint64_t key) {
                    "a strip, just before the next start");
 
   must(halyard_halo_start(team_.halo));
+  if (habits.errands && mix(~key, team_.me) % 4 == 0) must(halyard_halo_quiet(team_.halo));
   must(halyard_halo_wait(team_.halo));
   for (size_t edge = 0; edge < kEdges.size(); ++edge) {
     must(halyard_halo_inbox(team_.halo, edge, &inboxes_[edge]));

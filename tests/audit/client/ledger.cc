@@ -15,8 +15,8 @@
 namespace audit {
 namespace {
 
-constexpr std::array kNames{"Arrival",  "Once",   "Scope",   "Fence", "Release",
-                            "Progress", "Answer", "Fencing", "Halo",  "Collectives"};
+constexpr std::array kNames{"Arrival", "Once",        "Scope", "Fence",   "Release", "Progress", "Answer",  "Fencing",
+                            "Halo",    "Collectives", "Gets",  "Atomics", "Freight", "Heap",     "Timeouts"};
 
 }  // namespace
 

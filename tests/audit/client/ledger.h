@@ -22,6 +22,11 @@ enum class Promise : uint8_t {
   Fencing,
   Halo,
   Collectives,
+  Gets,
+  Atomics,
+  Freight,
+  Heap,
+  Timeouts,
   Count
 };
 

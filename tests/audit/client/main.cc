@@ -5,8 +5,8 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <memory>
 #include <optional>
-#include <string_view>
 
 #include "aftermath.h"
 #include "variables.h"
@@ -21,11 +21,16 @@ void work(const Team& team, Ledger& ledger, uint64_t seed, double until) {
   Sentries sentries(team, ledger);
   Aftermath aftermath(team, ledger, drummer, sentries);
   std::optional<Epoch> epoch;
+  const auto errands = habits.errands ? std::make_unique<Errands>(team, ledger) : nullptr;
   for (bool broken = team.incarnation != 0;; broken = true) {
-    const std::vector<uint64_t> partings =
-        broken ? aftermath.recover(epoch ? &*epoch : nullptr) : std::vector<uint64_t>{};
+    std::vector<uint64_t> partings;
+    if (broken) {
+      if (errands) errands->before_recovery();
+      partings = aftermath.recover(epoch ? &*epoch : nullptr);
+      if (errands) errands->after_recovery();
+    }
     try {
-      return epoch.emplace(team, ledger, drummer, sentries, seed, partings).run(requests, until);
+      return epoch.emplace(team, ledger, drummer, sentries, seed, partings).run(requests, until, errands.get());
     } catch (const CallFailed&) {
       aftermath.examine(epoch ? &*epoch : nullptr);
     } catch (const RollBack&) {
@@ -38,7 +43,7 @@ void join() {
   halyard_init_options options{};
   options.size = sizeof options;
   if (habits.variables) options.variables = &variables, options.variables_bytes = sizeof variables;
-  options.set_up_despite_failure = habits.despite;
+  options.set_up_despite_failure = habits.despite || habits.errands;
   must(halyard_init(&options));
 }
 
@@ -66,11 +71,7 @@ int main(int count, char** arguments) {
                stderr);
     return 2;
   }
-  for (const std::string_view habit : std::span(arguments + 5, count - 5)) {
-    audit::habits.bulk |= habit == "bulk";
-    audit::habits.variables |= habit == "variables";
-    audit::habits.despite |= habit == "despite";
-  }
+  for (const char* habit : std::span(arguments + 5, count - 5)) audit::habits.take_up(habit);
   std::signal(SIGUSR1, [](int) { audit::requests.stop = true; });
   std::signal(SIGUSR2, [](int) { audit::requests.compute = true; });
   std::signal(SIGALRM, [](int) { audit::requests.roll_back = true; });

@@ -28,13 +28,6 @@ Desk* make_desks(bool registered) {
   return variables.desks;
 }
 
-// Says that a call of the set-up is next, and lets the members come to it at different times.
-void dawdle(const Ledger& ledger, const char* call) {
-  if (!habits.despite) return;
-  ledger.note("setting up", R"("call":"%s")", call);
-  sleep_for(static_cast<double>(mix(static_cast<uint64_t>(now() * 1e6)) % 50) / 1000);
-}
-
 }  // namespace
 
 Team::Team(const Ledger& ledger, int teams, bool registered) {
@@ -52,6 +45,7 @@ Team::Team(const Ledger& ledger, int teams, bool registered) {
   desks = make_desks(registered);
   dawdle(ledger, "commons");
   commons = static_cast<Commons*>(symmetric(sizeof(Commons), false));
+  if (habits.errands) storeroom = static_cast<Storeroom*>(symmetric(sizeof(Storeroom), registered));
   must(halyard_context_create(&side));
   dawdle(ledger, "group");
   if (teams > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
@@ -59,6 +53,7 @@ Team::Team(const Ledger& ledger, int teams, bool registered) {
   must(halyard_group_create_within(group, ranks.data(), ranks.size(), 1, &inner));
   must(halyard_group_member(group, &me));
   std::vector<halyard_edge> edges;
+  edges.reserve(kEdges.size());
   for (int edge = 0; edge < std::ssize(kEdges); ++edge)
     edges.push_back({neighbour(edge), edge, edge ^ 1, kEdges[edge].bytes(), kEdges[edge ^ 1].bytes()});
   dawdle(ledger, "halo");

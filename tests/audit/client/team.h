@@ -1,11 +1,10 @@
 // A team is a group that works and recovers by itself, and the symmetric memory that its members write to.
 #pragma once
 
-#include <halyard.h>
-
 #include <array>
 #include <vector>
 
+#include "calls.h"
 #include "habits.h"
 #include "script.h"
 
@@ -29,28 +28,17 @@ constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes, 256 << 10},
                                       {0, 7, 7},
                                       {0, 4096, kStripBytes}}};
 
-// Thrown when a call fails. halyard_last_error has the rest.
-struct CallFailed {};
-
-// When this thread last had a call succeed, and fail. The call that failed ran between the two.
-inline thread_local double last_success = 0, last_failure = 0;
-
-inline void must(halyard_status status) {
-  (status == HALYARD_OK ? last_success : last_failure) = now();
-  if (status != HALYARD_OK) throw CallFailed{};
-}
-
-inline bool is_out() {
-  int out = 0;
-  return halyard_is_out(&out) == HALYARD_OK && out != 0;
-}
-
 // A look at a word that is no call to the library.
 inline uint64_t peek(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_ACQUIRE); }
 
 struct Slot {
   uint64_t signal;
   uint8_t bytes[kSlotBytes];
+};
+
+struct Abacus {
+  uint64_t wide;
+  uint32_t narrow[2];
 };
 
 // All that one member writes at another, and that nobody else does. So once it has failed, its desk must lie still.
@@ -63,6 +51,7 @@ struct Desk {
   uint64_t summons[kMostMembers];    // to witness the writer's letter to that member
   uint64_t testimony[kMostMembers];  // that the writer has witnessed that member's letter
   uint64_t napping, alarm;
+  Abacus abacus;
   uint8_t dream[kStripBytes];
   uint64_t parting[kStripBytes / 8];  // from here on, the desk outlasts a recovery
   uint64_t bequeathed, bequest[12 << 10];
@@ -72,6 +61,15 @@ struct Commons {
   uint64_t tally, tickets;          // every member adds to these
   uint64_t reliefs;                 // ends the sentries' waits
   uint64_t receipts[kMostMembers];  // stored locally, and fetched by that member
+  Abacus contested;
+};
+
+// What only the errands need.
+struct Storeroom {
+  uint8_t catalogue[5 << 20];  // never changes; a get of all of it is more than a window
+  uint64_t manifest;
+  uint8_t hold[12 << 20];
+  uint8_t forwarded[kStripBytes];  // by a put that only a free completes
 };
 
 struct Team {
@@ -101,6 +99,7 @@ struct Team {
   halyard_context side{};  // for the non-blocking calls, so that their quiet does not hurry the rest
   Desk* desks = nullptr;
   Commons* commons = nullptr;
+  Storeroom* storeroom = nullptr;
 };
 
 }  // namespace audit

@@ -1,0 +1,95 @@
+"""A taste of the errands, of OpenSHMEM's recovery and of the scenes, and proof that each objects to a doctored record."""
+import argparse
+import collections
+import os
+import pathlib
+import shutil
+import subprocess
+import sys
+import tempfile
+import types
+import unittest.mock
+
+import network
+import records
+from audit_test import SKIPPED
+from judge import Judge
+from scenes.stage import EXITED, Stage
+
+SCENES = ("early_exit-3-wait", "failure_in_finalize-kill-waiting", "replacement_in_finalize-kill-late", "second_job-3",
+          "what_a_neighbour_sees-tcp-1", "secret_is_never_sent")
+
+
+def broken(processes, faults):
+    return {text.split(":")[0] for text in Judge(processes, faults).verdict()["violations"]}
+
+
+class Rarities(unittest.TestCase):
+    def attack(self, script, client, *options):
+        """Returns the folder of a run that passed. That of one that failed is kept."""
+        binaries, folder = pathlib.Path(os.environ["BINARIES"]), tempfile.mkdtemp(prefix="audit-")
+        run = subprocess.run([sys.executable, "-B", pathlib.Path(__file__).with_name(script), folder, "--halyard",
+                              binaries / "halyard", "--client", binaries / "../tests/bin" / client, *options])
+        self.assertEqual(run.returncode, 0, f"its records are in {folder}")
+        self.addCleanup(shutil.rmtree, folder)
+        return folder
+
+    def outlive_a_kill(self, client, *options):
+        return records.load([self.attack("run.py", client, "--hosts", "1", "--ranks-per-host", "6", "--teams", "1",
+                                         "--calm", "0.2", "--kinds", "kill", *options)])
+
+    @unittest.mock.patch.dict(os.environ, HALYARD_PATHS="tcp")
+    def test_the_errands_are_run_and_judged(self):
+        processes, faults = self.outlive_a_kill("audit_client", "--habits", "errands")
+        seen = Judge(processes, faults).verdict()["seen"]
+        for promise in "Gets", "Atomics", "Freight", "Heap", "Timeouts":
+            self.assertGreater(seen[f"{promise} checks"], 0, promise)
+        processes[0].first("chapter")["accounts"]["Atomics"][1] += 1
+        processes[0].events.append({"event": "pursued", "at": 0, "landed": 0, "missing": 1})
+        self.assertEqual(broken(processes, faults), {"Atomics", "Quiet"})
+
+    def test_an_openshmem_program_recovers_and_is_judged(self):
+        processes, faults = self.outlive_a_kill("audit_shmem_client")
+        for told in (event for process in processes for event in process.all("told")):
+            told["at"] += 3.1
+        self.assertIn("Answer", broken(processes, faults))
+
+    def test_some_scenes_pass(self):
+        self.attack("play.py", "audit_puppet", "--scenes", *SCENES)
+
+    def doctored(self, demand, exited=137, line="halyard: rank 1 exited", ended=2, **call):
+        """What `demand` finds wrong with a job in which rank 1 failed at the time 1."""
+        stage = Stage(argparse.Namespace(seed=0, records="", hosts=1), "")
+        call = {"event": "called", "word": "wait", "began": 0, "at": 2, "status": 1, "named": 1, "cause": EXITED} | call
+        process = records.Process([{"event": "started", "rank": 0, "pid": os.getpid(), "at": 0}, call])
+        launcher = collections.namedtuple("Launcher", "returncode")(exited)
+        with tempfile.TemporaryDirectory() as folder:
+            pathlib.Path(folder, "host0.log").write_text(f"halyard: rank 1 is not the last word\n{line}\n")
+            stage.job = types.SimpleNamespace(
+                folder=pathlib.Path(folder), launchers={0: launcher}, ended={launcher: ended}, await_=lambda *_: None,
+                tail=types.SimpleNamespace(newest=lambda joined: {0: process}))
+            demand(stage)
+        return stage.violations
+
+    def test_a_scene_objects_to_a_wrong_answer(self):
+        def demand(stage):
+            stage.answered([0], "wait", 1, named=[1], cause=EXITED)
+
+        self.assertFalse(self.doctored(demand))
+        for doctored in {"status": 0}, {"at": 0.9}, {"at": 4.01}, {"named": 2}, {"cause": 0}:
+            self.assertTrue(self.doctored(demand, **doctored), doctored)
+
+    def test_a_scene_objects_to_a_wrong_ending(self):
+        def demand(stage):
+            stage.ends(137, since=1, after=0.5, within=2, saying=r"rank 1\b")
+
+        self.assertFalse(self.doctored(demand))
+        for doctored in {"exited": 3}, {"ended": 1.4}, {"ended": 3.1}, {"line": "halyard: rank 10 exited"}:
+            self.assertTrue(self.doctored(demand, **doctored), doctored)
+
+
+if __name__ == "__main__":
+    if not network.available():
+        print("skipped: making hosts out of namespaces needs root and nftables")
+        sys.exit(SKIPPED)
+    unittest.main()

@@ -1,0 +1,55 @@
+// The audit's OpenSHMEM client. Given only a folder, it knows nothing of failure, and works until the library ends it:
+// openshmem.py runs it so. Given the other client's arguments, it recovers, and keeps a record for the same judge.
+#include <unistd.h>
+
+#include <cstdlib>
+#include <numeric>
+
+#include "../client/habits.h"
+#include "rounds.h"
+
+namespace audit {
+namespace {
+
+volatile std::sig_atomic_t stop = 0;
+
+void recover(const Ledger& ledger) {
+  if (shmemx_recover() == 0) return ledger.note("recovered", R"("team":0)");
+  if (!is_out()) give_up(ledger);
+  ledger.note("out", R"("team":0)");
+  _exit(1);
+}
+
+void work(Ledger& ledger) {
+  shmem_init();
+  Rounds rounds(ledger);
+  std::vector<int> everyone(shmem_n_pes());
+  std::iota(everyone.begin(), everyone.end(), 0);
+  ledger.note("joined", R"("incarnation":%d,"ranks":%s,"direct":0)", shmemx_incarnation(), listed(everyone).c_str());
+  for (bool broken = shmemx_incarnation() != 0;; broken = true) {
+    if (broken) recover(ledger);
+    try {
+      rounds.run(stop);
+      break;
+    } catch (const CallFailed&) {
+      note_error(ledger, "told");
+    }
+  }
+  shmem_finalize();
+  ledger.note("finished", R"("retransmits":0)");
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int count, char** arguments) {
+  const char* rank = std::getenv("HALYARD_RANK");
+  if (count < 2 || rank == nullptr) return 2;
+  for (int i = 5; i < count; ++i) audit::habits.take_up(arguments[i]);
+  if (count > 2) shmemx_set_failure_mode(audit::habits.despite ? SHMEMX_FAILURE_CARRIES_ON : SHMEMX_FAILURE_RETURNS);
+  // Every third PE keeps its variables private, so that its neighbours mix direct stores with frames.
+  if (std::atoi(rank) % 3 == 2) setenv("HALYARD_SHARE_VARIABLES", "off", 1);
+  std::signal(SIGUSR1, [](int) { audit::stop = 1; });
+  audit::Ledger ledger(arguments[1], std::atoi(rank));
+  audit::work(ledger);
+}
