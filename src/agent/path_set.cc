@@ -39,6 +39,7 @@ void PathSet::close(PathId path, Link& link) {
 
 void PathSet::release(PathId path) {
   quay_.poller.forget(slots_[path]->path.socket());
+  slots_[path]->path.hang_up();
   slots_[path].reset();
   open_.remove(path);
   --quay_.open_paths;

@@ -30,6 +30,8 @@ Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const D
   if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
 }
 
+void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
+
 void Path::send(ByteView head, ByteView body) {
   if (broken_) return;
   if (!impairer_) return write(head, body);

@@ -22,6 +22,8 @@ class Path {
   bool blocked() const { return blocked_; }
   // The path holds bytes that a flush would send.
   bool dirty() const { return !blocked_ && sent_ < pending_.size(); }
+  // Closing would not be enough, if the program had forked: the far end would go on sending, and nobody would read it.
+  void hang_up() const;
 
   // A small frame waits for the next flush; a large one goes at once. Whatever the socket does not take is copied.
   void send(ByteView head, ByteView body);

@@ -1,5 +1,8 @@
 #include <fcntl.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
+
+#include <csignal>
 
 #include "agent/forked_job.h"
 
@@ -35,6 +38,25 @@ TEST_P(Descriptors, OneRankTalksToMorePeersThanItHasDescriptors) {
     }
   };
   ForkedJob(kRanks, GetParam().settings).run(exchange, [](int rank) { limit_descriptors(rank == 0 ? 40 : 256); });
+}
+
+// The child has copies of all the sockets. A path that its parent closes must not go on swallowing the peer's frames.
+TEST_P(Descriptors, APathThatMakesWayIsClosedThoughAForkedChildLives) {
+  constexpr int kRanks = 24;
+  ForkedJob job(kRanks, GetParam().settings);
+  const auto exchange = [&](int rank) {
+    static uint64_t count;  // not in the heap, so that it takes frames on every route
+    ASSERT_OK(halyard_register(&count, sizeof count));
+    for (int other = 1; rank == 0 && other < kRanks; ++other) {
+      signal_to(other, &count);
+      ASSERT_OK(halyard_quiet(kDefault));
+      if (fork() == 0) prctl(PR_SET_PDEATHSIG, SIGKILL), pause();
+    }
+    if (rank == 0) return job.next_stage(), await(&count, kRanks - 1);
+    job.await_stage(1);
+    signal_to(0, &count);
+  };
+  job.run(exchange, [](int rank) { limit_descriptors(rank == 0 ? 40 : 256); });
 }
 
 // Start-up connects a rank to only a few others, so some must be reached when there is no descriptor to be had.
