@@ -17,7 +17,11 @@ void Agent::on_verdict(const Verdict& verdict) {
     return watch_->resign();
   }
   const std::lock_guard guard(loop_.lock());
-  if (bulletin_.standing(rank).incarnation <= verdict.process.incarnation) cut_off(rank);
+  if (bulletin_.standing(rank).incarnation <= verdict.process.incarnation) {
+    Neighbour* neighbour = peers_[rank].neighbour;
+    cut_off(rank);
+    if (neighbour && verdict.cause != HALYARD_CAUSE_LEFT) neighbour->bury();
+  }
   bulletin_.record(verdict);
   if (bulletin_.standing(rank).failure) peers_[rank].barred = true;
   counters_.verdicts.add();

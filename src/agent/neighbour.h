@@ -2,8 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <system_error>
 
 #include "base/card.h"
+#include "base/threads.h"
 #include "memory/copy_trial.h"
 #include "memory/segment.h"
 #include "memory/words.h"
@@ -18,10 +20,14 @@ class Neighbour {
         mapped_(std::in_place, heap),
         sleepers_(mapped_->sleepers()),
         gate_(mapped_->gate(gate)),
-        token_(token) {}
+        token_(token),
+        gate_index_(gate) {}
   // This process itself, where registered regions can be reached too.
   Neighbour(const Segment& own, const Regions& regions, uint64_t token)
       : own_regions_(&regions), sleepers_(own.sleepers()), gate_(own_gate_), token_(token) {}
+  ~Neighbour() {
+    while (burying_) std::this_thread::sleep_for(1ms);
+  }
 
   Identity identity() const { return identity_; }
   Gate& gate() const { return gate_; }
@@ -43,6 +49,20 @@ class Neighbour {
     gate_.close();
     mapped_->abandon();
   }
+  // Frees its memory, for its replacement's sake. Neither the watch nor the loop can spare the time.
+  void bury() {
+    burying_ = true;
+    const auto work = [this] {
+      while (gate_.occupied()) std::this_thread::sleep_for(1ms);  // or it would stay so for an owner that wakes up
+      mapped_->release(gate_index_);
+      burying_ = false;
+    };
+    try {
+      start_thread("halyard-bury", work).detach();
+    } catch (const std::system_error&) {
+      burying_ = false;  // it is freed when the library ends
+    }
+  }
 
  private:
   [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool agent_too) const {
@@ -62,6 +82,8 @@ class Neighbour {
   Gate& gate_;
   uint64_t token_;
   CopyTrial trial_;
+  uint32_t gate_index_ = 0;
+  std::atomic<bool> burying_{false};
 };
 
 }  // namespace halyard

@@ -40,6 +40,16 @@ void Segment::abandon() {
   syscall(SYS_mmap, contents().data(), contents().size(), kReadWrite, kZeros | MAP_FIXED, -1L, 0L);
 }
 
+// A thread may still be on its way to the gate, and must find there what it would have before.
+void Segment::release(uint32_t own_gate) {
+  auto* copy = static_cast<Control*>(mmap(nullptr, kControlBytes, kReadWrite, kZeros, -1, 0));
+  if (copy == MAP_FAILED) return;
+  copy->annexed_region = control().annexed_region.load();
+  copy->annexed_at = control().annexed_at.load();
+  copy->gates[own_gate].close();
+  syscall(SYS_mremap, copy, kControlBytes, kControlBytes, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_.data());
+}
+
 void Segment::withdraw(const Fd& file) {
   annex_.withdraw(file);
   auto* copy = static_cast<std::byte*>(mmap(nullptr, contents().size(), kReadWrite, kZeros, -1, 0));

@@ -49,8 +49,11 @@ class Segment {
                   control().annexed_at.load(std::memory_order_relaxed) + address.offset(), bytes);
   }
 
-  // Gives up a dead peer's pages. The addresses stay valid, since another thread may be half way through a copy.
+  // Stores into a peer's memory go nowhere after this. The addresses stay valid, since another thread may be half way
+  // through a copy.
   void abandon();
+  // Then lets go of the rest of its file, and so of its pages, which can take seconds. `own_gate` stays closed.
+  void release(uint32_t own_gate);
   // Moves this process's own heap, arena and annex to private memory, out of reach of a writer that cannot be stopped.
   void withdraw(const Fd& file);
 

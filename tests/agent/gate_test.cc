@@ -3,6 +3,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
+#include <set>
 
 #include "agent/forked_job.h"
 
@@ -133,6 +135,31 @@ TEST(Gate, AWriterThatWasStoppedBetweenPutsLivesButIsRefused) {
     EXPECT_EQ(words[0], 0U);
   });
   EXPECT_EQ(wake_writer_once_owner_is_told(job), 0);
+}
+
+size_t heaps_mapped() {
+  std::set<std::string> inodes;
+  std::ifstream maps("/proc/self/maps");
+  for (std::string skipped, inode, name; maps >> skipped >> skipped >> skipped >> skipped >> inode;)
+    if (std::getline(maps, name); name.find("halyard-heap") != std::string::npos) inodes.insert(inode);
+  return inodes.size();
+}
+
+// A file keeps all of its pages while any one is mapped, and the replacement will need as many again.
+TEST(Gate, OfAFailedOwnerDoesNotKeepItsHeapInMemory) {
+  ForkedJob job(2, kShm.settings);
+  job.start([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    if (rank == kOwner) return job.await_stage(1);
+    ASSERT_EQ(heaps_mapped(), 2U);
+    job.next_stage();
+    halyard_status status = HALYARD_OK;
+    while (status == HALYARD_OK) status = halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, word, 8, 1, 0, nullptr, kOwner);
+    ASSERT_STATUS(status, HALYARD_PEER_FAILED);
+    for (int look = 0; look < 30'000 && heaps_mapped() != 1; ++look) std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(heaps_mapped(), 1U);
+  });
+  job.expect_all_to_succeed();
 }
 
 }  // namespace

@@ -47,6 +47,17 @@ TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
   EXPECT_NE(own.region(Address::kArena)[0], std::byte{2});
 }
 
+TEST_F(SharedSegment, CanBeReleasedWithItsGateStillClosedAndItsOwnerUnharmed) {
+  first_byte(own) = std::byte{1};
+  theirs.gate(7).close();
+  theirs.abandon();
+  theirs.release(7);
+  EXPECT_FALSE(theirs.gate(7).is_open());
+  theirs.gate(8).close();
+  EXPECT_TRUE(own.gate(8).is_open());
+  EXPECT_EQ(first_byte(own), std::byte{1});
+}
+
 TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
   const uint32_t failed = *gatehouse.admit({1, 0}, getpid());
   const uint32_t other = *gatehouse.admit({2, 0}, getpid());
