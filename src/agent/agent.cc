@@ -91,10 +91,10 @@ void Agent::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
   peers_[owner.rank].neighbour = neighbours_.back().get();
 }
 
-void Agent::connect(std::span<const Rank> ranks) { reach(ranks, false); }
+void Agent::connect(std::span<const Rank> ranks, Concern also) { reach(ranks, false, also); }
 
 // Returns when each rank's heap is mapped or, unless `heaps_only`, a path to it is open.
-void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
+void Agent::reach(std::span<const Rank> ranks, bool heaps_only, Concern also) {
   const Time deadline = now() + settings_.startup_timeout;
   std::vector<Identity> missing;
   for (const Rank rank : ranks) {
@@ -118,6 +118,7 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
     {
       const std::lock_guard guard(loop_.lock());
       std::erase_if(missing, reached);
+      if (missing.empty()) return;
       for (const Identity peer : missing) {
         if (by_heap(peer)) {
           network_->attach(peer);
@@ -128,12 +129,12 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only) {
         connection.service(present);
         network_->used(connection);
       }
-      if (!missing.empty()) loop_.attend(present, network_->due());
+      loop_.attend(present, network_->due());
     }
-    const Rank first = missing.empty() ? kNoRank : missing.front().rank;
+    const Rank first = missing.front().rank;
     await(
         {Activity::kConnect, {&first, 1}}, [&] { return std::erase_if(missing, reached), missing.empty(); },
-        present + pause);
+        present + pause, also);
   }
 }
 

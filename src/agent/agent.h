@@ -89,8 +89,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void drain(FunctionRef<bool(Rank)> chosen, Concern concern);
 
   // Opens paths under the start-up deadline, and keeps the peers watched and warm. Like a message, it reaches a
-  // replacement that has not been forgiven yet.
-  void connect(std::span<const Rank> ranks);
+  // replacement that has not been forgiven yet. It fails if one of them does, or if it has to wait and `also` throws.
+  void connect(std::span<const Rank> ranks, Concern also = kNoConcern);
 
   struct Met {
     size_t index;
@@ -148,7 +148,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   Time turn(std::span<const epoll_event> events) override;
   bool is_nearby(const Card& card) const;
   void on_granted(Identity owner, const Fd& heap, uint32_t gate);
-  void reach(std::span<const Rank> ranks, bool heaps_only);
+  void reach(std::span<const Rank> ranks, bool heaps_only, Concern also = kNoConcern);
 
   // transfers.cc
   Neighbour* route(Context& context, Rank rank, Address target, const Signal* signal = nullptr);
@@ -182,7 +182,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   std::optional<Error> take_disowned(Context& context, FunctionRef<bool(Rank)> chosen);
   Connection* connection_to(Identity peer);
   bool has_operations(const Context& context);
-  bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever);
+  bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever,
+             Concern concern = kNoConcern);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
 
   // failure.cc

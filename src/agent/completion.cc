@@ -198,7 +198,7 @@ Connection* Agent::connection_to(Identity peer) {
 }
 
 // Tries `done_under_lock` after each turn. False at the deadline.
-bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline) {
+bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline, Concern concern) {
   std::optional<uint64_t> tried;
   const auto done = [&] {
     if (const uint64_t turns = turns_.load(); std::exchange(tried, turns) == turns) return false;
@@ -206,8 +206,7 @@ bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Tim
     return done_under_lock();
   };
   Vigil vigil(recorder_, regions_, reason);
-  return waiter_->wait(
-      {}, done, [] {}, vigil, deadline);
+  return waiter_->wait({}, done, concern, vigil, deadline);
 }
 
 void Agent::wait_for(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline) {

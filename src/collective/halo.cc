@@ -88,7 +88,7 @@ void Halo::open(Meeting& meeting) {
   match_edges(edges_, group_.members(), meeting);
 
   const Rank self = group_.agent().self().rank;
-  group_.agent().connect(neighbours_);
+  meeting.connect(neighbours_);
 
   // Landings are told in the order of their receive tags, and so are heard in the order of the send tags.
   std::vector<size_t> receiving(edges_.size());

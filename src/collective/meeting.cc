@@ -19,7 +19,7 @@ Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uin
   concern_();
   std::vector<Rank> partners = children_;
   if (parent_) partners.push_back(*parent_);
-  agent_.connect(partners);
+  connect(partners);
 }
 
 Meeting::~Meeting() {

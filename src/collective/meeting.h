@@ -16,6 +16,8 @@ class Meeting {
   Meeting(const Meeting&) = delete;
   ~Meeting();
 
+  void connect(std::span<const Rank> ranks) { agent_.connect(ranks, concern_); }
+
   template <typename T>
   void tell(Rank rank, const T& value) {
     send(rank, bytes_of(value));

@@ -271,5 +271,23 @@ TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
   stage(play, Ending::kRecovery);
 }
 
+// Start-up has connected each rank only to rank 0, so the caller must first reach the top of the new group's tree.
+TEST(SlowPeer, ThatHasYetToBeReachedDoesNotHoldUpTheFailureOfANewGroup) {
+  constexpr int kMembers[] = {kSlow, 2, 0};
+  for (const Route& route : {kShm, kTcp}) {
+    ForkedJob job(3, route.settings + std::string(" HALYARD_FAILURE_TIMEOUT=off"));
+    job.start([&](int rank) {
+      job.next_stage();
+      job.await_stage(rank == 2 ? 3 : 4);
+      job.pause(kSlow);
+      const std::jthread killer([&] { std::this_thread::sleep_for(200ms), kill(job.pid(0), SIGKILL); });
+      halyard_group group = nullptr;
+      ASSERT_STATUS(halyard_group_create(kMembers, 3, 0, &group), HALYARD_PEER_FAILED);
+      EXPECT_EQ(halyard_last_error()->rank, 0);
+    });
+    EXPECT_EQ(job.await_exit(2), 0);
+  }
+}
+
 }  // namespace
 }  // namespace halyard::test
