@@ -24,7 +24,7 @@ were to try later, with fewer. Machines had come up at about 29 a minute, and th
 ## Wrong guesses
 
 - **That the number of machines was the risk.** The first runs never took over 1.7 s to start, and what broke was the number of ranks that join at once.
-- **That start-up is therefore quick.** On later machines it [often was not](#slow-starts-and-an-eviction).
+- **That start-up is therefore quick.** On later machines it [often was not](cold-start.md).
 - **That a machine moves 130 MB/s.** The floor moved 170 on sixteen machines and under 100 on 128 of the same kind. With one rank a machine, Halyard fell from 273 steps
   a second to 105. A lock-step job waits for the slowest of more machines, and they may share a network; we did not separate the two. So no rate is projected from these.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132
