@@ -152,6 +152,11 @@ class Ending(LaunchTest):
             self.expect(job, expected, "rank 1 exited")
             self.assertEqual(job.err.count("peer failed: rank 1"), 2, job)
 
+    def test_a_rank_that_exits_when_the_rest_already_wait_fails_their_start_up(self):
+        job = self.run_job(3, "sh", "-c", f"[ $HALYARD_RANK = 1 ] && exec sleep 1; exec {MEMBER}")
+        self.expect(job, 1, "rank 1 exited while others waited for it")
+        self.assertEqual(job.err.count("peer failed: rank 1"), 2, job)
+
     def test_a_rank_that_never_joins_is_named(self):
         job = self.run_job(3, "sh", "-c", f"[ $HALYARD_RANK = 2 ] && exec sleep 1000; exec {MEMBER}",
                            STARTUP_TIMEOUT="3s", GRACE="0")

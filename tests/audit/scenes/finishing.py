@@ -140,7 +140,7 @@ def early_exit(stage, hosts, call):
     stage.ends(NOT_OK, saying=rf"rank {victim}\b")
 
 
-@scene("Early exit", hosts=[1, 3], status=[0, 4], first=["exit"])
+@scene("Early exit", hosts=[1, 3], status=[0, 4], first=["exit", "init"])
 def exit_before_init(stage, hosts, status, first):
     stage.open("hold init exit=3", {4: f"hold exit={status}"}, hosts=hosts, each=6 // hosts, grace="4s",
                startup_timeout=f"{DEADLINE}s")

@@ -125,7 +125,10 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
   if (account.empty() &&
       (pmi == PmiServer::Use::kUnfinished || (admissions_.replaces_ranks() && admissions_.in_job(rank))))
     account = "exited without finalizing";
-  if (account.empty()) return rendezvous_.excuse(rank);
+  if (account.empty()) {
+    rendezvous_.excuse(rank);
+    return review_waits();
+  }
   trace_.on_failure();
 
   // MPI has no way to take a replacement.
