@@ -108,6 +108,28 @@ def death_at_the_last_barrier(stage, restarts, take):
     stage.ends(range(256) if restarts else 137, since=at, within=ANSWER + restarts * DEADLINE)
 
 
+@scene("Finalize", how=["stop", "cut"], restarts=[0], victim=[0, 1, 4])
+def silence_at_the_last_barrier(stage, how, restarts, victim):
+    """The victim has said that it is ready, so some ranks may get away, and leave the rest with nobody to ask."""
+    late = stage.draws.choice([6, 7])
+    stage.open(f"{READY} finalize", {late: f"{READY} hold finalize"}, hosts=8, each=1, restarts=restarts,
+               startup_timeout=f"{DEADLINE}s", grace="2s")
+    stage.reach("finalize", stage.but(late))
+    stage.reach("hold", [late])
+    for rank in stage.but():
+        stage.cast(rank, "init alloc finalize")
+    time.sleep(0.2)
+    at, _ = stage.harm(how, victim)
+    stage.cue([late])
+    time.sleep(4)
+    stage.mend(how, victim)
+    stage.returns(stage.but(victim), "finalize", [OK, PEER_FAILED], at, within=ANSWER + (DEADLINE if restarts else 0))
+    stage.ends(range(256))
+    stage.returns([victim], "init", OK)  # if it was replaced, the job must have waited for that
+    statuses = [launcher.returncode for launcher in stage.job.launchers.values()]
+    stage.require(len(set(statuses)) == 1, f"the launchers exited with {statuses}")
+
+
 @scene("Finalize")
 def recovery_meets_finalize(stage):
     stage.open(f"{READY} recover finalize", {4: f"{READY} finalize"})
