@@ -29,6 +29,19 @@ def second_job(stage, hosts):
     stage.ends_well()
 
 
+@scene("Finalize", hosts=[1, 3], how=["kill", "stop"])
+def second_job_after_a_recovery(stage, hosts, how):
+    """The replacement is an ordinary rank of it, and its failure there is answered as any other's."""
+    rest = "recover barrier#1 finalize init#2 alloc#2 barrier#2 wait#2 hold"
+    stage.open(f"{READY} wait {rest}", hosts=hosts, each=6 // hosts, restarts=1, grace="4s")
+    stage.reach("wait")
+    stage.cast(3, f"init alloc {rest}")
+    stage.harm("kill", 3)
+    stage.returns(stage.but(), "barrier#2", OK)
+    stage.answered(stage.but(3), "wait#2", stage.harm(how, 3)[0], named=3)
+    stage.ends(NOT_OK, saying=r"rank 3\b")
+
+
 def all_but_one_finalize(stage, **options):
     """Returns the one, and a rank of another host."""
     late, other = stage.draws.choice([(0, 3), (3, 0), (5, 2), (2, 5)])

@@ -1,6 +1,8 @@
 """Calls that wait for a time or for a slow peer, and the settings that change how long that may be."""
+import signal
 import time
 
+from job import send
 from judge import ANSWER, GRACE, NEXT_CALL
 from scenes.stage import BAD_SETTING, HARMS, NOT_OK, OK, PEER_FAILED, READY, TIMED_OUT, scene
 
@@ -25,12 +27,13 @@ def timeout(stage, call):
 def failure_timeout(stage, seconds, how):
     """The times scale: a pause of 0.75 times it is no failure, and the answer comes within 1.5 times it."""
     victim = stage.draws.randrange(6)
-    stage.open(f"{READY} wait exit=1", failure_timeout=f"{seconds}s")
+    stage.open(f"{READY} wait hold", restarts=int(how != "cut"), failure_timeout=f"{seconds}s")
     time.sleep(stage.reach("wait") + 1 - time.time())
     stage.harm("stop", victim)
     time.sleep(0.75 * seconds)
     stage.mend("stop", victim)
     time.sleep(seconds)
+    stage.require(not any(stage.event("called", rank, "wait") for rank in stage.but()), "the pause was a failure")
     at, hit = stage.harm(how, victim)
     earliest, latest = (0, NEXT_CALL) if how == "kill" else (0.75 * seconds, 1.5 * seconds)
     stage.returns(stage.but(*hit), "wait", PEER_FAILED, at, earliest, latest, named=hit)
@@ -50,6 +53,22 @@ def failure_timeout_off(stage, how, restarts):
     stage.returns(stage.but(), "barrier#2", OK, stage.mend(how, 3), within=15)
     stage.returns([3], "read=1", OK, value=5)
     stage.answered(stage.but(3), "wait", stage.harm("kill", 3)[0], named=3)
+
+
+@scene("Failure timeout", setting=["60s", "off"], how=["stop", "cut"])
+def launchers_are_as_patient(stage, setting, how):
+    """A whole host, launcher and all, is silent for longer than the launchers would allow before the ranks join."""
+    stage.open(f"{READY} hold barrier#2 finalize", restarts=1, failure_timeout=setting)
+    stage.reach("hold")
+    host = stage.draws.randrange(3)
+    pids = stage.job.everything_on(host) * (how == "stop")
+    stage.harm(how, 2 * host)
+    send(signal.SIGSTOP, pids)
+    time.sleep(35)
+    send(signal.SIGCONT, pids)
+    stage.mend(how, 2 * host)
+    stage.cue()
+    stage.ends_well()
 
 
 @scene("Failure timeout", flaw=["malformed", "misspelt"])
