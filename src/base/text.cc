@@ -63,6 +63,13 @@ uint64_t parse_integer(std::string_view text, uint64_t least, uint64_t most) {
   return number;
 }
 
+double parse_number(std::string_view text, double least, double most) {
+  const auto number = parse_quantity(text, {{"", 1}});
+  if (!number || *number < least || *number > most)
+    fail(HALYARD_BAD_SETTING, "'{}' is not a number from {} to {}", text, least, most);
+  return *number;
+}
+
 double parse_probability(std::string_view text) {
   const auto number = parse_quantity(text, {{"", 1}, {"%", 0.01}});
   if (!number || *number > 1) fail(HALYARD_BAD_SETTING, "'{}' is not a probability from 0 to 1", text);

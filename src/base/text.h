@@ -14,6 +14,7 @@ namespace halyard {
 std::vector<std::string_view> split(std::string_view text, char separator);
 
 uint64_t parse_integer(std::string_view text, uint64_t least, uint64_t most);
+double parse_number(std::string_view text, double least, double most);  // never negative
 double parse_probability(std::string_view text);
 bool parse_switch(std::string_view text);        // on, off
 Duration parse_duration(std::string_view text);  // 200us, 1.5s

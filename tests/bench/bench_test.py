@@ -66,9 +66,14 @@ class Halo(unittest.TestCase):
         subprocess.check_call(command, stdout=theirs, timeout=PATIENCE)
         self.assertIn(b"100%", os.read(ours, 65536))
 
+    def test_the_options_may_end_with_two_dashes(self):
+        with Job(["bench", "halo"], "-n 2 --steps 5 --json --".split()) as job:
+            self.assertEqual(result_of(job)["steps"], 5)
+
     def test_bad_options_are_refused_before_any_rank_starts(self):
         for arguments, words in (("--grid 2x2x2", "8 places"), ("--grid 4", "4x4x2"), ("--bytes 3", "at least 8"),
-                                 ("--compute 3", "--compute"), ("--steps -1", "--steps")):
+                                 ("--compute 3", "--compute"), ("--steps -1", "--steps"), ("--rate nan", "--rate"),
+                                 ("--seconds nan", "--seconds"), ("--seconds 0", "--seconds")):
             with start("halo", "-n 4 " + arguments) as job:
                 self.assertNotEqual(job.finish(), 0)
                 self.assertEqual(str(job).count(words), 1, job)
@@ -140,6 +145,11 @@ class Spoiled(unittest.TestCase):
     def test_a_crash_during_set_up_is_outlived(self):
         result = run("halo", "-n 4 --steps 50 --restarts 1", LD_PRELOAD=program("../lib/libcrasher.so"))
         self.assertEqual((result["steps"], [failure["replaced"] for failure in result["failures"]]), (50, [[1]]))
+
+    def test_without_restarts_a_crash_during_set_up_is_named(self):
+        with start("halo", "-n 4 --steps 50", LD_PRELOAD=program("../lib/libcrasher.so")) as job:
+            self.assertNotEqual(job.finish(), 0)
+            self.assertEqual(sum("host 0 at" in line and "rank 1" in line for line in job.lines), 1, job)
 
 
 class Comparisons(unittest.TestCase):

@@ -33,6 +33,7 @@ struct Common {
 int launch_ranks(const Common& common, std::span<char*> command_line) {
   std::vector<std::string> command(command_line.begin(), command_line.end());
   command[0] = std::filesystem::read_symlink("/proc/self/exe");
+  if (command.back() == "--") command.pop_back();
   command.push_back(fmt::format("--launched-at={:.6f}", unix_now()));
   if (isatty(STDOUT_FILENO)) command.emplace_back("--terminal");
 
@@ -47,7 +48,8 @@ int launch_ranks(const Common& common, std::span<char*> command_line) {
 }
 
 int be_rank(const Common& common, const std::function<Json()>& benchmark) {
-  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = common.job.restarts > 0};
+  // Whatever --restarts says, since that may differ between hosts. The first step reports a failure in any case.
+  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
   must(halyard_init(&options));
   try {
     const Json result = benchmark();
@@ -90,6 +92,11 @@ CLI::Option* add_count(CLI::App& command, const char* name, T& value, uint64_t l
   return add_parsed(command, name, value, parse, help)->type_name("N")->default_str(std::to_string(value));
 }
 
+CLI::Option* add_number(CLI::App& command, const char* name, double& value, double least, const char* help) {
+  const auto parse = [least](std::string_view text) { return parse_number(text, least, 1e7); };
+  return add_parsed(command, name, value, parse, help);
+}
+
 void add_bytes(CLI::App& command, size_t& bytes, const char* help) {
   const auto parse = [](std::string_view text) {
     if (parse_size(text) < 8) fail(HALYARD_INVALID_ARGUMENT, "it must be at least 8");
@@ -125,14 +132,13 @@ void add_halo(CLI::App& bench, Invocation invocation) {
   const auto [command, options] = add_benchmark(
       bench, invocation, "halo", "Swap strips with six neighbours, and check every byte", 0, prepare_halo, run_halo);
   CLI::Option* steps = add_count(*command, "--steps", options->steps, 1, "How many steps to time");
-  command->add_option("--seconds", options->seconds, "Run for this long instead")
-      ->check(CLI::Range(0.001, 1e7).description(""))
-      ->excludes(steps)
-      ->default_str("");
+  add_number(*command, "--seconds", options->seconds, 0.001, "Run for this long instead")
+      ->type_name("S")
+      ->excludes(steps);
   add_count(*command, "--warmup", options->warmup, 1, "Steps to make first, untimed");
-  command->add_option("--rate", options->rate, "Steps a second, on a fixed schedule; 0 is flat out")
-      ->check(CLI::Range(0.0, 1e7).description(""))
-      ->type_name("HZ");
+  add_number(*command, "--rate", options->rate, 0, "Steps a second, on a fixed schedule; 0 is flat out")
+      ->type_name("HZ")
+      ->default_str("0");
   add_bytes(*command, options->bytes, "The size of a strip");
   add_parsed(*command, "--compute", options->compute, parse_duration,
              "Processor time between start and wait, as in 3ms")
