@@ -37,6 +37,8 @@ Only the last was built; the others were ruled out on paper.
   said nothing. They now compare a digest, and `--mixed` opts out.
 - "A launcher need only ping when the hub is silent." A hub that kept asking about a vacancy never heard back, and dropped that launcher
   after 30 s. It redialled at once, so only `ss` showed it. That was checked by hand, before and after; no test waits that long.
+- "A launcher may go once each of its hubs says that the job is over." After a very short job, some hosts had gone without ever reaching
+  the second hub, which waited 20 s for them. Now one hub's word is enough, if it has lost nobody.
 
 ## Measured
 

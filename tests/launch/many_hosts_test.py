@@ -91,6 +91,13 @@ class Meeting(LaunchTest):
         entries = f"127.0.0.1:{taken.getsockname()[1]},127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}"
         self.expect(self.hosts(3, 4, MEMBER, rendezvous=entries), 0)
 
+    def test_nobody_waits_at_the_end_for_a_launcher_that_reached_only_one_entry(self):
+        first = self.host(0, 2, 2, "sleep", 1, rendezvous=f"127.0.0.1:{self.port},127.0.0.1:{self.reserve_port()}")
+        self.expect(self.host(1, 2, 2, "sleep", 1), 0)
+        ended = time.monotonic()
+        self.expect(first, 0)
+        self.assertLess(time.monotonic() - ended, 15)  # the second hub would wait 20 s for host 1
+
     def test_jobs_can_follow_each_other_on_one_port(self):
         def many_jobs(index):
             for _ in range(5):
@@ -121,13 +128,17 @@ class Meeting(LaunchTest):
     def test_hosts_may_run_different_commands_if_all_say_so(self):
         self.expect([self.host(index, 2, 2, "echo", index, options=["--mixed"]) for index in range(2)], 0)
 
+    def bench(self, index, *options):
+        return self.start([HALYARD, "bench", "halo", "-n", 2, "--hosts", 2, "--host-index", index, *options,
+                           "--rendezvous", f"127.0.0.1:{self.port}"], SECRET=self.secret)
+
     def test_benchmarks_with_different_options_do_not_meet(self):
-        def bench(index, steps):
-            return self.start([HALYARD, "bench", "halo", "-n", 2, "--hosts", 2, "--host-index", index, "--steps", steps,
-                               "--rendezvous", f"127.0.0.1:{self.port}"], SECRET=self.secret)
-        bench(0, 10)
+        self.bench(0, "--steps", 10)
         self.listening()
-        self.expect(bench(1, 11), 1, "different commands")
+        self.expect(self.bench(1, "--steps", 11), 1, "different commands")
+
+    def test_benchmarks_may_differ_in_their_restarts(self):
+        self.expect([self.bench(index, "--steps", 10, "--restarts", index) for index in range(2)], 0)
 
     def test_a_connection_that_breaks_at_each_answer_is_made_again(self):
         relay = Relay(self)

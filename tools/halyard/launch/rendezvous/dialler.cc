@@ -113,6 +113,7 @@ void Dialler::note(Message& message) {
     owner_.on_changed();
   } else if (std::holds_alternative<Done>(message)) {
     finished_ = true;
+    all_done_ = lost_.empty();
   }
 }
 

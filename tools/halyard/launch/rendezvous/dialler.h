@@ -37,7 +37,9 @@ class Dialler {
   const std::optional<Roll>& roll() const { return roll_; }
   // Those that the hub has lost, and the hub's own if that has gone.
   std::vector<HostIndex> hosts_lost() const;
+  // The hub has said that every host is done or lost; and that none of them was lost.
   bool finished() const { return finished_; }
+  bool all_done() const { return all_done_; }
   // For some seconds, whatever answers there has not known the secret.
   bool wrong_secret() const;
   // Why there is no hub, as a sentence.
@@ -80,6 +82,7 @@ class Dialler {
   std::vector<HostIndex> lost_;
   std::optional<HostIndex> lost_hub_;
   bool finished_ = false;
+  bool all_done_ = false;
 
   Timer timer_{loop_};  // the next step of dialling, or the next tick
   Timer detachment_{loop_};

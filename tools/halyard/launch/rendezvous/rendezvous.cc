@@ -192,8 +192,10 @@ void Rendezvous::report_done() {
   send(Done{});
 }
 
+// A host that one hub has lost may still be at work through another. One that is done may never call the other.
 bool Rendezvous::finished() const {
-  return std::ranges::all_of(diallers_, [](const Dialler& each) { return each.finished() || !each.attached(); });
+  return std::ranges::any_of(diallers_, &Dialler::all_done) ||
+         std::ranges::all_of(diallers_, [](const Dialler& each) { return each.finished() || !each.attached(); });
 }
 
 // The diallers go first, since what they say may have to pass through this launcher's own hub.
