@@ -25,6 +25,9 @@ nothing would wait for it for ever. For the same reason a survivor keeps the ros
 
 The price is that an allocation no longer proves that the others have made it.
 
+At first only the header said that every rank must choose alike, and our own benchmark did not: it went by `--restarts`, which may differ
+between hosts. `halyard_init` now ends with a collective call that compares the choices.
+
 The tests fail one of 11 ranks before and inside each of 13 calls, and at 1,000 timed moments, of which `make test` runs 13. All came back.
 Before the change, 2 of the 39 in `make test` did. The benchmark, with 128 ranks on 1, 8 and 16 hosts of one machine, outlived a crash
 in its set-up and had ended within 1.8 s of its launch. Nothing larger has been tried, nor the loss of a whole host during set-up.

@@ -28,7 +28,7 @@ typedef struct halyard_init_options {
    * halyard_free, halyard_register, or the making of a group or a halo object. They go ahead alone, as in a
    * replacement, and the next call on the broken group reports the failure. So they are no barriers: pass one between
    * allocating memory and any rank's use of it, and again before freeing it. Make none of them while another thread is
-   * in halyard_recover. Every rank must give the same value. */
+   * in halyard_recover. If only some ranks ask for it, halyard_init returns HALYARD_MISMATCH. */
   int set_up_despite_failure;
 } halyard_init_options;
 

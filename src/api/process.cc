@@ -5,6 +5,7 @@
 
 #include "api/boundary.h"
 #include "collective/farewell.h"
+#include "collective/grace.h"
 
 namespace halyard {
 namespace {
@@ -33,7 +34,15 @@ void fail_not_started() {
 Process::Process(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap)
     : agent_(std::move(settings), std::move(heap), annex, std::move(bootstrap)),
       groups_(agent_),
-      heap_(groups_.world()) {}
+      heap_(groups_.world()) {
+  try {
+    // This process has joined by now, so a failure is for its next call to report.
+    despite_failure([&] { groups_.world().agree({Call::kInit, {agent_.settings().set_up_despite_failure}}); });
+  } catch (const Error& error) {
+    if (error.status() == HALYARD_MISMATCH) despite_failure([&] { leave(); });  // together, so that all hear why
+    throw;
+  }
+}
 
 void Process::leave() {
   try {

@@ -17,6 +17,7 @@ std::string describe(const Call& call) {
       "halyard_register of {} bytes, starting {} past a multiple of 8",
       "halyard_halo_create",
       "halyard_halo_destroy of the group's halo object {}",
+      "halyard_init with set_up_despite_failure = {}",
       "halyard_finalize",
   };
   static_assert(kPatterns.size() == Call::kFinalize + 1);

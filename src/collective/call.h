@@ -23,6 +23,7 @@ struct Call {
     kRegister,       // bytes, skew
     kHaloCreate,
     kHaloDestroy,  // which of the group's
+    kInit,         // whether set-up goes ahead despite a failure
     kFinalize,
   };
 

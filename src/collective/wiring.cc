@@ -15,6 +15,7 @@ Activity activity_of(const Call& call) {
     case Call::kFree:
     case Call::kRegister:
       return Activity::kAllocation;
+    case Call::kInit:
     case Call::kHaloCreate:
     case Call::kHaloDestroy:
       return Activity::kSetUp;
@@ -40,6 +41,7 @@ Wiring::Wiring(Agent& agent, Arena& arena, const Members& members)
 
 void Wiring::open(Meeting& meeting) {
   rounds_ = 0;
+  offered_ = true;
   agent_.recorder().reach(posted_down());
   tallies().from_children.reset();
   tallies().from_parent.reset();
@@ -100,7 +102,7 @@ void Wiring::flush(Concern concern) {
 
 void Wiring::close(bool flushed, Concern concern) {
   despite_failure([&] { agent_.destroy_context(context_, concern); });
-  if (!flushed) arena_.abandon(std::move(block_));
+  if (offered_ && !flushed) arena_.abandon(std::move(block_));
 }
 
 }  // namespace halyard

@@ -55,6 +55,7 @@ class Wiring {
   const std::vector<Rank> child_ranks_;
   uint64_t topic_ = 0;
   uint64_t rounds_ = 0;
+  bool offered_ = false;  // until then no partner knows where the block is
 };
 
 }  // namespace halyard

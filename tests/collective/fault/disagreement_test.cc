@@ -30,6 +30,28 @@ TEST(NewGroup, WithDifferentListsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {1
 TEST(NewGroup, WithDifferentOrdersTimesOut) { disagree({{{0, 1, 2}, {0, 2, 1}, {0, 1, 2}}}, 0); }
 TEST(NewGroup, WithDifferentTagsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {0, 1, 2}}}, my_rank() == 0); }
 
+// Groups and halo objects share one range of addresses, of which each takes the lowest that are free.
+const void* lowest_free_address() {
+  const halyard_edge edge{.member = my_rank(), .send_bytes = 8, .receive_bytes = 8};
+  halyard_halo halo = nullptr;
+  const void* strip = nullptr;
+  EXPECT_OK(halyard_halo_create(HALYARD_WORLD, &edge, 1, &halo));
+  EXPECT_OK(halyard_halo_start(halo));
+  EXPECT_OK(halyard_halo_wait(halo));
+  EXPECT_OK(halyard_halo_inbox(halo, 0, &strip));
+  EXPECT_OK(halyard_halo_destroy(halo));
+  return strip;
+}
+
+TEST(NewGroup, ThatTimesOutGivesItsAddressesBack) {
+  join();
+  const void* before = lowest_free_address();
+  halyard_group group = nullptr;
+  EXPECT_STATUS(create({0, 1}, my_rank(), group), HALYARD_TIMED_OUT);
+  EXPECT_EQ(lowest_free_address(), before);
+  EXPECT_OK(halyard_finalize());
+}
+
 // The others come at different times, and so have their own deadlines.
 TEST(NewGroup, WaitsForALateMemberIfTheOthersCallAgain) {
   join();

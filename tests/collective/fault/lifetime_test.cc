@@ -12,6 +12,15 @@ TEST(Init, HeapsOfDifferentSizesCannotAllocate) {
   EXPECT_OK(halyard_finalize());
 }
 
+TEST(Init, FailsEverywhereIfOnlySomeAskToSetUpDespiteFailure) {
+  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = my_rank() == 9};
+  ASSERT_STATUS(halyard_init(&options), HALYARD_MISMATCH);
+  EXPECT_THAT(last_message(), testing::HasSubstr("rank 9 called halyard_init with set_up_despite_failure = 1"));
+  options.set_up_despite_failure = my_rank() + 1;
+  join(&options);
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(Init, MayFollowFinalize) {
   const halyard_init_options unsized{};
   EXPECT_STATUS(halyard_init(&unsized), HALYARD_INVALID_ARGUMENT);

@@ -144,7 +144,7 @@ TEST_P(Call, IsLeftHalfDone) {
 }
 
 // The free does not report the failure, so the quiet must say that the get was given up.
-TEST(Alone, AFreeThatGoesAheadDoesNotHideThatAReplyWasLost) {
+void lose_a_reply_in_a_free(bool recover_first) {
   constexpr int kSlow = 1;
   const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
   const uint32_t incarnation = join(&options);
@@ -164,14 +164,21 @@ TEST(Alone, AFreeThatGoesAheadDoesNotHideThatAReplyWasLost) {
     ASSERT_OK(halyard_get_nbi(nullptr, &fetched, process, 8, kSlow));
   }
   ASSERT_OK(halyard_free(spare));
+  if (my_rank() == 0) kill(static_cast<pid_t>(slow), SIGCONT);
+  if (recover_first) {
+    ASSERT_OK(recover(HALYARD_WORLD));
+  }
   if (my_rank() == 0) {
-    kill(static_cast<pid_t>(slow), SIGCONT);
     const halyard_status status = halyard_quiet_ranks(nullptr, &kSlow, 1);
     EXPECT_STATUS(status, fetched == slow ? HALYARD_OK : HALYARD_PEER_FAILED);
+    EXPECT_OK(halyard_quiet_ranks(nullptr, &kSlow, 1));
   }
   ASSERT_OK(recover(HALYARD_WORLD));
   EXPECT_OK(halyard_finalize());
 }
+
+TEST(Alone, AFreeThatGoesAheadDoesNotHideThatAReplyWasLost) { lose_a_reply_in_a_free(false); }
+TEST(Alone, ARecoveryDoesNotHideThatAReplyWasLost) { lose_a_reply_in_a_free(true); }
 
 using Moment = testing::TestWithParam<int>;
 INSTANTIATE_TEST_SUITE_P(SetUp, Moment, testing::Range(0, 1000));
