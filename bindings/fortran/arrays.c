@@ -196,4 +196,8 @@ void halyard_fortran_message(int status, const CFI_cdesc_t* text) {
   memcpy(text->base_addr, message, strnlen(message, text->elem_len));
 }
 
-int halyard_fortran_failed_rank(void) { return halyard_last_error()->rank; }
+// The library never hears of a bad array, so its last error may be an older one.
+static _Thread_local int failed_rank = -1;
+
+void halyard_fortran_note_failure(int status) { failed_rank = status == BAD_ARRAY ? -1 : halyard_last_error()->rank; }
+int halyard_fortran_failed_rank(void) { return failed_rank; }

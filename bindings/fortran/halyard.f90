@@ -44,9 +44,13 @@ module halyard
 
 contains
 
-  subroutine halyard_init(stat)
+  subroutine halyard_init(set_up_despite_failure, stat)
+    logical, intent(in), optional :: set_up_despite_failure
     integer, intent(out), optional :: stat
-    call report(c_init(c_null_ptr), stat)
+    type(init_options) :: options
+    options%size = c_sizeof(options)
+    if (present(set_up_despite_failure)) options%set_up_despite_failure = merge(1, 0, set_up_despite_failure)
+    call report(c_init(options), stat)
   end subroutine
 
   subroutine halyard_finalize(stat)
@@ -357,6 +361,7 @@ contains
     use, intrinsic :: iso_fortran_env, only: error_unit
     integer, intent(in) :: status
     integer, intent(out), optional :: stat
+    if (status /= HALYARD_OK) call c_note_failure(status)
     if (present(stat)) then
       stat = status
     else if (status /= HALYARD_OK) then

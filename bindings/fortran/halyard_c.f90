@@ -8,6 +8,16 @@ module halyard_c
     integer(c_size_t) :: send_bytes, receive_bytes
   end type
 
+  type, bind(c) :: init_options
+    integer(c_size_t) :: size = 0, heap_bytes = 0
+    type(c_funptr) :: allgather = c_null_funptr
+    type(c_ptr) :: allgather_argument = c_null_ptr
+    integer(c_int) :: rank = 0, ranks = 0
+    type(c_ptr) :: variables = c_null_ptr
+    integer(c_size_t) :: variables_bytes = 0
+    integer(c_int) :: set_up_despite_failure = 0
+  end type
+
   type, bind(c) :: wait_options
     integer(c_size_t) :: size = 0
     type(c_ptr) :: ranks = c_null_ptr
@@ -19,7 +29,7 @@ module halyard_c
   interface
     integer(c_int) function c_init(options) bind(c, name='halyard_init')
       import
-      type(c_ptr), value :: options
+      type(init_options), intent(in) :: options
     end function
     integer(c_int) function c_finalize() bind(c, name='halyard_finalize')
       import
@@ -182,6 +192,10 @@ module halyard_c
       integer(c_int), intent(inout) :: shape(3)
       integer(c_int), intent(out) :: members(*)
     end function
+    subroutine c_note_failure(status) bind(c, name='halyard_fortran_note_failure')
+      import
+      integer(c_int), value :: status
+    end subroutine
     integer(c_int) function c_failed_rank() bind(c, name='halyard_fortran_failed_rank')
       import
     end function
