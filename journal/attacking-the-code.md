@@ -125,7 +125,8 @@ The first form of its test was healed by the deaf end, which dialled a new path 
 
 **Seen by reading, and left.**
 - Each attempt to make a group that times out abandons its block of the arena, up to a few MiB of addresses and no memory. The 4 GiB last for about a day of attempts.
-- A recovery does not clear the news of a lost reply, so a thread that first quiets after it is sent round once more.
+  Since mended: a block whose address no partner was told is given back.
+- A recovery does not clear the news of a lost reply, so a thread that first quiets after it is sent round once more. That is [on purpose](failed-quiet.md#options).
 - While the sender takes its link to be full, data from the deaf end of a one-way cut still puts the answer off.
 
 **The tests that had been changed.**

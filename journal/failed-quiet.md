@@ -22,7 +22,8 @@ Only a program that has been told of the failure, and goes on putting, is made t
 shares the context could then quiet the living rank, be told that all is well, and read a buffer that was never filled. We weighed
 making the failure stick until a recovery. But one group's recovery would then clear it for a thread of another, which had not been
 told. So each request carries its thread's name, and that thread's next quiet fails. A third thread, which neither asked for the reply
-nor ran the failed quiet, is not told.
+nor ran the failed quiet, is not told. Not even the thread's own recovery clears the news. That would save one needless recovery, but a
+quiet would then vouch for a buffer that was never filled.
 
 **A destroyed context drains by itself,** and keeps its stream until it has.
 
