@@ -2,6 +2,11 @@ find_package(GTest REQUIRED)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 include_directories(${CMAKE_CURRENT_SOURCE_DIR})
 
+# At -O3, GCC 12 sees an overlap wherever a string is appended to a literal.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_LESS 13)
+  add_compile_options($<$<AND:$<CONFIG:Release>,$<COMPILE_LANGUAGE:CXX>>:-Wno-restrict>)
+endif()
+
 # One GoogleTest program from every .cc file in the calling folder, which may reach inside the library.
 function(halyard_unit_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)

@@ -58,10 +58,9 @@ const Arrear* Snapshot::arrear_of(Rank rank) const {
 
 // The page's layout, the number of snapshots, and for each its vitals and then its lists, each with a count.
 Bytes encode(std::span<const Snapshot> snapshots) {
-  Bytes bytes;
+  const std::array<uint64_t, 2> head{StatusPage::layout(), snapshots.size()};
+  Bytes bytes(bytes_of(head).begin(), bytes_of(head).end());
   const auto append = [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); };
-  append(bytes_of(StatusPage::layout()));
-  append(bytes_of(uint64_t{snapshots.size()}));
   for (const Snapshot& snapshot : snapshots) {
     append(bytes_of<Vitals>(snapshot));
     for_each_list(snapshot, [&](const auto& list) {
