@@ -1,15 +1,10 @@
 // When another process on this host last ran, as its status page shows.
 #pragma once
 
-#include <string>
-
 #include "base/handles.h"
 #include "status/page.h"
 
 namespace halyard {
-
-// Whether this entry of /proc/PID/fd is a status page.
-bool is_status_page(const std::string& path);
 
 class Pulse {
  public:

@@ -1,11 +1,10 @@
 #include "inspect/finder.h"
 
-#include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include "inspect/proc.h"
-#include "status/pulse.h"
+#include "status/search.h"
 
 namespace halyard::inspect {
 namespace {
@@ -27,7 +26,7 @@ bool has_threads(pid_t pid) {
 
 std::vector<const Reader*> Finder::find() {
   std::erase_if(found_, [](const auto& entry) { return facts_of(entry.second.path).st_ino != entry.second.file; });
-  for (const pid_t pid : numbered_entries("/proc")) {
+  for (const pid_t pid : all_processes()) {
     if (found_.contains(pid) || !has_threads(pid)) continue;
     if (std::optional<Found> found = search(pid)) found_.emplace(pid, std::move(*found));
   }
@@ -38,18 +37,16 @@ std::vector<const Reader*> Finder::find() {
 }
 
 std::optional<Finder::Found> Finder::search(pid_t pid) {
-  for (const int descriptor : numbered_entries(fmt::format("/proc/{}/fd", pid))) {
-    std::string path = fmt::format("/proc/{}/fd/{}", pid, descriptor);
-    if (!is_status_page(path)) continue;
-    const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+  std::optional<Found> found;
+  search_for_page(pid, [&](const std::string& path, const Fd& file) {
     struct stat facts {};
-    if (fstat(file.get(), &facts) != 0) continue;
-    std::optional<Reader> reader = Reader::open(file, pid);
+    std::optional<Reader> reader = fstat(file.get(), &facts) == 0 ? Reader::open(file, pid) : std::nullopt;
     // A child that a rank has forked has the descriptor too.
     if (reader && (reader->facts().pid == pid || reader->facts().pid == inner_pid(pid)))
-      return Found{std::move(path), facts.st_ino, std::move(*reader)};
-  }
-  return std::nullopt;
+      found.emplace(Found{path, facts.st_ino, std::move(*reader)});
+    return found.has_value();
+  });
+  return found;
 }
 
 }  // namespace halyard::inspect

@@ -56,12 +56,12 @@ pid_t inner_pid(pid_t pid) {
   return pid;
 }
 
-std::vector<int> numbered_entries(const std::string& folder) {
-  std::vector<int> numbers;
-  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir(folder.c_str()), closedir);
+std::vector<pid_t> all_processes() {
+  std::vector<pid_t> pids;
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir("/proc"), closedir);
   while (const dirent* entry = listing ? readdir(listing.get()) : nullptr)
-    if (const int64_t number = number_in(entry->d_name); number >= 0) numbers.push_back(static_cast<int>(number));
-  return numbers;
+    if (const int64_t number = number_in(entry->d_name); number >= 0) pids.push_back(static_cast<pid_t>(number));
+  return pids;
 }
 
 }  // namespace halyard::inspect

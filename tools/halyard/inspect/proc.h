@@ -25,7 +25,6 @@ bool descends_from(pid_t pid, pid_t ancestor);
 // What the process takes its own id to be, which differs if it is in a container.
 pid_t inner_pid(pid_t pid);
 
-// The entries of a folder whose names are numbers.
-std::vector<int> numbered_entries(const std::string& folder);
+std::vector<pid_t> all_processes();
 
 }  // namespace halyard::inspect
