@@ -1,4 +1,4 @@
-// Starting, stopping, and reaching peers.
+// The agent's life: starting, turning, and stopping.
 #include "agent/agent.h"
 
 namespace halyard {
@@ -86,96 +86,9 @@ Time Agent::turn(std::span<const epoll_event> events) {
   return network_->due();
 }
 
-void Agent::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
-  neighbours_.push_back(std::make_unique<Neighbour>(owner, heap, gate, bulletin_.card(owner.rank).token));
-  peers_[owner.rank].neighbour = neighbours_.back().get();
-}
-
-void Agent::connect(std::span<const Rank> ranks, Concern also) { reach(ranks, false, also); }
-
-// Returns when each rank's heap is mapped or, unless `heaps_only`, a path to it is open.
-void Agent::reach(std::span<const Rank> ranks, bool heaps_only, Concern also) {
-  const Time deadline = now() + settings_.startup_timeout;
-  std::vector<Identity> missing;
-  for (const Rank rank : ranks) {
-    if (rank == self_.rank) continue;
-    missing.push_back({rank, bulletin_.standing(rank).incarnation});
-    if (!heaps_only) watch_->engage(missing.back(), true, deadline);
-  }
-  const auto by_heap = [&](Identity peer) { return heaps_only || peers_[peer.rank].nearby; };
-  const auto reached = [&](Identity peer) {
-    bulletin_.check(peer);
-    if (by_heap(peer)) return peers_[peer.rank].neighbour != nullptr;
-    const Connection* connection = network_->find(peer.rank);
-    return connection && connection->path_count() != 0;
-  };
-
-  // Connections redial by themselves. Requests for heaps are repeated from here.
-  for (Duration pause = 2ms; !missing.empty(); pause = std::min<Duration>(2 * pause, 100ms)) {
-    const Time present = now();
-    if (present >= deadline)
-      fail(HALYARD_TIMED_OUT, "rank {} did not answer within HALYARD_STARTUP_TIMEOUT", missing.front().rank);
-    {
-      const std::lock_guard guard(loop_.lock());
-      std::erase_if(missing, reached);
-      if (missing.empty()) return;
-      for (const Identity peer : missing) {
-        if (by_heap(peer)) {
-          network_->attach(peer);
-          continue;
-        }
-        Connection& connection = network_->connection(peer.rank, deadline);
-        connection.open();
-        connection.service(present);
-        network_->used(connection);
-      }
-      loop_.attend(present, network_->due());
-    }
-    const Rank first = missing.front().rank;
-    await(
-        {Activity::kConnect, {&first, 1}}, [&] { return std::erase_if(missing, reached), missing.empty(); },
-        present + pause, also);
-  }
-}
-
 void Agent::add_region(ByteSpan memory) {
   regions_.add(memory);
   segment_.on_registered(regions_.count() - 1, memory);
-}
-
-std::byte* Agent::pointer_to(Rank rank, Address address) {
-  const bool mappable = settings_.use_shm && segment_.holds(address) && host_of(rank) == listeners_.card.host;
-  if (rank != self_.rank && !mappable) return nullptr;
-  check([&](Rank failed) { return failed == rank; });
-  if (!peers_[rank].neighbour) reach({&rank, 1}, true);
-  Neighbour* neighbour = peers_[rank].neighbour;
-  if (!neighbour) return nullptr;  // it has just failed
-  if (neighbour->sleepers().expose() && neighbour->sleepers().wake([](const Interest&) { return true; }))
-    loop_.doorbell().ring(bulletin_.card(rank).token);
-  return neighbour->locate(address, 0);
-}
-
-void Agent::send_message(Identity to, uint64_t tag, ByteView body) {
-  HALYARD_ASSERT(body.size() <= kMaxMessageBytes && to.rank != self_.rank);
-  std::unique_lock lock(loop_.lock());
-  bulletin_.check(to);
-  issue(lock, network_->connection(to.rank, now() + settings_.startup_timeout), kMessageStream,
-        {.header = {.kind = FrameKind::kMessage, .operand = tag},
-         .source = body,
-         .copy = true,
-         .at_once = true,
-         .ordered = true},
-        Until::kAccepted);
-}
-
-std::optional<Bytes> Agent::take_message(Identity from, uint64_t tag) {
-  const std::lock_guard guard(loop_.lock());
-  return mailbox_.take(from, tag);
-}
-
-void Agent::discard_messages(FunctionRef<bool(Identity, uint64_t)> stale) {
-  const std::lock_guard guard(loop_.lock());
-  mailbox_.discard(stale);
 }
 
 }  // namespace halyard

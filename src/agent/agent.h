@@ -147,6 +147,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   // agent.cc
   Time turn(std::span<const epoll_event> events) override;
   bool is_nearby(const Card& card) const;
+
+  // reaching.cc
   void on_granted(Identity owner, const Fd& heap, uint32_t gate);
   void reach(std::span<const Rank> ranks, bool heaps_only, Concern also = kNoConcern);
 
@@ -182,6 +184,8 @@ class Agent final : private Watch::Listener, private Loop::Work {
   std::optional<Error> take_disowned(Context& context, FunctionRef<bool(Rank)> chosen);
   Connection* connection_to(Identity peer);
   bool has_operations(const Context& context);
+
+  // waits.cc
   bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever,
              Concern concern = kNoConcern);
   std::optional<Met> look(std::span<const halyard_condition> conditions);
