@@ -13,7 +13,7 @@ namespace halyard {
 // From a rank to its launcher.
 struct Report {
   enum class Kind : uint32_t {
-    kCard = 1,  // `card` is mine, and I wait for a Ticket; may carry my pidfd
+    kCard = 1,  // `card` is mine, and I wait for a Welcome; may carry my pidfd
     kOverdue,   // my start-up deadline has passed: say who is missing
     kJoined,    // `rank` is now `card`
     kVerdict,   // `verdict`
@@ -33,7 +33,7 @@ struct Report {
 };
 
 // The launcher's answer to a card. With HALYARD_OK it carries a descriptor: the sealed table of every rank's card.
-struct Ticket {
+struct Welcome {
   halyard_status status = HALYARD_OK;
   Rank rank = kNoRank;
   JobId job = 0;

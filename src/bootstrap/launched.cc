@@ -47,11 +47,11 @@ class Launched final : public Bootstrap {
   Job exchange(const Card& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
     insist({.kind = Report::Kind::kCard, .card = mine}, self ? &self : nullptr);
-    const Ticket ticket = await_ticket(deadline);
-    Job job{.id = ticket.job, .rank = ticket.rank, .secret = secret_, .replacement = ticket.replacement != 0};
+    const Welcome welcome = await_welcome(deadline);
+    Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
     job.cards = {reinterpret_cast<const Card*>(table_.data()), table_.size() / sizeof(Card)};
-    if (ticket.saw_exit) job.seen_exit = ticket.seen_exit;
-    replaces_ranks_ = ticket.replaces_ranks != 0;
+    if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
+    replaces_ranks_ = welcome.replaces_ranks != 0;
     return job;
   }
 
@@ -82,22 +82,22 @@ class Launched final : public Bootstrap {
     while (!offer(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
   }
 
-  Ticket await_ticket(Time deadline) {
+  Welcome await_welcome(Time deadline) {
     if (!await_socket(control_.get(), POLLIN, deadline)) {
       insist({.kind = Report::Kind::kOverdue});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherPatience))
         fail(HALYARD_TIMED_OUT, "the launcher did not answer within HALYARD_STARTUP_TIMEOUT");
     }
-    Ticket ticket;
+    Welcome welcome;
     Fd table;
-    if (!receive_packet(control_, writable_bytes_of(ticket), table))
+    if (!receive_packet(control_, writable_bytes_of(welcome), table))
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
-    ticket.reason.back() = 0;
-    if (ticket.status == HALYARD_PEER_FAILED) throw Error(ticket.verdict);
-    if (ticket.status != HALYARD_OK) throw Error(ticket.status, ticket.reason.data());
+    welcome.reason.back() = 0;
+    if (welcome.status == HALYARD_PEER_FAILED) throw Error(welcome.verdict);
+    if (welcome.status != HALYARD_OK) throw Error(welcome.status, welcome.reason.data());
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
-    return ticket;
+    return welcome;
   }
 
   Secret secret_;

@@ -9,7 +9,7 @@ namespace halyard::launcher {
 namespace {
 
 void send_refusal(const Fd& control, const Error& error) {
-  Ticket refusal{.status = error.status(), .verdict = error.verdict()};
+  Welcome refusal{.status = error.status(), .verdict = error.verdict()};
   std::string_view(error.what()).copy(refusal.reason.data(), refusal.reason.size() - 1);
   send_packet(control, bytes_of(refusal));
 }
@@ -65,15 +65,15 @@ void Admissions::admit(ByteView gathered) {
 
 void Admissions::answer(Roster& roster, Rank rank, const Waiter& waiter) {
   const Card& predecessor = roster.cards()[rank];
-  const Ticket ticket{.rank = rank,
-                      .job = roster.job(),
-                      .replaces_ranks = replaces_ranks(),
-                      .replacement = waiter.replacement,
-                      .saw_exit = place(rank).exited.contains(predecessor.token),
-                      .seen_exit = predecessor.incarnation};
-  send_packet(*waiter.control, bytes_of(ticket), &roster.table());
+  const Welcome welcome{.rank = rank,
+                        .job = roster.job(),
+                        .replaces_ranks = replaces_ranks(),
+                        .replacement = waiter.replacement,
+                        .saw_exit = place(rank).exited.contains(predecessor.token),
+                        .seen_exit = predecessor.incarnation};
+  send_packet(*waiter.control, bytes_of(welcome), &roster.table());
   const std::optional<Card>& card = place(rank).card;
-  if (ticket.saw_exit && card) roster.note_claimant(rank, *card);
+  if (welcome.saw_exit && card) roster.note_claimant(rank, *card);
   introduce(rank);
 }
 
