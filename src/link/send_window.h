@@ -43,7 +43,6 @@ class SendWindow {
   bool empty() const { return begin_ == end_; }
   bool holds(Sequence sequence) const { return sequence - begin_ < end_ - begin_; }
   Fragment& operator[](Sequence sequence) { return ring_[sequence & (ring_.size() - 1)]; }
-  const Fragment& operator[](Sequence sequence) const { return ring_[sequence & (ring_.size() - 1)]; }
 
   // Large fragments leave some room free, so that a small put can pass a long one.
   bool has_room(size_t length, bool small) const {
