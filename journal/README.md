@@ -6,6 +6,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | Moving data | |
 |---|---|
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
+| [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
@@ -30,6 +31,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [membership-datagrams](membership-datagrams.md) | Why do heartbeats use UDP, on a thread of their own? |
 | [membership-roll](membership-roll.md) | How do watchers agree, and know that they are the majority? |
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
+| [gate](gate.md) | How is a writer on the same host fenced, in the middle of a copy? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
 | [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
@@ -51,6 +53,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 |---|---|
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
+| [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |
 | [late-rank](late-rank.md) | How does `halyard why` find the late rank? |
