@@ -41,10 +41,10 @@ halyard_condition condition(const T* word, int cmp, T value) {
   return {word, static_cast<uint64_t>(value), static_cast<halyard_compare>(cmp), kType};
 }
 
+// Only a quick guess, since the kernel may be half way through writing the word. Halyard's own test knows when it is.
 template <typename T>
-bool holds_now(const halyard_condition& condition) {
-  // Acquires the data that the word's writer released.
-  const T seen = __atomic_load_n(static_cast<const T*>(condition.word), __ATOMIC_ACQUIRE);
+[[gnu::no_sanitize_thread]] bool seems_to_hold(const halyard_condition& condition) {
+  const T seen = __atomic_load_n(static_cast<const T*>(condition.word), __ATOMIC_RELAXED);
   const T value = static_cast<T>(condition.value);
   const bool by_comparison[] = {seen == value, seen != value, seen > value, seen >= value, seen < value, seen <= value};
   return by_comparison[condition.compare];
@@ -109,8 +109,9 @@ size_t some(T* words, size_t count, size_t* indices, const int* excluded, int cm
   size_t first = 0;
   if (conditions.empty() || !kSearch(conditions, first)) return 0;
   size_t found = 0;
-  for (size_t i = 0; i < conditions.size(); ++i) {
-    if (i == first || holds_now<T>(conditions[i])) indices[found++] = static_cast<const T*>(conditions[i].word) - words;
+  for (size_t i = 0, only = 0; i < conditions.size(); ++i) {
+    if (i == first || (seems_to_hold<T>(conditions[i]) && poll({&conditions[i], 1}, only)))
+      indices[found++] = static_cast<const T*>(conditions[i].word) - words;
   }
   return found;
 }

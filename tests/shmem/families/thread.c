@@ -68,3 +68,31 @@ static void* wake_or_wait(void* argument) {
 }
 
 TEST(one_thread_wakes_the_others) { in_threads(wake_or_wait); }
+
+/* Each word flips between 0 and -1, so only a half-written one is positive. The first is always so. */
+enum { kFlips = 1 << 15 };
+static long flips[1 + kFlips];
+static int flips_over;
+
+static void* look_for_half_words(void* unused) {
+  static size_t indices[1 + kFlips];
+  while (!__atomic_load_n(&flips_over, __ATOMIC_RELAXED))
+    CHECK(shmem_long_test_some(flips, 1 + kFlips, indices, NULL, SHMEM_CMP_GT, 0) == 1);
+  return unused;
+}
+
+TEST(test_some_sees_no_half_word_while_another_thread_reads_a_long_put) {
+  static long sources[2][kFlips];
+  memset(sources[1], 0xff, sizeof sources[1]);
+  flips[0] = 1;
+  pthread_t looker;
+  if (me == 0) CHECK(pthread_create(&looker, NULL, look_for_half_words, NULL) == 0);
+  int turn = 0;
+  for (const double end = seconds_now() + 1; me == 1 && seconds_now() < end; turn ^= 1) {
+    shmem_long_put(flips + 1, sources[turn], kFlips, 0);
+    shmem_fence();
+  }
+  shmem_barrier_all();
+  __atomic_store_n(&flips_over, 1, __ATOMIC_RELAXED);
+  if (me == 0) pthread_join(looker, NULL);
+}
