@@ -1,8 +1,10 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-add_executable(faults_volley volley.c)
-target_link_libraries(faults_volley PRIVATE halyard)
+foreach(program greet volley)
+  add_executable(faults_${program} ${program}.c)
+  target_link_libraries(faults_${program} PRIVATE halyard)
+endforeach()
 
 function(halyard_fault_test name)
   add_test(NAME faults.${name}
@@ -22,6 +24,7 @@ halyard_fault_test(even_split even-split --hosts 4 --ranks 8)
 halyard_fault_test(full_link_cut cut-pair --cut all)
 halyard_fault_test(full_link_data_cut cut-pair --cut data)
 halyard_fault_test(large_packets_cut cut-pair --cut large --full 0)
+halyard_fault_test(full_link_first_contact first-contact)
 halyard_fault_test(dead_path calm --cause dead-path --seconds 5 --hosts 4 --ranks 8)
 halyard_fault_test(two_interfaces two-interfaces)
 halyard_fault_test(lossy lossy --percent 5 --seconds 5 --hosts 4 --ranks 8)

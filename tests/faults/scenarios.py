@@ -226,19 +226,21 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     return {**report, "calm_seconds": seconds}
 
 
+def _await_all(job, pattern):
+    """Returns what the pattern's group matched, once every rank has printed it."""
+    deadline = time.time() + 70
+    while len(found := re.findall(pattern, job.output())) < job.ranks:
+        expect(time.time() < deadline, f"only {len(found)} ranks said '{pattern}':\n{job.output()[-2000:]}")
+        time.sleep(0.1)
+    return found
+
+
 def _volley(setting, network, host, other):
     """Starts volley.c with four ranks on each host, and returns a reader of the times at which they said a word."""
     job = Launchers(setting, network, network.machines, 4 * network.machines)
     for each in range(job.hosts):
         job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_volley", 8, host, other])
-
-    def await_all(word):
-        deadline = time.time() + 70
-        while len(times := re.findall(rf"{word} \d+ ([\d.]+)", job.output())) < job.ranks:
-            expect(time.time() < deadline, f"only {len(times)} ranks said '{word}':\n{job.output()[-2000:]}")
-            time.sleep(0.1)
-        return list(map(float, times))
-    return job, await_all
+    return job, lambda word: list(map(float, _await_all(job, rf"{word} \d+ ([\d.]+)")))
 
 
 @scenario()
@@ -266,6 +268,21 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
             answers.append({"fault": f"cut-pair-{cut}", "answered": len(delays), "slowest_s": round(max(delays), 3),
                             "running_again_s": None})
     return {"answers": answers}
+
+
+@scenario()
+def first_contact(setting, hosts=8, ranks=32, bytes=16384, gap_ms=50):
+    """Every rank puts to every other for the first time, while one host's link is full. Nobody may fail."""
+    network = Network(hosts)
+    job = Launchers(setting, network, hosts, ranks)
+    for host in range(hosts):
+        job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_greet", bytes, gap_ms])
+    pids = _await_all(job, r"started (\d+)")
+    with _saturated(network, setting.dice.randrange(hosts), **FULL_QUEUE):
+        began = time.time()
+        send_signal(map(int, pids), signal.SIGUSR1)
+        job.await_exit(240)
+    return {"seconds": round(time.time() - began, 1)}
 
 
 @scenario()
