@@ -24,7 +24,7 @@ struct Timing {
   Duration beat = std::min<Duration>(timeout / 10, 200ms);
   Duration hurried_beat = beat / 2;  // during an alarm or a join
   Duration flush = beat / 10;        // facts that arrive this close together travel together
-  Duration press = timeout / 400;    // between probes of a peer that others hear and this process does not
+  Duration press = timeout / 800;    // between probes of a peer that others hear and this process does not
   Duration resend = beat / 5;        // doubles up to a beat
   Duration farewell = beat * 5;      // how long a process that is out, or leaving, goes on saying so
   Duration warm = 10s;               // networks that forget a peer do so after 30 s

@@ -90,6 +90,18 @@ TEST(FullLink, IsNoFailureThoughTheyAlsoHearNothingAtAllOfEachOtherForAsLongAsAP
   });
 }
 
+// As in the first seconds, while TCP still offers the link dozens of times what it can carry.
+TEST(FullLink, IsNoFailureThoughOnlyOneDatagramInHundredsGetsOutToSomeHost) {
+  Trial job(0, Crowded::placement(1));
+  job.start_job();
+  job.world.queueing = [sent = 0](HostIndex from, HostIndex to) mutable {
+    return from == 0 && to == 1 && ++sent % 400 != 0 ? kDropped : Duration();
+  };
+  job.world.run_for(10s);
+  job.finish();
+  EXPECT_EQ(job.world.violations, std::vector<std::string>());
+}
+
 TEST(FullLink, ThatTakesOnlyTheHeadOfEachBurstShutsNobodyOut) {
   for_each_seed([](Crowded& job) {
     job.world.queueing = [&job, burst = Time(), length = 0](HostIndex from, HostIndex) mutable -> Duration {
