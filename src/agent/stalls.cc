@@ -8,6 +8,8 @@ constexpr int kLongRun = 25;
 constexpr int kManyLaden = 12;  // if so many connect and none is carried, that is no accident
 // If the link passed only one round trip in twelve, it would lose so many in a row about once in a million tries.
 constexpr int kDecisiveRun = 160;
+// For a link that is seen to pass fewer still: nearly all that the full rate has time for.
+constexpr int kLongestRun = 320;
 // A link that has only just filled is not yet known for it, until one ping in a long series gets through. These are
 // nearly all that the lower rate has time for: to one peer, and to all that share it.
 constexpr int kFirstRun = 80;
@@ -30,6 +32,7 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
   pinger.note_answer(std::max(connection.last_heard(), connection.host_last_heard(now)));
   const Pinger::Findings& found = pinger.look(now);
   congested_ = std::max(congested_, found.congested);
+  choked_ = std::max(choked_, found.choked);
   const bool full = is_full(now);
   // No excuse lasts for ever, except a full link that is seen to carry data, or has yet to be put to the test.
   const bool untested = full && pinger.laden_sent() < kDecisiveRun;
@@ -56,7 +59,8 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
 }
 
 bool Stalls::is_decisive(const Pinger& pinger, Time now) const {
-  return is_full(now) ? pinger.lost() >= kDecisiveRun : pinger.lost() >= kFirstRun || lost_ >= kFirstRuns;
+  if (is_full(now)) return pinger.lost() >= (lately(choked_, now) ? kLongestRun : kDecisiveRun);
+  return pinger.lost() >= kFirstRun || lost_ >= kFirstRuns;
 }
 
 // When many peers are lost at once, pinging each at the full rate would only starve this machine. Behind a full link

@@ -25,7 +25,8 @@ class Stalls {
  private:
   bool is_decisive(const Pinger& pinger, Time now) const;
   Duration least_gap(Time now) const;
-  bool is_full(Time now) const { return congested_ > now - 5 * settings_.failure_timeout; }
+  bool lately(Time found, Time now) const { return found > now - 5 * settings_.failure_timeout; }
+  bool is_full(Time now) const { return lately(congested_, now); }
 
   const Settings& settings_;
   HostIndex own_host_;
@@ -33,6 +34,7 @@ class Stalls {
   size_t max_sockets_;
   std::map<Rank, Pinger> pingers_;  // each lasts as long as its peer's oldest fragment is stuck
   Time congested_{};                // the latest that any has found
+  Time choked_{};                   // the same
   int lost_ = 0;                    // the sum of their runs of lost pings
   Time due_ = kNever;
 };

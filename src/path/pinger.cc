@@ -9,6 +9,7 @@ namespace halyard {
 namespace {
 
 constexpr int kLeastLost = 3;
+constexpr int kChokedRun = 40;
 
 // The peer takes it for a stranger's noise.
 bool send_noise(const Fd& socket, size_t bytes) {
@@ -77,7 +78,7 @@ void Pinger::on_ready(int descriptor, uint32_t /*events*/) {
 
 void Pinger::on_connected(Ping& ping, const TcpFacts& facts, Time now) {
   findings_.answered = now;
-  in_a_row_ = 0;
+  if (std::exchange(in_a_row_, 0) >= kChokedRun) findings_.choked = now;
   ++connected_;
   const int lost = ping.number + 1 - connected_;
   const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;

@@ -18,6 +18,7 @@ class Pinger final : private Poller::Handler {
     Time began{};      // a series
     Time answered{};   // a ping connected, or the like
     Time congested{};  // pings were slow, or many were lost before one that was not
+    Time choked{};     // dozens were lost in a row, and yet the next connected
     Time carried{};    // the far machine took a packet of the largest size
   };
 

@@ -127,6 +127,19 @@ TEST_F(Pings, BehindAFullLinkCountOnlySinceOneLastConnected) {
   EXPECT_TRUE(stalls_within(2s, {30ms}));
 }
 
+TEST_F(Pings, BehindALinkThatHasLostDozensInARowMustBeMoreStill) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(3s, {20ms, 45}));
+  EXPECT_FALSE(stalls_within(20s, {20ms, 200}));
+  EXPECT_TRUE(stalls_within(8s, {20ms}));
+}
+
+TEST_F(Pings, BehindSuchALinkStillMakeAStallInTime) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(5s, {.room_every = 45}));
+  EXPECT_TRUE(stalls_within(2800ms));
+}
+
 TEST_F(Pings, BehindAFullLinkMustHaveOfferedManyLargePacketsBeforeTheExcuseRunsOut) {
   add_peers(1);
   EXPECT_FALSE(stalls_within(70s, {300ms, 5}));
