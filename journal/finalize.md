@@ -28,3 +28,11 @@ that has been destroyed. So a finalizing rank, for each broken group that it has
 and the recovery returns `HALYARD_MISMATCH`. It is not `HALYARD_PEER_FAILED`, because programs answer that by trying again.
 
 While the world is sound, finalize is one of its collective calls, so a rank that calls a barrier instead is told so too.
+
+## A rank that falls silent while it waits
+
+Finalize had two rounds, and forgave a failure in the second. But a rank may wait in the first for hours. The audit stopped one there: the
+rest passed the first round on its old word, forgave its silence and left, and its launcher started a replacement that found nobody, in 8 runs of 8.
+
+Making the second round strict would hang a rank that hears of a proper exit as a crash. So there are now three, and only the last forgives.
+Some round has to be the last, so a failure in those moments still has the old outcome.

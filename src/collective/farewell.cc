@@ -1,5 +1,6 @@
-// Each way of meeting here has two rounds. The first shows that everyone has come. The second only keeps anyone from
-// exiting before the rest know that, since the news of an exit can outrun the news that it was a proper one.
+// Each way of meeting here has three rounds. The first shows that everyone has come, some perhaps long ago. The second
+// shows that they are all still there. The third only keeps anyone from exiting before the rest know that, since the
+// news of an exit can outrun the news that it was a proper one.
 #include "collective/farewell.h"
 
 #include <algorithm>
@@ -54,7 +55,7 @@ bool Farewell::meet_in_world() {
   };
   for (;;) {
     try {
-      if (!despite_failure(round)) return false;
+      if (!despite_failure([&] { round(), round(); })) return false;
       despite_failure(round);
       return true;
     } catch (const Error& error) {
@@ -102,6 +103,7 @@ void Farewell::meet(const Members& members, const Roster& roster) {
     roster.check(agent_, members);
   };
   Meeting meeting(agent_, members, roster, digest({members.digest(), Call::kFinalize}), concern, Activity::kFinalize);
+  meeting.sync();
   meeting.sync();
   despite_failure([&] { meeting.sync(); });
 }

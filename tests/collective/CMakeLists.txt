@@ -64,6 +64,7 @@ fault_test(NewGroup.ThatTimesOutGivesItsAddressesBack shm 2 0 HALYARD_STARTUP_TI
 fault_test(NewGroup.WaitsForALateMemberIfTheOthersCallAgain tcp 11 0 HALYARD_STARTUP_TIMEOUT=5s)
 fault_test(Finalize.TurnsAwayARecoveryThatComesTooLate shm 4 1)
 fault_test(Finalize.WaitsForTheReplacementOfARankThatDiedInIt tcp 4 1)
+fault_test(Finalize.WaitsForTheReplacementOfARankThatFellSilentInIt tcp 4 1)
 fault_test(Finalize.AnswersACollectiveCallThatItWillNeverMake shm 3 0)
 fault_test(Init.HeapsOfDifferentSizesCannotAllocate shm 3 0)
 fault_test(Init.FailsEverywhereIfOnlySomeAskToSetUpDespiteFailure tcp 11 0)

@@ -121,7 +121,7 @@ def death_at_the_last_barrier(stage, restarts, take):
     stage.ends(range(256) if restarts else 137, since=at, within=ANSWER + restarts * DEADLINE)
 
 
-@scene("Finalize", how=["stop", "cut"], restarts=[0], victim=[0, 1, 4])
+@scene("Finalize", how=["stop", "cut"], restarts=[0, 2], victim=[0, 1, 4])
 def silence_at_the_last_barrier(stage, how, restarts, victim):
     """The victim has said that it is ready, so some ranks may get away, and leave the rest with nobody to ask."""
     late = stage.draws.choice([6, 7])

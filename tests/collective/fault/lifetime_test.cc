@@ -67,6 +67,17 @@ TEST(Finalize, WaitsForTheReplacementOfARankThatDiedInIt) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Rank 2 has said that it has come, and stops. Rank 3 comes before anyone has noticed.
+TEST(Finalize, WaitsForTheReplacementOfARankThatFellSilentInIt) {
+  const uint32_t incarnation = join();
+  std::jthread stopper;
+  if (incarnation == 0) halyard_sync(HALYARD_WORLD);
+  if (my_rank() == 2 && incarnation == 0)
+    stopper = std::jthread([] { std::this_thread::sleep_for(200ms), kill(getpid(), SIGSTOP); });
+  if (my_rank() == 3) std::this_thread::sleep_for(600ms);
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(Finalize, AnswersACollectiveCallThatItWillNeverMake) {
   join();
   if (my_rank() != 1) {
