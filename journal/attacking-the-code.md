@@ -141,3 +141,32 @@ The first form of its test was healed by the deaf end, which dialled a new path 
 | `saturated.py`, `calm`, the link's simulator, the audit's judge | Yes. The first runs for 130 s and not 40. The judge's new excuses apply only to its new faults. |
 
 With half of the simulator's puts staged, 59 of 400 seeds still notice when a failed quiet does not copy the window's fragments; 60 did before.
+
+## A fourth reading: what lies round the protocols
+
+It covered the depot, streamed copies, the failed quiet, set-up, recovery, the annex, the gate, the sleepers, the ledger, the parsers and
+the OpenSHMEM layer. Each test failed before its cure, and no cure touches a put.
+
+| What happened | Why | Cure | Test |
+|---|---|---|---|
+| `shmem_test_some` reported a word that was half written, in 10 runs of 10. | The `_some` calls asked the library about one word, and read the rest themselves, while the kernel was copying a long put in. | What they find is confirmed by the library. | `test_some_sees_no_half_word…` |
+| In a program that had forked, a signal did not land, and after 60 s a healthy rank was evicted. | A path was closed to make room, but the child kept its socket open. The peer's frames were delivered there, and never read. | A path is shut down before it is closed. | `APathThatMakesWay…` |
+| Each restart cost its host another heap: 2 GiB of 2 GiB, three times running. | Neighbours unmapped the dead heap but not its gates, and a file keeps all its pages while one is mapped. | They swap the gates for a private copy. | `Gate.OfAFailedOwner…` |
+| Making a group took 60 s to fail after a member had died. | It was still connecting to another, slow member, and that wait heeded only the ranks that it dialled. | It heeds the whole meeting. Halo objects and recovery connect by the same call, and have no test of their own. | `SlowPeer.ThatHasYetToBeReached…` |
+
+Freeing 2 GiB took the kernel 0.47 s, so on the watch's thread a large heap would have silenced the survivor. It has a thread of its own.
+Punching out the pages would have been simpler, but their owner may be only paused, or have a child that is still reading them.
+
+The first test is also the only one in which the library's own guard against half words meets the real kernel. It held in 30 runs.
+
+**Held, by reading only.** No test was written for these, since no order of events was found that might break them.
+- A depot block that is reused while a duplicate is half read, or is retired with its link; a halo's outbox that is sent again after its step.
+- Streamed stores against a fence before them, a signal after them, and the gate.
+- A quiet that fails while another thread's reply is queued, half read, or just complete; a source that two links copy by turns.
+- A meeting's tag across failures, superseded rounds and mismatches; a group that opens at some members only.
+- A selective acknowledgement of a parked fragment; a verdict and an admission that come in one datagram; the frame, datagram and PMI parsers.
+
+**Seen by reading, and left.**
+- A fenced writer that wakes can still mark a sleeper's bed, which is outside the gate. To strand that sleeper it must then die within a few instructions.
+- A child that is forked in the middle of a handshake keeps that socket, which matters only if the call is then dropped.
+- A process that is out tells its launcher before its callers, and waits up to 1 s for a launcher that is stopped and whose socket is full.
