@@ -10,6 +10,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
+| [rationed-machines](rationed-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |

@@ -7,6 +7,8 @@ namespace {
 
 // While nothing is being lost, lateness means a busy peer, and asking after it would only add to the load.
 constexpr Duration kCalmPatience = 12ms;
+// Far machines that are short of processor time stall for many round trips, and each probe takes more of that time.
+constexpr int kRoundTripsInAStall = 10;
 constexpr Duration kQueuePatience = 8ms;
 constexpr Duration kLeastPatience = 100us;
 constexpr Duration kFirstEchoGuess = 1ms;
@@ -107,7 +109,11 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
     return vigil.strikes == 0 && keeps_order(vigil, now) ? std::min(usual, least_echo_ + kMostSlack) : usual;
   }
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
-  if (now >= commons_.lossy_until) return std::max(kCalmPatience, 2 * round_trip);
+  if (now >= commons_.lossy_until) {
+    const bool leisurely = !vigil.receipt.near() && vigil.strikes == 0 && !awaited();
+    const Duration stall = leisurely ? std::min(kRoundTripsInAStall * round_trip, kAckOverdue) : 0s;
+    return std::max({kCalmPatience, 2 * round_trip, stall});
+  }
   // Across a slow network, strips queue behind each other, and an early probe only joins the queue.
   if (round_trip > 1ms && !vigil.receipt.near()) return std::max(kQueuePatience, 2 * round_trip);
   return std::clamp(round_trip + round_trip / 4, kLeastPatience, 2 * vigil.receipt.least_round_trip + kMostReadingTime);
@@ -141,7 +147,7 @@ void LossRecovery::check(PathId path, Time now, Probe probe) {
     vigil.strikes = 0;
     // On a full network that loses nothing, a probe would only lengthen the queue that the fragment is in.
     // The last look may have been long ago, so it matters when the path moved.
-    const Duration left = patience(vigil, now) - (vigil.receipt.near() ? vigil.receipt.silence : 0s);
+    const Duration left = patience(vigil, now) - vigil.receipt.silence;
     if (now >= commons_.lossy_until && now < overdue && !awaited() && left > 0s) return schedule(vigil, now + left);
   }
   strike(path, now, probe);

@@ -16,7 +16,7 @@
 namespace halyard {
 
 // The longest that a receiver holds an acknowledgement in the hope of a ride.
-constexpr Duration kAckDelay = 25ms;
+constexpr Duration kAckDelay = 40ms;
 
 class LossRecovery {
  public:

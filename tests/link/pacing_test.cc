@@ -67,6 +67,24 @@ TEST_F(Pacing, OldProgressDoesNotExcuseTheFirstLossInALongWhile) {
   EXPECT_LT(took, 15ms);
 }
 
+TEST_F(Pacing, AFarMachineMayStallForTenRoundTripsUnprobed) {
+  const PathId path = world.open({.latency = 2ms}, 0);
+  for (int step = 0; step < 50; ++step) send_strip([] {});
+  const Duration took = time_to_probe(path);
+  EXPECT_GT(took, 35ms);
+  EXPECT_LT(took, 45ms);
+}
+
+TEST_F(Pacing, AQuietDoesNotSitOutAFarMachinesStall) {
+  const PathId path = world.open({.latency = 2ms}, 0);
+  for (int step = 0; step < 50; ++step) send_strip([] {});
+  world.pipe(path, 0).stalled_until = kNever;
+  sender.issue(kStream, 0, kStrip);
+  sender.begin_quiet(kStream);
+  const uint64_t before = sender.counters().probes.get();
+  EXPECT_TRUE(world.run([&] { return sender.counters().probes.get() != before; }, world.now + 15ms));
+}
+
 TEST_F(Pacing, APathThatCannotRepairItselfAsksForAnotherButABusyPeerDoesNot) {
   const PathId path = world.open({}, 0);
   const auto jammed = [&] { return sender.link().recovery().jammed(); };
