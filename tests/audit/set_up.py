@@ -19,7 +19,7 @@ STAGES = 6  # halyard_init, two allocations, two groups and the halo object
 def attempt(job, stage, draws):
     """Until halyard_init has returned, silence does not count, so that stage has only kills."""
     ranks = draws.sample(range(job.size), draws.choice([1, 1, 2]))
-    kind = draws.choice(["kill"] * 2 + ["stop", "cut"] * (stage > 0))
+    kind = draws.choice(["kill"] + ["stop", "cut"] * (stage > 0))
     host = ranks[0] // job.options.ranks_per_host
     ranks = job.ranks_on(host) if kind == "cut" else ranks
 

@@ -155,14 +155,15 @@ def puts_left_to_a_stopped_rank(stage, call, size):
 
 @scene("Cut in set-up", call=["alloc", "group=6", "halo"])
 def cut_in_set_up(stage, call):
-    """Without set_up_despite_failure, both sides are told."""
+    """Both sides are told. The side that has had every member's word may finish the call, and is told by its next."""
     victim = stage.draws.randrange(6)
-    stage.open(f"init {call} exit=1", {victim: f"init hold {call} exit=1"})
+    stage.open(f"init {call} barrier exit=1", {victim: f"init hold {call} barrier exit=1"})
     stage.reach(call, stage.but(victim))
     at, hit = stage.harm("cut", victim)
     stage.cue([victim])
     stage.answered(stage.but(*hit), call, at, named=hit)
-    stage.answered(hit, call, at)
+    stage.returns(hit, call, [OK, PEER_FAILED])
+    stage.answered(hit, "barrier", at)
 
 
 @scene("Cut in set-up", host=[0, 2], end=["healed", "never"])
