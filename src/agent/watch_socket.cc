@@ -9,7 +9,6 @@
 #include <cstring>
 
 #include "membership/mix.h"
-#include "membership/watch_graph.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
 
@@ -21,9 +20,6 @@ constexpr std::string_view kMarkPurpose = "datagram mark";
 constexpr size_t kBatch = 16;
 constexpr size_t kMostBatches = 256;  // more than a full buffer holds of real beats
 constexpr int kBufferBytes = 2 * kMiB;
-constexpr int kAnnouncements = 3;
-
-Fd open_datagram_socket() { return Fd::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
 
 bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
   const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
@@ -146,31 +142,6 @@ size_t WatchSocket::drain(const Fd& socket, Handler handle) {
     if (count < static_cast<int>(kBatch)) break;
   }
   return unproven;
-}
-
-void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited,
-                   FunctionRef<bool(Rank)> failed) noexcept {
-  try {
-    WatchSocket socket(open_datagram_socket(), secret, job, cards[exited.rank].host, {});
-    Datagram obituary{.header = {.kind = Datagram::Kind::kObituary}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
-    for (const Rank watcher : watchers_to_tell(cards, exited.rank, failed)) {
-      obituary.header.to = {watcher, cards[watcher].incarnation};
-      for (int copy = 0; copy < kAnnouncements; ++copy) socket.send(cards[watcher], obituary.encode(), true, {});
-    }
-  } catch (const std::exception&) {
-    // The watchers will notice the silence instead.
-  }
-}
-
-void knock_for(const Secret& secret, JobId job, const Admission& claimant, Rank rank, const Card& door) noexcept {
-  try {
-    WatchSocket socket(open_datagram_socket(), secret, job, door.host, {});
-    const Datagram knock{.header = {.kind = Datagram::Kind::kKnock, .from = {claimant.rank, 0}, .to = {rank, 0}},
-                         .admissions = {claimant}};
-    socket.send(door, knock.encode(), true, {});
-  } catch (const std::exception&) {
-    // It matters only if nobody is left to sponsor them, and then the start-up deadline ends the job.
-  }
 }
 
 }  // namespace halyard

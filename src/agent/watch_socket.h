@@ -63,11 +63,4 @@ class WatchSocket {
   std::multimap<Time, Packet> delayed_;
 };
 
-// For a launcher: tells the watchers of a process that it saw exit, which makes a verdict at once. Best effort.
-// Who those watchers are depends on which ranks have `failed`, as far as the launcher knows.
-void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards, Identity exited,
-                   FunctionRef<bool(Rank)> failed) noexcept;
-// For a launcher: knocks at `door` in a claimant's name, asking for nothing, so that the two find each other.
-void knock_for(const Secret& secret, JobId job, const Admission& claimant, Rank rank, const Card& door) noexcept;
-
 }  // namespace halyard

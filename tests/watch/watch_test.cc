@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "agent/errands.h"
 #include "agent/watch_socket.h"
 #include "watch/watched_job.h"
 

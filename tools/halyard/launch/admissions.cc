@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "agent/watch_socket.h"
+#include "agent/errands.h"
 #include "launch/wording.h"
 
 namespace halyard::launcher {
