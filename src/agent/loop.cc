@@ -7,6 +7,8 @@
 namespace halyard {
 namespace {
 
+constexpr Duration kLongTurn = 5ms;
+
 void control(const Fd& epoll, int operation, const Fd& descriptor, uint32_t events) {
   epoll_event event{events, {}};
   if (epoll_ctl(epoll.get(), operation, descriptor.get(), &event) != 0) fail_errno("set up the event loop");
@@ -128,9 +130,13 @@ bool Loop::Drive::poll(Time now, bool look) {
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
   const bool alarm_near = loop_.alarm_at_.load() < now + Lease::kShort / 4;
   if (!work && !alarm_near) return false;
-  const std::lock_guard guard(loop_.lock_);
-  if (alarm_near) loop_.set_alarm(kNever);
-  if (work) loop_.due_ = loop_.work_.turn(std::exchange(collected_, {}));
+  {
+    const std::lock_guard guard(loop_.lock_);
+    if (alarm_near) loop_.set_alarm(kNever);
+    if (work) loop_.due_ = loop_.work_.turn(std::exchange(collected_, {}));
+  }
+  // On a starved core one turn follows another, and the watch sends no beats while it waits for the lock.
+  if (halyard::now() - now > kLongTurn) loop_.lock_.give_way();
   return work;
 }
 
