@@ -45,11 +45,14 @@ a path that has backed off sends nothing. [membership.md](../docs/membership.md#
 
 With 24 ranks, the longest silence on an edge was 1.6 s, where it had been 4.8 s. At 10 Mbit/s it was 2.05 s, against a limit of 2.4 s. With 64 ranks,
 stalls lasted up to 4.3 s, and only the rule of 160 pings kept them from being verdicts; so there a real cut of data may be answered as late.
-The run that lost three shared its cores with the simulator and three other jobs. It was not traced, and two runs beside the simulator did not repeat it, so its cause is not known.
+The run that lost three shared its cores with the simulator and three other jobs. Such runs were [traced later](full-link-starved.md).
 The overload itself is not cured: the library still offers such a link far more than it can carry.
 
-## What cannot be answered in 3 s
+## What is not answered in 3 s
 
+No design can answer these in time:
+
+- **A caller that does not run.** A call cannot return without a core.
 - **A caller that is cut off before the news reaches it.** Suppose instead that the rank pauses for 1.5 s, and that as it wakes, all the caller's
   watchers pause for 1.5 s. Nobody may fail, and the caller sees the same for the whole 3 s.
 - **A rank lost with its watchers during start-up, and data cut before a set-up call has reached the peer.** Nobody living has heard from it yet, so
@@ -57,6 +60,16 @@ The overload itself is not cured: the library still offers such a link far more 
 - **A cut of data that no fragment has met.** To notice it sooner, every idle pair would have to keep sending over TCP.
 - **A starved library.** The contract says that a busy peer has not failed.
 - **Large packets cut while a link is full.** A full queue that is counted in bytes does just the same, for seconds on end: see below.
+- **A quiet that owes a slow rank gigabytes.** It must give the buffers back, and a recovery promises that the writes land. So it must copy
+  them or wait, and no copy is quick for every size. Starting at the first suspicion would only move the limit. [More](failed-quiet.md).
+
+These are trades, in which a late answer is preferred to a false verdict, or to a worse result:
+
+- **Too few pings.** A full link loses nine in ten, so a few lost pings show nothing, however long they took.
+- **A one-way cut of data behind a full link.** A host that offers far too much looks just the same: it loses over 90% of what it sends, and its peers'
+  data still comes. Pings alone could decide, but in 40 runs of 9 s healthy ways lost from 160 to over 240 in a row, 64 times, and there is time for little more.
+- **A cut just after a first contact that was held up,** in a large job. [A cold network](large-networks.md) does the same.
+- **Recovering and finalizing** wait for replacements, [on purpose](finalize.md). A set-up call holds its news back only if [asked to](failure-in-set-up.md).
 
 ## A quiet that fails
 
