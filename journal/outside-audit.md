@@ -111,3 +111,34 @@ its first fault. It saw no wrong byte and no verdict. 40 ranks on six cores pass
 At 9453457 every run then passed at the first try. The crowded run's slowest answer was 2.93 s, which is a new seed's luck and no cure.
 On the sixteen machines the witnesses' calls cross the full link too, so a gap in them could pass for a fault and excuse a false verdict.
 Each of the 17 failures in that run was therefore also matched by hand to a fault that had been dealt.
+
+## The fourth audit
+
+It went after the list of what was not tested, in two ways. Calls that move data became *errands* of the same client, so that they meet every
+fault and the same judge. Endings, deadlines and strangers do not fit a job that must always recover, so they became *scenes*: a puppet
+makes the calls that a script names, and a few lines of Python deal a fault at a chosen call and say what must follow.
+
+The errands found nothing. The scenes found two faults, both where the launcher and the library meet, and neither with a wrong byte.
+
+- **A rank that exited with 0 before `halyard_init`** left the others in it for 60 s. That took one host, and the others arriving first.
+- **A rank that was stopped or cut off inside `halyard_finalize`** had already been counted. The others left at its verdict, and its launcher
+  then started a replacement that had no job to join. It came in 8 runs of 8, unless the victim was rank 0. The scene's first form asked only
+  that the job end, and passed; the fault showed in the launchers' last lines.
+
+They also found two things that the launcher did and no page said: two signals within 0.3 s count as one, and with restarts a `SIGTERM` ends only its own host.
+
+**Can they fail?** The library was again broken from outside, and the launcher with a wrapper.
+
+| Mutation | Caught |
+|---|---|
+| A get is short, has a wrong stride, or writes after its quiet | yes |
+| A compare-and-swap is a read and a set; a swap is made twice; an or is an xor | yes |
+| A large put signals after its first MiB; a new block is dirty; a wait times out early or late | yes |
+| `halyard_free` does nothing | Only on impaired paths. On sound ones the put arrived before the sync that follows. |
+| `halyard_quiet_ranks` does nothing after a failed quiet | Only by its scene. Under load the put had always landed before the look. |
+| `halyard_context_destroy`, `_finalize`, `_abort`, `_connect`, `_halo_quiet` or `shmemx_recover` does nothing | yes |
+| A failed finalize is 3 s late; the failure timeout is ignored; a wait spins; a signal is handled | yes |
+| A rank opens a port that answers anyone; every secret is the same; every failure has the status 1 | yes |
+
+**Wrong guesses.** Scenes demanded that a recovery which times out name a rank, that one succeed at its first try, and that an allocation fail on both sides
+of a cut. The documents promise none of those. Another looked for silent callers' descriptors too soon: the rank did not hold any until seconds after they had connected.
