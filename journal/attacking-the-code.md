@@ -170,3 +170,9 @@ The first test is also the only one in which the library's own guard against hal
 - A fenced writer that wakes can still mark a sleeper's bed, which is outside the gate. To strand that sleeper it must then die within a few instructions.
 - A child that is forked in the middle of a handshake keeps that socket, which matters only if the call is then dropped.
 - A process that is out tells its launcher before its callers, and waits up to 1 s for a launcher that is stopped and whose socket is full.
+
+### An echo taken for the first failure
+
+That reading also left a flaky test. With 1% of datagrams dropped and two loaded cores, 15 of 2,250 survivors named a rank that had exited on hearing of the real failure. The witness's one
+datagram was lost, or still held by the impairment, and its exit was seen first. The first news after a quiet second now goes at once and three times, and nothing stays held when the program
+is told: 0 of 2,250. Reading a dead neighbour's status page for its verdicts would make the order certain on one host, but each page would have to be found and mapped beforehand, and it would do nothing between hosts.

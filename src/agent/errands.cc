@@ -3,12 +3,11 @@
 #include <sys/socket.h>
 
 #include "agent/watch_socket.h"
+#include "membership/membership.h"
 #include "membership/watch_graph.h"
 
 namespace halyard {
 namespace {
-
-constexpr int kAnnouncements = 3;
 
 Fd open_datagram_socket() { return Fd::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
 
@@ -21,7 +20,8 @@ void announce_exit(const Secret& secret, JobId job, std::span<const Card> cards,
     Datagram obituary{.header = {.kind = Datagram::Kind::kObituary}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
     for (const Rank watcher : watchers_to_tell(cards, exited.rank, failed)) {
       obituary.header.to = {watcher, cards[watcher].incarnation};
-      for (int copy = 0; copy < kAnnouncements; ++copy) socket.send(cards[watcher], obituary.encode(), true, {});
+      for (int copy = 0; copy < Membership::kCopiesOfLastWords; ++copy)
+        socket.send(cards[watcher], obituary.encode(), true, {});
     }
   } catch (const std::exception&) {
     // The watchers will notice the silence instead.

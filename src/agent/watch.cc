@@ -111,7 +111,8 @@ class Watch::Running {
       counters_.clock_ns.set(time.time_since_epoch().count());
       membership.advance(time);
       for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
-      socket_.send_delayed(stop ? kNever : time);
+      // The program may exit on hearing news, and a delay that stands for the network's must not end with it.
+      socket_.send_delayed(stop || membership.view().has_news() ? kNever : time);
       busy = !stop && tell_events(membership);
     }
   }

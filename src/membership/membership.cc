@@ -87,7 +87,10 @@ void Membership::advance(Time now) {
   const bool new_alarm = !std::exchange(alarm_passed_on_, alarmed) && alarmed;
   const bool beat = now >= next_beat_ || new_alarm || forming;
   if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
-  if (beat || now >= next_flush_) send_due(beat, new_alarm || forming, now);
+  // A program may exit on the first news that it hears, and must not then be taken for the first to fail.
+  const bool first_news = view_.has_news() && std::exchange(latest_news_, now) < now - timing_.farewell;
+  if (beat || first_news || now >= next_flush_) send_due(beat, new_alarm || forming, now);
+  if (first_news) repeat_outgoing();
   if (next_press_ == kNever || now >= next_press_) press(now);
 }
 

@@ -18,6 +18,9 @@ namespace halyard {
 
 class Membership {
  public:
+  // Of what may be the last thing that a process says, or that is said of it.
+  static constexpr int kCopiesOfLastWords = 3;
+
   struct Setup {
     std::span<const Card> cards;  // outlive the membership
     Rank rank = 0;
@@ -117,6 +120,7 @@ class Membership {
   void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
   void send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
+  void repeat_outgoing();
   void press(Time now);
   void send_due(bool beat, bool urgent, Time now);
   void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
@@ -154,6 +158,7 @@ class Membership {
   Time next_beat_;
   Time next_flush_;
   Time next_press_ = kNever;
+  Time latest_news_ = kLongAgo;
   bool alarm_passed_on_ = false;
 
   struct Condemned {

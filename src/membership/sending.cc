@@ -37,6 +37,12 @@ void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   send(probe, to, view_.card(to.rank));
 }
 
+void Membership::repeat_outgoing() {
+  const std::vector<Outgoing> once = outgoing_;
+  for (int copies = 1; copies < kCopiesOfLastWords; ++copies)
+    outgoing_.insert(outgoing_.end(), once.begin(), once.end());
+}
+
 // A cut loses every datagram, and a full queue only a share, but beats are too few to show which. So before a silence
 // costs a living rank its place, it is put to many more. They go one at a time, since a queue loses a burst as one.
 void Membership::press(Time now) {

@@ -8,11 +8,11 @@ namespace halyard::sim {
 namespace {
 
 struct Staged {
-  Dice dice{1};
+  Dice dice;
   World world;
 
-  explicit Staged(const std::vector<HostIndex>& placement, Duration failure_timeout = 2s)
-      : world(placement, failure_timeout, dice) {
+  explicit Staged(const std::vector<HostIndex>& placement, Duration failure_timeout = 2s, uint64_t seed = 1)
+      : dice(seed), world(placement, failure_timeout, dice) {
     for (Process& process : world.processes) world.start(process);
     world.run_for(2s);
   }
@@ -39,6 +39,23 @@ TEST(Membership, TheOnlyWitnessOfAnExitPassesItOnBeforeItsProgramCanExitToo) {
   job.world.kill(job[4]);
   job.world.run_for(500ms);
   EXPECT_NE(job[0].told_of({5, 0}), kNever);
+}
+
+TEST(Membership, ProgramsThatExitOnAFailureAllBlameTheFirstThoughDatagramsAreLost) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Staged job({0, 0, 0, 0}, 2s, seed);
+    job.world.weather = {.loss = 0.02, .delay = {}, .jitter = {}};
+    job.world.pause(job[3], 10ms);  // which leaves one witness
+    job.world.kill(job[2]);
+    for (Duration passed{}; passed < 20ms; passed += 100us) {
+      job.world.run_for(100us);
+      const auto told = std::ranges::find_if(job.world.processes,
+                                             [](const Process& each) { return !each.dead && !each.verdicts.empty(); });
+      if (told == job.world.processes.end()) continue;
+      ASSERT_EQ(told->first_blamed, 2) << "seed " << seed;
+      job.world.kill(*told);
+    }
+  }
 }
 
 TEST(Membership, OnePausedRankDoesNotSilenceAHostThatIsFullerThanTheRest) {

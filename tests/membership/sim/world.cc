@@ -194,6 +194,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
   std::visit(Overloaded{
                  [&](const Verdict& verdict) {
                    trace(Error(verdict).what());
+                   if (process.verdicts.empty()) process.first_blamed = verdict.process.rank;
                    process.verdicts[verdict.process.rank].push_back({verdict, when});
                  },
                  [&](const Admission& admission) {

@@ -52,6 +52,7 @@ struct Process {
   std::optional<Incarnation> incarnation;  // once it is ready
   Time ready_at = kNever;
   std::map<Rank, std::vector<Told>> verdicts;
+  Rank first_blamed = kNoRank;
   std::map<Rank, Card> joined;
   std::map<uint64_t, uint64_t> rounds;  // by topic
   std::optional<Told> out;
