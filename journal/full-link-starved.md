@@ -33,6 +33,16 @@ as before: in 2.51 s at worst in 25 cuts of everything, and 2.70 s in 25 of data
 
 A first contact across a full link lost nobody in 16 runs of `first-contact`, with 32 or 64 ranks.
 
+## Lost ARP
+
+`tests/audit/full_link.py` with two teams on 8 hosts lost healthy ranks in both of two runs, one of them on the code from before all this. Hosts of different teams
+exchange only beats, so no TCP tells the kernel that its neighbour is still there. It asks by ARP, the full link loses three questions, and nothing is sent
+until one is answered. In the run that was watched, ranks were evicted 2 s after their host's entry had failed. A datagram to an address that has been heard since the
+last now carries `MSG_CONFIRM`. In one run with that, no entry failed and the judge found nothing. `lost-arp` tests it.
+
+In the first of those runs, four ranks also had the answer to a kill only after 4.0 to 4.2 s, as the false verdicts came. The two whose records
+were read had spent most of that time in slow puts to living ranks behind the link. It was not traced further.
+
 ## A machine that pauses
 
 Its processes were stopped, and all its packets dropped, for 1.49 s at a time. It was the host with the full link, or one other. These

@@ -82,7 +82,7 @@ failed quiet no longer shows that anything has landed. The waits that this left 
 - That the silences came from the order of a beat: a full queue takes the head of a burst, and the same edges always came last.
   Rotating the order gave 9 and 7 silences of over 2.4 s in two runs, against 16 and 9, and more long spells. It was taken out again.
 - That losses come in runs of seconds, so that more probes could not help. It was this that led to the first cure. The runs were of beats, which are few, and go in bursts.
-- That the runs came from lost ARP replies. Every neighbour was reachable in all of 3,360 samples.
+- That the runs came from lost ARP replies. Every neighbour was reachable in all of 3,360 samples. Between hosts that exchange no data, [they do](full-link-starved.md#lost-arp).
 - That 100 pings a second are enough. With 64 ranks, about one round trip in twelve got through, and starved processes sent as few as 18 pings in a stall
   of 2.5 s. Three or four ranks were lost in each of three runs. Hence the higher rate, and the count.
 - That a link which loses no small packet is not full. Behind a queue counted in bytes, large pings were lost for up to 3.9 s, added to the load, and cost a rank.

@@ -105,9 +105,11 @@ void WatchSocket::send_delayed(Time now) {
     transmit(delayed_.begin()->second);
 }
 
-// A datagram that cannot be sent is one more that was lost.
+// A datagram that cannot be sent is one more that was lost. Unless the kernel is told that a host answers, it asks
+// again for that host's hardware address now and then, and sends nothing for seconds if a full link loses the question.
 void WatchSocket::transmit(const Packet& packet) {
-  sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT,
+  const int confirm = heard_from_.erase(packet.address.sin_addr.s_addr) ? MSG_CONFIRM : 0;
+  sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm,
          reinterpret_cast<const sockaddr*>(&packet.address), sizeof packet.address);
 }
 
@@ -134,10 +136,12 @@ size_t WatchSocket::drain(const Fd& socket, Handler handle) {
       const size_t size = messages[index].msg_len;
       const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Seal)));
       if (!body.empty() && buffer.seal.mark == mark_ &&
-          secret_.verify(buffer.seal.proof, kProofPurpose, {bytes_of(job_), body}))
+          secret_.verify(buffer.seal.proof, kProofPurpose, {bytes_of(job_), body})) {
+        heard_from_.insert(sources[index].sin_addr.s_addr);
         handle(body, {.datagram_port = ntohs(sources[index].sin_port), .addresses = {sources[index].sin_addr.s_addr}});
-      else
+      } else {
         ++unproven;
+      }
     }
     if (count < static_cast<int>(kBatch)) break;
   }

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <random>
+#include <set>
 #include <span>
 
 #include "base/card.h"
@@ -61,6 +62,7 @@ class WatchSocket {
   Impairment impairment_;
   std::minstd_rand luck_;
   std::multimap<Time, Packet> delayed_;
+  std::set<Ipv4> heard_from_;  // since a datagram last went there
 };
 
 }  // namespace halyard

@@ -270,19 +270,43 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
     return {"answers": answers}
 
 
+def _greet(setting, network, ranks, bytes, gap_ms):
+    """Starts greet.c, and returns a function that lets it go on, and expects it to end well."""
+    job = Launchers(setting, network, network.machines, ranks)
+    for host in range(job.hosts):
+        job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_greet", bytes, gap_ms])
+    pids = _await_all(job, r"started (\d+)")
+
+    def finish():
+        send_signal(map(int, pids), signal.SIGUSR1)
+        job.await_exit(240)
+    return finish
+
+
 @scenario()
 def first_contact(setting, hosts=8, ranks=32, bytes=16384, gap_ms=50):
     """Every rank puts to every other for the first time, while one host's link is full. Nobody may fail."""
     network = Network(hosts)
-    job = Launchers(setting, network, hosts, ranks)
-    for host in range(hosts):
-        job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_greet", bytes, gap_ms])
-    pids = _await_all(job, r"started (\d+)")
+    finish = _greet(setting, network, ranks, bytes, gap_ms)
     with _saturated(network, setting.dice.randrange(hosts), **FULL_QUEUE):
         began = time.time()
-        send_signal(map(int, pids), signal.SIGUSR1)
-        job.await_exit(240)
+        finish()
     return {"seconds": round(time.time() - began, 1)}
+
+
+@scenario()
+def lost_arp(setting, hosts=4):
+    """Hosts that exchange only beats lose every ARP packet for a while, as behind a full link. Nobody may fail."""
+    network = Network(hosts)
+    for host in range(hosts):  # so that the kernel forgets a neighbour in seconds
+        timers = "base_reachable 1000 delay_probe 1000 retrans 100"
+        network.output(host, *f"ip ntable change name arp_cache dev eth0 {timers}".split())
+    finish = _greet(setting, network, hosts, 8, 0)
+    network.drop("ether type arp")
+    time.sleep(8)
+    network.heal()
+    finish()
+    return {}
 
 
 @scenario()
