@@ -78,3 +78,9 @@ Each of these was taken out in turn, for 1,200 seeds.
 | what others have heard of a single rank | 39 |
 | a replacement's wait for everyone to fence | 32 |
 | the count of disputes | 27 |
+
+## A host with two neighbours
+
+One simulator seed in 100,000 failed, late in the work: two of ten hosts went deaf on a cold network, and a third, healthy one found no majority. By chance, all three shuffles had
+put it between the same two hosts. Nine other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
+least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six.

@@ -8,7 +8,8 @@
 namespace halyard {
 namespace {
 
-constexpr int kRings = 3;
+// The seeds of the three shuffles. With these, no host in a job of up to 1,024 has fewer than four neighbours.
+constexpr std::array kRings{0, 9, 10};
 constexpr uint32_t kFew = 8;  // so few that all can watch all
 // The places on a fuller host wrap round those on an emptier one, so that its voice never hangs on one rank.
 constexpr Rank kMostLaps = 4;
@@ -48,9 +49,9 @@ std::vector<T> sorted_once_each(std::vector<T> values) {
 }
 
 // The nearest member that is present, on each side of `member` in each ring.
-std::vector<uint32_t> ring_neighbours(uint32_t size, int rings, uint32_t member, Presence present) {
+std::vector<uint32_t> ring_neighbours(uint32_t size, std::span<const int> rings, uint32_t member, Presence present) {
   std::vector<uint32_t> neighbours;
-  for (int seed = 0; seed < rings; ++seed) {
+  for (const int seed : rings) {
     const Ring ring(size, seed);
     const uint32_t start = ring.place_of(member);
     for (const uint32_t step : {1U, size - 1}) {
@@ -75,8 +76,8 @@ std::vector<Rank> watchers_on_own_host(const View& view, Rank rank, bool one_rin
   const uint32_t own = std::ranges::lower_bound(ranks, rank) - ranks.begin();
   const auto living = [&](uint32_t index) { return view.living(ranks[index]); };
   std::vector<Rank> watchers;
-  for (const uint32_t index :
-       one_ring ? ring_neighbours(ranks.size(), 1, own, living) : neighbours(ranks.size(), own, living))
+  for (const uint32_t index : one_ring ? ring_neighbours(ranks.size(), std::span(kRings).first(1), own, living)
+                                       : neighbours(ranks.size(), own, living))
     watchers.push_back(ranks[index]);
   return watchers;
 }

@@ -199,6 +199,17 @@ TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
   }
 }
 
+TEST(WatchGraph, GivesEveryHostFourOthersWhateverTheSize) {
+  std::vector<Card> cards(4);
+  for (HostIndex host = 0; host < cards.size(); ++host) cards[host].host = host;
+  while (cards.size() < 1024) {
+    cards.push_back({.host = static_cast<HostIndex>(cards.size())});
+    const View view(cards, 0);
+    for (HostIndex host = 0; host < cards.size(); ++host)
+      ASSERT_GE(first_neighbours(view, host).size(), 4) << "host " << host << " of " << cards.size();
+  }
+}
+
 TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
   const std::vector<Card> cards(4);
   const std::vector<Fact> facts{
