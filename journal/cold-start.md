@@ -39,6 +39,11 @@ late first word means a late process. In those jobs start-up also goes ahead wit
 `tests/membership/cold_start_test.cc` stages the failure. Three of its tests fail without the cure, and the rest show what it must not give up. The launcher of a process that evicts now
 prints both ends.
 
+## On real machines
+
+Fifteen jobs on 300 and 1,000 machines then started with no eviction. That proves little, since those machines were never slow to open a way. On the 1,000 a first word often took 1 to 3 s, probably
+because host 0 needs that long to hand out the table.
+
 ## Wrong guesses
 
 - That there was nothing more to learn without the machines. The logs had the answer; we had read them one machine at a time.

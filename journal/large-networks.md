@@ -21,10 +21,15 @@ A second attempt went the same way. 300 were up after 11 minutes. 1,000, asked f
 were to try later, with fewer. Machines had come up at about 29 a minute, and the two refusals came after 15 and 20 minutes, so we guessed that no more than about
 380 could start in time, and asked for 360. They were up after 13 minutes.
 
+The third attempt started 300 and added 240, 230 and 230, in 10 to 14 minutes each. That worked, but it cost twice as much machine time as the measuring did, and left 16 minutes for that.
+Four of those went on a command that had not been rehearsed: it gave each host its own `--seconds`, and the launchers rightly refused to meet. Then we gave the machines up in the same
+breath as we copied their logs, and [host 0's were too large to come](../docs/scale.md#what-was-lost-at-1000). Print the results first.
+
 ## Wrong guesses
 
 - **That the number of machines was the risk.** The first runs never took over 1.7 s to start, and what broke was the number of ranks that join at once.
 - **That start-up is therefore quick.** On later machines it [often was not](cold-start.md).
+- **That a cut is an event.** On 1,000 machines it [spread over seconds](../docs/scale.md#a-cut-that-spread-slowly), and the rule for disputes blamed those that it reached first.
 - **That a machine moves 130 MB/s.** The floor moved 170 on sixteen machines and under 100 on 128 of the same kind. With one rank a machine, Halyard fell from 273 steps
   a second to 105. A lock-step job waits for the slowest of more machines, and they may share a network; we did not separate the two. So no rate is projected from these.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132

@@ -82,5 +82,5 @@ Each of these was taken out in turn, for 1,200 seeds.
 ## A host with two neighbours
 
 One simulator seed in 100,000 failed, late in the work: two of ten hosts went deaf on a cold network, and a third, healthy one found no majority. By chance, all three shuffles had
-put it between the same two hosts. Nine other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
+put it between the same two hosts. At least ten other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
 least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six.
