@@ -8,6 +8,21 @@
 #include <cerrno>
 
 namespace halyard {
+namespace {
+
+// ppoll is exact, but it does not count the time for which the process is stopped. A watch that slept on after one
+// pause, and into the next, would take the two for one.
+void poll_until(std::span<pollfd> polled, Time deadline) {
+  const Duration left = deadline - now();
+  if (left > 10ms) {
+    poll(polled.data(), polled.size(), static_cast<int>(std::min<Duration>(left, 1h) / 1ms + 1));
+  } else {
+    const timespec timeout = to_timespec(left);
+    ppoll(polled.data(), polled.size(), &timeout, nullptr);
+  }
+}
+
+}  // namespace
 
 std::vector<Identity> Exits::follow(const std::vector<Identity>& processes, const View& view) {
   std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
@@ -27,8 +42,7 @@ std::vector<Identity> Exits::sleep(std::initializer_list<int> others, Time deadl
   polled.reserve(pidfds_.size() + others.size());
   for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
   for (const int other : others) polled.push_back({other, POLLIN, 0});
-  const timespec timeout = to_timespec(deadline - now());
-  ppoll(polled.data(), polled.size(), deadline == kNever ? nullptr : &timeout, nullptr);
+  poll_until(polled, deadline);
 
   std::vector<Identity> exited;
   auto result = polled.begin();

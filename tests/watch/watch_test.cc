@@ -44,6 +44,10 @@ class Child {
   }
 
   void signal(int number) const { kill(pid_, number); }
+  bool goes_out_within(std::chrono::milliseconds span) const {
+    pollfd reason{reasons_.get(), POLLIN, 0};
+    return poll(&reason, 1, static_cast<int>(span.count())) > 0;
+  }
   Verdict reason_for_being_out() const {
     Verdict reason;
     EXPECT_EQ(read(reasons_.get(), &reason, sizeof reason), sizeof reason);
@@ -104,6 +108,20 @@ TEST(Watch, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
   child.signal(SIGCONT);
   EXPECT_EQ(child.reason_for_being_out().process, (Identity{1, 0}));
   EXPECT_FALSE(job[0].told.record().out);
+}
+
+// With no peer to wake it, and less than a beat between the pauses.
+TEST(Watch, ShortPausesInARowAreNotTakenForOneLongOne) {
+  WatchedJob job(1, 1);
+  const Child child(job, 0);
+  std::this_thread::sleep_for(500ms);
+  for (int pause = 0; pause < 3; ++pause) {
+    child.signal(SIGSTOP);
+    std::this_thread::sleep_for(1200ms);
+    child.signal(SIGCONT);
+    std::this_thread::sleep_for(90ms);
+  }
+  EXPECT_FALSE(child.goes_out_within(500ms));
 }
 
 TEST(Watch, WithoutAMajorityAProcessIsOutAndNamesTheSilentRank) {
