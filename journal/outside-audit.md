@@ -142,3 +142,20 @@ They also found two things that the launcher did and no page said: two signals w
 
 **Wrong guesses.** Scenes demanded that a recovery which times out name a rank, that one succeed at its first try, and that an allocation fail on both sides
 of a cut. The documents promise none of those. Another looked for silent callers' descriptors too soon: the rank did not hold any until seconds after they had connected.
+
+## The fifth audit
+
+It repeated everything at 337f265 with new seeds, and added no test. Three parts of 30 failed, none with a wrong byte.
+
+- **Two pauses of 1.5 s counted as one.** The fault `stutter` leaves 0.05 to 0.3 s between pauses, and on one host it drew 0.107 s. All eight ranks
+  worked in that gap, and all put themselves out 25 ms after the next pause. Idle jobs then showed it in 7 of 10 tries with a gap of 0.05 s, 3 of 10
+  with 0.1 s, and none of 20 with 0.15 or 0.25 s. The fourth audit's build also failed 7 of 10, so earlier passes were luck: only one run stutters
+  on one host, and only once. So the note above, that pauses in a row gave no false verdict, said too much. 1485a9f is the cure.
+- **Two quiets were slow to fail** on the sixteen machines, with large puts: 0.62 and 0.68 s, where the judge allows 0.6 s. The third audit's worst
+  had been 0.53 s. Both were on one overloaded machine. The limit was left as it is.
+- **An exit outran an abort.** Ranks on another host heard of the caller's exit in 1.4 ms and exited too, and their launcher started two replacements before it
+  heard of the abort. That is now documented, and the scene still forbids it.
+
+A second reader checked 997d09a, which lets the cut-off side finish a set-up call. The documents allow that, and the 3 s still count from the cut and now
+cover both calls. The scene could also ask whom that side's error names, and that the other side's next call fails; in this run's records both were right.
+That commit also made `set_up.py` draw fewer kills and more stops and cuts, which loosens no check.
