@@ -79,8 +79,13 @@ Each of these was taken out in turn, for 1,200 seeds.
 | a replacement's wait for everyone to fence | 32 |
 | the count of disputes | 27 |
 
+## Two pauses taken for one
+
+The outside audit stopped a one-host job for 1.5 s, let it run for 0.107 s, and stopped it again. All eight ranks then said that they had paused too long. The watch slept in `ppoll`, which starts again after a
+stop with the time that was left, so it never ran in between; on several hosts a peer's probe had always woken it. `poll` keeps its deadline, and now serves for all but the shortest sleeps.
+
 ## A host with two neighbours
 
 One simulator seed in 100,000 failed, late in the work: two of ten hosts went deaf on a cold network, and a third, healthy one found no majority. By chance, all three shuffles had
 put it between the same two hosts. At least ten other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
-least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six.
+least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six, and so had the table above.
