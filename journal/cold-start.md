@@ -34,7 +34,10 @@ There was a second cost. Start-up waited for every one of a thousand pairs of wa
 | **A way that was slow keeps its start-up deadline until it has settled** | Only ways that have shown themselves to be bad get the excuse | A true cut of such a way, in its first seconds, is answered late |
 
 `first_contact.h` is the last. It applies only to disputes, so the loss of a host or a rank is answered in 3 s as before. It applies only in jobs of over 32 hosts, since on a small network a
-late first word means a late process. In those jobs start-up also goes ahead with half of the watchers on other hosts, which is enough for a later crash to be seen.
+late first word means a late process. In those jobs start-up also goes ahead after 10 s with half of the watchers on other hosts.
+
+At first it did so at once, and the runs on 300 and 1,000 machines had that form. One simulator seed in 100,000 then killed a host and all its watchers just after such a start, and the answer took 7.8 s:
+the job was running, but still as patient with new watchers as one that is starting. After 10 s, the rest of the job has stopped being so.
 
 `tests/membership/cold_start_test.cc` stages the failure. Three of its tests fail without the cure, and the rest show what it must not give up. The launcher of a process that evicts now
 prints both ends.
@@ -47,4 +50,5 @@ because host 0 needs that long to hand out the table.
 ## Wrong guesses
 
 - That there was nothing more to learn without the machines. The logs had the answer; we had read them one machine at a time.
+- That half of the watchers are as good as all, since one is enough to see a crash.
 - That one word from a peer shows that the way is open.

@@ -88,4 +88,4 @@ stop with the time that was left, so it never ran in between; on several hosts a
 
 One simulator seed in 100,000 failed, late in the work: two of ten hosts went deaf on a cold network, and a third, healthy one found no majority. By chance, all three shuffles had
 put it between the same two hosts. At least ten other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
-least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six, and so had the table above.
+least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six, and so had the first table above.

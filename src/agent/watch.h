@@ -40,7 +40,7 @@ class Watch {
   Watch(const Settings& settings, const Job& job, const Card& mine, Fd socket, Counters& counters, Listener& listener);
   ~Watch();
 
-  // Returns this process's incarnation, once its fixed watchers answer (on a large network, half of them). A
+  // Returns this process's incarnation, once its fixed watchers answer (in a large job, half will do after 10 s). A
   // replacement first learns the membership, which the listener hears as verdicts and joins, and returns when every
   // living process has fenced its predecessor.
   Incarnation join(Time deadline);

@@ -90,7 +90,8 @@ void Membership::knock_again(Time now) {
   if (claim_) claim_->start_over(now);
 }
 
-// Of the thousands of ways that a large job opens at once, a few take very long, and the whole job would wait for them.
+// Of the thousands of ways that a large job opens at once, a few may take very long, and the whole job would wait for
+// them. But it gives them time first, since a job that runs before it has formed is slow to miss a host.
 bool Membership::watchers_have_answered() const {
   int abroad = 0;
   int unheard = 0;
@@ -98,7 +99,7 @@ bool Membership::watchers_have_answered() const {
     abroad += edge.fixed && view_.host_of(rank) != mine_.host;
     unheard += edge.fixed && !edge.ever_heard();
   }
-  return unheard <= (timing_.large_network ? abroad / 2 : 0);
+  return unheard <= (timing_.large_network && awake_at_ >= started_at_ + timing_.stragglers ? abroad / 2 : 0);
 }
 
 void Membership::finish_starting() {

@@ -28,6 +28,7 @@ Membership::Membership(const Setup& setup, Time now)
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
       mine_(with_host(setup.mine, setup.cards[setup.rank].host)),
       replacement_(setup.replacement),
+      started_at_(now),
       patient_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
       phase_(setup.replacement ? Phase::kKnocking : Phase::kStarting),

@@ -133,6 +133,7 @@ class Membership {
   const Timing timing_;
   const Card mine_;
   const bool replacement_;
+  const Time started_at_;
   Time patient_until_;  // with a new watcher, which may not have started yet
   Identity self_;
   Phase phase_;

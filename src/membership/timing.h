@@ -28,6 +28,7 @@ struct Timing {
   Duration resend = beat / 5;        // doubles up to a beat
   Duration farewell = beat * 5;      // how long a process that is out, or leaving, goes on saying so
   Duration warm = 10s;               // networks that forget a peer do so after 30 s
+  Duration stragglers = 10s;         // how long start-up on a large network waits for the last of its watchers
 
   // Silence on an edge. A pause of 1.5 s can look like 1.7 s, and whatever is decided must cross the job by 3 s.
   Duration probe_after = percent(22);     // 0.44 s

@@ -40,14 +40,16 @@ class ColdStart : public testing::Test {
   const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_cards(), 0), 0);
 };
 
-TEST_F(ColdStart, DoesNotWaitForOneWatcherThatCannotBeHeard) {
-  shut_way_from(watchers_[0], 1s);
+TEST_F(ColdStart, WaitsOnlyTenSecondsForOneWatcherThatCannotBeHeard) {
+  shut_way_from(watchers_[0], 9s);
+  EXPECT_EQ(in_job(), kHosts - 1);
+  shut_way_from(watchers_[0], 2s);
   EXPECT_EQ(in_job(), kHosts);
 }
 
 TEST_F(ColdStart, WaitsWhileMostOfAHostsWatchersCannotBeHeard) {
   world_.is_cut = [&](HostIndex from, HostIndex to) { return to == 0 && from != 0 && Rank(from) != watchers_[0]; };
-  world_.run_for(5s);
+  world_.run_for(15s);
   EXPECT_FALSE(world_.processes[0].incarnation);
 }
 

@@ -47,38 +47,23 @@ struct Cost {
   int hops;
 };
 
-// With 1% loss, and seconds to reach any new host.
-void start_on_cold_network(Trial& trial) {
-  trial.world.weather = {.loss = 0.01, .delay = 1ms, .jitter = 4ms, .cold_hold = 3s, .lag = 20ms};
-  trial.start_job();
-}
-
-// A large job starts before all its ways have opened, and what they release as they do is no cost of watching.
-Cost cost_of_watching(const std::vector<HostIndex>& placement) {
-  Trial trial(1, placement);
-  World& world = trial.world;
-  start_on_cold_network(trial);
-  world.run_for(world.weather.cold_hold);
-  world.traffic = {};
-  world.run_for(1s);
-  return {static_cast<double>(world.traffic.datagrams) / trial.size(),
-          static_cast<double>(world.traffic.bytes) / trial.size(), farthest_hops(View(world.first_cards(), 0), 0)};
-}
-
-// Watches an untroubled job, and cuts off a tenth of the hosts of one that has only just started.
+// Watches an untroubled job, then cuts off a tenth of its hosts, with 1% loss and seconds to reach any new host.
 std::optional<Cost> measure(Rank ranks, int hosts) {
   std::vector<HostIndex> placement(ranks);
   for (Rank rank = 0; rank < ranks; ++rank) placement[rank] = int64_t{rank} * hosts / ranks;
   Trial trial(1, placement);
   World& world = trial.world;
-  start_on_cold_network(trial);
+  world.weather = {.loss = 0.01, .delay = 1ms, .jitter = 4ms, .cold_hold = 3s, .lag = 20ms};
+  trial.start_job();
   const double peers = 2.0 * static_cast<double>(world.host_pairs_used()) / hosts;
   const auto per_process = [&](uint64_t Traffic::*total, double seconds) {
     return static_cast<double>(world.traffic.*total) / ranks / seconds;
   };
 
+  world.traffic = {};
   world.run_for(1s);
-  const Cost cost = cost_of_watching(placement);
+  const Cost cost{per_process(&Traffic::datagrams, 1), per_process(&Traffic::bytes, 1),
+                  farthest_hops(View(world.first_cards(), 0), 0)};
 
   const auto is_lost = [&](HostIndex host) { return host <= HostIndex(hosts / 10); };
   Processes lost = trial.everyone();
