@@ -159,3 +159,14 @@ It repeated everything at 337f265 with new seeds, and added no test. Three parts
 A second reader checked 997d09a, which lets the cut-off side finish a set-up call. The documents allow that, and the 3 s still count from the cut and now
 cover both calls. The scene could also ask whom that side's error names, and that the other side's next call fails; in this run's records both were right.
 That commit also made `set_up.py` draw fewer kills and more stops and cuts, which loosens no check.
+
+## After the last fix
+
+The runs on one machine were repeated at 94b99e8, and passed, although two pauses still counted as one there. Six jobs of six that aimed at it failed.
+So a pass of the seeded runs says little about that fault, and at d119bba ten aimed jobs were run beside them. All ten passed, as did all 30 parts,
+each run once with new seeds and no change to a test.
+
+- The crowded run's slowest answer was 2.997 s, at a rank that was cut off. That passes, by luck: it has been 3.02 s.
+- The slow quiet and the replacement after an abort did not come again. Neither was mended, so that is luck too.
+- The witnesses found one long pause more than the plan had. All sixteen machines were to stop for 1.2 s, and one replaced its three ranks. Its
+  witness, which does not use the library, had itself stood still for 2.2 s, so the verdicts were right.
