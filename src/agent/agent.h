@@ -186,6 +186,7 @@ class Agent final : private Watch::Listener, private Loop::Work {
   bool has_operations(const Context& context);
 
   // waits.cc
+  bool await_turns(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline);
   bool await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline = kNever,
              Concern concern = kNoConcern);
   std::optional<Met> look(std::span<const halyard_condition> conditions);

@@ -15,27 +15,27 @@ uint64_t glimpse(const halyard_condition& condition) {
 
 }  // namespace
 
-// Tries `done_under_lock` after each turn. False at the deadline.
-bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline, Concern concern) {
-  std::optional<uint64_t> tried;
-  const auto done = [&] {
-    if (const uint64_t turns = turns_.load(); std::exchange(tried, turns) == turns) return false;
-    const std::lock_guard guard(loop_.lock());
-    return done_under_lock();
-  };
-  Vigil vigil(recorder_, regions_, reason);
-  return waiter_->wait({}, done, concern, vigil, deadline);
-}
-
-void Agent::wait_for(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline) {
+// Tries `done` after each turn. False at the deadline.
+bool Agent::await_turns(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline) {
   std::optional<uint64_t> tried;
   const auto done_after_turn = [&] {
     const uint64_t turns = turns_.load();
     return std::exchange(tried, turns) != turns && done();
   };
   Vigil vigil(recorder_, regions_, reason);
-  if (!waiter_->wait({}, done_after_turn, concern, vigil, deadline))
-    fail(HALYARD_TIMED_OUT, "the other ranks did not answer in time");
+  return waiter_->wait({}, done_after_turn, concern, vigil, deadline);
+}
+
+bool Agent::await(const Reason& reason, FunctionRef<bool()> done_under_lock, Time deadline, Concern concern) {
+  const auto done = [&] {
+    const std::lock_guard guard(loop_.lock());
+    return done_under_lock();
+  };
+  return await_turns(done, concern, reason, deadline);
+}
+
+void Agent::wait_for(FunctionRef<bool()> done, Concern concern, const Reason& reason, Time deadline) {
+  if (!await_turns(done, concern, reason, deadline)) fail(HALYARD_TIMED_OUT, "the other ranks did not answer in time");
 }
 
 inline std::optional<Agent::Met> Agent::look(std::span<const halyard_condition> conditions) {
