@@ -30,8 +30,7 @@ struct Edge {
 
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this is nobody's fault
-  FirstContact
-      first_contact;  // nor is one evicted before its deadline, since a new pair of hosts may be slow to connect
+  FirstContact first_contact;   // silence evicts nobody before its deadline
   Time stalled_since = kNever;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a sign of life, since the last one
