@@ -23,12 +23,11 @@ constexpr Duration kTimeToRedial = 1500ms;
 constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
 constexpr Duration kHeadStart = 1s;            // for host 0, where launchers share a machine
 
-// The hub shares its machine with ranks that the whole job waits for, so many hosts ping it seldom, and in turn.
+}  // namespace
+
 bool is_time_to_ping(unsigned tick, const JobOptions& options) {
   return (tick + options.host_index) % std::clamp<unsigned>(options.hosts / 64, 5, 12) == 0;
 }
-
-}  // namespace
 
 Dialler::Dialler(Loop& loop, Endpoint endpoint, const Secret& secret, const JobOptions& options, Token token,
                  Owner& owner)

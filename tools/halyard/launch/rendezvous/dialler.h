@@ -7,6 +7,10 @@
 
 namespace halyard::launcher::rendezvous {
 
+// The hub shares its machine with ranks that the whole job waits for, so many hosts ping it seldom, and in turn. A tick
+// is a second.
+bool is_time_to_ping(unsigned tick, const JobOptions& options);
+
 class Dialler {
  public:
   class Owner {
