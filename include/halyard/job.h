@@ -41,7 +41,8 @@ HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
  * too. Once it has succeeded, the ranks may call halyard_init again, and start a new job. */
 HALYARD_API halyard_status halyard_finalize(void);
 
-/* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. */
+/* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. If ranks can be
+ * replaced, it first waits up to 0.5 s for every host's launcher to have heard. */
 HALYARD_API halyard_status halyard_abort(int exit_status);
 
 HALYARD_API halyard_status halyard_rank(int* rank);

@@ -14,4 +14,10 @@ bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment) {
   return receive_with_descriptor(socket, packet, attachment, MSG_TRUNC) == std::ssize(packet);
 }
 
+void send_refusal(const Fd& control, const Error& error) {
+  Welcome refusal{.status = error.status(), .verdict = error.verdict()};
+  std::string_view(error.what()).copy(refusal.reason.data(), refusal.reason.size() - 1);
+  send_packet(control, bytes_of(refusal));
+}
+
 }  // namespace halyard

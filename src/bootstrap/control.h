@@ -19,7 +19,7 @@ struct Report {
     kVerdict,   // `verdict`
     kOut,       // for the reason in `verdict`
     kFinalized,
-    kAbort,  // `exit_status`
+    kAbort,  // `exit_status`; a refusal answers it, once every launcher knows
     kPage,   // it carries my status page, for a trace if the job fails
     kEviction,
   };
@@ -48,5 +48,8 @@ struct Welcome {
 // Neither blocks. Each returns whether one whole packet went or came.
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment = nullptr);
 bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment);
+
+// A Welcome that says no.
+void send_refusal(const Fd& control, const Error& error);
 
 }  // namespace halyard

@@ -16,6 +16,7 @@ namespace halyard {
 namespace {
 
 constexpr Duration kLauncherPatience = 1s;
+constexpr Duration kForAnAbortToSpread = 500ms;  // half of what the launcher then leaves this process
 
 // The inherited descriptor stays open, so that a start-up that failed can be tried again.
 Fd borrow(int control) {
@@ -71,7 +72,12 @@ class Launched final : public Bootstrap {
   void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
   void report_out(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
   void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
-  void abort(int exit_status) override { insist({.kind = Report::Kind::kAbort, .exit_status = exit_status}); }
+
+  // A launcher that heard of this process's exit first would replace the ranks that fail because of it.
+  void abort(int exit_status) override {
+    insist({.kind = Report::Kind::kAbort, .exit_status = exit_status});
+    if (replaces_ranks_) await_socket(control_.get(), POLLIN, now() + kForAnAbortToSpread);
+  }
 
  private:
   bool offer(const Report& report) { return send_packet(control_, bytes_of(report)); }

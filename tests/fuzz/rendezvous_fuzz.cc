@@ -13,7 +13,7 @@ constexpr HostIndex kHosts = 3;
 // Small numbers, so that messages agree with each other often enough to get a job going.
 Message plausible(fuzz::Script& script) {
   const auto small = [&](uint32_t limit) -> uint32_t { return script.take() % limit; };
-  switch (small(9)) {
+  switch (small(10)) {
     case 0:
       return Gather{static_cast<Topic>(small(kTopics)), small(3), Bytes(small(4))};
     case 1:
@@ -26,6 +26,8 @@ Message plausible(fuzz::Script& script) {
       return Done{};
     case 5:
       return Relay{.host = small(kHosts + 1)};
+    case 6:
+      return Heard{};
     default:
       return Join{kHosts, kHosts, small(kHosts + 1), small(5), small(3), small(3)};
   }

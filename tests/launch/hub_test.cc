@@ -63,6 +63,16 @@ TEST_F(HubTest, PartsAreJoinedInTheOrderOfTheHosts) {
   EXPECT_THAT(heard<Gather>(1).at(0).bytes, ElementsAre(std::byte{0}, std::byte{1}, std::byte{2}));
 }
 
+TEST_F(HubTest, SaysWhenEveryHostThatIsStillThereHasHeardOfTheEnd) {
+  begin();
+  tell(2, End{{.kind = Ending::Kind::kAbort}});
+  tell(2, Heard{});
+  tell(0, Heard{});
+  EXPECT_THAT(heard<Heard>(2), IsEmpty());
+  hub_.hang_up(1);
+  EXPECT_THAT(heard<Heard>(2), SizeIs(1));
+}
+
 TEST_F(HubTest, OneSurvivorKeepsNewLaunchersFromStartingASecondJob) {
   join(0, 0);
   join(1, 1);

@@ -1,4 +1,5 @@
 import os
+import re
 import resource
 import select
 import signal
@@ -262,6 +263,28 @@ class Failing(LaunchTest):
 
     def test_abort_reaches_every_host(self):
         self.expect(self.hosts(3, 3, MEMBER, "abort", 42, options=["--restarts", 1]), 42, "rank 2 aborted")
+
+    def abort_while_the_hub_is_stopped(self):
+        launchers = self.running(3, 3, "quit", self.stop_file, options=["--restarts", 1])
+        launchers[0].process.send_signal(signal.SIGSTOP)
+        self.stop_file.touch()
+        launchers[2].wait_for("is aborting")
+        return launchers
+
+    def test_nobody_is_replaced_while_an_abort_is_on_its_way(self):
+        launchers = self.abort_while_the_hub_is_stopped()
+        time.sleep(0.2)
+        launchers[0].process.send_signal(signal.SIGCONT)
+        self.expect(launchers, 42, "rank 2 aborted")
+        took = re.search(r"the abort took (\S+) s", launchers[2].out)
+        if took and float(took[1]) < 0.5:  # or else this machine is so busy that the call has given up
+            for launcher in launchers:
+                self.assertNotIn("replacing it", launcher.err)
+
+    def test_an_abort_does_not_wait_long_for_a_launcher_that_is_stopped(self):
+        launchers = self.abort_while_the_hub_is_stopped()
+        self.expect(launchers[2], 42, "rank 2 aborted")
+        self.assertIn("the abort took", launchers[2].out)
 
     def test_ctrl_c_on_one_host_ends_them_all(self):
         launchers = self.running(3, 3, "stubborn", GRACE="1000s", options=["--restarts", 1])

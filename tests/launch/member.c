@@ -5,11 +5,13 @@
  *   fragile     steps until a call fails, and exits with status 9
  *   stubborn    steps until a call fails, and then never exits
  *   abort N     the last rank aborts the job with status N, and the others never exit
- *   desert      the last rank exits with status 0 and without finalizing
+ *   quit FILE   steps until FILE exists; then the last rank aborts with status 42, and the others step until a call
+ * fails desert      the last rank exits with status 0 and without finalizing
  */
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 #include "halyard.h"
@@ -66,6 +68,19 @@ static void step_until_failure(void) {
   while (!failed(step(NULL, &stop))) continue;
 }
 
+static double seconds(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return (double)time.tv_sec + (double)time.tv_nsec / 1e9;
+}
+
+static void abort_and_time_it(void) {
+  printf("rank %d is aborting\n", rank);
+  const double began = seconds();
+  require(halyard_abort(42));
+  printf("the abort took %f s\n", seconds() - began);
+}
+
 int main(int argc, char** argv) {
   const char* mode = argc > 1 ? argv[1] : "hello";
   setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
@@ -83,6 +98,10 @@ int main(int argc, char** argv) {
       for (;;) pause();
     require(halyard_abort(atoi(argv[2])));
     return 5;
+  } else if (strcmp(mode, "quit") == 0) {
+    step_and_recover(argv[2]);
+    rank == ranks - 1 ? abort_and_time_it() : step_until_failure();
+    return 9;
   } else if (strcmp(mode, "desert") == 0 && rank == ranks - 1) {
     return 0;
   }

@@ -6,15 +6,6 @@
 #include "launch/wording.h"
 
 namespace halyard::launcher {
-namespace {
-
-void send_refusal(const Fd& control, const Error& error) {
-  Welcome refusal{.status = error.status(), .verdict = error.verdict()};
-  std::string_view(error.what()).copy(refusal.reason.data(), refusal.reason.size() - 1);
-  send_packet(control, bytes_of(refusal));
-}
-
-}  // namespace
 
 Admissions::Admissions(const JobOptions& options, std::string_view secret)
     : options_(options), block_(options.block_of(options.host_index)), secret_(secret), places_(block_.count) {}

@@ -137,7 +137,10 @@ void Launcher::on_report(RankProcess& process, const Report& report, const Fd& a
     case Report::Kind::kPage:
       return trace_.keep(attachment);
     case Report::Kind::kAbort:
-      return on_abort(process.rank(), report.exit_status);
+      process.aborting = true;
+      on_abort(process.rank(), report.exit_status);
+      if (rendezvous_.all_heard()) on_all_heard();
+      return;
   }
 }
 

@@ -58,6 +58,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   void on_member_exit(RankProcess& process) override;
   void on_exit(RankProcess& process, int wait_status) override;
   void on_abort(Rank rank, int exit_status) override;
+  void on_all_heard() override;
   void on_interrupt(int signal);
   void on_ending(const Ending& ending) override;
   void end(const Ending& ending, Tell tell);

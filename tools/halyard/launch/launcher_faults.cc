@@ -161,6 +161,13 @@ void Launcher::on_abort(Rank rank, int exit_status) {
       Tell::kEveryHost);
 }
 
+// A rank that aborts is held until now, or the news of its exit would get to the other hosts first.
+void Launcher::on_all_heard() {
+  for (auto& [rank, process] : processes_)
+    if (std::exchange(process.aborting, false))
+      send_refusal(process.control(), Error(HALYARD_LAUNCH_FAILED, "the job has been aborted"));
+}
+
 // Ctrl-C means the whole job. The other signals mean this host, which under --restarts another can replace.
 void Launcher::on_interrupt(int signal) {
   if (interrupted_at_ != kNever) {

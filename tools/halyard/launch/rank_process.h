@@ -45,6 +45,7 @@ class RankProcess {
   // What the launcher has learnt of it.
   std::string fault;             // completes "rank 3 ...", if the job has rejected it
   bool cut_off = false;          // by its own account
+  bool aborting = false;         // and waiting for an answer
   std::optional<Verdict> heard;  // a failure that its own may only echo
 
  private:

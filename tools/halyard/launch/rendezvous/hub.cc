@@ -49,6 +49,7 @@ void Hub::handle(CallerId id, Message message, Time time) {
 void Hub::hang_up(CallerId id) {
   unseat(id);
   callers_.erase(id);
+  check_heard();
   if (meeting_.id == 0 || meeting_.taken > 0) return;
   // Nothing is left of the running job, so the candidates are the beginnings of a new one.
   reset(0);
@@ -158,6 +159,13 @@ void Hub::check_finished() {
   if (!std::exchange(meeting_.finished, true)) broadcast(Done{});
 }
 
+void Hub::check_heard() {
+  if (!meeting_.outcome.first()) return;
+  for (const Seat& place : meeting_.seats)
+    if (place.caller && !place.heard) return;
+  if (!std::exchange(meeting_.all_heard, true)) broadcast(Heard{});
+}
+
 void Hub::on(CallerId id, Gather& part) {
   Gathering& gathering = meeting_.gatherings[static_cast<size_t>(part.topic)];
   if (gathering.last && gathering.last->round == part.round) return send(id, *gathering.last);
@@ -199,6 +207,11 @@ void Hub::on(CallerId /*id*/, Founder& founder) { broadcast(founder); }
 
 void Hub::on(CallerId /*id*/, End& end) {
   if (meeting_.outcome.consider(end.ending)) broadcast(std::move(end));
+}
+
+void Hub::on(CallerId id, Heard& /*heard*/) {
+  meeting_.seats[callers_.at(id).join.host].heard = true;
+  check_heard();
 }
 
 void Hub::on(CallerId id, Done& /*done*/) {

@@ -46,6 +46,7 @@ class Hub {
     Token founder = 0;  // who answered the roll call
     int patience = 0;   // ticks left before an empty seat is lost
     bool done = false;
+    bool heard = false;  // of the outcome
   };
   struct Gathering {
     Round round = 0;
@@ -59,6 +60,7 @@ class Hub {
     HostIndex taken = 0;
     std::array<Gathering, kTopics> gatherings;
     Outcome outcome;
+    bool all_heard = false;
     std::vector<HostIndex> lost;
     bool finished = false;
   };
@@ -73,6 +75,7 @@ class Hub {
   void catch_up(CallerId id);
   void ask_about(HostIndex host);
   void check_finished();
+  void check_heard();
 
   void on(CallerId id, Gather& part);
   void on(CallerId id, Offer& offer);
@@ -80,6 +83,7 @@ class Hub {
   void on(CallerId id, Relay& relay);
   void on(CallerId id, Founder& founder);
   void on(CallerId id, End& end);
+  void on(CallerId id, Heard& heard);
   void on(CallerId id, Done& done);
   void on(CallerId /*id*/, auto& /*only_from_a_hub*/) {}
 

@@ -120,6 +120,11 @@ struct End {
   HALYARD_FIELDS(ending.kind, ending.firsthand, ending.rank, ending.exit_status, ending.text)
 };
 
+// To the hub, this host has had the End, and will replace no rank. From the hub, so has every host that has a seat.
+struct Heard {
+  HALYARD_FIELDS()
+};
+
 // From the hub: all the hosts that it has lost. They may come back.
 struct Lost {
   std::vector<HostIndex> hosts;
@@ -133,8 +138,8 @@ struct Done {
 
 #undef HALYARD_FIELDS
 
-using Message =
-    std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done, Founder>;
+using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done,
+                             Founder, Heard>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 

@@ -86,6 +86,10 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
     listener_.on_founder(*founder);
   } else if (const End* end = std::get_if<End>(&message)) {
     listener_.on_ending(end->ending);
+    dialler.send(Heard{});
+  } else if (std::holds_alternative<Heard>(message)) {
+    all_heard_ = true;
+    listener_.on_all_heard();
   }
 }
 
@@ -182,6 +186,8 @@ void Rendezvous::note_verdict(JobId job, const Verdict& verdict) {
 }
 
 void Rendezvous::announce(const Ending& ending) { send(End{ending}); }
+
+bool Rendezvous::all_heard() const { return all_heard_ || std::ranges::none_of(diallers_, &Dialler::connected); }
 
 void Rendezvous::stop_redialling() {
   for (Dialler& dialler : diallers_) dialler.stop_redialling();

@@ -23,6 +23,7 @@ class Rendezvous final : Dialler::Owner {
     virtual void on_relayed(JobId job, const Verdict& verdict) = 0;
     virtual void on_founder(const Founder& founder) = 0;
     virtual void on_ending(const Ending& ending) = 0;
+    virtual void on_all_heard() = 0;
     // `hosts_lost` may have a new answer.
     virtual void on_hosts_lost() = 0;
     // The running job's id and cards, if a new launcher may take over `host`.
@@ -49,6 +50,8 @@ class Rendezvous final : Dialler::Owner {
 
   void announce(const Founder& founder) { send(founder); }
   void announce(const Ending& ending);
+  // Every host that can be reached knows that the job is ending.
+  bool all_heard() const;
   // This launcher is ending, and must not turn up at the next job to use the address.
   void stop_redialling();
   // This host's ranks have all ended well.
@@ -87,6 +90,7 @@ class Rendezvous final : Dialler::Owner {
   Time born_ = now();
   MeetingId meeting_ = 0;
   bool done_ = false;
+  bool all_heard_ = false;
   std::array<Progress, kTopics> progress_;
   std::list<Dialler> diallers_;
   Timer deadline_{loop_};
