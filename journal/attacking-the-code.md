@@ -175,4 +175,5 @@ The first test is also the only one in which the library's own guard against hal
 
 That reading also left a flaky test. With 1% of datagrams dropped and two loaded cores, 15 of 2,250 survivors named a rank that had exited on hearing of the real failure. The witness's one
 datagram was lost, or still held by the impairment, and its exit was seen first. The first news after a quiet second now goes at once and three times, and nothing stays held when the program
-is told: 0 of 2,250. Reading a dead neighbour's status page for its verdicts would make the order certain on one host, but each page would have to be found and mapped beforehand, and it would do nothing between hosts.
+is told: 0 of 2,250. At first that was done by releasing the held datagrams early, so an impairment did not slow a verdict at all. Now the program's news waits for them instead.
+Reading a dead neighbour's status page for its verdicts would make the order certain on one host, but each page would have to be found and mapped beforehand, and it would do nothing between hosts.

@@ -111,10 +111,18 @@ class Watch::Running {
       counters_.clock_ns.set(time.time_since_epoch().count());
       membership.advance(time);
       for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
-      // The program may exit on hearing news, and a delay that stands for the network's must not end with it.
-      socket_.send_delayed(stop || membership.view().has_news() ? kNever : time);
-      busy = !stop && tell_events(membership);
+      socket_.send_delayed(stop ? kNever : time);
+      busy = !stop && !holds_news_back(membership, time) && tell_events(membership);
     }
+  }
+
+  // The program may exit on hearing news, and the datagrams that HALYARD_IMPAIR is delaying would end with it. So it
+  // hears when the last of those has gone, which wakes this thread.
+  bool holds_news_back(const Membership& membership, Time time) {
+    if (!news_due_ && membership.view().has_news()) news_due_ = socket_.last_delayed();
+    if (news_due_ > time) return true;
+    news_due_.reset();
+    return false;
   }
 
   void receive(Membership& membership) {
@@ -188,6 +196,7 @@ class Watch::Running {
   WatchSocket socket_;
   Pulses pulses_;
   Fd bell_;
+  std::optional<Time> news_due_;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;

@@ -28,6 +28,7 @@ class WatchSocket {
   void send(const Card& to, ByteView body, bool urgent, Time now);
   // When `send_delayed` next has something to send. Only HALYARD_IMPAIR delays anything.
   Time next_delayed() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  Time last_delayed() const { return delayed_.empty() ? Time() : delayed_.rbegin()->first; }
   void send_delayed(Time now);
 
   // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.

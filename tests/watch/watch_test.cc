@@ -23,7 +23,9 @@ constexpr auto nobody = [](Rank) { return false; };
 // Runs one rank's watch in a child, which must be made before this process has any other thread.
 class Child {
  public:
-  Child(WatchedJob& job, Rank rank) {
+  enum class Manner { kStays, kExitsOnAVerdict };
+
+  Child(WatchedJob& job, Rank rank, Manner manner = Manner::kStays) {
     std::array<int, 2> ends{};
     EXPECT_EQ(pipe(ends.data()), 0);
     const Fd write_end(ends[1]);
@@ -34,6 +36,7 @@ class Child {
       return;
     }
     job.start(job[rank]).wait();
+    if (manner == Manner::kExitsOnAVerdict) job[rank].told.verdicts(1), _exit(1);
     const auto reason = job[rank].told.once([](const Told::Record& record) { return record.out.has_value(); }).out;
     if (write(write_end.get(), &*reason, sizeof(Verdict)) > 0) std::this_thread::sleep_for(kTestPatience);
     _exit(1);
@@ -77,6 +80,26 @@ TEST(Watch, AnExitOnTheSameHostIsAVerdictEverywhereWithoutAnySilence) {
   job.start_all(5);
   child.signal(SIGKILL);
   for (const Rank rank : {0, 4, 11}) EXPECT_THAT(job[rank].told.verdicts(1), ElementsAre(exited(5)));
+}
+
+TEST(Watch, AnImpairmentDelaysAVerdictOnItsWayToAnotherHost) {
+  WatchedJob job(4, 2, {kSilenceIsFine, "HALYARD_IMPAIR=delay=200ms"});
+  const Child child(job, 0);
+  job.start_all(0);
+  const Time killed = now();
+  child.signal(SIGKILL);
+  EXPECT_THAT(job[2].told.verdicts(1), ElementsAre(exited(0)));
+  EXPECT_GE(now() - killed, 200ms);
+}
+
+TEST(Watch, AWitnessThatExitsOnHearingAVerdictHasPassedItOnDespiteAnImpairment) {
+  WatchedJob job(4, 2, {kSilenceIsFine, "HALYARD_IMPAIR=delay=200ms"});
+  const Child child(job, 0);
+  const Child witness(job, 1, Child::Manner::kExitsOnAVerdict);
+  auto third = job.start(job[2]), fourth = job.start(job[3]);
+  third.get(), fourth.get();
+  child.signal(SIGKILL);
+  EXPECT_THAT(job[2].told.verdicts(1), ElementsAre(exited(0)));
 }
 
 TEST(Watch, AnExitDuringStartUpIsAnAnswer) {
