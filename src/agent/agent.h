@@ -173,8 +173,9 @@ class Agent final : private Watch::Listener, private Loop::Work {
     Ticket end;
   };
   struct Debts {
-    std::vector<Mark> marks;       // that have not been reached
-    std::optional<Identity> lost;  // a peer that was cut off before it had reached its own
+    std::vector<Mark> marks;        // that have not been reached
+    std::optional<Identity> lost;   // a peer that was cut off before it had reached its own
+    Time began_amid_news = kNever;  // when the call began, if what fails it may have been known by then
   };
   Debts call_in(FunctionRef<bool(StreamId, Rank)> chosen);
   void settle_with(const Context& context, Rank rank);

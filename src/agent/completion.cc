@@ -6,6 +6,7 @@ namespace {
 
 // How long a failed quiet goes on waiting for the living. At 4,096 ranks the verdict has already taken up to 2.75 s.
 constexpr Duration kWaitForTheLiving = 100ms;
+constexpr Duration kCopyingShift = 5ms;  // the watch sends no beats while it waits for the lock
 
 }  // namespace
 
@@ -92,7 +93,7 @@ void Agent::drain(FunctionRef<bool(Rank)> chosen, Concern concern) {
 
 // Marks what the chosen streams have issued so far, and hurries it. What other threads issue later is not included.
 Agent::Debts Agent::call_in(FunctionRef<bool(StreamId, Rank)> chosen) {
-  Debts debts;
+  Debts debts{.began_amid_news = news() != 0 ? now() : kNever};
   const std::lock_guard guard(loop_.lock());
   const Time present = now();
   network_->for_each_active([&](Connection& connection) {
@@ -130,7 +131,10 @@ void Agent::settle(Debts& debts, Concern concern, Time deadline) {
     while (!marks.empty() && settled(marks.back())) marks.pop_back();
     if (marks.empty()) return true;
     slowest = marks.back().peer.rank;
-    if (const uint64_t latest = news(); std::exchange(heard, latest) != latest) concern();
+    if (const uint64_t latest = news(); std::exchange(heard, latest) != latest) {
+      concern();
+      debts.began_amid_news = kNever;  // none of it was this call's concern
+    }
     return false;
   };
   await({Activity::kQuiet, {&slowest, 1}}, done, deadline);
@@ -152,18 +156,20 @@ std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bo
   return debts.lost;
 }
 
-// Gives the living a moment more, and then lets what is left go on without the caller's buffers.
+// Gives the living their moment, and then lets what is left go on without the caller's buffers. If the failure came
+// before the call, the moment began with the call.
 void Agent::give_up(Context& context, Debts& debts, const Error& failure) {
-  settle(debts, kNoConcern, now() + kWaitForTheLiving);
+  settle(debts, kNoConcern, std::min(debts.began_amid_news, now()) + kWaitForTheLiving);
+  if (debts.marks.empty()) return;
   Copies copies;
   try {
-    for (; !debts.marks.empty(); loop_.lock().give_way()) {
-      const std::lock_guard guard(loop_.lock());
+    loop_.lock().work_in_shifts(kCopyingShift, [&] {
       const Mark& mark = debts.marks.back();
       const auto note = [&](Lender lender) { context.disowned.try_emplace({lender, mark.peer.rank}, failure); };
       Connection* connection = connection_to(mark.peer);
       if (!connection || connection->detach(mark.stream, mark.end, copies, note)) debts.marks.pop_back();
-    }
+      return debts.marks.empty();
+    });
   } catch (const std::bad_alloc&) {
     settle(debts);  // the only other way to free the buffers
   }

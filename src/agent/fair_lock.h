@@ -4,6 +4,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/function_ref.h"
+#include "base/time.h"
+
 namespace halyard {
 
 // A mutex for a thread that takes it again and again. A plain one would be back in that thread's hands each time before
@@ -21,6 +24,18 @@ class FairLock {
   // Returns when as many threads have had the lock as are waiting for it now.
   void give_way() const {
     for (const uint64_t asked = asked_; granted_ < asked;) std::this_thread::yield();
+  }
+
+  // Calls `step` under the lock until it returns true. It gives way only after each `shift`, since on a starved core a
+  // hand-over takes far longer than a step.
+  void work_in_shifts(Duration shift, FunctionRef<bool()> step) {
+    for (;; give_way()) {
+      const std::lock_guard guard(*this);
+      const Time end = now() + shift;
+      do {
+        if (step()) return;
+      } while (now() < end);
+    }
   }
 
  private:

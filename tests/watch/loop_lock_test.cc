@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <optional>
 #include <thread>
 
 #include "agent/loop.h"
@@ -17,23 +18,32 @@ bool is_asleep(pid_t thread) {
   return state == "S";
 }
 
-// Another thread asks for the lock during its turn, which is a long one, as on a starved core.
+// Another thread, which has waited 20 ms or more for the lock by the time this has been made.
+struct Asker {
+  explicit Asker(FairLock& lock)
+      : thread([&] {
+          id = gettid();
+          const std::lock_guard guard(lock);
+          served = true;
+        }) {
+    do std::this_thread::sleep_for(20ms);
+    while (id == 0 || !is_asleep(id));
+  }
+
+  std::atomic<pid_t> id = 0;
+  bool served = false;
+  std::jthread thread;
+};
+
+// Its turn is a long one, as on a starved core.
 struct SlowWork final : Loop::Work {
   Time turn(std::span<const epoll_event> /*events*/) override {
-    watch = std::jthread([this] {
-      asking = gettid();
-      const std::lock_guard guard(loop.lock());
-      served = true;
-    });
-    do std::this_thread::sleep_for(20ms);
-    while (asking == 0 || !is_asleep(asking));
+    watch.emplace(loop.lock());
     return {};
   }
 
   Loop loop{*this, random_word()};
-  std::atomic<pid_t> asking = 0;
-  bool served = false;
-  std::jthread watch;
+  std::optional<Asker> watch;
 };
 
 TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
@@ -43,9 +53,25 @@ TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
     Loop::Drive drive(work.loop);
     ASSERT_TRUE(drive.poll(now(), false));
     const std::lock_guard guard(work.loop.lock());
-    EXPECT_TRUE(work.served);
+    EXPECT_TRUE(work.watch->served);
   }
 }
+
+// The step at which a thread that asked during the first step had had the lock, or `steps` if it never had.
+int step_after_hand_over(Duration shift, int steps) {
+  FairLock lock;
+  std::optional<Asker> watch;
+  int step = 0;
+  lock.work_in_shifts(shift, [&] {
+    if (!watch) watch.emplace(lock);
+    return watch->served || ++step == steps;
+  });
+  return step;
+}
+
+TEST(LoopLock, IsKeptThroughAShiftOfShortSteps) { EXPECT_EQ(step_after_hand_over(1h, 100), 100); }
+
+TEST(LoopLock, GoesToWhoeverHasWaitedThroughAShift) { EXPECT_EQ(step_after_hand_over(1ms, 100), 1); }
 
 }  // namespace
 }  // namespace halyard
