@@ -159,7 +159,9 @@ std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bo
 // Gives the living their moment, and then lets what is left go on without the caller's buffers. If the failure came
 // before the call, the moment began with the call.
 void Agent::give_up(Context& context, Debts& debts, const Error& failure) {
-  settle(debts, kNoConcern, std::min(debts.began_amid_news, now()) + kWaitForTheLiving);
+  const Time present = now();
+  const Time deadline = std::min(debts.began_amid_news, present) + kWaitForTheLiving;
+  if (present < deadline) settle(debts, kNoConcern, deadline);  // a single turn can be long on a starved core
   if (debts.marks.empty()) return;
   Copies copies;
   try {
