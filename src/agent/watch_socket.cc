@@ -8,7 +8,7 @@
 
 #include <cstring>
 
-#include "membership/mix.h"
+#include "base/digest.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
 

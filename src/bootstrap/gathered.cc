@@ -1,12 +1,12 @@
 // A job that is found by two allgathers: the first to learn which ranks share a host, and the second for the cards.
 #include <sys/stat.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <climits>
 #include <fstream>
 #include <map>
 
+#include "base/digest.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
 
@@ -41,7 +41,7 @@ uint64_t identify_host() {
   std::string identity = name + first_line_of("/proc/sys/kernel/random/boot_id");
   for (const char* space : {"/proc/self/ns/pid", "/proc/self/ns/net"})
     if (struct stat facts{}; stat(space, &facts) == 0) identity += fmt::format(" {}", facts.st_ino);
-  return XXH3_64bits(identity.data(), identity.size());
+  return digest(std::as_bytes(std::span(identity)));
 }
 
 Fd make_secret_file() {
@@ -107,7 +107,7 @@ class Gathered final : public Bootstrap {
 
 }  // namespace
 
-JobId job_id_of(std::span<const Card> cards) { return XXH3_64bits(cards.data(), cards.size_bytes()); }
+JobId job_id_of(std::span<const Card> cards) { return digest(std::as_bytes(cards)); }
 
 std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather) {
   return std::make_unique<Gathered>(settings, std::move(allgather));

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <set>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 
 namespace halyard {
 namespace {
@@ -15,8 +15,8 @@ uint64_t word(int value) { return static_cast<uint32_t>(value); }
 // An edge's term and that of its mirror image cancel.
 uint64_t term(const halyard_edge& edge, Member self) {
   const auto& [member, send_tag, receive_tag, send_bytes, receive_bytes] = edge;
-  return digest({word(self), word(member), word(send_tag), word(receive_tag), send_bytes, receive_bytes}) -
-         digest({word(member), word(self), word(receive_tag), word(send_tag), receive_bytes, send_bytes});
+  return mix(word(self), word(member), word(send_tag), word(receive_tag), send_bytes, receive_bytes) -
+         mix(word(member), word(self), word(receive_tag), word(send_tag), receive_bytes, send_bytes);
 }
 
 [[noreturn]] void report(std::span<const halyard_edge> edges, Member self, Member low, Member high) {

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/grace.h"
 #include "collective/recover.h"
 
@@ -102,7 +102,7 @@ void Farewell::meet(const Members& members, const Roster& roster) {
     heed_news();
     roster.check(agent_, members);
   };
-  Meeting meeting(agent_, members, roster, digest({members.digest(), Call::kFinalize}), concern, Activity::kFinalize);
+  Meeting meeting(agent_, members, roster, mix(members.digest(), Call::kFinalize), concern, Activity::kFinalize);
   meeting.sync();
   meeting.sync();
   despite_failure([&] { meeting.sync(); });

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/roll_call.h"
 #include "collective/set_up.h"
 #include "memory/regions.h"
@@ -19,7 +19,7 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const Health* parent) {
   const Members& members = intern(Members(agent_, std::move(ranks)));
-  return make(members, digest({members.digest(), tag, parent ? parent->id() : 0}), roster_for(members), parent);
+  return make(members, mix(members.digest(), tag, parent ? parent->id() : 0), roster_for(members), parent);
 }
 
 void Groups::destroy(Group* group) {
@@ -74,7 +74,7 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     roll_call.check();
   };
   // The parent can break off a meeting without changing its roster, and the next must not hear what was left over.
-  Meeting meeting(agent_, members, roster, digest({name, parent ? parent->round() : 0, roll_call.attempt()}), concern);
+  Meeting meeting(agent_, members, roster, mix(name, parent ? parent->round() : 0, roll_call.attempt()), concern);
   std::shared_ptr<Group> group;
   const std::exception_ptr trouble = trouble_in([&] { group = std::make_shared<Group>(agent_, arena_, members); });
   try {
@@ -86,7 +86,7 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     group->wiring().open(meeting);
 
     // An earlier group may have had this id, and the notices of its recoveries must not break this one.
-    const std::optional<Notice> notice = agent_.notice(digest({name, ordinal}));
+    const std::optional<Notice> notice = agent_.notice(mix(name, ordinal));
     uint64_t round = notice ? notice->round : 0;
     meeting.maximum({&round, 1});
     health_of(members, name, ordinal, parent).restore(roster, round);
@@ -132,7 +132,7 @@ uint64_t Groups::next_ordinal(uint64_t name) const {
 }
 
 Health& Groups::health_of(const Members& members, uint64_t name, uint64_t ordinal, const Health* parent) {
-  const uint64_t id = digest({name, ordinal});
+  const uint64_t id = mix(name, ordinal);
   const std::lock_guard lock(mutex_);
   return healths_.try_emplace(id, agent_, members, id, parent).first->second;
 }

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/edges.h"
 #include "collective/operations.h"
 #include "collective/set_up.h"
@@ -56,7 +56,7 @@ void Halo::destroy(Halo& halo) {
 }
 
 Halo::Halo(Group& group, std::span<const halyard_edge> edges)
-    : group_(group), edges_(edges.begin(), edges.end()), topic_(digest({group.health().id(), group.halos().made++})) {
+    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.health().id(), group.halos().made++)) {
   check_edges(edges, group.members(), group.arena().capacity() / 2);
   size_t total = sizeof(Alternating<Tally>);
   for (const halyard_edge& edge : edges)
@@ -110,7 +110,7 @@ void Halo::open_first() {
   const Health& health = group_.health();
   group_.collectively([&](Concern concern) {
     const Roster roster = health.roster().value_or(Roster());
-    const uint64_t subject = digest({health.id(), health.round(), Call::kHaloCreate});
+    const uint64_t subject = mix(health.id(), health.round(), Call::kHaloCreate);
     Meeting meeting(group_.agent(), group_.members(), roster, subject, concern);
     open(meeting);
     meeting.sync();

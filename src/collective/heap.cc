@@ -4,7 +4,7 @@
 
 #include <bit>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/set_up.h"
 #include "memory/regions.h"
 #include "memory/segment.h"
@@ -82,10 +82,10 @@ void Heap::add_region(ByteSpan memory) {
 uint64_t Heap::layout() const {
   const std::lock_guard lock(mutex_);
   uint64_t layout = 0;
-  for (const auto& [offset, bytes] : allocator_.blocks()) layout = digest({layout, offset, bytes});
+  for (const auto& [offset, bytes] : allocator_.blocks()) layout = mix(layout, offset, bytes);
   const Regions& regions = world_.agent().regions();
   for (uint32_t index = 0; index < regions.count(); ++index)
-    layout = digest({layout, regions.region(index).size(), Regions::skew(regions.region(index))});
+    layout = mix(layout, regions.region(index).size(), Regions::skew(regions.region(index)));
   return layout;
 }
 

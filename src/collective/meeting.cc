@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/grace.h"
 
 namespace halyard {
@@ -13,7 +13,7 @@ Meeting::Meeting(Agent& agent, const Members& members, const Roster& roster, uin
       roster_(roster),
       concern_(concern),
       activity_(activity),
-      tag_(digest({subject, roster.digest()})),
+      tag_(mix(subject, roster.digest())),
       parent_(members.parent()),
       children_(members.children()) {
   concern_();

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 
 namespace halyard {
 namespace {

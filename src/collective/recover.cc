@@ -7,13 +7,13 @@
 
 #include <algorithm>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 #include "collective/halo.h"
 
 namespace halyard {
 namespace {
 
-uint64_t topic_of_refusals(const Health& health) { return digest({health.id(), Call::kFinalize}); }
+uint64_t topic_of_refusals(const Health& health) { return mix(health.id(), Call::kFinalize); }
 
 class Recovery {
  public:
@@ -100,7 +100,7 @@ void Recovery::await_replacements() {
 void Recovery::attempt() {
   round_ = health_.call_to_recover();
   const auto concern = [this] { check_attempt(); };
-  Meeting meeting(agent_, group_.members(), roster_, digest({health_.id(), round_}), concern, Activity::kRecovery);
+  Meeting meeting(agent_, group_.members(), roster_, mix(health_.id(), round_), concern, Activity::kRecovery);
   compare_set_ups(meeting);
   // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
   group_.wiring().open(meeting);

@@ -1,11 +1,11 @@
 #include "collective/roll_call.h"
 
-#include "collective/digest.h"
+#include "base/digest.h"
 
 namespace halyard {
 
 RollCall::RollCall(Agent& agent, uint64_t group_name, Time deadline)
-    : agent_(agent), topic_(digest({group_name})), attempt_(latest_attempt()), deadline_(deadline) {}
+    : agent_(agent), topic_(mix(group_name)), attempt_(latest_attempt()), deadline_(deadline) {}
 
 void RollCall::check() const {
   if (const std::optional<Notice> notice = agent_.notice(topic_); notice && notice->round > attempt_)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
-#include "collective/digest.h"
+#include "base/digest.h"
 
 namespace halyard {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "membership/mix.h"
+#include "base/digest.h"
 #include "membership/watch_graph.h"
 
 namespace halyard {

@@ -1,8 +1,8 @@
 // What membership sends, and when.
 #include <algorithm>
 
+#include "base/digest.h"
 #include "membership/membership.h"
-#include "membership/mix.h"
 
 namespace halyard {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "membership/mix.h"
+#include "base/digest.h"
 
 namespace halyard {
 

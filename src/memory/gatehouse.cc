@@ -1,6 +1,5 @@
 #include "memory/gatehouse.h"
 
-#include <fcntl.h>
 #include <linux/membarrier.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -8,11 +7,10 @@
 
 #include <cerrno>
 #include <csignal>
-#include <cstdlib>
 #include <thread>
 #include <vector>
 
-#include "base/text.h"
+#include "base/proc.h"
 
 namespace halyard {
 namespace {
@@ -21,17 +19,7 @@ constexpr Duration kTimeToFinishWriting = 10ms;
 constexpr int kTimeToDieMs = 20;
 
 // When the process started, in clock ticks since boot; 0 if it is gone or /proc will not say.
-uint64_t birth_of(pid_t pid) {
-  constexpr size_t kStartTimeField = 20;  // counted from the parenthesis that ends the command's name
-  const Fd file(open(fmt::format("/proc/{}/stat", pid).c_str(), O_RDONLY | O_CLOEXEC));
-  char text[1024];
-  const ssize_t length = read(file.get(), text, sizeof text - 1);
-  if (length <= 0) return 0;
-  text[length] = '\0';
-  const std::string_view line(text);
-  const auto fields = split(line.substr(line.rfind(')')), ' ');
-  return fields.size() > kStartTimeField ? std::strtoull(fields[kStartTimeField].data(), nullptr, 10) : 0;
-}
+uint64_t birth_of(pid_t pid) { return facts_of(pid).value_or(ProcessFacts()).birth; }
 
 // True once the process can never run user code again.
 bool stop_for_good(pid_t pid, uint64_t birth) {

@@ -3,21 +3,17 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "base/split_mix.h"
 #include "base/time.h"
 
 namespace halyard::sim {
 
-// All of a simulation's luck. It is SplitMix64, so a seed means the same with every standard library.
+// All of a simulation's luck.
 class Dice {
  public:
   explicit Dice(uint64_t seed) : state_(seed) {}
 
-  uint64_t word() {
-    uint64_t mixed = state_ += 0x9e3779b97f4a7c15;
-    mixed = (mixed ^ mixed >> 30) * 0xbf58476d1ce4e5b9;
-    mixed = (mixed ^ mixed >> 27) * 0x94d049bb133111eb;
-    return mixed ^ mixed >> 31;
-  }
+  uint64_t word() { return split_mix(state_); }
   uint64_t below(uint64_t end) { return word() % end; }
   uint64_t between(uint64_t least, uint64_t most) { return least + below(most - least + 1); }
   bool chance(double probability) { return static_cast<double>(word() >> 11) * 0x1p-53 < probability; }

@@ -2,21 +2,15 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <optional>
 #include <thread>
 
 #include "agent/loop.h"
+#include "base/proc.h"
 #include "path/secret.h"
 
 namespace halyard {
 namespace {
-
-bool is_asleep(pid_t thread) {
-  std::string id, name, state;
-  std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat") >> id >> name >> state;
-  return state == "S";
-}
 
 // Another thread, which has waited 20 ms or more for the lock by the time this has been made.
 struct Asker {
@@ -27,7 +21,7 @@ struct Asker {
           served = true;
         }) {
     do std::this_thread::sleep_for(20ms);
-    while (id == 0 || !is_asleep(id));
+    while (id == 0 || facts_of(id).value().state != 'S');
   }
 
   std::atomic<pid_t> id = 0;

@@ -5,23 +5,19 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/split_mix.h"
 #include "check/record.h"
 
 namespace halyard::check {
 
-// SplitMix64. Unlike the standard distributions, it draws the same on every machine.
+// Unlike the standard distributions, it draws the same on every machine.
 class Dice {
  public:
   Dice(std::initializer_list<uint64_t> seeds) {
     for (const uint64_t seed : seeds) state_ = next() ^ seed;
   }
 
-  uint64_t next() {
-    uint64_t value = state_ += 0x9e3779b97f4a7c15;
-    value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-    value = (value ^ value >> 27) * 0x94d049bb133111eb;
-    return value ^ value >> 31;
-  }
+  uint64_t next() { return split_mix(state_); }
   uint64_t below(uint64_t limit) { return next() % limit; }
   uint64_t between(uint64_t least, uint64_t most) { return least + below(most - least + 1); }
   double fraction() { return static_cast<double>(next() >> 11) / (1ULL << 53); }

@@ -1,26 +1,14 @@
 #include "inspect/proc.h"
 
 #include <dirent.h>
-#include <fcntl.h>
-#include <fmt/core.h>
-#include <unistd.h>
 
-#include <array>
 #include <charconv>
 #include <memory>
 
-#include "base/handles.h"
 #include "base/text.h"
 
 namespace halyard::inspect {
 namespace {
-
-std::string read_file(pid_t pid, const char* name) {
-  const Fd file(open(fmt::format("/proc/{}/{}", pid, name).c_str(), O_RDONLY | O_CLOEXEC));
-  std::array<char, 4 * kKiB> text;
-  const ssize_t count = file ? read(file.get(), text.data(), text.size()) : 0;
-  return {text.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
-}
 
 // -1 unless the text starts with one.
 int64_t number_in(std::string_view text) {
@@ -32,16 +20,9 @@ int64_t number_in(std::string_view text) {
 }  // namespace
 
 std::optional<ProcessFacts> read_process(pid_t pid) {
-  enum Field { kState, kParent, kUserTicks = 11, kSystemTicks };  // counted from the one after the name
-  const std::string text = read_file(pid, "stat");
-  const size_t open = text.find('(');
-  const size_t close = text.rfind(") ");
-  if (open == std::string::npos || close == std::string::npos) return std::nullopt;
-  const auto fields = split(std::string_view(text).substr(close + 2), ' ');
-  if (fields.size() <= kSystemTicks || fields[kState] == "Z" || fields[kState] == "X") return std::nullopt;
-  const int64_t ticks = number_in(fields[kUserTicks]) + number_in(fields[kSystemTicks]);
-  return ProcessFacts{text.substr(open + 1, close - open - 1), fields[kState][0],
-                      static_cast<pid_t>(number_in(fields[kParent])), Duration(1s) / sysconf(_SC_CLK_TCK) * ticks};
+  std::optional<ProcessFacts> facts = facts_of(pid);
+  if (facts && (facts->state == 'Z' || facts->state == 'X')) facts.reset();
+  return facts;
 }
 
 bool descends_from(pid_t pid, pid_t ancestor) {
@@ -50,7 +31,7 @@ bool descends_from(pid_t pid, pid_t ancestor) {
 }
 
 pid_t inner_pid(pid_t pid) {
-  const std::string text = read_file(pid, "status");
+  const std::string text = read_proc_file(pid, "status");
   for (const std::string_view line : split(text, '\n'))
     if (line.starts_with("NSpid:")) return static_cast<pid_t>(number_in(split(line, '\t').back()));
   return pid;

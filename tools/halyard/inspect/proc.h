@@ -1,22 +1,14 @@
-// What /proc says about a process.
+// The processes of this machine.
 #pragma once
 
 #include <sys/types.h>
 
 #include <optional>
-#include <string>
 #include <vector>
 
-#include "base/time.h"
+#include "base/proc.h"
 
 namespace halyard::inspect {
-
-struct ProcessFacts {
-  std::string name;
-  char state = 0;  // of the main thread, as ps gives it
-  pid_t parent = 0;
-  Duration cpu{};
-};
 
 // Nothing once it has exited.
 std::optional<ProcessFacts> read_process(pid_t pid);

@@ -1,0 +1,21 @@
+// Short names for long things, the same in every process: to compare them, tag messages about them, or draw lots.
+#pragma once
+
+#include <xxhash.h>
+
+#include <array>
+#include <cstdint>
+
+#include "base/bytes.h"
+
+namespace halyard {
+
+inline uint64_t digest(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+template <typename... Numbers>
+uint64_t mix(Numbers... numbers) {
+  const std::array words{static_cast<uint64_t>(numbers)...};
+  return digest(std::as_bytes(std::span(words)));
+}
+
+}  // namespace halyard

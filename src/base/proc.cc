@@ -1,0 +1,36 @@
+#include "base/proc.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+
+#include "base/handles.h"
+#include "base/text.h"
+
+namespace halyard {
+
+std::string read_proc_file(pid_t pid, const char* name) {
+  const Fd file(open(fmt::format("/proc/{}/{}", pid, name).c_str(), O_RDONLY | O_CLOEXEC));
+  std::array<char, 4 * kKiB> text;
+  const ssize_t count = file ? read(file.get(), text.data(), text.size()) : 0;
+  return {text.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
+}
+
+std::optional<ProcessFacts> facts_of(pid_t pid) {
+  enum Field { kState, kParent, kUserTicks = 11, kSystemTicks, kBirth = 19 };  // counted from the one after the name
+  const std::string text = read_proc_file(pid, "stat");
+  const size_t open = text.find('(');
+  const size_t close = text.rfind(") ");
+  if (open == std::string::npos || close == std::string::npos) return std::nullopt;
+  const auto fields = split(std::string_view(text).substr(close + 2), ' ');
+  if (fields.size() <= kBirth) return std::nullopt;
+  const auto number = [&](Field field) { return std::strtoll(fields[field].data(), nullptr, 10); };
+  return ProcessFacts{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
+                      Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
+                      static_cast<uint64_t>(number(kBirth))};
+}
+
+}  // namespace halyard
