@@ -47,6 +47,12 @@ Rank Disputes::loser(Rank one, Rank other, Time now) const {
   return blame(one) > blame(other) ? one : other;
 }
 
+bool Disputes::any_within(HostIndex host) const {
+  return std::ranges::any_of(disputes_, [&](const auto& entry) {
+    return !entry.first.are_hosts && view_.host_of(entry.second.respondent) == host;
+  });
+}
+
 // A deaf host cannot tell that the others are alive, so it complains of every silence, and those who can tell sift
 // them.
 void Disputes::merge(const Datagram& datagram, Time now) {

@@ -21,6 +21,9 @@ class Disputes {
   // then the later rank.
   Rank loser(Rank one, Rank other, Time now) const;
 
+  // Whether a rank of this host has lately missed another there.
+  bool any_within(HostIndex host) const;
+
   void merge(const Datagram& datagram, Time now);
   void forget_old(Time now);
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;

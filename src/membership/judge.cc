@@ -58,8 +58,17 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
 }
 
 // A process that is cut off while it waits for word of a peer must not take the lack of word for agreement.
-bool Judge::majority_has_answered(Time last_word) const {
-  return roll_.majority_since(last_word + timing_.suspect_after + timing_.round_trip);
+bool Judge::majority_has_answered(Time last_word) const { return roll_.majority_since(answerable_from(last_word)); }
+
+// Nor must one whose question never got out. The rank's neighbours at home need no asking, and would have said that
+// they miss it, unless they are on a new machine that has taken over its host's index.
+bool Judge::host_vouches(Rank rank, Time last_word) const {
+  const HostIndex host = view_.host_of(rank);
+  const auto at_home = [&](Rank other) {
+    return !view_.living(other) || view_.card(other).addresses == view_.card(rank).addresses;
+  };
+  return host != view_.host_of(own_rank_) && roll_.host_alive(host) >= answerable_from(last_word) &&
+         !disputes_.any_within(host) && std::ranges::all_of(view_.ranks_on(host), at_home);
 }
 
 bool Judge::host_is_silent(const Edge& edge, Time now) const {
@@ -79,7 +88,8 @@ bool Judge::host_is_silent(const Edge& edge, Time now) const {
 bool Judge::rank_is_silent(const Edge& edge, Time now) const {
   const Time last_word = std::max(edge.quiet_since(), last_alive(edge));
   return edge.guards(now) && edge.suspicion && edge.suspicion->inquired <= now - timing_.round_trip &&
-         last_word <= now - timing_.silent_after && majority_has_answered(last_word);
+         last_word <= now - timing_.silent_after && majority_has_answered(last_word) &&
+         !host_vouches(edge.peer.rank, last_word);
 }
 
 bool Judge::is_deadlocked(const Edge& edge, Time now) const {

@@ -41,7 +41,9 @@ class Judge {
   Time last_alive(const Edge& edge) const { return std::max(edge.heard_at, roll_.rank_alive(edge.peer.rank)); }
   void pursue(Edge& edge, Time since, Time now);
 
+  Time answerable_from(Time last_word) const { return last_word + timing_.suspect_after + timing_.round_trip; }
   bool majority_has_answered(Time last_word) const;
+  bool host_vouches(Rank rank, Time last_word) const;
   bool host_is_silent(const Edge& edge, Time now) const;
   bool rank_is_silent(const Edge& edge, Time now) const;
   bool is_deadlocked(const Edge& edge, Time now) const;

@@ -1,0 +1,70 @@
+// A cut that each host makes at its own moment, so that for a while it is many cuts between pairs.
+#include <gtest/gtest.h>
+
+#include "membership/sim/trial.h"
+#include "membership/watch_graph.h"
+
+namespace halyard::sim {
+namespace {
+
+class SpreadingCut : public testing::TestWithParam<int> {
+ protected:
+  static constexpr HostIndex kHosts = 40;
+
+  static std::vector<HostIndex> placement() {
+    std::vector<HostIndex> hosts;
+    for (HostIndex host = 0; host < kHosts; ++host) hosts.insert(hosts.end(), 4, host);
+    return hosts;
+  }
+  static bool in_tenth(HostIndex host) { return host < kHosts / 10; }
+
+  SpreadingCut() {
+    world_.weather = {.delay = 2ms, .jitter = 5ms, .lag = 20ms};
+    trial_.start_job();
+  }
+
+  void cut_off_the_tenth(Duration spread) {
+    std::vector<Time> stops_sending(kHosts);
+    for (Time& when : stops_sending) when = world_.now() + trial_.dice.up_to(spread);
+    world_.is_cut = [=, this](HostIndex from, HostIndex to) {
+      return in_tenth(from) != in_tenth(to) && world_.now() >= stops_sending[from];
+    };
+    world_.run_for(spread + 3s);
+  }
+
+  Trial trial_{uint64_t(GetParam()), placement()};
+  World& world_ = trial_.world;
+};
+
+TEST_P(SpreadingCut, CostsNobodyElseIfItTakesASecond) {
+  cut_off_the_tenth(1s);
+  for (const Process& process : world_.processes)
+    EXPECT_EQ(process.out.has_value(), in_tenth(process.card.host)) << "rank " << process.rank;
+}
+
+TEST_P(SpreadingCut, CostsOnlyWhoeverLosesADisputeIfItTakesFive) {
+  cut_off_the_tenth(5s);
+  for (const Process& process : world_.processes) {
+    const bool fair = in_tenth(process.card.host)
+                          ? process.out.has_value()
+                          : !process.out || process.out->verdict.cause == HALYARD_CAUSE_UNREACHABLE;
+    EXPECT_TRUE(fair) << "rank " << process.rank;
+  }
+}
+
+TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
+  const Process& watcher = world_.processes[0];
+  const Process& watched = world_.processes[fixed_watchers(watcher.membership->view(), 0).back()];
+  const Time mute_from = world_.now() + 200ms * GetParam();
+  world_.is_cut = [&](HostIndex from, HostIndex to) {
+    return (from == watched.card.host && to == 0) || (from == 0 && world_.now() >= mute_from);
+  };
+  world_.run_for(5s);
+  const auto told = watcher.verdicts.find(watched.rank);
+  EXPECT_TRUE(told == watcher.verdicts.end() || told->second.front().verdict.cause != HALYARD_CAUSE_SILENT);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
+
+}  // namespace
+}  // namespace halyard::sim
