@@ -310,6 +310,28 @@ def lost_arp(setting, hosts=4):
 
 
 @scenario()
+def unheard_verdict(setting):
+    """A host evicts another just after it has gone mute, so the job never hears. That must not count after the heal."""
+    accuser, accused = 1, 4
+    network = Network(5)
+    job = Launchers(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
+    greet = setting.halyard.parents[1] / "tests/bin/faults_greet"
+    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {greet} 8 0; exec sleep 60"  # a replacement only sleeps
+    for host in range(job.hosts):
+        job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
+    _await_all(job, r"started (\d+)")
+    network.drop(network.between([accused], [accuser]) + " meta l4proto udp")
+    time.sleep(3.6)
+    network.drop(network.between([accuser], None))
+    time.sleep(6)
+    network.heal()
+    time.sleep(8)  # for TCP, which has backed off
+    expect(f"so rank {accused} is evicted" in job.running[accuser][1].read_text(), f"no verdict:\n{job.output()}")
+    expect(re.findall(r"rank (\d+) .*replacing it", job.output()) == [str(accuser)], job.output())
+    return {}
+
+
+@scenario()
 def lossy(setting, percent=1.0, seconds=30, hosts=8, ranks=64, rate=50):
     """Real packet loss and real connection resets."""
     network = Network(hosts, whole_packets=True)

@@ -125,7 +125,7 @@ void Launcher::on_report(RankProcess& process, const Report& report, const Fd& a
     case Report::Kind::kVerdict:
       if (!job.holds(report.verdict.process.rank)) return;
       if (!process.heard && report.verdict.process.rank != process.rank()) process.heard = report.verdict;
-      return on_verdict(report.verdict);
+      return on_verdict(report.verdict, process.rank());
     case Report::Kind::kEviction:
       return on_eviction(process.rank(), report.eviction);
     case Report::Kind::kOut:

@@ -46,9 +46,9 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   void signal_all(int signal);
 
   // Failing and ending, in launcher_faults.cc.
-  void on_verdict(const Verdict& verdict);
+  void on_verdict(const Verdict& verdict, Rank witness);
   void on_eviction(Rank witness, const Eviction& eviction);
-  void on_relayed(JobId job, const Verdict& verdict) override;
+  void on_relayed(JobId job, const Verdict& verdict, Identity witness) override;
   void on_founder(const rendezvous::Founder& founder) override { admissions_.note_founder(founder.job, founder.card); }
   void on_long_stop(RankProcess& process) override;
   void on_out(RankProcess& process, const Verdict& reason);

@@ -19,12 +19,12 @@ Ending hearsay(const Verdict& verdict, int exit_status = 1) {
 
 }  // namespace
 
-void Launcher::on_verdict(const Verdict& verdict) {
+void Launcher::on_verdict(const Verdict& verdict, Rank witness) {
   const Roster* roster = admissions_.roster();
   if (!roster || roster->failed(verdict.process)) return;
   const Rank rank = verdict.process.rank;
   admissions_.note_verdict(verdict.process);
-  rendezvous_.note_verdict(roster->job(), verdict);
+  rendezvous_.note_verdict(roster->job(), verdict, {witness, roster->cards()[witness].incarnation});
   trace_.on_failure();
 
   // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
@@ -47,8 +47,11 @@ void Launcher::on_eviction(Rank witness, const Eviction& eviction) {
                           eviction.loser));
 }
 
-void Launcher::on_relayed(JobId job, const Verdict& verdict) {
-  if (const Roster* roster = admissions_.roster(); roster && roster->job() == job) on_verdict(verdict);
+// A relay can wait behind a cut until it heals. If the ranks here have outlived its witness, the job never heard it.
+void Launcher::on_relayed(JobId job, const Verdict& verdict, Identity witness) {
+  const Roster* roster = admissions_.roster();
+  if (roster && roster->job() == job && Block{0, options_.ranks}.holds(witness.rank) && !roster->failed(witness))
+    on_verdict(verdict, witness.rank);
 }
 
 // A member would find itself out on waking, but its verdict may never get here: this host may have no other rank and no

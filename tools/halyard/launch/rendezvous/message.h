@@ -104,7 +104,8 @@ struct Relay {
   JobId job = 0;
   Identity process;
   uint32_t cause = 0;
-  HALYARD_FIELDS(host, job, process, cause)
+  Identity witness;  // who heard it
+  HALYARD_FIELDS(host, job, process, cause, witness)
 };
 
 // Both ways: rank 0 was seen to exit, and this is its replacement, which leads the rest back if they all have too.

@@ -81,7 +81,7 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
     if (note(*absence)) listener_.on_absence();
   } else if (const Relay* relay = std::get_if<Relay>(&message)) {
     if (options_.block_of(options_.host_index).holds(relay->process.rank) && relay->cause < HALYARD_CAUSE_LEFT)
-      listener_.on_relayed(relay->job, {relay->process, static_cast<halyard_cause>(relay->cause)});
+      listener_.on_relayed(relay->job, {relay->process, static_cast<halyard_cause>(relay->cause)}, relay->witness);
   } else if (const Founder* founder = std::get_if<Founder>(&message)) {
     listener_.on_founder(*founder);
   } else if (const End* end = std::get_if<End>(&message)) {
@@ -174,13 +174,13 @@ std::vector<HostIndex> Rendezvous::hosts_lost() const {
 
 // Every host hears a verdict, so only a few pass it on: a hub's own, and those that follow the rank's by a power of
 // two.
-void Rendezvous::note_verdict(JobId job, const Verdict& verdict) {
+void Rendezvous::note_verdict(JobId job, const Verdict& verdict, Identity witness) {
   const HostIndex host = options_.host_of(verdict.process.rank);
   const HostIndex distance = (options_.host_index + options_.hosts - host) % options_.hosts;
   const bool needs_telling = distance != 0 && verdict.cause != HALYARD_CAUSE_EXITED;
   for (Dialler& dialler : diallers_) {
     if (needs_telling && (dialler.server() || std::has_single_bit(distance)))
-      dialler.send(Relay{host, job, verdict.process, verdict.cause});
+      dialler.send(Relay{host, job, verdict.process, verdict.cause, witness});
     if (const std::optional<Roll>& roll = dialler.roll(); roll && roll->hub_host == host) dialler.doubt();
   }
 }

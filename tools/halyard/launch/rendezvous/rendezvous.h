@@ -20,7 +20,7 @@ class Rendezvous final : Dialler::Owner {
     virtual void on_gathered(Topic topic, ByteView bytes) = 0;
     // `absent` may have a new answer.
     virtual void on_absence() = 0;
-    virtual void on_relayed(JobId job, const Verdict& verdict) = 0;
+    virtual void on_relayed(JobId job, const Verdict& verdict, Identity witness) = 0;
     virtual void on_founder(const Founder& founder) = 0;
     virtual void on_ending(const Ending& ending) = 0;
     virtual void on_all_heard() = 0;
@@ -46,7 +46,7 @@ class Rendezvous final : Dialler::Owner {
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;
   // A rank here has heard this. The rank's own launcher may need telling, and a hub there may have failed too.
-  void note_verdict(JobId job, const Verdict& verdict);
+  void note_verdict(JobId job, const Verdict& verdict, Identity witness);
 
   void announce(const Founder& founder) { send(founder); }
   void announce(const Ending& ending);
