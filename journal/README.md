@@ -44,6 +44,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 
 | Groups and interfaces | |
 |---|---|
+| [errors](errors.md) | Why is a failure thrown inside the library, when its calls return statuses? |
 | [one-tree](one-tree.md) | Why do all of a group's collectives use one tree? |
 | [halo-object](halo-object.md) | Why does the halo object need no quiet? |
 | [openshmem-layer](openshmem-layer.md) | How are 1,800 calls built on `halyard.h` alone? |
@@ -55,6 +56,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 |---|---|
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
+| [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
+| [ipv4](ipv4.md) | Why is there no IPv6? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |

@@ -14,7 +14,7 @@ owed a reply, or more than 64 MiB, or anything behind an earlier copy. Destroyin
 | Make `_nbi` puts wait once 64 MiB are queued | The quiet is then quick, but the program is stuck in the put instead, and healthy long puts lose their overlap. |
 | Copy all at once, under the loop's lock | The watch needs that lock for a verdict, so a long copy could stop its beats. |
 | Copy with no lock | Another thread's quiet may complete the put, and free the source, meanwhile. |
-| **Copy 1 MiB at a time, under the lock** | Chosen. Puts of one buffer share a copy, or one buffer sent to 63 ranks would take 63 times its size. |
+| **Copy 1 MiB at a time, under the lock** | Chosen. Others get the lock [every 5 ms](#on-a-starved-machine). Puts of one buffer share a copy, or one buffer sent to 63 ranks would take 63 times its size. |
 
 Only a program that has been told of the failure, and goes on putting, is made to wait at 64 MiB.
 
@@ -58,6 +58,26 @@ With a silent fault, timed from its start: one of five ranks is stopped for good
 
 A healthy put and quiet on TCP took 35.7 µs before and after, as medians of ten runs that ranged from 31 to 40.
 
+## On a starved machine
+
+In the audit two failed quiets took 0.62 and 0.68 s, with six ranks and two spinning processes on two cores. We timed the parts, with 36
+of the audit's ranks and four spinning processes on two cores. The slowest call of the first run took 392 ms:
+
+| Part | ms | Cure |
+|---|--:|---|
+| Getting the lock, and sending what was batched, before the failure is looked at | 95 | If the failure came before the call, the 100 ms now count from the call's start. |
+| The 100 ms, and the turn of the loop in which they end | 167 | None, but no turn is begun once they are over. |
+| Taking the buffers back from 27 peers, of which under 1 ms was work | 130 | The lock was handed over after each peer, and each time another thread could take a turn. Now that is done every 5 ms. |
+
+| About 410 calls in each run, ms | Median | 90th percentile | Slowest, as the judge counts |
+|---|--:|--:|--:|
+| Before, two runs | 100, 101 | 153, 158 | 235, 266 |
+| Before, two runs that at times shared their cores with other work | 115, 116 | 196, 216 | 393, 435 |
+| After, three runs | 100 in each | 113, 118, 125 | 220, 228, 237 |
+
+So most calls are nearer to 100 ms, but the slowest have hardly changed: one turn or one wait for the lock can still take over 100 ms
+there. We never saw 0.6 s, so it is not shown that this cures what the audit saw.
+
 ## Do the tests notice?
 
 The link simulator has a second mode, in which quiets fail and take their buffers back; 12,000 seeds of each mode pass. Of 400 seeds, 14
@@ -68,5 +88,7 @@ in the queue forgot it on admission.
 
 - That huge pages would speed up the copy, which is mostly page faults. 1 GiB then took 307, 1,242 and 2,478 ms, and 256 MiB took 466
   to 697. They were taken out again.
+- That faulting each slice in with one call would. In a bare loop 1 GiB took 471 to 602 ms with `MADV_POPULATE_WRITE`, 575 to 771 without, and
+  563 to 3,047 with huge pages. Into memory that had been touched it took 71 to 109, so only a reserve of that size would be quick.
 - That whoever runs a failed quiet has been told. A `halyard_free` that [goes ahead](failure-in-set-up.md) hides the failure, and at first
   hid the lost replies with it.

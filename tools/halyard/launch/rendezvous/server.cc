@@ -14,7 +14,7 @@ namespace {
 constexpr int kTicksToProve = 10s / Hub::kTick;
 constexpr int kTicksOfSilence = 30s / Hub::kTick;
 
-// The table for 4,096 ranks, sent to 1,000 hosts, is 164 MB. Sent at once it would overflow the first queue on the way,
+// The table for 4,096 ranks, sent to 1,000 hosts, is 197 MB. Sent at once it would overflow the first queue on the way,
 // and leave each connection to its retransmit timer.
 constexpr size_t kBurst = kMiB;
 constexpr Duration kBurstGap = 10ms;
