@@ -78,6 +78,10 @@ class Machine:
         self.feed("tc -batch -", "qdisc del dev eth0 root\n")
         return queue["drops"] / (queue["drops"] + queue["packets"])
 
+    def plug(self, plugged):
+        """Unplugged, it loses every packet, ARP too, and nobody is told."""
+        subprocess.run(f"bridge link set dev {self.port} state {3 if plugged else 0}".split(), check=True)
+
     def filter(self, incoming=None, outgoing=None):
         """Replaces the rules for packets to and from other machines. With neither, the machine is healed."""
         rules = ["flush chain ip audit in", "flush chain ip audit out"]
