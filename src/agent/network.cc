@@ -123,6 +123,7 @@ void Network::review(Time now) {
     entry->connection.prune(now);
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
+  if (now < stalls_.full_until()) setup_.watch.found_full_link(stalls_.full_until());
   std::erase_if(active_, [&](Entry* entry) {
     const Connection& connection = entry->connection;
     entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
@@ -148,10 +149,10 @@ void Network::report(Entry& entry, Time now) {
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
   const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
-  const Time since = stalls_.examine(connection, owed, std::exchange(entry.call_timing_out, false), now);
+  const Stall stall = stalls_.examine(connection, owed, std::exchange(entry.call_timing_out, false), now);
 
-  if (since < now - timeout / 2)
-    setup_.watch.stalled(connection.peer(), since);
+  if (stall.since < now - timeout / 2)
+    setup_.watch.stalled(connection.peer(), stall);
   else if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.watch.heard(connection.peer(), connection.last_heard());
   if (now - entry.engaged_at >= kEngagePeriod) {

@@ -10,6 +10,7 @@ constexpr int kManyLaden = 12;  // if so many connect and none is carried, that 
 constexpr int kDecisiveRun = 160;
 // For a link that is seen to pass fewer still: nearly all that the full rate has time for.
 constexpr int kLongestRun = 320;
+static_assert(kLongestRun <= Pinger::kRemembered);
 // A link that has only just filled is not yet known for it, until one ping in a long series gets through. These are
 // nearly all that the lower rate has time for: to one peer, and to all that share it.
 constexpr int kFirstRun = 80;
@@ -17,16 +18,16 @@ constexpr int kFirstRuns = 480;
 
 }  // namespace
 
-Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_out, Time now) {
+Stall Stalls::examine(const Connection& connection, Time owed, bool call_timing_out, Time now) {
   const Duration timeout = settings_.failure_timeout;
   const Time doubtful = now - timeout / 4;
   const Time hopeless = now - settings_.startup_timeout;
   const Rank rank = connection.peer().rank;
   if (timeout == Duration::zero() || owed >= doubtful) {
     forget(rank);
-    return kNever;
+    return {};
   }
-  if (connection.card().host == own_host_) return owed > hopeless ? kNever : owed;
+  if (connection.card().host == own_host_) return owed > hopeless ? Stall() : Stall{owed, now};
 
   Pinger& pinger = pingers_.try_emplace(rank, connection.card(), timeout, poller_).first->second;
   pinger.note_answer(std::max(connection.last_heard(), connection.host_last_heard(now)));
@@ -36,7 +37,7 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
   const bool full = is_full(now);
   // No excuse lasts for ever, except a full link that is seen to carry data, or has yet to be put to the test.
   const bool untested = full && pinger.laden_sent() < kDecisiveRun;
-  if (std::max(owed, std::min(congested_, found.carried)) <= hopeless && !untested) return owed;
+  if (std::max(owed, std::min(congested_, found.carried)) <= hopeless && !untested) return {owed, now};
 
   // What comes from the peer does not show that anything reaches it.
   const Time heard = pinger.many_lost() && !full ? owed : std::max(owed, found.answered);
@@ -47,20 +48,21 @@ Time Stalls::examine(const Connection& connection, Time owed, bool call_timing_o
   const bool laden = full ? carried < now - settings_.startup_timeout / 2 : call_timing_out || connection.timing_out();
   if ((laden ? carried : heard) >= doubtful) {
     pinger.cease();
-    return kNever;
+    return {};
   }
   pinger.go_on(laden, now);
   due_ = std::min(due_, pinger.due());
 
   // Time alone is not evidence, since this process may have been too starved to ask.
   const Time asked = found.began - timeout * 3 / 10;
-  if (pinger.laden_sent() >= kManyLaden && !full) return std::max(carried, asked);
-  return std::max({heard, asked, is_decisive(pinger, now) ? Time() : now - timeout});
+  if (pinger.laden_sent() >= kManyLaden && !full) return {std::max(carried, asked), now};
+  const Time proven = proven_from(pinger, now);
+  return {std::max({heard, asked, proven == kNever ? now - timeout : Time()}), proven};
 }
 
-bool Stalls::is_decisive(const Pinger& pinger, Time now) const {
-  if (is_full(now)) return pinger.lost() >= (lately(choked_, now) ? kLongestRun : kDecisiveRun);
-  return pinger.lost() >= kFirstRun || lost_ >= kFirstRuns;
+Time Stalls::proven_from(const Pinger& pinger, Time now) const {
+  if (is_full(now)) return pinger.start_of_run(now < choked_ + memory() ? kLongestRun : kDecisiveRun);
+  return pinger.start_of_run(lost_ >= kFirstRuns ? std::min(pinger.lost(), kFirstRun) : kFirstRun);
 }
 
 // When many peers are lost at once, pinging each at the full rate would only starve this machine. Behind a full link

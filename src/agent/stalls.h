@@ -5,6 +5,7 @@
 #include <map>
 
 #include "agent/connection.h"
+#include "membership/stall.h"
 #include "path/pinger.h"
 
 namespace halyard {
@@ -15,18 +16,18 @@ class Stalls {
       : settings_(settings), own_host_(own_host), poller_(poller), max_sockets_(max_sockets) {}
 
   // For each review of a connection whose peer has `owed` an acknowledgement since then, or kNever.
-  // Returns since when nothing has excused that, or kNever.
-  Time examine(const Connection& connection, Time owed, bool call_timing_out, Time now);
+  Stall examine(const Connection& connection, Time owed, bool call_timing_out, Time now);
   void forget(Rank rank) { pingers_.erase(rank); }
+  Time full_until() const { return congested_ + memory(); }
 
   Time due() const { return due_; }
   void on_timer(Time now);
 
  private:
-  bool is_decisive(const Pinger& pinger, Time now) const;
+  Time proven_from(const Pinger& pinger, Time now) const;
   Duration least_gap(Time now) const;
-  bool lately(Time found, Time now) const { return found > now - 5 * settings_.failure_timeout; }
-  bool is_full(Time now) const { return lately(congested_, now); }
+  Duration memory() const { return 5 * settings_.failure_timeout; }
+  bool is_full(Time now) const { return now < full_until(); }
 
   const Settings& settings_;
   HostIndex own_host_;

@@ -26,14 +26,15 @@ struct Inbox {
     bool lasting = false;
     Time patient_until = kLongAgo;
   };
-  struct Stall {
-    Time since;
+  struct Report {
+    Stall stall;
     Time reported;
   };
 
   std::map<Identity, Engagement> engaged;
   std::map<Identity, Time> heard;
-  std::map<Identity, Stall> stalled;
+  std::map<Identity, Report> stalled;
+  std::optional<Time> full_until;
   std::vector<Notice> notices;
   bool leave = false;
   bool resign = false;
@@ -143,7 +144,8 @@ class Watch::Running {
 
     const Time time = now();
     for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
-    for (const auto& [peer, stall] : inbox.stalled) membership.stalled(peer, stall.since, stall.reported);
+    for (const auto& [peer, report] : inbox.stalled) membership.stalled(peer, report.stall, report.reported);
+    if (inbox.full_until) membership.found_full_link(*inbox.full_until);
     for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
     for (const Notice& notice : inbox.notices) membership.proclaim(notice);
     if (inbox.leave) membership.leave(time);
@@ -227,8 +229,12 @@ void Watch::heard(Identity peer, Time when) {
   running_->post([&](Inbox& inbox) { inbox.heard[peer] = std::max(inbox.heard[peer], when); });
 }
 
-void Watch::stalled(Identity peer, Time since) {
-  running_->ring([&](Inbox& inbox) { inbox.stalled[peer] = {since, now()}; });
+void Watch::stalled(Identity peer, Stall stall) {
+  running_->ring([&](Inbox& inbox) { inbox.stalled[peer] = {stall, now()}; });
+}
+
+void Watch::found_full_link(Time until) {
+  running_->post([&](Inbox& inbox) { inbox.full_until = until; });
 }
 
 void Watch::proclaim(const Notice& notice) {

@@ -12,6 +12,7 @@
 #include "base/settings.h"
 #include "base/threads.h"
 #include "bootstrap/bootstrap.h"
+#include "membership/stall.h"
 #include "wire/datagram.h"
 
 namespace halyard {
@@ -52,9 +53,11 @@ class Watch {
   void engage(Identity peer, bool lasting, Time patient_until);
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
-  // No path to `peer` has carried anything since `since`, though one was needed all that time. Repeated about ten times
-  // a second while that holds, from half the failure timeout on. It counts even if heartbeats get through.
-  void stalled(Identity peer, Time since);
+  // Repeated about ten times a second while it lasts, from half the failure timeout on. It counts even if heartbeats
+  // get through.
+  void stalled(Identity peer, Stall stall);
+  // Pings have found a link to be full, which is to be believed until then.
+  void found_full_link(Time until);
   void proclaim(const Notice& notice);
   // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.
   void resign();

@@ -116,17 +116,22 @@ void Edges::heard(Identity peer, Time when) {
   Edge* edge = find(peer);
   if (!edge) return;
   edge->hear(when, timing_);
-  if (when > edge->stalled_since) edge->stalled_since = kNever;
+  if (when > edge->stall.since) edge->stall = {};
 }
 
-void Edges::stalled(Identity peer, Time since, Time now) {
+void Edges::stalled(Identity peer, Stall stall, Time now) {
   if (!is_peer(peer) || (!find(peer) && edges_.size() >= kMostEdges)) return;
   if (const auto found = first_frames_.find(peer.rank); found != first_frames_.end())
-    since = std::max(since, found->second.deadline() - timing_.timeout);
-  if (since > now) return;
+    stall.since = std::max(stall.since, found->second.deadline() - timing_.timeout);
+  if (stall.since > now) return;
   Edge& edge = to(peer.rank, now);
-  edge.stalled_since = since;
+  edge.stall = stall;
   edge.stall_reported = now;
+}
+
+void Edges::excuse(Duration absence) {
+  for (auto& [rank, edge] : edges_)
+    if (view_.host_of(rank) != view_.host_of(own_rank_)) edge.counts_from = edge.quiet_since() + absence;
 }
 
 std::vector<Rank> Edges::take_cooling(Time now) {

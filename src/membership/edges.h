@@ -8,6 +8,7 @@
 
 #include "membership/feed.h"
 #include "membership/first_contact.h"
+#include "membership/stall.h"
 
 namespace halyard {
 
@@ -16,6 +17,14 @@ struct Suspicion {
   Time began;
   Time inquired = kNever;   // when it turned out that the peer's host is alive, so that the rank itself is in question
   Time contested = kNever;  // when it turned out that the peer is alive
+  Time sighted = began;     // the latest that it is known to have been
+  Time back = kLongAgo;     // when its last absence ended
+
+  // A spell in which enough pings were lost. It stands still, for word of the peer to catch up with it.
+  struct Run {
+    Time from = kLongAgo;
+    Time until = kNever;
+  } run{};
 };
 
 struct Edge {
@@ -31,13 +40,14 @@ struct Edge {
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this is nobody's fault
   FirstContact first_contact;   // silence evicts nobody before its deadline
-  Time stalled_since = kNever;
+  Stall stall;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a sign of life, since the last one
   std::optional<Suspicion> suspicion;
 
   // From the peer's newest datagram.
   Duration stamp = -1ns;
+  Time read_at = kLongAgo;
   uint64_t digest = 0;
   uint8_t depth = 0;
   bool owed_answer = false;
@@ -85,7 +95,9 @@ class Edges {
   // As in agent/watch.h.
   void engage(Identity peer, bool lasting, Time patient_until, Time now);
   void heard(Identity peer, Time when);
-  void stalled(Identity peer, Time since, Time now);
+  void stalled(Identity peer, Stall stall, Time now);
+  // This process was away for so long, and what other hosts sent it may have been lost.
+  void excuse(Duration absence);
 
   // The peers that are due a datagram only so that the network does not forget the way to their hosts.
   std::vector<Rank> take_cooling(Time now);

@@ -13,7 +13,7 @@ constexpr int kLeastUnanswered = 8;
 }  // namespace
 
 Time Judge::stalled_since(const Edge& edge, Time now) const {
-  return now - edge.stall_reported < timing_.round_trip ? edge.stalled_since : kNever;
+  return now - edge.stall_reported < timing_.round_trip ? edge.stall.since : kNever;
 }
 
 Time Judge::trouble_since(const Edge& edge, Time now) const {
@@ -55,6 +55,19 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
   }
   const bool contested = last_alive(edge) >= since + timing_.contest_after;
   suspicion.contested = contested ? std::min(suspicion.contested, now) : kNever;
+  follow_absences(edge, suspicion);
+}
+
+void Judge::follow_absences(const Edge& edge, Suspicion& suspicion) const {
+  const Time alive = last_alive(edge);
+  if (alive > suspicion.sighted + timing_.absence) suspicion.back = alive;
+  suspicion.sighted = std::max(suspicion.sighted, alive);
+
+  const Time earliest = std::max(edge.stall.since, suspicion.back);
+  if (edge.stall.proven_from == kNever || edge.stall.proven_from < earliest)
+    suspicion.run = {};
+  else if (suspicion.run.from < earliest)
+    suspicion.run = {edge.stall.proven_from, edge.stall_reported};
 }
 
 // A process that is cut off while it waits for word of a peer must not take the lack of word for agreement.
@@ -96,10 +109,15 @@ bool Judge::is_deadlocked(const Edge& edge, Time now) const {
   if (!edge.suspicion || edge.suspicion->contested > now - timing_.round_trip) return false;
   // A peer that has paused since could not have answered, however hard it was pressed.
   if (last_alive(edge) < std::max(now - timing_.recent, edge.suspicion->contested + timing_.fair_trial)) return false;
-  const bool long_quiet = edge.disputably_quiet_since() <= now - timing_.evict_after;
+  const Time quiet = edge.disputably_quiet_since();
+  const bool long_quiet = quiet <= now - timing_.evict_after && edge.unanswered >= kLeastUnanswered;
   // A stall counts only if it was still being reported once it had lasted long enough.
-  return (long_quiet && edge.unanswered >= kLeastUnanswered) ||
-         stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
+  const bool long_stalled = stalled_since(edge, now) <= edge.stall_reported - timing_.stalled_after;
+  if (!roll_.wary(now)) return long_quiet || long_stalled;
+
+  const Time pressed_from = std::max(quiet + timing_.contest_after, edge.suspicion->back);
+  return (long_quiet && last_alive(edge) >= pressed_from + timing_.full_trial) ||
+         (long_stalled && last_alive(edge) >= edge.suspicion->run.until);
 }
 
 Judge::Ruling Judge::rule(Time now) const {

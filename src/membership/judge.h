@@ -40,6 +40,7 @@ class Judge {
   Time trouble_since(const Edge& edge, Time now) const;
   Time last_alive(const Edge& edge) const { return std::max(edge.heard_at, roll_.rank_alive(edge.peer.rank)); }
   void pursue(Edge& edge, Time since, Time now);
+  void follow_absences(const Edge& edge, Suspicion& suspicion) const;
 
   Time answerable_from(Time last_word) const { return last_word + timing_.suspect_after + timing_.round_trip; }
   bool majority_has_answered(Time last_word) const;

@@ -93,6 +93,7 @@ void Membership::advance(Time now) {
   if (beat || first_news || now >= next_flush_) send_due(beat, new_alarm || forming, now);
   if (first_news) repeat_outgoing();
   if (next_press_ == kNever || now >= next_press_) press(now);
+  if (next_nudge_ == kNever || now >= next_nudge_) nudge(now);
 }
 
 Time Membership::next_wake() const {
@@ -102,7 +103,7 @@ Time Membership::next_wake() const {
     if (edge.owed_answer) due = kLongAgo;
     if (edge.gossips(awake_at_)) due = std::min(due, edge.feed.due(view_));
   }
-  return std::min({next_beat_, next_press_, std::max(due, next_flush_)});
+  return std::min({next_beat_, next_press_, next_nudge_, std::max(due, next_flush_)});
 }
 
 std::optional<Membership::Event> Membership::take_event() {
@@ -141,6 +142,7 @@ std::vector<Identity> Membership::pulses_to_take(Time now) const {
 void Membership::wake(Time now) {
   const Duration gap = now - std::exchange(awake_at_, now);
   if (gap > 2 * timing_.beat) roll_.discount(gap, now);
+  if (gap > timing_.absence && roll_.wary(now)) edges_.excuse(gap - timing_.beat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     go_out({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
 }

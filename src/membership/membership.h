@@ -63,7 +63,8 @@ class Membership {
   // As in agent/watch.h.
   void engage(Identity peer, bool lasting, Time patient_until, Time now);
   void heard(Identity peer, Time when) { edges_.heard(peer, when); }
-  void stalled(Identity peer, Time since, Time now) { edges_.stalled(peer, since, now); }
+  void stalled(Identity peer, Stall stall, Time now) { edges_.stalled(peer, stall, now); }
+  void found_full_link(Time until) { roll_.beware(clock_.stamp(until)); }
   void proclaim(const Notice& notice) { view_.add(notice); }
   void leave(Time now);
   // This process is giving up without having passed the final barrier.
@@ -122,6 +123,7 @@ class Membership {
   void send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
   void repeat_outgoing();
   void press(Time now);
+  void nudge(Time now);
   void send_due(bool beat, bool urgent, Time now);
   void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
@@ -159,6 +161,7 @@ class Membership {
   Time next_beat_;
   Time next_flush_;
   Time next_press_ = kNever;
+  Time next_nudge_ = kNever;
   Time latest_news_ = kLongAgo;
   bool alarm_passed_on_ = false;
 

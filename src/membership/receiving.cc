@@ -44,6 +44,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.beat) roll_.discount(jump, now);
   roll_.witness(from.rank, header.stamp);
+  roll_.beware(header.wary_until);
 
   Edge* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
   if (!edge) {
@@ -53,6 +54,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
   const bool newest = header.stamp >= edge->stamp;
   if (header.stamp > edge->stamp) {  // not a copy, nor a replay
     edge->stamp = header.stamp;
+    edge->read_at = now;
     edge->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
     if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
       send_probe(from, 0, now);

@@ -24,6 +24,11 @@ class Roll {
   // This process was not listening for a while, or its clock has jumped.
   void discount(Duration gap, Time now) { listening_since_ = std::min(listening_since_ + gap, now); }
 
+  // Some link of the job's is full, so what it loses and what a pause loses may add up to look like a cut.
+  bool wary(Time now) const { return clock_.stamp(now) < wary_until_; }
+  Duration wary_until() const { return wary_until_; }
+  void beware(Duration until) { wary_until_ = std::max(wary_until_, until); }
+
   // `rank` was alive at `stamp`.
   void witness(Rank rank, Duration stamp);
   void inquire(Rank rank, Time now);
@@ -49,6 +54,7 @@ class Roll {
   const JobClock& clock_;
   Rank own_rank_;
   Duration alarm_until_{};
+  Duration wary_until_{};
   Time listening_since_;
   std::vector<Grain> hosts_;
   std::map<Rank, Missed> missed_;

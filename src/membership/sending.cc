@@ -15,6 +15,7 @@ Datagram Membership::draft(Kind kind, Time now) const {
                      .token = mine_.token,
                      .stamp = clock_.stamp(now),
                      .alarm_until = roll_.alarm_until(),
+                     .wary_until = roll_.wary_until(),
                      .digest = view_.digest(),
                      .log_size = view_.log_size()}};
 }
@@ -51,6 +52,19 @@ void Membership::press(Time now) {
     if (!edge.contested() || edge.disputably_quiet_since() > now - timing_.suspect_after) continue;
     send_probe(edge.peer, Datagram::kAnswerMe, now);
     next_press_ = now + scattered(timing_.press, mix(self_.rank, rank, now.time_since_epoch().count()));
+  }
+}
+
+// A pause adds to whatever silence came before it. So while a link is full, a lost beat is made up for at once.
+void Membership::nudge(Time now) {
+  next_nudge_ = kNever;
+  if (!roll_.wary(now)) return;
+  for (const auto& [rank, edge] : edges_) {
+    if (!edge.fixed || view_.host_of(rank) == mine_.host) continue;
+    const Duration quiet = now - edge.read_at;  // frames will not do, since the roll does not tell of them
+    if (quiet < timing_.nudge_after || quiet >= timing_.suspect_after) continue;
+    send_probe(edge.peer, Datagram::kAnswerMe, now);
+    next_nudge_ = now + scattered(timing_.nudge, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 

@@ -51,6 +51,12 @@ struct Timing {
   Duration fair_trial = percent(10);  // 0.2 s for which a peer must have been alive while it was pressed for an answer
   Duration steady = percent(15);      // 0.3 s for a healed edge to be heard, once a majority is back
 
+  // While the job is wary of a full link.
+  Duration nudge_after = percent(15);  // 0.3 s: a beat has been lost
+  Duration nudge = timeout / 64;       // between probes of that peer, until it is suspected
+  Duration absence = percent(30);      // 0.6 s in which nobody hears a peer: it may have paused
+  Duration full_trial = percent(45);   // 0.9 s for which it must have been pressed, with no such absence
+
  private:
   Duration percent(int share) const { return timeout / 100 * share; }
 };

@@ -43,12 +43,18 @@ const Pinger::Findings& Pinger::look(Time now) {
   return findings_;
 }
 
+Time Pinger::start_of_run(int length) const {
+  return lost() < length || sent_at_.empty() ? kNever : sent_at_[std::max(length - 1, 0)];
+}
+
 // The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
 void Pinger::ping(Duration least_gap, Time now) {
   const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
   due_ = now + scattered(gap, random_word());
   const int number = sent_++;
   ++in_a_row_;
+  sent_at_.push_front(now);
+  if (sent_at_.size() > kRemembered) sent_at_.pop_back();
   laden_tried_ += laden_;
   try {
     Fd socket = dial_tcp(card_.addresses[number % card_.address_count()], card_.stream_port);

@@ -13,6 +13,8 @@ struct TcpFacts;
 
 class Pinger final : private Poller::Handler {
  public:
+  static constexpr int kRemembered = 320;  // pings, for `start_of_run`
+
   // The latest time of each.
   struct Findings {
     Time began{};      // a series
@@ -42,6 +44,8 @@ class Pinger final : private Poller::Handler {
   Time due() const { return due_; }
   // How many the series under way has sent since one connected, or zero.
   int lost() const { return due_ == kNever ? 0 : in_a_row_; }
+  // When the earliest of the last `length` of those was sent, or kNever if they are fewer.
+  Time start_of_run(int length) const;
   void ping(Duration least_gap, Time now);
 
   size_t sockets() const { return pings_.size(); }
@@ -71,6 +75,7 @@ class Pinger final : private Poller::Handler {
   Time due_ = kNever;
   int sent_ = 0;
   int in_a_row_ = 0;
+  std::deque<Time> sent_at_;  // of the latest
   int connected_ = 0;
   int laden_tried_ = 0;
   int laden_sent_ = 0;

@@ -55,7 +55,8 @@ struct Limits {
     const bool from_launcher = header.kind == Datagram::Kind::kObituary && header.from.rank == kNoRank;
     return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kAnswer &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
-           allow(header.alarm_until) && header.log_first <= header.log_next && header.log_next <= header.log_size;
+           allow(header.alarm_until) && allow(header.wary_until) && header.log_first <= header.log_next &&
+           header.log_next <= header.log_size;
   }
 };
 

@@ -74,6 +74,7 @@ struct Datagram {
     uint64_t token = 0;      // from the sender's card
     Duration stamp{};        // the job's clock when this was sent; it only rises, so it exposes a replay
     Duration alarm_until{};  // on the job's clock
+    Duration wary_until{};   // the same: somebody's pings have found a full link
     uint64_t digest = 0;     // of the sender's view
     uint32_t log_first = 0;  // the facts here are the entries of the sender's log from this one...
     uint32_t log_next = 0;   // ...up to but not including this one
@@ -99,7 +100,7 @@ struct Datagram {
   static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
 };
 
-static_assert(sizeof(Datagram::Header) == 72 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
+static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
               sizeof(Notice) == 24 && sizeof(Inquiry) == 8 && sizeof(Complaint) == 12);
 
 }  // namespace halyard

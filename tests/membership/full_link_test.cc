@@ -29,6 +29,7 @@ struct Crowded : Trial {
   Process& far() { return *on_hosts({(host + 1) % kHosts}).front(); }
 
   void lose(double inward, double outward) {
+    world.finds_link_full = [=, this](HostIndex finder) { return finder == host && inward + outward > 0; };
     world.queueing = [=, this](HostIndex from, HostIndex to) -> Duration {
       if (from != host && to != host) return {};
       return dice.chance(to == host ? inward : outward) ? kDropped : 50ms;
@@ -44,6 +45,14 @@ struct Crowded : Trial {
   void silence_towards_far_host() {
     world.loses_beats = [this](HostIndex from, HostIndex to) { return from == host && to == far().card.host; };
     back_off(on_hosts({far().card.host}));
+  }
+  // Kernel and all, so that whatever is sent to it is lost.
+  void pause_machine(HostIndex paused, Duration span = 1500ms) {
+    for (Process* process : on_hosts({paused})) world.pause(*process, span, false);
+    const auto cut_before = world.is_cut;
+    world.is_cut = [=](HostIndex from, HostIndex to) { return from == paused || to == paused || cut_before(from, to); };
+    world.run_for(span);
+    world.is_cut = cut_before;
   }
   void expect_either_end_out() { expect(near().out || far().out, "the two ends still wait for each other"); }
 };
@@ -159,6 +168,83 @@ TEST(FullLink, MakesNoFailureOfAShortPause) {
       job.world.run_for(1500ms);
     }
   });
+}
+
+// In these, a spell of bad luck that is no failure by itself runs into a pause.
+TEST(FullLink, MakesNoStallOfPingsThatAreLostWhileAMachinePauses) {
+  for (const Duration before : {900ms, 1400ms, 1900ms}) {
+    for_each_seed([&](Crowded& job) {
+      job.lose(0.5, 0.5);
+      job.world.run_for(1s);
+      job.stall();
+      job.world.run_for(before);
+      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().card.host);
+      job.world.run_for(300ms);
+      job.world.black_holes.clear();
+      job.world.run_for(3s);
+    });
+  }
+}
+
+TEST(FullLink, MakesNoDisputeOfProbesThatAreLostWhileAMachinePauses) {
+  for (const Duration before : {900ms, 1400ms}) {
+    for_each_seed([&](Crowded& job) {
+      job.lose(0.5, 0.5);
+      job.world.run_for(1s);
+      job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+      job.world.run_for(before);
+      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().card.host);
+      job.world.run_for(300ms);
+      job.world.is_cut = [](HostIndex, HostIndex) { return false; };
+      job.world.run_for(3s);
+    });
+  }
+}
+
+TEST(FullLink, ThatLosesEveryBeatBeforeAMachinePausesSilencesNobody) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.stall_everything();
+    job.world.run_for(1s);
+    job.world.loses_beats = [&](HostIndex from, HostIndex) { return from == job.host; };
+    job.world.run_for(850ms);
+    job.pause_machine(job.host);
+    job.world.loses_beats = [](HostIndex, HostIndex) { return false; };
+    job.world.run_for(3s);
+  });
+}
+
+TEST(FullLink, MakesAMachineThatHasPausedAccuseNobodyWhomItMissedBefore) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.5, 0.5);
+    job.world.run_for(1s);
+    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.far().card.host && to == job.host; };
+    job.world.loses_beats = [&](HostIndex from, HostIndex) { return from == job.host; };  // so nobody speaks for them
+    job.world.run_for(1400ms);
+    job.pause_machine(job.host, 1200ms);  // after which it still has its majority
+    job.world.loses_beats = [](HostIndex, HostIndex) { return false; };
+    job.world.run_for(300ms);
+    job.world.is_cut = [](HostIndex, HostIndex) { return false; };
+    job.world.run_for(3s);
+  });
+}
+
+TEST(FullLink, DelaysTheAnswerForACutByLittleMoreThanAPauseThatComesWithIt) {
+  for (const bool data_alone : {false, true}) {
+    for_each_seed([&](Crowded& job) {
+      job.lose(0.5, 0.5);
+      job.world.run_for(1s);
+      job.fault(job.on_hosts({job.host, job.far().card.host}));
+      job.stall();
+      job.world.is_cut = [&](HostIndex from, HostIndex to) {
+        return !data_alone && from == job.host && to == job.far().card.host;
+      };
+      job.world.run_for(1500ms);
+      job.pause_machine(job.host);
+      job.world.run_for(2s);
+      job.expect_either_end_out();
+    });
+  }
 }
 
 TEST(FullLink, ExcusesNoStallThatBeginsAfterItHasDrained) {

@@ -167,7 +167,7 @@ TEST(Membership, AStallIsExcusedUntilTheSetUpDeadlineIfNoFrameHasEverCome) {
   const Time since = job.world.now();
   job[0].membership->engage({1, 0}, true, since + 10s, since);
   while (job[2].verdicts.empty() && job.world.now() < since + 20s) {
-    job[0].membership->stalled({1, 0}, since, job.world.now());
+    job[0].membership->stalled({1, 0}, {.since = since}, job.world.now());
     job.world.run_for(100ms);
   }
   EXPECT_GE(job.world.now(), since + 10s);

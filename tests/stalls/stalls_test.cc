@@ -65,11 +65,14 @@ class Pings : public testing::Test, Connection::Owner {
     return false;
   }
 
+  Stall latest_;
+
  private:
   bool review() {
     review_at_ = present + kReviewPeriod;
     return std::ranges::any_of(peers_, [&](const Connection& peer) {
-      return stalls_.examine(peer, start_, false, present) <= present - kVerdict;
+      latest_ = stalls_.examine(peer, start_, false, present);
+      return latest_.since <= present - kVerdict;
     });
   }
 
@@ -132,6 +135,17 @@ TEST_F(Pings, BehindALinkThatHasLostDozensInARowMustBeMoreStill) {
   EXPECT_FALSE(stalls_within(3s, {20ms, 45}));
   EXPECT_FALSE(stalls_within(20s, {20ms, 200}));
   EXPECT_TRUE(stalls_within(8s, {20ms}));
+}
+
+TEST_F(Pings, SayFromWhenEnoughOfThemWereLost) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(2s, {30ms}));
+  EXPECT_EQ(latest_.proven_from, kNever);
+  ASSERT_TRUE(stalls_within(2s, {30ms}));
+  const Time first_proven = present;
+  while (present < first_proven + 5s) ASSERT_TRUE(stalls_within(1s, {30ms}));
+  EXPECT_GT(latest_.proven_from, first_proven);
+  EXPECT_LE(latest_.proven_from, present - 80 * 30ms);
 }
 
 TEST_F(Pings, BehindSuchALinkStillMakeAStallInTime) {

@@ -264,7 +264,12 @@ void World::report_conversations() {
       if (!runs(*end)) continue;
       if (!talk.engaged) end->membership->engage(peer->identity(), true, now_ + kStartupTimeout, now_);
       if (flows) end->membership->heard(peer->identity(), now_);
-      if (now_ - since >= failure_timeout_ / 2 && !flows) end->membership->stalled(peer->identity(), since, now_);
+      // A stall is reported after half the timeout. As long again at the full rate of pings proves it.
+      const Time half_ago = now_ - failure_timeout_ / 2;
+      const bool proven = std::max(since + failure_timeout_ / 2, end->paused_until) <= half_ago;
+      if (since <= half_ago && !flows)
+        end->membership->stalled(peer->identity(), {since, proven ? half_ago : kNever}, now_);
+      if (finds_link_full(end->card.host)) end->membership->found_full_link(now_ + 5 * failure_timeout_);
     }
     talk.engaged = true;
   }

@@ -101,6 +101,7 @@ class World {
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
   std::set<std::pair<Rank, Rank>> backed_off;   // TCP sends these no data for now, but their pings are as any packet
   std::function<bool(HostIndex from, HostIndex to)> loses_beats = [](HostIndex, HostIndex) { return false; };
+  std::function<bool(HostIndex)> finds_link_full = [](HostIndex) { return false; };  // by its processes' pings
   std::function<void(Process&)> on_ready = [](Process&) {};
 
   Traffic traffic;
