@@ -1,5 +1,6 @@
 // The sending half of a link. link_input.cc has the other.
 #include "link/link.h"
+#include "base/knob.h"
 
 namespace halyard {
 namespace {
@@ -21,7 +22,19 @@ Ticket Link::issue(StreamId stream, Operation operation, Time now) {
   constexpr Duration kBurst = 500us;
   if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
   operation.cold = now - rested_until_ < kBurst;
+  operation.halve = is_worth_halving(operation, now);
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
+}
+
+// TCP answers every second packet at once, with one of its own, but lets a lone packet's answer ride on the next data.
+// So a lone put that needs two packets costs three on one path, and two on two.
+bool Link::is_worth_halving(const Operation& operation, Time now) const {
+  const size_t bytes = operation.source.size();
+  if (!KNOB(HALVE, 1) || (now < commons_.lossy_until && KNOB(HALVE, 1) == 1)) return false;
+  if (bytes + sizeof(Header) <= packet_bytes_ || bytes / 2 + 2 * sizeof(Header) > packet_bytes_) return false;
+  if (bytes / 2 <= Outbox::kSmallPayload || bytes > kMaxPayload || operation.header.kind != FrameKind::kWrite) return false;
+  const auto path = choice_.pick(carrier_, false);
+  return window_.bytes() <= bytes && path && choice_.beside(carrier_, *path);
 }
 
 void Link::hurry(StreamId stream, Time now) {
@@ -80,8 +93,9 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (room == 0) return false;
   if (room == 1) header.flags |= Header::kAckNow;
   // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
-  const auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
+  auto path = choice_.pick(carrier_, header.length <= Outbox::kSmallPayload || window_.none_sent());
   if (!path) return false;
+  if (std::exchange(fragment.aside, false)) path = choice_.beside(carrier_, *path).value_or(*path);
 
   const bool first_time = !fragment.ever_sent;
   (first_time ? commons_.counters.fragments_sent : commons_.counters.retransmits).add();

@@ -29,6 +29,8 @@ class Link final : private Receiver::Replies {
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
+  // How many bytes a packet to the peer holds, if it is worth some trouble to send fewer.
+  void set_packet_bytes(size_t bytes) { packet_bytes_ = bytes; }
 
   // Bytes read from a path, split anywhere. Throws MalformedFrame, after which that path must go down.
   void on_bytes(PathId path, ByteView bytes, Time now);
@@ -68,6 +70,7 @@ class Link final : private Receiver::Replies {
   void reply(uint32_t token, ByteView payload) override;
   void reply_word(uint32_t token, uint64_t value, size_t width) override;
 
+  bool is_worth_halving(const Operation& operation, Time now) const;
   size_t flight_room() const;
   bool transmit(Fragment& fragment, Time now);
   void transmit_due(Time now);
@@ -85,6 +88,7 @@ class Link final : private Receiver::Replies {
   Receiver receiver_;
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
+  size_t packet_bytes_ = 0;
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};

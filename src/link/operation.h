@@ -33,6 +33,7 @@ struct Operation {
 
   Ticket ticket = 0;  // the link's own
   bool split = false;
+  bool halve = false;     // its first half is to go as a fragment of its own, by another path
   bool disowned = false;  // the reply is to go nowhere
   bool cold = false;      // the link has just rested for so long that its buffers will have left the cache
 };

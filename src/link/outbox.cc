@@ -77,14 +77,15 @@ void Outbox::refill(Offer offer) {
 }
 
 // A write that needs several fragments sends its data bare, and then its signal in an empty fragment that is fenced
-// behind them. Whichever of them arrives last applies the signal.
+// behind them. Whichever of them arrives last applies the signal. One that is only halved has it on its second half.
 Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer offer) {
   Header header = operation.header;
   if (operation.word_bytes != 0) operation.source = bytes_of(operation.word).first(operation.word_bytes);
   operation.split |= operation.source.size() > kMaxPayload;
-  const bool bare = operation.split && !operation.source.empty();
-  header.length = operation.source.size() > kMaxPayload ? kMaxPayload - header.address % 8  // so as to split no word
-                                                        : operation.source.size();
+  const bool bare = (operation.split || operation.halve) && !operation.source.empty();
+  const size_t most = operation.halve ? operation.source.size() / 16 * 8 : kMaxPayload;
+  header.length = operation.source.size() > most ? most - header.address % 8  // so as to split no word
+                                                 : operation.source.size();
   const bool last = header.length == operation.source.size() && !(bare && header.width != 0);
   if (!window_.has_room(header.length, header.length <= kSmallPayload)) return Step::kNoRoom;
   if (header.is_request()) {
@@ -104,6 +105,8 @@ Outbox::Step Outbox::admit_fragment(Stream& stream, Operation& operation, Offer 
   Fragment& fragment = window_.push(header, stream, operation.ticket);
   stream.end = window_.end();
   fragment.source = operation.source.data();
+  fragment.aside = std::exchange(operation.halve, false);
+  operation.ordered |= fragment.aside && operation.header.width != 0;
   // Staging costs more than it saves while everything stays in the cache, and for a lent source in a slow rhythm.
   const bool stage = operation.cold ? operation.copy : operation.crowded;
   if (stage && header.length > kSmallPayload) fragment.copy = carrier_.stage(header.length);

@@ -36,6 +36,11 @@ class PathChoice {
     return other || !must ? other : first;
   }
 
+  // The next best, if there is one that is in good order.
+  std::optional<PathId> beside(const Carrier& carrier, PathId first) const {
+    return best([&](PathId path) { return path != first && !is_suspect(path) && carrier.ready(path); });
+  }
+
  private:
   struct Entry {
     uint32_t order = 0;

@@ -154,7 +154,7 @@ void Receiver::record(const Header& header) {
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
   // A fragment that fills a gap may be what a quiet has been kept waiting for.
-  ack_now_ |= (header.flags & Header::kAckNow) || (ledger_.has_gap() && header.sequence == ledger_.next());
+  ack_now_ |= (header.flags & Header::kAckNow) || (told_of_gap_ && header.sequence == ledger_.next());
 
   ledger_.mark_arrived(header.sequence);
   while (ledger_.advance()) {

@@ -23,6 +23,7 @@ struct Fragment {
   State state = State::kApplied;
   PathId path = 0;
   bool ever_sent = false;
+  bool aside = false;  // it goes first by the second-best path
   Time sent;
   Ticket ticket = 0;
   Stream* stream = nullptr;

@@ -27,6 +27,7 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot)
     : socket_(std::move(socket)), depot_(&depot), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
+  if (tcp_ && getenv("PONG")) set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
   if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
 }
 
@@ -109,6 +110,8 @@ size_t Path::readable() const {
   ioctl(socket_.get(), FIONREAD, &count);
   return count - std::min<size_t>(count, peeked_.size());
 }
+
+size_t Path::packet_bytes() const { return tcp_ && leaves_machine(socket_) ? TcpFacts(socket_).tcpi_advmss : 0; }
 
 Duration Path::host_silence() const {
   return std::chrono::milliseconds(tcp_ ? TcpFacts(socket_).tcpi_last_ack_recv : 0);
