@@ -1,12 +1,11 @@
 #include "agent/path_set.h"
-#include "base/knob.h"
 
 namespace halyard {
 namespace {
 
-const size_t kWorthLanding = KNOB(LAND, 32) * kKiB;  // copying any less is cheaper than the system calls that would avoid it
+constexpr size_t kWorthLanding = 32 * kKiB;  // copying any less is cheaper than the system calls that would avoid it
 // These reads take little, in case the next frame is a strip that can go straight to its place.
-const size_t kFirstRead = kWorthLanding + sizeof(Header);
+constexpr size_t kFirstRead = kWorthLanding + sizeof(Header);
 constexpr size_t kAfterLanding = 2 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
@@ -25,7 +24,8 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   if (open_.has(id)) close(id, link);
 
   quay_.poller.watch(path.socket(), EPOLLIN, handler_);
-  link.set_packet_bytes(path.packet_bytes());
+  const Receipt first = path.receipt();
+  link.set_packet_bytes(first.near() ? 0 : first.packet_bytes);  // close by, a packet costs less than a system call
   slot->emplace(Slot{std::move(path), order, now});
   open_.add(id);
   ++quay_.open_paths;

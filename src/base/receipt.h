@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
@@ -16,6 +17,7 @@ struct Receipt {
   Duration silence{};      // since the far machine last acknowledged anything; it may be a few milliseconds out
   Duration round_trip{};   // zero if unknown
   Duration least_round_trip{};
+  size_t packet_bytes = 0;  // the most that one holds; zero if unknown
 
   // The far machine is so near that a long round trip means a busy peer, and not a queue.
   bool near() const { return least_round_trip <= 100us; }

@@ -1,11 +1,11 @@
 // The sending half of a link. link_input.cc has the other.
 #include "link/link.h"
-#include "base/knob.h"
 
 namespace halyard {
 namespace {
 
 constexpr size_t kFirstFlight = 32;
+constexpr size_t kLargePacket = 32 * kKiB;  // smaller ones leave in bunches, which this would break up
 
 }  // namespace
 
@@ -22,17 +22,16 @@ Ticket Link::issue(StreamId stream, Operation operation, Time now) {
   constexpr Duration kBurst = 500us;
   if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
   operation.cold = now - rested_until_ < kBurst;
-  operation.halve = is_worth_halving(operation, now);
+  operation.halve = is_worth_halving(operation);
   return outbox_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 
 // TCP answers every second packet at once, with one of its own, but lets a lone packet's answer ride on the next data.
 // So a lone put that needs two packets costs three on one path, and two on two.
-bool Link::is_worth_halving(const Operation& operation, Time now) const {
+bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
-  if (!KNOB(HALVE, 1) || (now < commons_.lossy_until && KNOB(HALVE, 1) == 1)) return false;
-  if (bytes + sizeof(Header) <= packet_bytes_ || bytes / 2 + 2 * sizeof(Header) > packet_bytes_) return false;
-  if (bytes / 2 <= Outbox::kSmallPayload || bytes > kMaxPayload || operation.header.kind != FrameKind::kWrite) return false;
+  const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
+  if (!needs_two || packet_bytes_ < kLargePacket || operation.header.kind != FrameKind::kWrite) return false;
   const auto path = choice_.pick(carrier_, false);
   return window_.bytes() <= bytes && path && choice_.beside(carrier_, *path);
 }
@@ -102,7 +101,7 @@ bool Link::transmit(Fragment& fragment, Time now) {
   (first_time ? commons_.counters.bytes_sent : commons_.counters.retransmitted_bytes).add(header.length);
   header.ack = receiver_.ledger().next();
   if (!receiver_.ledger().has_gap()) {
-    receiver_.acked();
+    receiver_.acked(false);
     ack_due_ = kNever;
   }
   carrier_.send(*path, header, fragment.payload());
@@ -140,7 +139,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe) {
                    .ack = receiver_.ledger().next(),
                    .operand = probe.value_or(0)};
   carrier_.send(path, ack, bitmap);
-  receiver_.acked();
+  receiver_.acked(true);
   ack_due_ = kNever;
   commons_.counters.acks.add();
 }

@@ -70,7 +70,7 @@ class Link final : private Receiver::Replies {
   void reply(uint32_t token, ByteView payload) override;
   void reply_word(uint32_t token, uint64_t value, size_t width) override;
 
-  bool is_worth_halving(const Operation& operation, Time now) const;
+  bool is_worth_halving(const Operation& operation) const;
   size_t flight_room() const;
   bool transmit(Fragment& fragment, Time now);
   void transmit_due(Time now);

@@ -39,6 +39,7 @@ Ticket Outbox::issue(StreamId id, Operation& operation, Offer offer) {
   if (own.unfinished == 0) own.oldest_epoch = operation.epoch;
   if (++own.since_quiet == own.before_quiet && own.before_quiet <= kFewOperations)
     operation.header.flags |= Header::kAckNow;
+  operation.halve &= !(operation.header.flags & Header::kAckNow);  // that draws a packet anyway
 
   const bool may_go = own.queue.empty() || (operation.epoch == own.queue.front().epoch && !operation.ordered &&
                                             operation.source.size() <= kSmallPayload);

@@ -153,8 +153,9 @@ void Receiver::apply(const Header& header, ByteView payload) {
 void Receiver::record(const Header& header) {
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
-  // A fragment that fills a gap may be what a quiet has been kept waiting for.
-  ack_now_ |= (header.flags & Header::kAckNow) || (told_of_gap_ && header.sequence == ledger_.next());
+  // A fragment that fills a gap may be what a quiet has been kept waiting for, but then the peer will have asked.
+  const bool fills_gap = ledger_.has_gap() && header.sequence == ledger_.next();
+  ack_now_ |= (header.flags & Header::kAckNow) || (fills_gap && acked_alone_);
 
   ledger_.mark_arrived(header.sequence);
   while (ledger_.advance()) {

@@ -46,7 +46,8 @@ class Receiver {
   }
   // Whether a fragment has come twice since this was last asked.
   bool take_duplicate() { return std::exchange(duplicate_, false); }
-  void acked() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false, told_of_gap_ = ledger_.has_gap(); }
+  // `alone`: in a frame of its own, and not on a fragment.
+  void acked(bool alone) { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false, acked_alone_ = alone; }
 
  private:
   bool is_wanted(const Header& header);
@@ -67,7 +68,7 @@ class Receiver {
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
-  bool told_of_gap_ = false;  // by the latest acknowledgement
+  bool acked_alone_ = true;
   bool duplicate_ = false;
   ReceiveLedger ledger_;
 };

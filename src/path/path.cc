@@ -27,7 +27,6 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot)
     : socket_(std::move(socket)), depot_(&depot), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
-  if (tcp_ && getenv("PONG")) set_option(socket_, IPPROTO_TCP, TCP_QUICKACK, 0);
   if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
 }
 
@@ -111,8 +110,6 @@ size_t Path::readable() const {
   return count - std::min<size_t>(count, peeked_.size());
 }
 
-size_t Path::packet_bytes() const { return tcp_ && leaves_machine(socket_) ? TcpFacts(socket_).tcpi_advmss : 0; }
-
 Duration Path::host_silence() const {
   return std::chrono::milliseconds(tcp_ ? TcpFacts(socket_).tcpi_last_ack_recv : 0);
 }
@@ -136,7 +133,8 @@ Receipt Path::receipt() {
           .repairs = repairs,
           .silence = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt)};
+          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
+          .packet_bytes = info.tcpi_advmss};
 }
 
 }  // namespace halyard

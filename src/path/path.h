@@ -40,9 +40,6 @@ class Path {
   // How many bytes a read is sure to get.
   size_t readable() const;
 
-  // What one packet holds, or 0 if the far end is on this machine.
-  size_t packet_bytes() const;
-
   // A path comes to expect loss by itself, when a receipt shows enough of it.
   void expect_loss();
   bool expects_loss() const { return lossy_; }

@@ -105,15 +105,6 @@ Fd dial_local(uint64_t token) {
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
 }
 
-bool leaves_machine(const Fd& socket) {
-  sockaddr_in near{};
-  sockaddr_in far{};
-  socklen_t size = sizeof near;
-  getsockname(socket.get(), reinterpret_cast<sockaddr*>(&near), &size);
-  getpeername(socket.get(), reinterpret_cast<sockaddr*>(&far), &size);
-  return near.sin_addr.s_addr != far.sin_addr.s_addr;
-}
-
 void abort_on_close(const Fd& socket) {
   const linger abortive{1, 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);

@@ -41,7 +41,6 @@ void set_option(const Fd& socket, int level, int name, int value);
 // throws.
 Fd dial_tcp(Ipv4 to, uint16_t port);
 Fd dial_local(uint64_t token);
-bool leaves_machine(const Fd& socket);
 
 // Closing this socket will send a reset, and drop whatever it holds.
 void abort_on_close(const Fd& socket);

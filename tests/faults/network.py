@@ -50,14 +50,15 @@ class Firewall:
 
 
 class Network:
-    def __init__(self, machines, whole_packets=False):
+    def __init__(self, machines, whole_packets=False, mtu=1500):
         """With `whole_packets` the kernel sends no 64 KiB super-packets, so that a loss is of one real packet."""
         self.machines = machines
         _batch(["link set lo up", "link add switch type bridge", f"addr add {OUTSIDER}/16 dev switch",
                 "link set switch up"])
         segments = " gso_max_segs 1" if whole_packets else ""
         for machine in range(machines):
-            _batch([f"netns add m{machine}", f"link add port{machine} type veth peer name eth0 netns m{machine}",
+            _batch([f"netns add m{machine}",
+                    f"link add port{machine} mtu {mtu} type veth peer name eth0 mtu {mtu} netns m{machine}",
                     f"link set port{machine} master switch up"])
             _batch(["link set lo up", f"addr add {self.address(machine)}/16 dev eth0", f"link set eth0 up{segments}"],
                    *self.enter(machine))

@@ -361,6 +361,30 @@ def black_hole(setting, seconds=10, hosts=4, ranks=8):
 
 
 @scenario()
+def halved_strips(setting, hosts=4):
+    """Where packets are large, and a queue makes host 0 far, both paths to a peer carry strips, and outlive resets."""
+    network = Network(hosts, mtu=60000)
+    job = Launchers(setting, network, hosts, hosts)
+
+    def busy_paths():
+        paths = network.connections(0).items()
+        return sum(far == network.address(3) and sent > 200_000 for (_, _, far, _), sent in paths)
+
+    with _saturated(network, 0, megabits=200):
+        for host in range(hosts):
+            job.launch(host, "bench", "halo", "--json", "--grid", f"{hosts}x1x1", "--warmup", 1, "--seconds", 10)
+        deadline = time.time() + 10
+        while busy_paths() < 2:
+            expect(time.time() < deadline, f"one path carries it all: {network.connections(0)}")
+            time.sleep(0.1)
+        _repeat(3, 0.5, lambda: network.reset_connections(3))
+        job.await_exit(120)
+    report = report_of(job.running[0][1].read_text())
+    expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
+    return report
+
+
+@scenario()
 def two_interfaces(setting, hosts=4, ranks=8):
     """Traffic spreads over two networks, and goes on with no verdict while first one and then the other is dead."""
     network = Network(hosts)

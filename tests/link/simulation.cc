@@ -10,9 +10,10 @@ constexpr Duration kTimeToFinish = 120s;
 
 class Simulation {
  public:
-  Simulation(uint64_t seed, bool quiets_fail)
+  Simulation(uint64_t seed, Variation variation)
       : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}} {
-    world_.quiets_fail = quiets_fail;
+    world_.quiets_fail = variation.quiets_fail;
+    for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
     world_.landing_chance = dice_.one_of({0.0, 0.5, 1.0});
     for (size_t paths = dice_.below(4); paths > 0; --paths) dial();
@@ -127,6 +128,6 @@ class Simulation {
 
 }  // namespace
 
-void simulate(uint64_t seed, Tally& tally, bool quiets_fail) { Simulation(seed, quiets_fail).run(tally); }
+void simulate(uint64_t seed, Tally& tally, Variation variation) { Simulation(seed, variation).run(tally); }
 
 }  // namespace halyard::sim

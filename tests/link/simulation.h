@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 namespace halyard::sim {
@@ -13,8 +14,13 @@ struct Tally {
   uint64_t parked = 0;
 };
 
+struct Variation {
+  bool quiets_fail = false;
+  size_t packet_bytes = 0;
+};
+
 // Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.
 // Throws a Violation.
-void simulate(uint64_t seed, Tally& tally, bool quiets_fail = false);
+void simulate(uint64_t seed, Tally& tally, Variation variation = {});
 
 }  // namespace halyard::sim

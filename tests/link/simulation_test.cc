@@ -16,7 +16,7 @@ constexpr uint64_t kUsualSeeds = 150;
 constexpr uint64_t kUsualSeeds = 1500;
 #endif
 
-void run_seeds(bool quiets_fail) {
+void run_seeds(Variation variation) {
   uint64_t first = 1;
   uint64_t last = kUsualSeeds;
   const char* chosen = getenv("SEEDS");
@@ -26,7 +26,7 @@ void run_seeds(bool quiets_fail) {
   uint64_t failures = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
     try {
-      simulate(seed, tally, quiets_fail);
+      simulate(seed, tally, variation);
     } catch (const Violation& violation) {
       if (++failures <= 10) ADD_FAILURE() << "SEEDS=" << seed << ": " << violation.what();
     }
@@ -38,9 +38,11 @@ void run_seeds(bool quiets_fail) {
   for (const uint64_t count : {tally.retransmits, tally.hedges, tally.duplicates, tally.parked}) EXPECT_GT(count, 0U);
 }
 
-TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) { run_seeds(false); }
+TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) { run_seeds({}); }
 
-TEST(Simulation, KeepsThemWhenFailedQuietsTakeTheirBuffersBack) { run_seeds(true); }
+TEST(Simulation, KeepsThemWhenFailedQuietsTakeTheirBuffersBack) { run_seeds({.quiets_fail = true}); }
+
+TEST(Simulation, KeepsThemWhenPutsAreHalved) { run_seeds({.quiets_fail = true, .packet_bytes = 36'000}); }
 
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
