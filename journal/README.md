@@ -11,6 +11,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [rationed-machines](rationed-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |
@@ -40,6 +41,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
+| [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |
 
 | Groups and interfaces | |
