@@ -35,7 +35,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
 | [gate](gate.md) | How is a writer on the same host fenced, in the middle of a copy? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
-| [full-link-starved](full-link-starved.md) | And when the cores are overloaded too, or a machine pauses? |
+| [full-link-starved](full-link-starved.md) | And when the cores are overloaded too? |
+| [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |
 | [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |

@@ -57,13 +57,8 @@ runs had only the first four cures.
 Most verdicts were for stalls. A fragment had waited for a second and a few pings had been lost, as is usual there, and the pause lost the rest.
 In others, nobody had heard a rank for 0.8 s before the pause.
 
-It is not cured. Take a real cut, and a pause of the same machine from 1.2 s to 2.7 s after it. The answer is due at 3 s, so it must rest on
-what was asked in the first 1.2 s.
-
-| | Why not |
-|---|---|
-| Count nothing that was lost while the peer's host was silent | That real cut would be answered late, by up to about 1.5 s. |
-| Ping at the full rate from the start | Each of the hundreds of short series would send a round trip's worth, about 30 pings, and they would fill the link themselves. Not built. |
+It was left uncured at first. Take a real cut, and a pause of the same machine from 1.2 s to 2.7 s after it. The answer is due at 3 s, so it must rest on
+what was asked in the first 1.2 s. That case was [given up later](machine-pause.md), for a cure.
 
 ## Wrong guesses
 
