@@ -67,6 +67,10 @@ only if the rank that it blames is dead. A second reader found that still too lo
   large network the roll is often older than that would allow. The slowest answers at 4,096 simulated ranks did not change. The window was 0.1 s wide in the simulator, and no scenario had staged the two cuts so.
 - **The only witness of an exit could exit before it told anyone.** News that follows other news waits up to 20 ms for company, while the program is told at once. A launcher's test failed
   that way once, and not in 48 more tries; we found the cause by reading. Such news now goes at once.
+- **A living host vouched for a rank that its neighbours had stopped hearing.** A watcher calls no rank silent if its host has been heard since, and nobody there has complained. But the
+  patience that is owed to a new way kept a neighbour from complaining: of a rank that had started late or had only just been admitted, or when it was a newcomer itself. If the host then died
+  before that neighbour's own verdict, the answer took up to 4.6 s. Of 4,000 random runs staged for the first two cases, 337 were late, and of 6,000 for the third, 9. Now a rank complains of a
+  neighbour at home at once, also on the strength of its status page, and none was late in 4,000 and in 30,000.
 
 ## Can the simulator fail?
 

@@ -45,7 +45,8 @@ void Judge::pursue(Edge& edge, Time since, Time now) {
   const Rank rank = edge.peer.rank;
   Suspicion& suspicion = edge.suspicion ? *edge.suspicion : edge.suspicion.emplace(Suspicion{now});
   roll_.raise_alarm(clock_.stamp(now) + timing_.alarm, now);
-  if (now >= edge.first_contact.deadline() || stalled_since(edge, now) != kNever)
+  const bool at_home = view_.host_of(rank) == view_.host_of(own_rank_);  // where no way has to be opened
+  if (at_home || now >= edge.first_contact.deadline() || stalled_since(edge, now) != kNever)
     disputes_.complain(own_rank_, rank, now);
 
   // When whole hosts go, the roll of hosts says it all, and asking after each of their ranks would only swell it.

@@ -57,6 +57,7 @@ void Membership::handle_exit(Identity process) {
 
 // It needs no second opinion, since a process that wakes after so long finds by itself that it is out.
 void Membership::handle_pulse(Identity process, Time when, Time now) {
+  if (when <= now - timing_.suspect_after) disputes_.complain(self_.rank, process.rank, now);
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }
 
