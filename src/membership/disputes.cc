@@ -5,7 +5,8 @@
 namespace halyard {
 namespace {
 
-constexpr size_t kMostDisputes = 1024;  // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
+constexpr size_t kMostDisputes = 1024;    // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
+constexpr size_t kMoreWithinHosts = 512;  // a host whose own complaints were crowded out would vouch for the dead
 
 }  // namespace
 
@@ -16,7 +17,7 @@ void Disputes::note(Rank complainant, Rank respondent, Grain made) {
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
   if (const auto found = disputes_.find(parties); found != disputes_.end())
     found->second.made = std::max(found->second.made, made);
-  else if (disputes_.size() < kMostDisputes)
+  else if (disputes_.size() < kMostDisputes + (are_hosts ? 0 : kMoreWithinHosts))
     disputes_.emplace(parties, Dispute{complainant, respondent, made});
 }
 

@@ -66,5 +66,21 @@ TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
 
+TEST(Disputes, ThoseBetweenHostsLeaveRoomForOneWithinAHost) {
+  std::vector<Card> cards(200);
+  for (size_t rank = 0; rank < cards.size(); ++rank) cards[rank].host = rank / 2;
+  const Time now(1h);
+  const View view(cards, 0);
+  const Timing timing(2s, 60s, view.host_count());
+  const JobClock clock(now, timing.grain);
+  const Roll roll(timing, view, clock, 0);
+  Disputes disputes(timing, view, clock, roll);
+  for (Rank one = 0; one < view.size(); one += 2)
+    for (Rank other = 0; other < one; other += 2) disputes.complain(one, other, now);
+  EXPECT_FALSE(disputes.any_within(0));
+  disputes.complain(0, 1, now);
+  EXPECT_TRUE(disputes.any_within(0));
+}
+
 }  // namespace
 }  // namespace halyard::sim
