@@ -30,6 +30,10 @@ def pause(folder, kind, ranks, pids, seconds):
             fault["fails"] = "any"
 
 
+def kinds_of(dealer):
+    return [name for name in vars(dealer) if not name.startswith("_")]
+
+
 class Faults:
     def __init__(self, job, random):
         self._job, self._random = job, random
@@ -67,6 +71,18 @@ class Faults:
             self._job.machines[host].filter(incoming, outgoing)
             time.sleep(seconds)
             self._job.machines[host].filter()
+
+    def _cut_pair(self, host, other):
+        address = self._job.machines[other].address
+        self._cut("cut a pair", host, "some", 3.5, f"ip saddr {address} drop", f"ip daddr {address} drop", [other])
+
+    def _miss_another(self, longest):
+        """Returns a host that has not heard one other for about a second, and the rule that still sees to that."""
+        host, other = self._random.sample(self._team(), 2)
+        rule = f"ip saddr {self._job.machines[other].address} drop"
+        self._job.machines[host].filter(rule)
+        time.sleep(self._random.uniform(0.8, longest))
+        return host, rule
 
     def _compute(self, rank):
         asked = time.time()
@@ -186,9 +202,7 @@ class Faults:
 
     def cut_in_stages(self):
         """A host misses one other for a second, and is then cut off. What it concludes must cost nobody else."""
-        host, other = self._random.sample(self._team(), 2)
-        self._job.machines[host].filter(f"ip saddr {self._job.machines[other].address} drop")
-        time.sleep(self._random.uniform(0.8, 1.1))
+        host, _ = self._miss_another(1.1)
         self._cut("cut in stages", host, "all", 3.5, "drop", "drop")
 
     def deaf(self):
@@ -201,9 +215,7 @@ class Faults:
         self._cut("brief cut", self._host(), "any", self._random.uniform(0.3, 2.8), "drop", "drop")
 
     def cut_pair(self):
-        host, other = self._random.sample(self._team(), 2)
-        address = self._job.machines[other].address
-        self._cut("cut a pair", host, "some", 3.5, f"ip saddr {address} drop", f"ip daddr {address} drop", [other])
+        self._cut_pair(*self._random.sample(self._team(), 2))
 
     def cut_tcp(self):
         self._cut("cut TCP alone", self._host(), "some", 3.5, "ip protocol tcp drop", "ip protocol tcp drop")
@@ -252,4 +264,4 @@ class Faults:
         self._cut("resets", self._host(), "none", 1, rule, None)
 
 
-KINDS = [name for name in vars(Faults) if not name.startswith("_")]
+KINDS = kinds_of(Faults)

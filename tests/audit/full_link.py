@@ -1,6 +1,7 @@
 """Faults while one host's link is full. Each must be answered in time, and nobody else may fail.
 
 It takes run.py's options but --kinds, and needs root. The link is freed between faults, for the job to settle."""
+import contextlib
 import random
 import sys
 import time
@@ -13,6 +14,15 @@ import run
 from job import Job, Stalled, send
 
 RATE = "30mbit"
+
+
+@contextlib.contextmanager
+def filled(job, host):
+    with faults.noted(job.folder, "full link", job.ranks_on(host), "none") as link:
+        job.machines[host].throttle(RATE)
+        yield
+        link["lost"] = job.machines[host].release()
+        job.settle()  # TCP has backed off, so the link's effects last until now
 
 
 class Behind:
@@ -86,7 +96,7 @@ class Behind:
 
 
 # The cuts of a pair are the hardest to tell from the queue's own losses, so they come twice.
-KINDS = [name for name in vars(Behind) if not name.startswith("_")] + ["cut_pair", "cut_pair_for_tcp"]
+KINDS = faults.kinds_of(Behind) + ["cut_pair", "cut_pair_for_tcp"]
 
 
 def deal(options):
@@ -94,16 +104,12 @@ def deal(options):
     job.settle()
     for kind in (kind for _ in range(options.rounds) for kind in draws.sample(KINDS, len(KINDS))):
         behind = Behind(job, draws)
-        machine = job.machines[behind.near]
-        with faults.noted(job.folder, "full link", job.ranks_on(behind.near), "none") as link:
-            machine.throttle(RATE)
+        with filled(job, behind.near):
             time.sleep(draws.uniform(1, 12))
             began = time.time()
             print(f"{began:.2f} {kind}", flush=True)
             getattr(behind, kind)()
             time.sleep(max(0, began + judge.ANSWER + 2 - time.time()))
-            link["lost"] = machine.release()
-            job.settle()  # TCP has backed off, so the link's effects last until now
     if not job.finish():
         raise Stalled("every launcher to exit with 0")
 

@@ -1,16 +1,19 @@
 """A whole machine pauses for 1.5 s, kernel and all, while its link or another's is full. Nobody may fail.
 
-It takes the options of run.py, and needs root. Each round is one pause. The link is freed after one that cost ranks."""
+It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 1 to 3 s after the cap,
+so it may find the job not yet wary, which is more than the documents promise."""
 import random
 import sys
 import time
 from signal import SIGCONT, SIGSTOP
 
+import faults
+import full_link
 import network
 import run
-from job import Job, send
+from job import Job, Stalled, send
 
-RATE, PAUSE = "30mbit", 1.5
+FULL, PAUSE = 2, 1.5  # the host whose link is full, and seconds
 
 
 def pause(job, host):
@@ -26,32 +29,25 @@ def pause(job, host):
     return time.time() - began
 
 
-def told(job):
-    return {event["message"] for process in job.tail.newest().values() for event in process.all("told", "out")
-            if "message" in event}
+def deal(options):
+    draws, job = random.Random(options.seed), Job(options)
+    job.settle()
+    with full_link.filled(job, FULL):
+        for _ in range(options.rounds):
+            time.sleep(draws.uniform(1, 3))
+            host = draws.choice([FULL, draws.randrange(options.hosts)])
+            with faults.noted(job.folder, "machine's short pause", job.ranks_on(host), "none"):
+                print(f"{time.time():.2f} host {host} paused for {pause(job, host):.3f} s", flush=True)
+            time.sleep(2)
+        time.sleep(5)  # for a late verdict
+    if not job.finish():
+        raise Stalled("every launcher to exit with 0")
 
 
 def main():
     options = run.parse()
     network.enclose()
-    draws, job = random.Random(options.seed), Job(options)
-    job.settle()
-    full, costly, known = job.machines[2], 0, set()
-    full.throttle(RATE)
-    for _ in range(options.rounds):
-        time.sleep(draws.uniform(1, 3))
-        host = draws.choice([2, draws.randrange(options.hosts)])
-        print(f"{time.time():.2f} host {host} paused for {pause(job, host):.3f} s", flush=True)
-        time.sleep(2)
-        if news := told(job) - known:
-            costly += 1
-            print(*sorted(news), sep="\n", flush=True)
-            full.release()
-            job.settle()
-            known |= news | told(job)
-            full.throttle(RATE)
-    print(f"{costly} of {options.rounds} pauses cost ranks")
-    return 1 if costly else 0
+    return run.judged(options, lambda: deal(options))
 
 
 if __name__ == "__main__":

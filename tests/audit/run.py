@@ -6,6 +6,7 @@ import random
 import sys
 import time
 
+import aimed
 import faults
 import judge
 import network
@@ -21,7 +22,7 @@ def parser_for(client):
     parser.add_argument("--ranks-per-host", type=int, default=2)
     parser.add_argument("--teams", type=int, default=2, help="each needs three hosts or more")
     parser.add_argument("--loss", type=float, default=0.002, help="the share of packets that is dropped")
-    parser.add_argument("--kinds", nargs="*", choices=faults.KINDS, default=faults.KINDS)
+    parser.add_argument("--kinds", nargs="*", choices=faults.KINDS + aimed.KINDS, default=faults.KINDS)
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
@@ -37,7 +38,7 @@ def parse(client="build/tests/bin/audit_client"):
 def run(options):
     draws = random.Random(options.seed)
     job = Job(options)
-    harm = faults.Faults(job, draws)
+    harm = aimed.Aimed(job, draws)
     job.settle()
     for _ in range(options.rounds):
         for kind in draws.sample(options.kinds, len(options.kinds)):
