@@ -170,3 +170,16 @@ each run once with new seeds and no change to a test.
 - The slow quiet and the replacement after an abort did not come again. Neither was mended, so that is luck too.
 - The witnesses found one long pause more than the plan had. All sixteen machines were to stop for 1.2 s, and one replaced its three ranks. Its
   witness, which does not use the library, had itself stood still for 2.2 s, so the verdicts were right.
+
+## At 9df24b6
+
+The 26 parts on one machine passed again, with new seeds. New attacks aimed at what had changed, and they passed too.
+
+- **A developer's `paused.py` never called the judge,** so it would have passed with a wrong byte, or a link that was not full. It now does, with the same
+  timing. Its first pause can come before the job is wary, so it can fail on a library that keeps its word.
+- **A verdict that never spread** cost a healthy host in 2 of 14 tries at d119bba, which had passed the whole audit, and in none now.
+- **A rank stops, and its host is cut off within about 0.6 s.** The answer comes about 2.3 s after the cut, and so up to 2.925 s after the stop. At d119bba
+  it was 2.87 s. A lossy or starved machine could take that past 3 s, and no listed limit plainly covers it.
+
+The last two are in `aimed.py`, apart from the default kinds, so that old seeds deal what they did. The page's figures are from the scripts' first form.
+In their present one, 15 pauses, 12 muted hosts and 16 double faults passed, and the pauses and the muted hosts still fail d119bba.
