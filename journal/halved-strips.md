@@ -31,7 +31,10 @@ It now does so only if the last acknowledgement went alone, as it does when a qu
 | 1% loss, runs of 300 steps | 73, 80 | **72, 74** | 70, 70 | 92, 95 |
 | The same, of 1,500 | 73, 76 | 74, 75 | | |
 
-With one rank on each, paced at 200 steps a second, the p99 fell from 19 ms to 6. The variants are in commit `0e717c6`.
+On 300 machines the gain was less: from 58 (57 to 60) to 62 (57 to 64), and from 58 to 63 at 0.1% loss, against the floor's 67 and 68. On 1,000 the two were not compared, and Halyard made only 0.83x of the floor,
+where on other machines it had made 0.95x without halving. We do not know why the gain shrinks with size. Stalls of the slowest machine may simply set more of the pace.
+
+With one rank on each of the 27, paced at 200 steps a second, the p99 fell from 19 ms to 6. The variants are in commit `0e717c6`.
 
 ## The choice, and its price
 
