@@ -23,7 +23,10 @@ were to try later, with fewer. Machines had come up at about 29 a minute, and th
 
 The third attempt started 300 and added 240, 230 and 230, in 10 to 14 minutes each. That worked, but it cost twice as much machine time as the measuring did, and left 16 minutes for that.
 Four of those went on a command that had not been rehearsed: it gave each host its own `--seconds`, and the launchers rightly refused to meet. Then we gave the machines up in the same
-breath as we copied their logs, and [host 0's were too large to come](../docs/scale.md#what-was-lost-at-1000). Print the results first.
+breath as we copied their logs, and host 0's were too large to come. That lost Halyard's rates under loss. Print the results first.
+
+The second time, we lost the faults instead: they were set for fixed times, and [the command came after those had passed](../docs/scale.md#what-went-wrong-at-1000). Time each fault from the job's
+own report of the first, which reaches every machine within 0.2 s. We did that on sixteen afterwards.
 
 ## Wrong guesses
 
