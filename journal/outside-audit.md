@@ -179,7 +179,15 @@ The 26 parts on one machine passed again, with new seeds. New attacks aimed at w
   timing. Its first pause can come before the job is wary, so it can fail on a library that keeps its word.
 - **A verdict that never spread** cost a healthy host in 2 of 14 tries at d119bba, which had passed the whole audit, and in none now.
 - **A rank stops, and its host is cut off within about 0.6 s.** The answer comes about 2.3 s after the cut, and so up to 2.925 s after the stop. At d119bba
-  it was 2.87 s. A lossy or starved machine could take that past 3 s, and no listed limit plainly covers it.
+  it was 2.87 s. A lossy or starved machine could take that past 3 s, and it is now [a listed limit](../docs/semantics.md#limits-of-the-promises).
 
 The last two are in `aimed.py`, apart from the default kinds, so that old seeds deal what they did. The page's figures are from the scripts' first form.
 In their present one, 15 pauses, 12 muted hosts and 16 double faults passed, and the pauses and the muted hosts still fail d119bba.
+
+A second reader checked the new `paused.py`, c89850a, and found it at least as strict. The draws and the pauses are the same, every error that the old script counted
+is a violation to the judge, and it looks for longer. One weakness is in `aimed.py`: the second fault is dealt on a timer's thread, so if dealing it
+failed, the run would print a traceback and could still pass.
+
+The four parts on sixteen machines then passed, each run once, and the witnesses found just the faults of the plans. Their packets held 60,000 bytes this time,
+so that puts could go as two halves. No counter says how many did. The slowest failed quiet with large puts took 0.36 s, after 0.68 s at 337f265 and 0.41 s at
+d119bba. The packets changed along with the code, so the difference cannot be credited to either.
