@@ -9,9 +9,8 @@ from signal import SIGKILL
 
 import faults
 import judge
-import network
 import run
-from job import Job, Stalled, send
+from job import Job, send
 
 RATE = "30mbit"
 
@@ -110,15 +109,8 @@ def deal(options):
             print(f"{began:.2f} {kind}", flush=True)
             getattr(behind, kind)()
             time.sleep(max(0, began + judge.ANSWER + 2 - time.time()))
-    if not job.finish():
-        raise Stalled("every launcher to exit with 0")
-
-
-def main():
-    options = run.parse()
-    network.enclose()
-    return run.judged(options, lambda: deal(options))
+    job.finish()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run.main(deal))

@@ -85,4 +85,5 @@ class Job:
     def finish(self):
         send(signal.SIGUSR1, self.pids(range(self.size)))
         self.await_end()
-        return all(launcher.returncode == 0 for launcher in self.launchers.values())
+        if any(launcher.returncode != 0 for launcher in self.launchers.values()):
+            raise Stalled("every launcher to exit with 0")

@@ -9,9 +9,8 @@ from signal import SIGCONT, SIGSTOP
 
 import faults
 import full_link
-import network
 import run
-from job import Job, Stalled, send
+from job import Job, send
 
 FULL, PAUSE = 2, 1.5  # the host whose link is full, and seconds
 
@@ -40,15 +39,8 @@ def deal(options):
                 print(f"{time.time():.2f} host {host} paused for {pause(job, host):.3f} s", flush=True)
             time.sleep(2)
         time.sleep(5)  # for a late verdict
-    if not job.finish():
-        raise Stalled("every launcher to exit with 0")
-
-
-def main():
-    options = run.parse()
-    network.enclose()
-    return run.judged(options, lambda: deal(options))
+    job.finish()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(run.main(deal))

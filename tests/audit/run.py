@@ -46,8 +46,7 @@ def run(options):
             print(f"{time.time():.2f} {kind}", flush=True)
             getattr(harm, kind)()
             job.settle()
-    if not job.finish():
-        raise Stalled("every launcher to exit with 0")
+    job.finish()
 
 
 def judged(options, attack):
@@ -61,10 +60,10 @@ def judged(options, attack):
     return judge.report([options.records])
 
 
-def main():
+def main(deal=run):
     options = parse()
     network.enclose()
-    return judged(options, lambda: run(options))
+    return judged(options, lambda: deal(options))
 
 
 if __name__ == "__main__":

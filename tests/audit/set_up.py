@@ -11,7 +11,7 @@ from signal import SIGKILL, SIGSTOP
 import faults
 import network
 import run
-from job import Job, Stalled, send
+from job import Job, send
 
 STAGES = 6  # halyard_init, two allocations, two groups and the halo object
 
@@ -39,8 +39,7 @@ def attempt(job, stage, draws):
         else:
             send(SIGKILL if kind == "kill" else SIGSTOP, [victim.pid for victim in victims])
     job.settle()
-    if not job.finish():
-        raise Stalled("every launcher to exit with 0")
+    job.finish()
 
 
 def main():

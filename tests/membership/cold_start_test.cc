@@ -11,12 +11,6 @@ class ColdStart : public testing::Test {
  protected:
   static constexpr HostIndex kHosts = 64;  // of one rank each
 
-  static std::vector<HostIndex> placement() {
-    std::vector<HostIndex> hosts(kHosts);
-    std::iota(hosts.begin(), hosts.end(), 0);
-    return hosts;
-  }
-
   ColdStart() {
     for (Process& process : world_.processes) world_.start(process);
   }
@@ -36,7 +30,7 @@ class ColdStart : public testing::Test {
   int in_job() const { return static_cast<int>(std::ranges::count_if(world_.processes, &Process::in_job)); }
 
   Dice dice_{1};
-  World world_{placement(), 2s, dice_};
+  World world_{even_placement(kHosts, 1), 2s, dice_};
   const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_cards(), 0), 0);
 };
 

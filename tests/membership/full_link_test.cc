@@ -12,17 +12,12 @@ constexpr HostIndex kHosts = 8;
 struct Crowded : Trial {
   HostIndex host;
 
-  explicit Crowded(uint64_t seed) : Trial(seed, placement(1 + seed % 3)), host(dice.between(0, kHosts - 1)) {
+  explicit Crowded(uint64_t seed)
+      : Trial(seed, even_placement(kHosts, 1 + seed % 3)), host(dice.between(0, kHosts - 1)) {
     start_job();
     for (Process* near : on_hosts({host}))
       for (Process* far : all_but(on_hosts({host}))) world.converse(*near, *far);
     world.run_for(500ms);
-  }
-
-  static std::vector<HostIndex> placement(size_t ranks_each) {
-    std::vector<HostIndex> hosts;
-    for (HostIndex each = 0; each < kHosts; ++each) hosts.insert(hosts.end(), ranks_each, each);
-    return hosts;
   }
 
   Process& near() { return *on_hosts({host}).front(); }
@@ -101,7 +96,7 @@ TEST(FullLink, IsNoFailureThoughTheyAlsoHearNothingAtAllOfEachOtherForAsLongAsAP
 
 // As in the first seconds, while TCP still offers the link dozens of times what it can carry.
 TEST(FullLink, IsNoFailureThoughOnlyOneDatagramInHundredsGetsOutToSomeHost) {
-  Trial job(0, Crowded::placement(1));
+  Trial job(0, even_placement(kHosts, 1));
   job.start_job();
   job.world.queueing = [sent = 0](HostIndex from, HostIndex to) mutable {
     return from == 0 && to == 1 && ++sent % 400 != 0 ? kDropped : Duration();

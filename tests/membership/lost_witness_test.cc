@@ -10,12 +10,6 @@ class LostWitness : public testing::Test {
  protected:
   static constexpr HostIndex kHosts = 34;  // a large network
 
-  static std::vector<HostIndex> placement() {
-    std::vector<HostIndex> hosts;
-    for (HostIndex host = 0; host < kHosts; ++host) hosts.insert(hosts.end(), 2, host);
-    return hosts;
-  }
-
   // Rank 0 is so late that its neighbour is patient with it for the next 5 s.
   LostWitness() {
     for (Process& process : world_.processes)
@@ -45,7 +39,7 @@ class LostWitness : public testing::Test {
   }
 
   Dice dice_{1};
-  World world_{placement(), 2s, dice_};
+  World world_{even_placement(kHosts, 2), 2s, dice_};
 };
 
 TEST_F(LostWitness, DelaysNoAnswerForARankThatStartedLate) { stop_and_expect_an_answer(world_.processes[0], 0); }

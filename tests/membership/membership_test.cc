@@ -86,9 +86,7 @@ TEST(Membership, AHostThatMissesAnotherAndIsThenCutOffDoesNotCallItSilent) {
 }
 
 TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
-  std::vector<HostIndex> placement(100);
-  std::iota(placement.begin(), placement.end(), 0);
-  Staged job(placement);
+  Staged job(even_placement(100, 1));
   const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
   job.world.kill(job[0]);
   for (const Rank watcher : watchers) job.world.kill(job[watcher]);
@@ -123,9 +121,7 @@ TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
 }
 
 TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
-  std::vector<HostIndex> placement(100);
-  std::iota(placement.begin(), placement.end(), 0);
-  Staged job(placement);
+  Staged job(even_placement(100, 1));
   const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
   for (const Rank watcher : watchers) job.world.kill(job[watcher]);
   job.world.run_for(3s);
@@ -151,9 +147,7 @@ TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
 
 TEST(Membership, TalkingToEveryoneCostsNoMoreThanTalkingToAFew) {
   const auto datagrams = [](Rank peers) {
-    std::vector<HostIndex> placement(200);
-    std::iota(placement.begin(), placement.end(), 0);
-    Staged job(placement);
+    Staged job(even_placement(200, 1));
     for (Rank peer = 1; peer <= peers; ++peer) job[0].membership->engage({peer, 0}, true, kLongAgo, job.world.now());
     job.world.traffic = {};
     job.world.run_for(5s);

@@ -11,11 +11,6 @@ class SpreadingCut : public testing::TestWithParam<int> {
  protected:
   static constexpr HostIndex kHosts = 40;
 
-  static std::vector<HostIndex> placement() {
-    std::vector<HostIndex> hosts;
-    for (HostIndex host = 0; host < kHosts; ++host) hosts.insert(hosts.end(), 4, host);
-    return hosts;
-  }
   static bool in_tenth(HostIndex host) { return host < kHosts / 10; }
 
   SpreadingCut() {
@@ -32,7 +27,7 @@ class SpreadingCut : public testing::TestWithParam<int> {
     world_.run_for(spread + 3s);
   }
 
-  Trial trial_{uint64_t(GetParam()), placement()};
+  Trial trial_{uint64_t(GetParam()), even_placement(kHosts, 4)};
   World& world_ = trial_.world;
 };
 

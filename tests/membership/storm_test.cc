@@ -9,9 +9,7 @@ namespace {
 
 TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
   constexpr int kEach = 32;
-  std::vector<HostIndex> placement;
-  for (HostIndex host = 0; host < 5; ++host) placement.insert(placement.end(), kEach, host);
-  Trial trial(1, placement);
+  Trial trial(1, even_placement(5, kEach));
   World& world = trial.world;
   trial.start_job();
 
@@ -38,12 +36,7 @@ TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
   EXPECT_EQ(world.violations, std::vector<std::string>());
 }
 
-// 64 hosts of two ranks.
-std::vector<HostIndex> large_job() {
-  std::vector<HostIndex> placement;
-  for (HostIndex host = 0; host < 64; ++host) placement.insert(placement.end(), 2, host);
-  return placement;
-}
+std::vector<HostIndex> large_job() { return even_placement(64, 2); }
 
 Processes replace_host(Trial& trial, HostIndex host) {
   const Processes lost = trial.on_hosts({host});

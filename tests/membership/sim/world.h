@@ -71,6 +71,13 @@ struct Traffic {
   uint64_t wakes = 0;
 };
 
+// Each rank's host, in a job of `hosts` with the same number on each.
+inline std::vector<HostIndex> even_placement(HostIndex hosts, size_t ranks_each) {
+  std::vector<HostIndex> placement;
+  for (HostIndex host = 0; host < hosts; ++host) placement.insert(placement.end(), ranks_each, host);
+  return placement;
+}
+
 class World {
  public:
   World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice);
