@@ -185,8 +185,8 @@ The last two are in `aimed.py`, apart from the default kinds, so that old seeds 
 In their present one, 15 pauses, 12 muted hosts and 16 double faults passed, and the pauses and the muted hosts still fail d119bba.
 
 A second reader checked the new `paused.py`, c89850a, and found it at least as strict. The draws and the pauses are the same, every error that the old script counted
-is a violation to the judge, and it looks for longer. One weakness is in `aimed.py`: the second fault is dealt on a timer's thread, so if dealing it
-failed, the run would print a traceback and could still pass.
+is a violation to the judge, and it looks for longer. One weakness was in `aimed.py`: the second fault was dealt on a timer's thread, so if dealing it
+had failed, the run would have printed a traceback and could still have passed. It now fails.
 
 The four parts on sixteen machines then passed, each run once, and the witnesses found just the faults of the plans. Their packets held 60,000 bytes this time,
 so that puts could go as two halves. No counter says how many did. The slowest failed quiet with large puts took 0.36 s, after 0.68 s at 337f265 and 0.41 s at

@@ -1,6 +1,6 @@
 """Faults that aim at one rule of membership. They are dealt only if --kinds names them."""
-import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import faults
 
@@ -18,10 +18,12 @@ class Aimed(faults.Faults):
         """A rank stops, and the host to which its verdict may be left then meets a fault of its own."""
         host, other = self._random.sample(self._team(), 2)
         victim, *mates = self._random.sample(self._job.ranks_on(host), self._job.options.ranks_per_host)
-        later = threading.Timer(self._random.uniform(*gaps), second, [host, mates, other])
-        later.start()
-        self._pause("long pause", [victim], 4)
-        later.join()
+        gap = self._random.uniform(*gaps)
+        with ThreadPoolExecutor(1) as in_turn:
+            in_turn.submit(time.sleep, gap)
+            later = in_turn.submit(second, host, mates, other)
+            self._pause("long pause", [victim], 4)
+        later.result()  # a second fault that could not be dealt must fail the run
 
     def _cut_host(self, host, *_):
         self._cut("cut", host, "all", 3.5, "drop", "drop")
