@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/knob.h"
 #include "base/time.h"
 
 namespace halyard {
@@ -14,7 +13,7 @@ class Lease {
  public:
   static constexpr Duration kShort = 1ms;
 
-  Duration length(Time now) const { return KNOB(XL) ? 100ms : now < short_until_ ? kShort : kLong; }
+  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
 
   // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
   void on_needed(Time now) {

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "agent/waiter.h"
 
 #include <sched.h>
@@ -60,7 +59,7 @@ class Waiter::Wait {
     // It takes the loop first, or its lease would run out while it stood in line.
     if (frames && !quick) {
       drive_.emplace(waiter_.loop_);
-      if (!KNOB(XY)) sched_yield();
+      sched_yield();
     }
     int turns_given = 0;
     for (;; last_clock_ = now()) {

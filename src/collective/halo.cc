@@ -1,5 +1,3 @@
-#include <sched.h>
-#include "base/knob.h"
 #include "collective/halo.h"
 
 #include <algorithm>
@@ -136,7 +134,6 @@ void Halo::start() {
   const size_t set = step_ % 2;
   Recorder& recorder = group_.agent().recorder();
   recorder.note_halo_start(now(), step_);
-  if (KNOB(XF)) { sched_param p{1}; sched_setscheduler(0, SCHED_FIFO, &p); }
   try {
     for (const auto& [edge, rank, landing] : sends_) {
       const Signal signal{landing.arrivals[set], 1, HALYARD_SIGNAL_ADD};
@@ -147,7 +144,6 @@ void Halo::start() {
     if (!group_.health().trouble()) group_.health().call_to_recover();  // or the rest would wait for ever
     throw;
   }
-  if (KNOB(XF)) { sched_param p{0}; sched_setscheduler(0, SCHED_OTHER, &p); }
   recorder.reach({topic_, step_ + 1});
 }
 

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "link/loss_recovery.h"
 
 #include "link/outbox.h"
@@ -112,7 +111,7 @@ Duration LossRecovery::patience(const Vigil& vigil, Time now) const {
   const Duration round_trip = std::min(vigil.receipt.round_trip, kLongestBackoff);
   if (now >= commons_.lossy_until) {
     const bool leisurely = !vigil.receipt.near() && vigil.strikes == 0 && !awaited();
-    const Duration stall = leisurely ? (KNOB(XP) ? kAckOverdue : std::min(kRoundTripsInAStall * round_trip, kAckOverdue)) : 0s;
+    const Duration stall = leisurely ? std::min(kRoundTripsInAStall * round_trip, kAckOverdue) : 0s;
     return std::max({kCalmPatience, 2 * round_trip, stall});
   }
   // Across a slow network, strips queue behind each other, and an early probe only joins the queue.

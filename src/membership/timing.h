@@ -1,7 +1,6 @@
 // Every interval in membership. The figures in the comments are for the default failure timeout of 2 s.
 #pragma once
 
-#include "base/knob.h"
 #include "base/ids.h"
 #include "base/time.h"
 
@@ -22,7 +21,7 @@ struct Timing {
   bool large_network;  // one that may pay dearly for each new pair of hosts
 
   // Sending. A longer timeout does not slow these, so that exits and joins stay quick.
-  Duration beat = std::min<Duration>(timeout / 10, KNOB(XB) ? 2000ms : 200ms);
+  Duration beat = std::min<Duration>(timeout / 10, 200ms);
   Duration hurried_beat = beat / 2;  // during an alarm or a join
   Duration flush = beat / 10;        // facts that arrive this close together travel together
   Duration press = timeout / 800;    // between probes of a peer that others hear and this process does not

@@ -1,4 +1,3 @@
-#include "base/knob.h"
 #include "path/sockets.h"
 
 #include <netinet/in.h>
@@ -39,7 +38,6 @@ bool machine_uses_bbr() {
 // Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
 void tune(const Fd& socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (KNOB(XR)) set_option(socket, SOL_SOCKET, SO_RCVBUFFORCE, KNOB(XR)*1024);
   if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
 }
 

@@ -1,3 +1,0 @@
-#pragma once
-#include <cstdlib>
-#define KNOB(n) ([] { static const int v = getenv(#n) ? atoi(getenv(#n)) : 0; return v; }())
