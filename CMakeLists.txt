@@ -20,6 +20,7 @@ find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(uring REQUIRED IMPORTED_TARGET liburing>=2.2)
 pkg_check_modules(pmix REQUIRED pmix)
 
 foreach(part src tools bindings packaging)

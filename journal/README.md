@@ -12,6 +12,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [rationed-machines](rationed-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
+| [salvo](salvo.md) | Why do a step's strips leave in one system call? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |

@@ -42,6 +42,13 @@ enum class Buffer {
   kAwaited,   // at `await_replies`, which must follow; for the parts of one blocking get
 };
 
+struct LentPut {
+  Rank rank;
+  Address target;
+  ByteView source;
+  Signal signal;
+};
+
 inline constexpr auto kNoConcern = [] {};
 
 class Agent final : private Watch::Listener, private Loop::Work {
@@ -69,6 +76,9 @@ class Agent final : private Watch::Listener, private Loop::Work {
 
   // `target` is an address at `rank`, which may be this process's own. The caller has checked every argument.
   void put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer);
+  bool may_go_together(const LentPut& put) const;
+  // For puts that may. They share a system call, and a full window does not hold them up.
+  void put_together(Context& context, std::span<const LentPut> puts);
   void put_strided(Context& context, Rank rank, Address target, const std::byte* source, const halyard_strides& strides,
                    const Signal* signal);
   void get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer);
@@ -160,9 +170,12 @@ class Agent final : private Watch::Listener, private Loop::Work {
   void after_put(Neighbour& neighbour, const Signal* signal, size_t bytes);
   [[gnu::noinline]] void put_as_frames(Context& context, Rank rank, Address target, ByteView source,
                                        const Signal* signal, Buffer buffer);
+  Operation framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer);
   // If it is one of several parts of a call, `began` is the news from before the first.
   [[gnu::noinline]] void send(Context& context, Rank rank, Operation operation, Until until,
                               std::optional<uint64_t> began = {});
+  void before_sending(Context& context, Rank rank, Operation& operation, std::optional<uint64_t> began = {});
+  void after_sending(Time present);
   void issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream, const Operation& operation,
              Until until);
 

@@ -27,19 +27,31 @@ Connection::Connection(const Shared& shared, Rank rank, const Card& card, size_t
       paths_(shared.quay, *this),
       link_(paths_, *this, shared.commons) {}
 
-Ticket Connection::issue(StreamId stream, const Operation& operation, Time now) {
+Ticket Connection::enter(StreamId stream, const Operation& operation, Time now) {
   if (!link_.in_flight()) owed_since_ = now;
   last_issued_ = now;
-  const Ticket ticket = link_.issue(stream, operation, now);
+  return link_.issue(stream, operation, now);
+}
+
+Ticket Connection::issue(StreamId stream, const Operation& operation, Time now) {
+  const Ticket ticket = enter(stream, operation, now);
   const bool small = operation.source.size() <= Outbox::kSmallPayload;
   if (small && paths_.count() != 0 && batching_.should_hold(now)) {
     held_since_ = std::min(held_since_, now);
     return ticket;
   }
-  held_since_ = kNever;
-  if (paths_.flush(link_, now) || paths_.count() == 0) service(now);
+  flush(now);
   batching_.on_sent(halyard::now());
   return ticket;
+}
+
+void Connection::load(StreamId stream, const Operation& operation, Time now) {
+  paths_.holding_frames([&] { enter(stream, operation, now); });
+}
+
+void Connection::flush(Time now) {
+  held_since_ = kNever;
+  if (paths_.flush(link_, now) || paths_.count() == 0) service(now);
 }
 
 void Connection::hurry(StreamId stream, Time now) {

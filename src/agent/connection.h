@@ -44,6 +44,10 @@ class Connection final : private Poller::Handler, private Target {
   size_t path_count() const { return paths_.count(); }
 
   Ticket issue(StreamId stream, const Operation& operation, Time now);
+  // The same in two steps, between which a salvo may flush the paths. The source must be lent, and the lock be kept.
+  void load(StreamId stream, const Operation& operation, Time now);
+  void list_dirty(std::vector<Path*>& paths) { paths_.list_dirty(paths); }
+  void flush(Time now);
   void hurry(StreamId stream, Time now);
   bool detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned) {
     return link_.detach(stream, end, copies, on_disowned);
@@ -84,6 +88,7 @@ class Connection final : private Poller::Handler, private Target {
   bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
 
+  Ticket enter(StreamId stream, const Operation& operation, Time now);
   bool wants_path(Time now) const;
   void dial(Time now);
 

@@ -31,6 +31,7 @@ Network::Network(Setup setup)
       switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                    setup_.listeners, setup_.poller, setup_.counters, *this),
       stalls_(setup_.settings, host_, setup_.poller, descriptor_limit() / 8),
+      salvo_(setup_.settings.io_uring),
       entries_(setup_.job.size()) {
   if (setup_.settings.impairment.any()) commons_.lossy_until = kNever;
 }
@@ -71,6 +72,24 @@ void Network::used(Connection& connection) {
   holds_batch_.store(true, std::memory_order_relaxed);
 }
 
+void Network::load(Rank rank, StreamId stream, const Operation& operation, Time now) {
+  Connection& target = connection(rank);
+  if (std::ranges::find(loaded_, &target) == loaded_.end()) loaded_.push_back(&target);
+  activate(target);
+  target.load(stream, operation, now);
+}
+
+void Network::fire(Time now) {
+  dirty_.clear();
+  for (Connection* each : loaded_) each->list_dirty(dirty_);
+  setup_.counters.salvo_sends.add(salvo_.fire(dirty_));
+  for (Connection* each : loaded_) {
+    each->flush(now);
+    used(*each);
+  }
+  loaded_.clear();
+}
+
 void Network::needs_service(Connection& connection) {
   Entry& entry = activate(connection);
   if (!std::exchange(entry.queued, true)) queued_.push_back(&entry);
@@ -83,6 +102,7 @@ void Network::drop(Rank rank) {
   if (!entries_[rank]) return;
   std::erase(active_, entries_[rank].get());
   std::erase(queued_, entries_[rank].get());
+  std::erase(loaded_, &entries_[rank]->connection);  // if `fire` threw
   entries_[rank].reset();
 }
 

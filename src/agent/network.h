@@ -10,6 +10,7 @@
 #include "agent/connection.h"
 #include "agent/stalls.h"
 #include "memory/gatehouse.h"
+#include "path/salvo.h"
 #include "path/switchboard.h"
 #include "status/recorder.h"
 
@@ -44,6 +45,9 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   Connection& connection(Rank rank, Time patient_until = {});
   // To be called after each use of a connection from outside a turn.
   void used(Connection& connection);
+  // An operation that is loaded waits for `fire`, which must follow before the lock is let go, and stands for `used`.
+  void load(Rank rank, StreamId stream, const Operation& operation, Time now);
+  void fire(Time now);
   void drop(Rank rank);
 
   // Those that have been used lately, which include all with anything unfinished.
@@ -104,10 +108,13 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   Connection::Shared shared_;
   Switchboard switchboard_;
   Stalls stalls_;
+  Salvo salvo_;
 
   std::vector<std::unique_ptr<Entry>> entries_;  // by rank
   std::vector<Entry*> active_;
   std::vector<Entry*> queued_;
+  std::vector<Connection*> loaded_;
+  std::vector<Path*> dirty_;  // theirs, during `fire`
   std::set<Rank> attaching_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;

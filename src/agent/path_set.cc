@@ -88,7 +88,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
   if (quay_.lossy) slots_[path]->path.expect_loss();
-  slots_[path]->path.send(bytes_of(header), payload);
+  slots_[path]->path.send(bytes_of(header), payload, holding_);
 }
 
 Receipt PathSet::receipt(PathId path) {
@@ -105,6 +105,22 @@ bool PathSet::blocked() const {
   for (const PathId path : open_)
     if (!ready(path)) return true;
   return false;
+}
+
+void PathSet::holding_frames(FunctionRef<void()> sending) {
+  holding_ = true;
+  try {
+    sending();
+  } catch (...) {
+    holding_ = false;
+    throw;
+  }
+  holding_ = false;
+}
+
+void PathSet::list_dirty(std::vector<Path*>& paths) {
+  for (const PathId id : open_)
+    if (Path& path = slots_[id]->path; path.dirty() && !path.broken()) paths.push_back(&path);
 }
 
 bool PathSet::flush(Link& link, Time now) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <atomic>
 #include <optional>
+#include <vector>
 
 #include "link/link.h"
 #include "path/path.h"
@@ -46,6 +47,9 @@ class PathSet final : public Carrier {
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
   bool blocked() const;
+  // Large frames that `sending` sends wait for the next flush too, and so their payloads must last until then.
+  void holding_frames(FunctionRef<void()> sending);
+  void list_dirty(std::vector<Path*>& paths);
   // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
   bool flush(Link& link, Time now);
   Time due() const;
@@ -70,6 +74,7 @@ class PathSet final : public Carrier {
   Quay& quay_;
   Poller::Handler& handler_;
   PathMask open_;
+  bool holding_ = false;
   Time last_heard_{};
   std::array<std::optional<Slot>, kMaxPaths> slots_;
 };

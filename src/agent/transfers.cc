@@ -117,15 +117,46 @@ void Agent::put(Context& context, Rank rank, Address target, ByteView source, co
   after_put(*neighbour, signal, source.size());
 }
 
+Operation Agent::framed_put(Address target, ByteView source, const Signal* signal, Buffer buffer) {
+  return {.header = write_header(target, signal),
+          .source = source,
+          .copy = buffer != Buffer::kLent,
+          .at_once = buffer == Buffer::kCopied,
+          .crowded = working_set_.frames_outgrow_cache(source.size())};
+}
+
 void Agent::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
                           Buffer buffer) {
-  send(context, rank,
-       {.header = write_header(target, signal),
-        .source = source,
-        .copy = buffer != Buffer::kLent,
-        .at_once = buffer == Buffer::kCopied,
-        .crowded = working_set_.frames_outgrow_cache(source.size())},
+  send(context, rank, framed_put(target, source, signal, buffer),
        buffer == Buffer::kReleased ? Until::kAdmitted : Until::kAccepted);
+}
+
+// On one host a salvo gains nothing that shows, and a put of several fragments would keep the lock for too long.
+bool Agent::may_go_together(const LentPut& put) const {
+  return host_of(put.rank) != host_of(self_.rank) && put.source.size() <= kMaxPayload;
+}
+
+void Agent::put_together(Context& context, std::span<const LentPut> puts) {
+  if (puts.empty()) return;
+  const std::lock_guard lock(loop_.lock());
+  const Time present = now();
+  const auto fire = [&] {
+    network_->fire(present);
+    after_sending(present);
+  };
+  try {
+    for (const auto& [rank, target, source, signal] : puts) {
+      recorder_.note_put(rank, target, source.size(), &signal.word);
+      context.touch(rank);
+      Operation operation = framed_put(target, source, &signal, Buffer::kLent);
+      before_sending(context, rank, operation);
+      network_->load(rank, context.stream(), operation, present);
+    }
+  } catch (...) {
+    fire();
+    throw;
+  }
+  fire();
 }
 
 void Agent::put_strided(Context& context, Rank rank, Address target, const std::byte* source,
@@ -227,13 +258,22 @@ void Agent::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetc
 
 void Agent::send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began) {
   std::unique_lock lock(loop_.lock());
+  before_sending(context, rank, operation, began);
+  issue(lock, network_->connection(rank), context.stream(), operation, until);
+}
+
+void Agent::before_sending(Context& context, Rank rank, Operation& operation, std::optional<uint64_t> began) {
   Peer& peer = peers_[rank];
   if (peer.barred.load(std::memory_order_relaxed)) check([&](Rank failed) { return failed == rank; });
   if (began) check_since(*began, [&](Rank failed) { return failed == rank; });
   peer.framed.store(true, std::memory_order_relaxed);
   context.note_frames();
   operation.epoch = context.epoch();
-  issue(lock, network_->connection(rank), context.stream(), operation, until);
+}
+
+void Agent::after_sending(Time present) {
+  if (network_->take_pressed()) loop_.on_needed(present);
+  loop_.attend(present, network_->due());
 }
 
 void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, StreamId stream, const Operation& operation,
@@ -241,8 +281,7 @@ void Agent::issue(std::unique_lock<FairLock>& lock, Connection& connection, Stre
   const Time present = now();
   const Ticket ticket = connection.issue(stream, operation, present);
   network_->used(connection);
-  if (network_->take_pressed()) loop_.on_needed(present);
-  loop_.attend(present, network_->due());
+  after_sending(present);
 
   const Outbox& outbox = connection.link().outbox();
   if (until != Until::kAnswered) {

@@ -22,6 +22,7 @@ namespace halyard {
   X(parked, "fragments that waited here for earlier ones")                      \
   X(probes, "probes sent after a fragment")                                     \
   X(acks, "acknowledgements that travelled alone")                              \
+  X(salvo_sends, "sends that shared a system call with others")                 \
   X(paths_opened, "paths that completed their handshake")                       \
   X(paths_closed, "paths that broke or were closed")                            \
   X(rejected, "connections and frames refused as unproven or malformed")        \

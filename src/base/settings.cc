@@ -67,6 +67,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.tcp_paths = parse_integer(text, 1, 4); }},
     {"HALYARD_SHORT_RTO", "on", "shorten TCP's minimum retransmit timeout, on kernels that allow it",
      [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
+    {"HALYARD_IO_URING", "on", "send a halo's strips to other hosts with one system call, where io_uring is allowed",
+     [](Settings& s, Text text) { s.io_uring = parse_switch(text); }},
     {"HALYARD_SHARE_VARIABLES", "on", "move OpenSHMEM's global variables to shared memory, where puts are faster",
      [](Settings& s, Text text) { s.share_variables = parse_switch(text); }},
     {"HALYARD_INTERFACES", "",

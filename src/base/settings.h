@@ -34,6 +34,7 @@ struct Settings {
   bool share_variables{};
   size_t tcp_paths{};
   bool short_rto{};
+  bool io_uring{};
   std::vector<std::string> interfaces;
   PortRange ports;
   Impairment impairment;

@@ -66,7 +66,7 @@ Halo::Halo(Group& group, std::span<const halyard_edge> edges)
   std::byte* next = block_.get() + sizeof(Alternating<Tally>);
   const auto carve = [&](size_t bytes) { return std::exchange(next, next + round_up(bytes, kCacheLine)); };
   for (const halyard_edge& edge : edges) {
-    sends_.push_back({boxes_.size(), group.members().rank_of(edge.member), {}});
+    sends_.push_back({boxes_.size(), group.members().rank_of(edge.member)});
     boxes_.push_back(
         {{carve(edge.send_bytes), carve(edge.send_bytes)}, {carve(edge.receive_bytes), carve(edge.receive_bytes)}});
   }
@@ -103,7 +103,16 @@ void Halo::open(Meeting& meeting) {
       meeting.tell(rank, landing(edge));
   }
   auto next_own = own.begin();
-  for (Send& send : sends_) send.landing = send.rank == self ? *next_own++ : meeting.hear<Landing>(send.rank);
+  Alternating<Puts> puts;
+  for (const auto& [edge, rank] : sends_) {
+    const Landing there = rank == self ? *next_own++ : meeting.hear<Landing>(rank);
+    for (const size_t set : {0, 1}) {
+      const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
+      const LentPut put{rank, there.inbox[set], strip, {there.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
+      (group_.agent().may_go_together(put) ? puts[set].together : puts[set].apart).push_back(put);
+    }
+  }
+  puts_ = std::move(puts);
 }
 
 void Halo::open_first() {
@@ -131,15 +140,13 @@ void Halo::start() {
   const Group::Use use(group_);
   if (started_) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
   started_ = true;
-  const size_t set = step_ % 2;
   Recorder& recorder = group_.agent().recorder();
   recorder.note_halo_start(now(), step_);
   try {
-    for (const auto& [edge, rank, landing] : sends_) {
-      const Signal signal{landing.arrivals[set], 1, HALYARD_SIGNAL_ADD};
-      const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
-      group_.agent().put(group_.context(), rank, landing.inbox[set], strip, &signal, Buffer::kLent);
-    }
+    const auto& [together, apart] = puts_[step_ % 2];
+    group_.agent().put_together(group_.context(), together);
+    for (const auto& [rank, target, strip, signal] : apart)
+      group_.agent().put(group_.context(), rank, target, strip, &signal, Buffer::kLent);
   } catch (...) {
     if (!group_.health().trouble()) group_.health().call_to_recover();  // or the rest would wait for ever
     throw;

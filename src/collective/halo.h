@@ -44,7 +44,10 @@ class Halo {
   struct Send {
     size_t edge;
     Rank rank;
-    Landing landing;
+  };
+  struct Puts {
+    std::vector<LentPut> together;
+    std::vector<LentPut> apart;
   };
 
   void open_first();
@@ -61,6 +64,7 @@ class Halo {
   Arena::Block block_;
   std::vector<Boxes> boxes_;      // by edge
   std::vector<Send> sends_;       // those that cross the network first
+  Alternating<Puts> puts_;        // in that order
   std::vector<Rank> neighbours_;  // each once, and not this rank
   const uint64_t topic_;          // under which the members show how many steps they have started
   uint64_t step_ = 0;             // the number of waits that have returned

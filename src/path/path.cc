@@ -2,8 +2,6 @@
 
 #include <sys/ioctl.h>
 
-#include <array>
-
 #include "base/sanitizer.h"
 #include "path/sockets.h"
 #include "path/tcp_facts.h"
@@ -32,21 +30,25 @@ Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const D
 
 void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
 
-void Path::send(ByteView head, ByteView body) {
+void Path::send(ByteView head, ByteView body, bool lent) {
   if (broken_) return;
-  if (!impairer_) return write(head, body);
+  if (!impairer_) return write(head, body, lent);
   const Time present = now();
-  if (impairer_->take(head, body, present, [&] { write(head, body); })) return on_timer(present);
+  if (impairer_->take(head, body, present, [&] { write(head, body, lent); })) return on_timer(present);
   abort_on_close(socket_);
   broken_ = true;
 }
 
 void Path::on_timer(Time now) {
-  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) write({}, *frame);
+  while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) write({}, *frame, false);
 }
 
-void Path::write(ByteView head, ByteView body) {
-  if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) return push(head, body);
+void Path::write(ByteView head, ByteView body, bool lent) {
+  if (!lent_.empty()) flush();
+  if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) {
+    if (!lent || body.size() <= kWorthCopying || depot_->holds(body)) return push(head, body);
+    lent_ = std::exchange(body, {});
+  }
   broken_ |= pending_.size() - sent_ > kMaxBacklog;
   if (broken_) return;
   pending_.insert(pending_.end(), head.begin(), head.end());
@@ -54,7 +56,14 @@ void Path::write(ByteView head, ByteView body) {
 }
 
 void Path::flush() {
-  if (sent_ < pending_.size()) push({}, {});
+  if (sent_ < pending_.size()) push({}, std::exchange(lent_, {}));
+}
+
+Path::Unsent Path::unsent() const { return {part(ByteView(pending_).subspan(sent_)), part(lent_)}; }
+
+void Path::on_sent(ssize_t result) {
+  broken_ |= result < 0 && result != -EAGAIN && result != -EINTR;
+  keep_rest(std::max<ssize_t>(result, 0), {}, std::exchange(lent_, {}));
 }
 
 // Gives the socket what is pending and then this frame, and keeps what it does not take.
@@ -70,10 +79,14 @@ void Path::push(ByteView head, ByteView body) {
 
   size_t taken = std::max<ssize_t>(result, 0);
   if (in_place && taken == parts[0].iov_len + head.size()) taken += depot_->send(socket_, body);
+  keep_rest(taken, head, body);
+}
+
+void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   const auto take_from = [&](size_t size) {
     return std::min(size, std::exchange(taken, taken - std::min(size, taken)));
   };
-  sent_ += take_from(parts[0].iov_len);
+  sent_ += take_from(pending_.size() - sent_);
   if (sent_ >= pending_.size() / 2) pending_.erase(pending_.begin(), pending_.begin() + std::exchange(sent_, 0));
   if (pending_.empty() && pending_.capacity() > kWorthKeeping) pending_.shrink_to_fit();
   for (const ByteView bytes : {head, body})

@@ -1,6 +1,9 @@
 // One proven connection, TCP or local, as a carrier of frames. It does not know what they mean.
 #pragma once
 
+#include <sys/uio.h>
+
+#include <array>
 #include <memory>
 
 #include "base/handles.h"
@@ -26,8 +29,13 @@ class Path {
   void hang_up() const;
 
   // A small frame waits for the next flush; a large one goes at once. Whatever the socket does not take is copied.
-  void send(ByteView head, ByteView body);
+  // If `lent`, a large one waits too, and its body must stay as it is until that flush.
+  void send(ByteView head, ByteView body, bool lent);
   void flush();
+  // A flush in two steps, for whoever makes the system call in between. Its result is a count, or minus an error.
+  using Unsent = std::array<iovec, 2>;
+  Unsent unsent() const;
+  void on_sent(ssize_t result);
   // Releases the frames that impairment has held back.
   void on_timer(Time now);
   Time due() const { return impairer_ ? impairer_->due() : kNever; }
@@ -50,8 +58,9 @@ class Path {
 
  private:
   size_t outcome(ssize_t result);
-  void write(ByteView head, ByteView body);
+  void write(ByteView head, ByteView body, bool lent);
   void push(ByteView head, ByteView body);
+  void keep_rest(size_t taken, ByteView head, ByteView body);
 
   Fd socket_;
   const Depot* depot_;
@@ -63,6 +72,7 @@ class Path {
   ByteSpan peeked_;
   Bytes pending_;
   size_t sent_ = 0;  // of pending_
+  ByteView lent_;    // the body that follows pending_
   std::unique_ptr<Impairer> impairer_;
 };
 

@@ -39,7 +39,7 @@ TEST_F(Paths, SendTheRestOfAFrameAsItWasThoughItsSourceHasBeenFreed) {
   for (uint64_t frame = 0; frame < 60; ++frame) {
     auto source = test::pattern(frame, frame % 3 ? 150'000 : frame);
     const ByteView body = std::as_bytes(std::span(source));
-    near->send(bytes_of(frame), body);
+    near->send(bytes_of(frame), body, false);
     for (const ByteView part : {bytes_of(frame), body}) expected.insert(expected.end(), part.begin(), part.end());
     std::ranges::fill(source, 0);
   }
@@ -52,14 +52,14 @@ TEST_F(Paths, SendTheRestOfAFrameAsItWasThoughItsSourceHasBeenFreed) {
 TEST_F(Paths, BreakRatherThanHoldWithoutBoundForAPeerThatNeverReads) {
   open();
   const Bytes reply(4000);
-  for (size_t bytes = 0; bytes < 100 * kMiB && !near->broken(); bytes += reply.size()) near->send({}, reply);
+  for (size_t bytes = 0; bytes < 100 * kMiB && !near->broken(); bytes += reply.size()) near->send({}, reply, false);
   EXPECT_TRUE(near->broken());
 }
 
 TEST_F(Paths, BreakWithoutASignalWhenTheFarEndCloses) {
   open();
   far.reset();
-  near->send(bytes_of(1), {});
+  near->send(bytes_of(1), {}, false);
   near->flush();
   EXPECT_TRUE(near->broken());
 }
@@ -67,7 +67,7 @@ TEST_F(Paths, BreakWithoutASignalWhenTheFarEndCloses) {
 TEST_F(Paths, WhenImpairedDropDuplicateAndReorderWholeFrames) {
   open({.drop = 0.1, .duplicate = 0.1, .jitter = 10s});
   constexpr uint32_t kFrames = 2000;
-  for (uint32_t frame = 0; frame < kFrames; ++frame) near->send(bytes_of(frame), bytes_of(~frame));
+  for (uint32_t frame = 0; frame < kFrames; ++frame) near->send(bytes_of(frame), bytes_of(~frame), false);
   const Bytes all = drain();
   std::vector<std::array<uint32_t, 2>> frames(all.size() / 8);
   std::memcpy(frames.data(), all.data(), all.size());
@@ -80,6 +80,18 @@ TEST_F(Paths, WhenImpairedDropDuplicateAndReorderWholeFrames) {
   EXPECT_NEAR(std::ranges::count(copies, 0), 182, 60);
   EXPECT_NEAR(std::ranges::count(copies, 2), 162, 60);
   EXPECT_FALSE(std::ranges::is_sorted(frames));
+}
+
+TEST_F(Paths, WhenImpairedKeepTheirOwnCopyOfALargeFrameThatIsDelayed) {
+  open({.delay = 1s});
+  Bytes expected;
+  for (uint64_t frame = 0; frame < 3; ++frame) {
+    const auto source = test::pattern(frame, 20'000);
+    const ByteView body = std::as_bytes(std::span(source));
+    near->send({}, body, true);
+    expected.insert(expected.end(), body.begin(), body.end());
+  }
+  EXPECT_TRUE(drain() == expected);
 }
 
 }  // namespace
