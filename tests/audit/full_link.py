@@ -1,6 +1,7 @@
 """Faults while one host's link is full. Each must be answered in time, and nobody else may fail.
 
-It takes run.py's options but --kinds, and needs root. The link is freed between faults, for the job to settle."""
+It takes run.py's options but --kinds, and needs root. The link is freed between faults, for the job to settle.
+With --early, each fault comes in the first 2 s of its cap."""
 import contextlib
 import random
 import sys
@@ -13,6 +14,7 @@ import run
 from job import Job, send
 
 RATE = "30mbit"
+EARLY = 0.1, 2  # seconds after the cap
 
 
 @contextlib.contextmanager
@@ -104,7 +106,7 @@ def deal(options):
     for kind in (kind for _ in range(options.rounds) for kind in draws.sample(KINDS, len(KINDS))):
         behind = Behind(job, draws)
         with filled(job, behind.near):
-            time.sleep(draws.uniform(1, 12))
+            time.sleep(draws.uniform(*EARLY) if options.early else draws.uniform(1, 12))
             began = time.time()
             print(f"{began:.2f} {kind}", flush=True)
             getattr(behind, kind)()
@@ -112,5 +114,11 @@ def deal(options):
     job.finish()
 
 
+def main(deal=deal):
+    parser = run.parser_for()
+    parser.add_argument("--early", action="store_true")
+    return run.main(deal, parser)
+
+
 if __name__ == "__main__":
-    sys.exit(run.main(deal))
+    sys.exit(main())

@@ -1,7 +1,8 @@
 """A whole machine pauses for 1.5 s, kernel and all, while its link or another's is full. Nobody may fail.
 
-It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 1 to 3 s after the cap,
-so it may find the job not yet wary, which is more than the documents promise."""
+It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 5 to 7 s after the cap,
+when the job is wary. With --early, each has a cap of its own and comes in its first 2 s, which is more than the
+documents promise."""
 import random
 import sys
 import time
@@ -9,7 +10,6 @@ from signal import SIGCONT, SIGSTOP
 
 import faults
 import full_link
-import run
 from job import Job, send
 
 FULL, PAUSE = 2, 1.5  # the host whose link is full, and seconds
@@ -30,17 +30,26 @@ def pause(job, host):
 
 def deal(options):
     draws, job = random.Random(options.seed), Job(options)
+
+    def strike(after):
+        time.sleep(after)
+        host = draws.choice([FULL, draws.randrange(options.hosts)])
+        with faults.noted(job.folder, "machine's short pause", job.ranks_on(host), "none"):
+            print(f"{time.time():.2f} host {host} paused for {pause(job, host):.3f} s", flush=True)
+        time.sleep(2)
+
     job.settle()
-    with full_link.filled(job, FULL):
-        for _ in range(options.rounds):
-            time.sleep(draws.uniform(1, 3))
-            host = draws.choice([FULL, draws.randrange(options.hosts)])
-            with faults.noted(job.folder, "machine's short pause", job.ranks_on(host), "none"):
-                print(f"{time.time():.2f} host {host} paused for {pause(job, host):.3f} s", flush=True)
-            time.sleep(2)
-        time.sleep(5)  # for a late verdict
+    for _ in range(options.rounds if options.early else 1):
+        with full_link.filled(job, FULL):
+            if options.early:
+                strike(draws.uniform(*full_link.EARLY))
+            else:
+                time.sleep(4)
+                for _ in range(options.rounds):
+                    strike(draws.uniform(1, 3))
+            time.sleep(5)  # for a late verdict
     job.finish()
 
 
 if __name__ == "__main__":
-    sys.exit(run.main(deal))
+    sys.exit(full_link.main(deal))

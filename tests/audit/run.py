@@ -12,8 +12,10 @@ import judge
 import network
 from job import Job, Stalled
 
+CLIENT = "build/tests/bin/audit_client"
 
-def parser_for(client):
+
+def parser_for(client=CLIENT):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("records", help="a new folder")
     parser.add_argument("--halyard", default="build/bin/halyard")
@@ -26,12 +28,12 @@ def parser_for(client):
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
-    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite", "errands"], default=[],
-                        help="see client/habits.h")
+    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite", "errands", "strips"],
+                        default=[], help="see client/habits.h")
     return parser
 
 
-def parse(client="build/tests/bin/audit_client"):
+def parse(client=CLIENT):
     return parser_for(client).parse_args()
 
 
@@ -60,8 +62,8 @@ def judged(options, attack):
     return judge.report([options.records])
 
 
-def main(deal=run):
-    options = parse()
+def main(deal=run, parser=None):
+    options = (parser or parser_for()).parse_args()
     network.enclose()
     return judged(options, lambda: deal(options))
 

@@ -12,6 +12,11 @@ namespace {
 constexpr double kLongestNap = 3, kComputeSeconds = 4.5;
 constexpr int kTicketsEach = 2;
 
+uint64_t swaps_in(uint64_t step) {
+  if (habits.strips) return 3;
+  return habits.bulk || step % 16 >= 13 ? 1 : 0;
+}
+
 }  // namespace
 
 Epoch::Epoch(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries, uint64_t seed,
@@ -56,7 +61,7 @@ void Epoch::run(Requests& requests, double until, Errands* errands) {
       if (requests.roll_back.exchange(false)) throw RollBack{};
       post_.step();
       listen_to_drums();
-      if (habits.bulk || step % 16 >= 13) exchange_.step(mix(key, step));
+      for (uint64_t swap = 0; swap < swaps_in(step); ++swap) exchange_.step(mix(key + swap, step));
     }
     if (errands != nullptr) errands->run(~key);
     stop = close_chapter(key, requests.stop || now() > until, errands);

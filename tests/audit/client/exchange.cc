@@ -1,6 +1,7 @@
 #include "exchange.h"
 
 #include <algorithm>
+#include <future>
 
 namespace audit {
 namespace {
@@ -24,7 +25,8 @@ void Exchange::step(uint64_t key) {
     ledger_.expect(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes()), expected(*last_key_, edge),
                    "a strip, just before the next start");
 
-  must(halyard_halo_start(team_.halo));
+  if (!habits.strips || mix(key + 1, team_.me) % 4 != 0 || !start_on_another_thread())
+    must(halyard_halo_start(team_.halo));
   if (habits.errands && mix(~key, team_.me) % 4 == 0) must(halyard_halo_quiet(team_.halo));
   must(halyard_halo_wait(team_.halo));
   for (size_t edge = 0; edge < kEdges.size(); ++edge) {
@@ -32,6 +34,13 @@ void Exchange::step(uint64_t key) {
     ledger_.got(Promise::Halo, digest(inboxes_[edge], kEdges[edge ^ 1].bytes()), expected(key, edge), "a strip");
   }
   last_key_ = key;
+}
+
+// The strips must outlive the thread that sent them. Its error does not, so the caller must meet that again.
+bool Exchange::start_on_another_thread() {
+  const halyard_status status = std::async(std::launch::async, halyard_halo_start, team_.halo).get();
+  if (status != HALYARD_OK) ledger_.expect(Promise::Halo, status, HALYARD_PEER_FAILED, "a start on another thread");
+  return status == HALYARD_OK;
 }
 
 uint64_t Exchange::expected(uint64_t key, size_t edge) const {

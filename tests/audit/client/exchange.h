@@ -14,6 +14,7 @@ class Exchange {
   void step(uint64_t key);
 
  private:
+  bool start_on_another_thread();
   uint64_t expected(uint64_t key, size_t edge) const;
 
   const Team& team_;

@@ -10,12 +10,14 @@ struct Habits {
   bool variables = false;  // the desks are static variables, which halyard_init is told of, and members fork
   bool despite = false;    // set_up_despite_failure, with a set-up that is slow enough to be hit
   bool errands = false;    // each chapter ends with the rarer calls; with one team, it also allocates and frees
+  bool strips = false;     // mostly halo steps, with six other members; some are started by a thread that then ends
 
   void take_up(std::string_view habit) {
     bulk |= habit == "bulk";
     variables |= habit == "variables";
     despite |= habit == "despite";
     errands |= habit == "errands";
+    strips |= habit == "strips";
   }
 };
 

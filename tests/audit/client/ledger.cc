@@ -65,8 +65,11 @@ void Ledger::close_chapter(uint64_t epoch, uint64_t chapter) {
     const auto [sent, got, checks] = accounts_[i];
     accounts += std::string(i == 0 ? "\"" : ",\"") + kNames[i] + "\":" + listed(std::array{sent, got, checks});
   }
-  note("chapter", R"("epoch":%)" PRIu64 R"(,"number":%)" PRIu64 R"(,"puts":%)" PRIu64 R"(,"accounts":{%s})", epoch,
-       chapter, puts_, accounts.c_str());
+  uint64_t salvo_sends = 0;
+  halyard_counter("salvo_sends", &salvo_sends);
+  note("chapter",
+       R"("epoch":%)" PRIu64 R"(,"number":%)" PRIu64 R"(,"puts":%)" PRIu64 R"(,"salvo_sends":%s,"accounts":{%s})",
+       epoch, chapter, puts_, std::to_string(salvo_sends).c_str(), accounts.c_str());
   drop_chapter();
   puts_ = 0;
 }

@@ -14,19 +14,24 @@ constexpr int kMostMembers = 128;
 constexpr size_t kStripBytes = 64 << 10;
 
 // The halo object's edges, in pairs that answer each other: a ring, a ring that sends one way, and a member to itself.
+// With the habit `strips` they are three rings, and two of the sizes lie on either side of the largest in a salvo.
 struct Edge {
-  int distance;
-  size_t plain_bytes, bulk_bytes;
+  int plain_distance, strips_distance;
+  size_t plain_bytes, bulk_bytes, strips_bytes;
 
+  int distance() const { return habits.strips ? strips_distance : plain_distance; }
   // What is sent along it.
-  size_t bytes() const { return habits.bulk ? bulk_bytes : plain_bytes; }
+  size_t bytes() const {
+    if (habits.strips) return strips_bytes;
+    return habits.bulk ? bulk_bytes : plain_bytes;
+  }
 };
-constexpr std::array<Edge, 6> kEdges{{{1, kStripBytes, 256 << 10},
-                                      {-1, kStripBytes, 32 << 10},
-                                      {2, 3001, 100'001},
-                                      {-2, 0, 0},
-                                      {0, 7, 7},
-                                      {0, 4096, kStripBytes}}};
+constexpr std::array<Edge, 6> kEdges{{{1, 1, kStripBytes, 256 << 10, kStripBytes},
+                                      {-1, -1, kStripBytes, 32 << 10, (256 << 10) + 1},
+                                      {2, 2, 3001, 100'001, 256 << 10},
+                                      {-2, -2, 0, 0, 1},
+                                      {0, 3, 7, 7, kStripBytes},
+                                      {0, -3, 4096, kStripBytes, 30'001}}};
 
 // A look at a word that is no call to the library.
 inline uint64_t peek(const uint64_t& word) { return __atomic_load_n(&word, __ATOMIC_ACQUIRE); }
@@ -79,7 +84,7 @@ struct Team {
   int size() const { return static_cast<int>(ranks.size()); }
   // The name, here, of this member's desk at any other.
   Desk& my_desk() const { return desks[me]; }
-  int neighbour(size_t edge) const { return (me + 2 * size() + kEdges[edge].distance) % size(); }
+  int neighbour(size_t edge) const { return (me + 3 * size() + kEdges[edge].distance()) % size(); }
   // The other member whose failure `error` reports, or -1.
   int failed_member(const halyard_error& error) const;
   // Both depend on the whole team.
