@@ -71,6 +71,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
   paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.quay.depot), order, link_,
              !shared_.settings.impairment.any(), now);
+  paths_.give_way(giving_way_);
 }
 
 void Connection::on_dial_failed(Time now) {
@@ -119,6 +120,12 @@ bool Connection::timing_out() const {
   for (const PathId path : paths_.open())
     if (paths_.timing_out(path)) return true;
   return false;
+}
+
+bool Connection::give_way(bool on) {
+  if (std::exchange(giving_way_, on) == on) return false;
+  paths_.give_way(on);
+  return true;
 }
 
 // A closed path is replaced only when there is a use for it, so that either end may close idle ones.

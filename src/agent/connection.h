@@ -77,6 +77,10 @@ class Connection final : private Poller::Handler, private Target {
   Time host_last_heard(Time now) const;
   // Whether the network has yet to deliver something that some path has had to send again.
   bool timing_out() const;
+  // Whether some path leads through a long queue that drops packets.
+  bool overflowing() const { return paths_.overflowing(); }
+  // While it does, it offers that queue as little as it can. True if it needs service.
+  bool give_way(bool on);
 
  private:
   void on_ready(int descriptor, uint32_t events) override;
@@ -105,6 +109,7 @@ class Connection final : private Poller::Handler, private Target {
   Sequence owed_ = 0;  // the oldest fragment in flight, when the link was last served
 
   bool opening_ = false;
+  bool giving_way_ = false;
   bool wants_path_ = false;
   size_t dialling_ = 0;
   uint16_t dials_ = 0;

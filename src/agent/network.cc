@@ -10,6 +10,8 @@ constexpr Duration kReviewPeriod = 100ms;
 constexpr Duration kEngagePeriod = 1s;
 constexpr Duration kActiveAfterUse = 2500ms;
 constexpr Duration kShortageTooLong = 1s;
+constexpr int kOverflowingAtOnce = 3;  // fewer may have met random loss just as a machine stalled
+constexpr Duration kMemoryOfOverload = 10s;
 
 // Paths may have half of the process's descriptors, unproven calls an eighth in each direction, and pings
 // an eighth.
@@ -143,7 +145,9 @@ void Network::review(Time now) {
     entry->connection.prune(now);
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
-  if (now < stalls_.full_until()) setup_.watch.found_full_link(stalls_.full_until());
+  relieve_overload(now);
+  if (const Time until = std::max(overloaded_until_, stalls_.full_until()); now < until)
+    setup_.watch.found_full_link(until);
   std::erase_if(active_, [&](Entry* entry) {
     const Connection& connection = entry->connection;
     entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
@@ -152,6 +156,19 @@ void Network::review(Time now) {
   });
   review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
   show_arrears(now);
+}
+
+// Hundreds of paths may share a link. If they all press on, it loses nearly everything, the beats and the pings too.
+void Network::relieve_overload(Time now) {
+  const auto stuck = [&](const Connection& each) { return each.stuck_since() < now - kReviewPeriod; };
+  int overflowing = 0;
+  for_each_active([&](const Connection& each) {
+    if (overflowing < kOverflowingAtOnce && stuck(each) && each.overflowing()) ++overflowing;
+  });
+  if (overflowing == kOverflowingAtOnce) overloaded_until_ = now + kMemoryOfOverload;
+  for_each_active([&](Connection& each) {
+    if (each.give_way(now < overloaded_until_ && stuck(each))) needs_service(each);
+  });
 }
 
 void Network::show_arrears(Time now) {

@@ -97,6 +97,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, Time now);
+  void relieve_overload(Time now);
   void show_arrears(Time now);
 
   Setup setup_;
@@ -118,6 +119,7 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   std::set<Rank> attaching_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
+  Time overloaded_until_{};
   Time short_since_ = kNever;      // of descriptors
   std::optional<Error> shortage_;  // one that has lasted too long, for the next turn to throw
   std::atomic<bool> holds_batch_{false};

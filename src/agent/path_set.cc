@@ -101,6 +101,16 @@ Block PathSet::stage(size_t bytes) {
   return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? quay_.depot.take(bytes) : Block();
 }
 
+bool PathSet::overflowing() const {
+  for (const PathId path : open_)
+    if (slots_[path]->path.overflowing()) return true;
+  return false;
+}
+
+void PathSet::give_way(bool on) {
+  for (const PathId path : open_) slots_[path]->path.give_way(on);
+}
+
 bool PathSet::blocked() const {
   for (const PathId path : open_)
     if (!ready(path)) return true;

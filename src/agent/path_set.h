@@ -46,6 +46,8 @@ class PathSet final : public Carrier {
 
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
+  bool overflowing() const;
+  void give_way(bool on);
   bool blocked() const;
   // Large frames that `sending` sends wait for the next flush too, and so their payloads must last until then.
   void holding_frames(FunctionRef<void()> sending);

@@ -56,6 +56,7 @@ void Path::write(ByteView head, ByteView body, bool lent) {
 }
 
 void Path::flush() {
+  if (held_back_) let_go();
   if (sent_ < pending_.size()) push({}, std::exchange(lent_, {}));
 }
 
@@ -92,6 +93,19 @@ void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   for (const ByteView bytes : {head, body})
     pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
   blocked_ = !pending_.empty();
+  if (giving_way_) hold_back();
+}
+
+// If this machine's own queue has dropped a burst, TCP offers it again at every write, however small.
+void Path::hold_back() {
+  if (held_back_ || !lent_.empty() || TcpFacts(socket_).tcpi_notsent_bytes == 0) return;
+  await_empty(socket_, true);
+  held_back_ = blocked_ = true;
+}
+
+void Path::let_go() {
+  await_empty(socket_, false);
+  held_back_ = blocked_ = false;
 }
 
 size_t Path::receive(ByteSpan first, ByteSpan second) {
@@ -128,8 +142,19 @@ Duration Path::host_silence() const {
 }
 
 void Path::expect_loss() {
-  if (tcp_ && !std::exchange(lossy_, true)) tune_for_loss(socket_, short_rto_);
+  if (!tcp_ || std::exchange(lossy_, true)) return;
+  tune_for_loss(socket_, short_rto_);
+  ignore_loss(socket_, !giving_way_);
 }
+
+void Path::give_way(bool on) {
+  if (!tcp_ || std::exchange(giving_way_, on) == on) return;
+  if (lossy_) ignore_loss(socket_, !on);
+  if (on) hold_back();
+  if (!on && held_back_) let_go();
+}
+
+bool Path::overflowing() const { return tcp_ && TcpFacts(socket_).overflowing(); }
 
 bool Path::timing_out() const { return tcp_ && TcpFacts(socket_).timing_out(); }
 

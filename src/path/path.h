@@ -21,7 +21,7 @@ class Path {
   bool is_tcp() const { return tcp_; }
   // A broken path swallows what it is given, until its owner closes it.
   bool broken() const { return broken_; }
-  // The socket is full, and the path holds bytes for it.
+  // The socket is to be given nothing until it says that it has room.
   bool blocked() const { return blocked_; }
   // The path holds bytes that a flush would send.
   bool dirty() const { return !blocked_ && sent_ < pending_.size(); }
@@ -51,22 +51,29 @@ class Path {
   // A path comes to expect loss by itself, when a receipt shows enough of it.
   void expect_loss();
   bool expects_loss() const { return lossy_; }
+  // For a link that is full: the path slows down when it loses packets, and is blocked until all that it has has left.
+  void give_way(bool on);
   Receipt receipt();
   // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
   Duration host_silence() const;
   bool timing_out() const;
+  bool overflowing() const;
 
  private:
   size_t outcome(ssize_t result);
   void write(ByteView head, ByteView body, bool lent);
   void push(ByteView head, ByteView body);
   void keep_rest(size_t taken, ByteView head, ByteView body);
+  void hold_back();
+  void let_go();
 
   Fd socket_;
   const Depot* depot_;
   bool tcp_;
   bool short_rto_;
   bool lossy_ = false;
+  bool giving_way_ = false;
+  bool held_back_ = false;
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;

@@ -115,8 +115,14 @@ void tune_for_loss(const Fd& socket, bool short_rto) {
     set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
     set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
   }
-  if (machine_uses_bbr()) set_congestion_control(socket, "bbr");
 }
+
+// Any process may ask for Reno, and it slows down sooner than CUBIC.
+void ignore_loss(const Fd& socket, bool on) {
+  if (machine_uses_bbr()) set_congestion_control(socket, on ? "bbr" : "reno");
+}
+
+void await_empty(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
   Envelope envelope(const_cast<std::byte*>(bytes.data()), bytes.size());

@@ -47,6 +47,10 @@ void abort_on_close(const Fd& socket);
 
 // For a TCP connection that has turned out to lose packets.
 void tune_for_loss(const Fd& socket, bool short_rto);
+// Whether it keeps its speed when it does, if this machine offers that.
+void ignore_loss(const Fd& socket, bool on);
+// Whether it is writable only when it has sent all that it holds.
+void await_empty(const Fd& socket, bool on);
 
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);

@@ -19,6 +19,13 @@ struct TcpFacts : tcp_info {
   bool connecting() const { return tcpi_state == 2; }
   // Its oldest bytes have timed out, and have still not been acknowledged.
   bool timing_out() const { return established() && tcpi_retransmits != 0; }
+  // Its packets wait in a long queue, and some are dropped. Random loss gives only the second sign, and a machine that
+  // stalls or is slow to read only the first.
+  bool overflowing() const {
+    constexpr uint64_t kLongQueueUs = 20'000;
+    const bool dropped_here = tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss;
+    return tcpi_rtt > 2 * uint64_t{tcpi_min_rtt} + kLongQueueUs && (tcpi_sacked != 0 || dropped_here);
+  }
 };
 
 }  // namespace halyard

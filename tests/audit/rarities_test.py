@@ -57,6 +57,9 @@ class Rarities(unittest.TestCase):
     def test_some_scenes_pass(self):
         self.attack("play.py", "audit_puppet", "--scenes", *SCENES)
 
+    def test_a_job_gives_way_to_a_link_that_it_has_filled(self):
+        self.attack("overload.py", "audit_client", "--hosts", "8", "--ranks-per-host", "3", "--teams", "1")
+
     def doctored(self, demand, exited=137, line="halyard: rank 1 exited", ended=2, **call):
         """What `demand` finds wrong with a job in which rank 1 failed at the time 1."""
         stage = Stage(argparse.Namespace(seed=0, records="", hosts=1), "")
