@@ -3,6 +3,7 @@
 It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 5 to 7 s after the cap,
 when the job is wary. With --early, each has a cap of its own and comes in its first 2 s, which is more than the
 documents promise."""
+import os
 import random
 import sys
 import time
@@ -18,6 +19,7 @@ FULL, PAUSE = 2, 1.5  # the host whose link is full, and seconds
 def pause(job, host):
     """Returns how long it lasted, at most."""
     pids, machine = job.everything_on(host), job.machines[host]
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))  # or a crowd of ranks makes it last 1.6 s
     began = time.time()
     machine.plug(False)
     plugging = time.time() - began
@@ -25,7 +27,9 @@ def pause(job, host):
     time.sleep(max(0, began + PAUSE - plugging - time.time()))
     machine.plug(True)
     send(SIGCONT, pids)
-    return time.time() - began
+    lasted = time.time() - began
+    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    return lasted
 
 
 def deal(options):
