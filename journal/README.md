@@ -38,6 +38,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [full-link](full-link.md) | How is a full link told from a cut? |
 | [full-link-starved](full-link-starved.md) | And when the cores are overloaded too? |
 | [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |
+| [overload](overload.md) | Who overfills such a link, and how are they stopped? |
 | [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |

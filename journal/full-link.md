@@ -46,7 +46,7 @@ a path that has backed off sends nothing. [membership.md](../docs/membership.md#
 With 24 ranks, the longest silence on an edge was 1.6 s, where it had been 4.8 s. At 10 Mbit/s it was 2.05 s, against a limit of 2.4 s. With 64 ranks,
 stalls lasted up to 4.3 s, and only the rule of 160 pings kept them from being verdicts; so there a real cut of data may be answered as late.
 The run that lost three shared its cores with the simulator and three other jobs. Such runs were [traced later](full-link-starved.md).
-The overload itself is not cured: the library still offers such a link far more than it can carry.
+The overload itself was [eased later](overload.md).
 
 ## What is not answered in 3 s
 

@@ -142,7 +142,7 @@ needs the timer, so the probes could not have been dropped; and no real network 
 With no loss CUBIC was ahead of BBR on the sixteen machines (163 against 143 steps a second, medians of five, with ranges that overlap),
 and used a quarter less CPU: BBR's pacing splits a strip and sets a timer for the second half. With 1% loss at MTU 1,500 on loopback,
 BBR was ahead (474 against 377). So where BBR is the machine's default, a connection starts on CUBIC and goes back to BBR once it
-has lost packets. Any other default is left alone.
+has lost packets, except [behind a full link](overload.md). Any other default is left alone.
 
 ## Wrong guesses
 

@@ -34,7 +34,7 @@ All four apply only while the job is [wary](../docs/membership.md#a-full-link). 
 | 3 or 8 ranks, with the pause 0.5 to 2 s after the link fills | | **4 of 24** |
 
 In two of those four the accuser was not yet wary. In the others it was by the time of the verdict, and a rank had gone unheard for 0.8 s or more before the pause.
-Being wary at the first lost packet might cure them, but healthy large jobs lose packets too. It was not tried.
+Being wary at the first lost packet might cure them, but healthy large jobs lose packets too. It was [done later](overload.md), on better evidence.
 
 | Slowest answer behind a full link | Before | After |
 |---|---|---|
