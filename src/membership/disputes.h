@@ -21,6 +21,10 @@ class Disputes {
   // then the later rank.
   Rank loser(Rank one, Rank other, Time now) const;
 
+  // Whether either of two hosts has lately missed the other.
+  bool any_between(HostIndex one, HostIndex other) const {
+    return disputes_.contains({true, std::min(one, other), std::max(one, other)});
+  }
   // Whether a rank of this host has lately missed another there.
   bool any_within(HostIndex host) const;
 

@@ -21,23 +21,26 @@ Time Judge::trouble_since(const Edge& edge, Time now) const {
 }
 
 void Judge::suspect(Time now) {
+  const HostIndex own_host = view_.host_of(own_rank_);
   int abroad = 0;
-  int missed_abroad = 0;
+  int lost_abroad = 0;
   for (auto& [rank, edge] : edges_) {
     const Time since = trouble_since(edge, now);
     if (since <= now - timing_.suspect_after)
       pursue(edge, since, now);
     else
       edge.suspicion.reset();
-    if (!edge.fixed || view_.host_of(rank) == view_.host_of(own_rank_)) continue;
+    const HostIndex host = view_.host_of(rank);
+    if (!edge.fixed || host == own_host) continue;
     ++abroad;
-    missed_abroad += edge.suspicion.has_value();
+    // A watcher that has gone deaf is still heard, but has no word of the others to pass on.
+    lost_abroad += edge.suspicion || disputes_.any_between(own_host, host);
   }
 
   const bool majority = roll_.alarmed(now) && roll_.majority_since(now - timing_.recent);
   majority_since_ = majority ? std::min(majority_since_, now) : kNever;
   if (!majority && roll_.listened(now) >= timing_.round_trip) disputes_.admit_no_majority(own_rank_, now);
-  const bool cut_off = abroad == 0 ? roll_.listened(now) >= timing_.steady : missed_abroad > abroad / 2;
+  const bool cut_off = abroad == 0 ? roll_.listened(now) >= timing_.steady : lost_abroad > abroad / 2;
   if (cut_off && !roll_.majority_since(now - timing_.suspect_after)) edges_.reach_out(now);
 }
 

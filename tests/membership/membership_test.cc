@@ -130,6 +130,17 @@ TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
   EXPECT_FALSE(job[0].out);
 }
 
+TEST(Membership, AHostWhoseWatchersAllGoDeafStaysIn) {
+  Staged job(even_placement(100, 1));
+  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
+  const auto is_deaf = [&](HostIndex host) { return std::ranges::count(watchers, Rank(host)) != 0; };
+  job.world.is_cut = [&](HostIndex, HostIndex to) { return is_deaf(to); };
+  job.world.run_for(3s);
+  EXPECT_EQ(job[0].verdicts.size(), watchers.size());
+  job.world.run_for(5s);
+  EXPECT_FALSE(job[0].out);
+}
+
 TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
   Staged job({0, 1, 2});
   job.world.pause(job[0], 1s);
