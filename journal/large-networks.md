@@ -98,4 +98,6 @@ To try 400 joins at once on machines that the pace does not slow, we then cut of
 second and stayed over 90% idle, none was dropped, and no verdict was false. Stepping again took 17 s after the heal, of which some pairs of machines were still silent
 for 12. A rank that is cut off still tries eight random hosts before it gives up, which may be why.
 
+A rehearsal must leave nothing behind. [Our schedule of faults](../docs/scale.md#what-went-wrong-at-1000) had passed on 300 machines, and failed when they became the first of 1,000, because it read the rehearsal's log.
+
 Slow starts, and an eviction during one, have [a file of their own](cold-start.md).

@@ -93,3 +93,16 @@ stop with the time that was left, so it never ran in between; on several hosts a
 One simulator seed in 100,000 failed, late in the work: two of ten hosts went deaf on a cold network, and a third, healthy one found no majority. By chance, all three shuffles had
 put it between the same two hosts. At least ten other sizes gave some host only three. Fixed strides would give everyone six, but they make a large job wider. So we searched for shuffles that give at
 least four at every size up to 1,024, and a test checks that. The runs on 1,000 machines had the older shuffles, which at that size gave every host five or six, and so had the first table above.
+
+
+## A host whose watchers go deaf
+
+Two of the next 100,000 seeds failed, 800073 and 856810, with the same cause. Up to a quarter of the hosts went deaf, and they included every watcher of one healthy host. It still heard them all, so it suspected
+nobody and did not reach out to other hosts. But they had no word of the rest to pass on, so it found no majority and put itself out. The earlier seed was probably this too, and more neighbours only made it rarer.
+
+| Reach out also | |
+|---|---|
+| Whenever an alarm has brought no majority for 0.3 s | A large job needs about that long at every alarm, and thousands of ranks would each open eight cold ways. |
+| When most watchers are in dispute with this host | Chosen. A deaf watcher complains of every silence, and its complaints are heard. |
+
+Our first guess was that its eight random hosts had all been among the cut. The odds were against that, and a trace showed that it had never tried any.

@@ -33,7 +33,8 @@ So nearly all of it was in the sends. A library should not raise its caller's pr
 | 16 two-core machines, no loss | 149 (142 to 163) | **166** (161 to 171) | 154 (146 to 161) |
 | The same, one rank each, paced at 200 with 3 ms of compute | 198 (190 to 200) | 199 (184 to 200) | |
 
-In the first row a rank's processor time fell from 528 µs a step to 406, and a machine's switches by a sixth.
+In the first row a rank's processor time fell from 528 µs a step to 406, and a machine's switches by a sixth. Later, with no old code beside it, it made 1.11x of the floor on 300 machines and 1.02x on 1,000,
+where other machines had given 0.93x and 0.83x. On a second set of sixteen it made 0.99x, and so did blocking puts, which have no salvo.
 
 ## The choice, and its price
 
