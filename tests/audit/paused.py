@@ -1,8 +1,7 @@
 """A whole machine pauses for 1.5 s, kernel and all, while its link or another's is full. Nobody may fail.
 
-It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 5 to 7 s after the cap,
-when the job is wary. With --early, each has a cap of its own and comes in its first 2 s, which is more than the
-documents promise."""
+It takes run.py's options but --kinds, and needs root. Each round is one pause. The first comes 1 to 3 s after the cap.
+With --early, each has a cap of its own and comes 0.1 to 2 s into it, of which the first few tenths are not promised."""
 import os
 import random
 import sys
@@ -48,7 +47,6 @@ def deal(options):
             if options.early:
                 strike(draws.uniform(*full_link.EARLY))
             else:
-                time.sleep(4)
                 for _ in range(options.rounds):
                     strike(draws.uniform(1, 3))
             time.sleep(5)  # for a late verdict
