@@ -64,6 +64,7 @@ void Injector::run() {
     if (!sleep_until(*origin + step.at)) break;
     if (step.in_recovery) await_recovery(step.rank);
     carry_out(step);
+    if (step.order == Order::kCompute) await_obedience(step.rank);
   }
   // Every call that may rightly take long has the start-up deadline.
   const double patience = 1.5 * in_seconds(Settings::from_environment().startup_timeout);
@@ -89,15 +90,24 @@ bool Injector::sleep_until(UnixTime time) {
   }
 }
 
+// A starved rank can be slow to look at its orders, and the fault that follows is meant to find it computing.
+void Injector::await_obedience(int rank) {
+  await([&] { return pages_.at(rank)->order == Order::kNone; });
+}
+
 // One member here may be the one that computes.
 void Injector::await_recovery(int rank) {
-  constexpr double kPatience = 2;
   const Range group = workload_.group_of(rank, ranks_);
   const auto outside = [&](const auto& item) {
     return group.contains(item.first) && item.second->call != Call::recover;
   };
+  await([&] { return pages_.at(rank)->call == Call::recover && std::ranges::count_if(pages_, outside) <= 1; });
+}
+
+void Injector::await(FunctionRef<bool()> done) {
+  constexpr double kPatience = 2;
   for (const UnixTime end = unix_now() + kPatience; unix_now() < end && sleep_until(unix_now() + 0.01);)
-    if (pages_.at(rank)->call == Call::recover && std::ranges::count_if(pages_, outside) <= 1) return;
+    if (done()) return;
 }
 
 // A step is left out if its rank is not at work just then, since the record could not say whom it hit.

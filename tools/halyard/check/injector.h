@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 
+#include "base/function_ref.h"
 #include "base/threads.h"
 #include "check/schedule.h"
 #include "launch/launch.h"
@@ -32,7 +33,9 @@ class Injector {
   std::optional<UnixTime> await_origin();
   // Wakes the paused as they fall due. Returns false if the job ended first.
   bool sleep_until(UnixTime time);
+  void await_obedience(int rank);
   void await_recovery(int rank);
+  void await(FunctionRef<bool()> done);  // gives up after a while
   void carry_out(const Step& step);
   void wake_first();
   void end_hung_job();
