@@ -90,7 +90,8 @@ bool Injector::sleep_until(UnixTime time) {
   }
 }
 
-// A starved rank can be slow to look at its orders, and the fault that follows is meant to find it computing.
+// A rank that waits for a slow peer does not look at its orders, and the fault that follows is meant to find it
+// computing.
 void Injector::await_obedience(int rank) {
   await([&] { return pages_.at(rank)->order == Order::kNone; });
 }
