@@ -14,7 +14,7 @@ endif()
 
 include(GNUInstallDirs)
 include(cmake/Flags.cmake)
-include(cmake/Rooms.cmake)
+include(cmake/Layers.cmake)
 
 find_package(Threads REQUIRED)
 find_package(fmt REQUIRED)

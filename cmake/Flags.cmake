@@ -25,7 +25,7 @@ if(HALYARD_SANITIZE)
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
 
-# A put crosses three rooms, and should not pay for the doors.
+# A put crosses three layers. Link-time optimisation inlines the calls between them.
 include(CheckIPOSupported)
 if(NOT HALYARD_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   check_ipo_supported(RESULT HALYARD_LTO LANGUAGES CXX)

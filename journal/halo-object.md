@@ -3,7 +3,7 @@
 ## A step
 
 Start is one put-with-signal for each edge, from a lent outbox, those that cross the network first. Wait is one wait on one
-counter. Why that is safe with no quiet is at the top of `src/collective/halo.h`. It has one consequence for users: the next
+counter. Why that is safe with no quiet is at the top of `src/halo/halo.h`. It has one consequence for users: the next
 outbox is free only after the wait, so asking for it earlier is an error. A third set of outboxes would lift that, for a
 quarter more memory to cycle through the cache.
 

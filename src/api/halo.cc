@@ -1,10 +1,10 @@
-#include "collective/halo.h"
+#include "halo/halo.h"
 
 #include <algorithm>
 
 #include "api/boundary.h"
 #include "api/process.h"
-#include "collective/grid.h"
+#include "halo/placement.h"
 #include "halyard/halo.h"
 
 using namespace halyard;

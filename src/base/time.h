@@ -1,4 +1,4 @@
-// Time. The protocol rooms take a `Time` as an argument and never call `now`.
+// Time. The protocol layers take a `Time` as an argument and never call `now`.
 #pragma once
 
 #include <algorithm>

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "collective/grace.h"
-#include "collective/halo.h"
+#include "halo/halo.h"
 
 namespace halyard {
 

@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
-#include "collective/halo.h"
+#include "halo/halo.h"
 
 namespace halyard {
 namespace {

@@ -1,6 +1,6 @@
 halyard_unit_tests(bench)
-target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/halyard/bench/strip.cc)
-target_include_directories(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/halyard)
+target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/bench/strip.cc)
+target_include_directories(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
 
 # Preloaded, it spoils one byte of one strip.
 add_library(spoiler MODULE spoiler.c)

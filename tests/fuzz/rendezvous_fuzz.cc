@@ -1,7 +1,7 @@
 // Messages from several callers, raw or nearly right, through the parser and into a hub.
 #include "base/error.h"
 #include "fuzz/script.h"
-#include "launch/rendezvous/hub.h"
+#include "launcher/rendezvous/hub.h"
 
 using namespace halyard;
 using namespace halyard::launcher::rendezvous;

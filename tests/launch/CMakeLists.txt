@@ -1,5 +1,5 @@
 halyard_unit_tests(launch)
-target_link_libraries(launch_test PRIVATE halyard_launch)
+target_link_libraries(launch_test PRIVATE halyard_launcher)
 
 add_executable(launch_member member.c)
 target_link_libraries(launch_member PRIVATE halyard)

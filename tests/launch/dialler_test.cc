@@ -1,4 +1,4 @@
-#include "launch/rendezvous/dialler.h"
+#include "launcher/rendezvous/dialler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "launch/rendezvous/hub.h"
+#include "launcher/rendezvous/hub.h"
 
 #include <gmock/gmock.h>
 

@@ -1,5 +1,5 @@
 add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc)
-target_link_libraries(membership_world PUBLIC halyard_rooms)
+target_link_libraries(membership_world PUBLIC halyard_layers)
 
 add_executable(membership_sim sim/main.cc)
 target_link_libraries(membership_sim PRIVATE membership_world)

@@ -1,4 +1,4 @@
-#include "collective/grid.h"
+#include "halo/placement.h"
 
 #include <gtest/gtest.h>
 

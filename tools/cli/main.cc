@@ -1,0 +1,47 @@
+#include <fmt/ranges.h>
+
+#include "base/text.h"
+#include "cli/commands.h"
+
+namespace {
+
+// CLI11 says only that a subcommand is required, even when one is misspelt.
+std::string explain(const CLI::App* command, const CLI::Error& error) {
+  std::string above;
+  for (; !command->get_subcommands().empty(); command = command->get_subcommands().front())
+    above += command->get_name();
+  std::vector<std::string_view> choices;
+  for (const CLI::App* choice : command->get_subcommands(nullptr)) choices.emplace_back(choice->get_name());
+  if (choices.empty()) return CLI::FailureMessage::simple(command, error);
+  const std::vector<std::string> words = command->remaining();
+  if (words.empty()) return command->help(above);
+  return fmt::format("halyard: '{}' is not one of {}{}\n", words.front(), fmt::join(choices, ", "),
+                     halyard::suggestion(words.front(), choices));
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  constexpr int kUsageError = 2;
+  int exit_status = 0;
+  CLI::App app("Starts, measures and inspects Halyard jobs.", "halyard");
+  app.set_version_flag("--version", "halyard " HALYARD_VERSION);
+  app.require_subcommand(1);
+  app.failure_message(explain);
+
+  halyard::add_run_command(app, exit_status, {argv, argv + argc});
+  halyard::add_check_command(app, exit_status);
+  halyard::add_bench_command(app, exit_status, {argv, argv + argc});
+  halyard::add_inspect_commands(app);
+  halyard::add_info_command(app);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kUsageError;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "halyard: {}\n", error.what());
+    return 1;
+  }
+  return exit_status;
+}

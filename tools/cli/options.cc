@@ -1,0 +1,37 @@
+#include "cli/options.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace halyard {
+
+void add_job_options(CLI::App& command, JobOptions& options) {
+  command.add_option("-n,--ranks", options.ranks, "How many ranks the whole job has")
+      ->type_name("N")
+      ->required(options.ranks == 0);
+  command.add_option("--restarts", options.restarts, "Replace failed ranks, up to K times on each host")
+      ->type_name("K");
+  command.add_flag("--bind", options.bind, "Give each rank its own share of this host's cores");
+
+  CLI::Option* hosts = command.add_option("--hosts", options.hosts, "How many hosts there are");
+  hosts->type_name("H")->group(kManyHosts);
+  CLI::Option* index = command.add_option("--host-index", options.host_index, "Which host this is, from 0");
+  index->type_name("I")->group(kManyHosts)->needs(hosts);
+  command.add_option("--rendezvous", options.rendezvous, "Where the hosts meet: an address of one, or of several")
+      ->type_name("ADDR:PORT[,...]")
+      ->group(kManyHosts)
+      ->needs(hosts)
+      ->needs(index);
+}
+
+std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own) {
+  each_hosts_own.insert(each_hosts_own.end(), {"--host-index", "--rendezvous", "--restarts", "--bind"});
+  std::string work = command.get_name();
+  for (const CLI::Option* option : command.get_options())
+    if (std::ranges::count(each_hosts_own, option->get_name()) == 0)
+      work += fmt::format("\n{}", fmt::join(option->results(), "\t"));
+  return work;
+}
+
+}  // namespace halyard

@@ -1,0 +1,34 @@
+// Options that several subcommands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "base/error.h"
+#include "launcher/launch.h"
+
+namespace halyard {
+
+constexpr const char* kManyHosts = "On several hosts (start the command once on each, with the same HALYARD_SECRET)";
+
+// Adds -n, --hosts and the rest, for a subcommand that launches a job. -n is required unless `options` has a default.
+void add_job_options(CLI::App& command, JobOptions& options);
+
+// For JobOptions::work: the subcommand and the options that it was given, but for those that may differ between hosts.
+std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own);
+
+// An option that one of the library's own parsers reads.
+template <typename T>
+CLI::Option* add_parsed(CLI::App& command, const char* name, T& value, auto parse, const std::string& help) {
+  return command.add_option_function<std::string>(
+      name,
+      [&value, name, parse](const std::string& text) {
+        try {
+          value = parse(text);
+        } catch (const Error& error) {
+          throw CLI::ValidationError(name, error.what());
+        }
+      },
+      help);
+}
+
+}  // namespace halyard

@@ -1,0 +1,31 @@
+// `halyard run`.
+#include <algorithm>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/options.h"
+
+namespace halyard {
+
+void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_line) {
+  const auto options = std::make_shared<JobOptions>();
+  CLI::App* run = app.add_subcommand("run", "Run a program as a job");
+  add_job_options(*run, *options);
+  const CLI::Option* mixed =
+      run->add_flag("--mixed")->description("Let the hosts run different programs or arguments")->group(kManyHosts);
+  CLI::Option* program = run->add_option("PROGRAM", "The program and its arguments");
+  program->expected(1, -1)->allow_extra_args()->required();
+  run->positionals_at_end();
+  run->footer(
+      "Examples:\n"
+      "  halyard run -n 8 -- ./wave --steps 1000\n"
+      "  halyard run -n 64 --hosts 16 --host-index 3 --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave");
+  run->callback([=, &exit_status] {
+    // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
+    const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
+    if (!*mixed) options->work = describe_work(*run, {});
+    exit_status = launch(*options, {words.begin(), words.end()});
+  });
+}
+
+}  // namespace halyard

@@ -1,0 +1,192 @@
+// `halyard top`, `halyard why` and `halyard trace`.
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/text.h"
+#include "cli/commands.h"
+#include "inspect/terminal.h"
+#include "inspect/top.h"
+#include "inspect/trace.h"
+#include "inspect/why.h"
+#include "inspect/wording.h"
+#include "cli/options.h"
+
+namespace halyard::inspect {
+namespace {
+
+struct Options {
+  JobChoice choice;
+  bool json = false;
+  bool all = false;
+  Duration stuck_after = kStuckAfter;
+  Duration interval = 1s;
+  std::optional<unsigned> count;
+  Order order = Order::kSlowest;
+  std::string file;
+};
+
+void add_duration(CLI::App& command, const char* name, Duration& duration, const char* help) {
+  add_parsed(command, name, duration, parse_duration, fmt::format("{} (default {:g}s)", help, in_seconds(duration)))
+      ->type_name("TIME");
+}
+
+void add_choice(CLI::App& command, JobChoice& choice) {
+  command.add_option("--job", choice.job, "Which job, if several of yours are running on this machine")
+      ->type_name("ID");
+  command.add_option("--pid", choice.pid, "The same, by the process id of a rank or of its launcher")
+      ->type_name("PID")
+      ->check(CLI::PositiveNumber.description(""));
+  add_duration(command, "--timeout", choice.patience, "How long a host may be silent before it is reported");
+}
+
+// Takes surveys at a steady pace, and keeps the last two.
+class Sampler {
+ public:
+  explicit Sampler(const Options& options)
+      : surveyor_(options.choice), interval_(options.interval), after_(surveyor_.take(Detail::kBrief)) {}
+
+  Time due() const { return taken_at_ + interval_; }
+
+  // Valid until the next call. Nothing once no rank is to be seen.
+  std::optional<Top> next() {
+    taken_at_ = now();
+    before_ = std::exchange(after_, surveyor_.take(needs_footprints() ? Detail::kFootprints : Detail::kBrief));
+    if (std::ranges::none_of(after_.ranks, &std::optional<Snapshot>::has_value)) return std::nullopt;
+    return Top(before_, after_);
+  }
+
+ private:
+  // They can be large, and only a long wait for a program's own word has a use for them.
+  bool needs_footprints() const {
+    return std::ranges::any_of(after_.ranks, [](const std::optional<Snapshot>& rank) {
+      return rank && !rank->waits.empty() && rank->waits.front().activity <= Activity::kPoll &&
+             rank->age(rank->waits.front().since) >= kStuckAfter;
+    });
+  }
+
+  Surveyor surveyor_;
+  Duration interval_;
+  Time taken_at_ = now();
+  Survey before_;
+  Survey after_;
+};
+
+// Each returns false if the job ended first.
+bool print_top(Sampler& sampler, const Options& options) {
+  const unsigned count = options.count.value_or(1);
+  for (unsigned done = 0; count == 0 || done < count; ++done) {
+    std::this_thread::sleep_until(sampler.due());
+    std::optional<Top> top = sampler.next();
+    if (!top) return false;
+    top->sort(options.order);
+    if (options.json) {
+      fmt::print("{}\n", top->in_json().dump());
+    } else {
+      if (done > 0) fmt::print("\n");
+      for (const std::string& line : top->summary()) fmt::print("{}\n", line);
+      fmt::print("{}\n", Top::heading());
+      for (size_t row = 0; row < top->rows(); ++row) fmt::print("{}\n", top->row(row));
+    }
+    std::fflush(stdout);
+  }
+  return true;
+}
+
+// Brings `first` into range, and returns how many rows fit.
+ptrdiff_t draw_top(const Terminal& terminal, const Top& top, ptrdiff_t& first) {
+  std::vector<std::string> lines = terminal.wrap(top.summary());
+  const size_t heading = lines.size();
+  lines.push_back(Top::heading());
+  const auto rows = static_cast<ptrdiff_t>(top.rows());
+  const ptrdiff_t room = std::max<ptrdiff_t>(static_cast<ptrdiff_t>(terminal.height()) - std::ssize(lines) - 1, 1);
+  first = std::max<ptrdiff_t>(std::min(first, rows - room), 0);
+  const ptrdiff_t end = std::min(first + room, rows);
+  for (ptrdiff_t row = first; row < end; ++row) lines.push_back(top.row(row));
+  lines.resize(heading + 1 + room);
+  lines.push_back(
+      fmt::format("{}-{} of {}   arrows scroll   sort: s slowest, r resends, n rank   q quits", first + 1, end, rows));
+  terminal.draw(lines, heading);
+  return room;
+}
+
+bool show_top(Sampler& sampler, Order order) {
+  constexpr Duration kFirstInterval = 200ms;
+  std::this_thread::sleep_until(std::min(sampler.due(), now() + kFirstInterval));
+  Terminal terminal;
+  for (ptrdiff_t first = 0; std::optional<Top> top = sampler.next();) {
+    for (char key = Terminal::kRedraw; key != Terminal::kNoKey; key = terminal.await_key(sampler.due())) {
+      if (key == 'q') return true;
+      if (key == 's' || key == 'r' || key == 'n') {
+        order = key == 's' ? Order::kSlowest : key == 'r' ? Order::kResends : Order::kRank;
+        first = 0;
+      }
+      top->sort(order);
+      const ptrdiff_t page = draw_top(terminal, *top, first);
+      const ptrdiff_t move = key == 'j' ? 1 : key == 'k' ? -1 : key == ' ' ? page : key == 'b' ? -page : 0;
+      if (move != 0) draw_top(terminal, *top, first += move);
+    }
+  }
+  return false;
+}
+
+void run_top(const Options& options) {
+  Sampler sampler(options);
+  const bool live = !options.json && !options.count && Terminal::available();
+  if (live ? show_top(sampler, options.order) : print_top(sampler, options)) return;
+  if (!live && options.count != 0U) fail(HALYARD_NOT_STARTED, "the job has ended");
+  fmt::print(stderr, "halyard: the job has ended\n");
+}
+
+void run_why(const Options& options) {
+  constexpr size_t kFewWaits = 8;
+  const Survey survey = Surveyor(options.choice).take(Detail::kFootprints);
+  const Diagnosis diagnosis = diagnose(survey, options.stuck_after);
+  fmt::print("{}", options.json ? explain_in_json(diagnosis, survey).dump() + "\n"
+                                : explain(diagnosis, survey, options.all ? SIZE_MAX : kFewWaits));
+}
+
+void run_trace(const Options& options) {
+  Survey survey = Surveyor(options.choice).take(Detail::kEvents);
+  std::vector<Snapshot> snapshots;
+  for (std::optional<Snapshot>& rank : survey.ranks)
+    if (rank) snapshots.push_back(std::move(*rank));
+  const size_t operations = write_trace(options.file, snapshots);
+  for (const Survey::UnseenHost& host : survey.unseen) fmt::print(stderr, "halyard: {}\n", account(host));
+  fmt::print("wrote {} of {} to {}, which Perfetto opens\n", count_text(operations, "operation"),
+             count_text(snapshots.size(), "rank"), options.file);
+}
+
+}  // namespace
+}  // namespace halyard::inspect
+
+void halyard::add_inspect_commands(CLI::App& app) {
+  using namespace inspect;
+  const auto options = std::make_shared<Options>();
+  const std::map<std::string, Order> orders{
+      {"slowest", Order::kSlowest}, {"resends", Order::kResends}, {"rank", Order::kRank}};
+
+  CLI::App* top = app.add_subcommand("top", "Watch a running job's ranks, the slowest first");
+  add_duration(*top, "--interval", options->interval, "The time between samples");
+  top->add_option("--count", options->count, "Print N samples and exit, or with 0 go on; 1 if this is no terminal")
+      ->type_name("N");
+  top->add_option_function<std::string>(
+         "--sort", [=](const std::string& name) { options->order = orders.at(name); }, "The order of the ranks")
+      ->check(CLI::IsMember(orders));
+  top->add_flag("--json", options->json, "Print each sample as one line of JSON");
+  top->footer("Examples:\n  halyard top\n  halyard top --json --count 0 --interval 10s >job.log");
+  top->callback([=] { run_top(*options); });
+
+  CLI::App* why = app.add_subcommand("why", "Say who waits for what in a running job, and which rank is late");
+  add_duration(*why, "--stuck-after", options->stuck_after, "How long a wait must have lasted to need explaining");
+  why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
+  why->add_flag("--json", options->json, "Print one line of JSON");
+  why->footer("Example:\n  halyard why");
+  why->callback([=] { run_why(*options); });
+
+  CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");
+  trace->add_option("FILE", options->file, "Where to write it")->required();
+  trace->footer("Examples:\n  halyard trace now.json\n  HALYARD_TRACE=failure.json halyard run -n 8 -- ./wave");
+  trace->callback([=] { run_trace(*options); });
+
+  for (CLI::App* command : {top, why, trace}) add_choice(*command, options->choice);
+}

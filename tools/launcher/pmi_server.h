@@ -1,0 +1,63 @@
+// Serves PMI-1 to this host's ranks, which is how an MPICH program finds its job. Every host keeps the whole store of
+// keys, and a barrier gathers what has been put since the last.
+#pragma once
+
+#include <string>
+#include <unordered_map>
+
+#include "bootstrap/pmi_line.h"
+#include "launcher/launch.h"
+#include "launcher/loop.h"
+
+namespace halyard::launcher {
+
+class PmiServer {
+ public:
+  class Listener {
+   public:
+    // A rank has entered the barrier.
+    virtual void on_barrier_entered() = 0;
+    // All of this host's have. `release` should follow, with every host's `news`.
+    virtual void on_barrier_full(Bytes news) = 0;
+    virtual void on_abort(Rank rank, int exit_status) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  PmiServer(Loop& loop, const JobOptions& options, Listener& listener);
+
+  void open(Rank rank, Fd socket);
+
+  enum class Use { kNone, kUnfinished, kFinalized };
+  // Hears the last of a rank that has exited, and says how far it got.
+  Use close(Rank rank);
+
+  bool barrier_in_progress() const { return !in_barrier_.empty(); }
+  void release(ByteView news);
+
+ private:
+  struct Client {
+    Fd socket;
+    std::optional<Interest> interest;
+    std::string received;
+    Use use = Use::kNone;
+  };
+
+  void hear(Rank rank);
+  std::string answer(Rank rank, const PmiLine& request);
+  std::string get(std::string_view key) const;
+  void enter_barrier(Rank rank);
+  void reply(Rank rank, std::string line);
+
+  Loop& loop_;
+  const JobOptions& options_;
+  Listener& listener_;
+  std::string job_name_;
+  std::unordered_map<Rank, Client> clients_;
+  std::unordered_map<std::string, std::string> store_;
+  std::string news_;  // a line of "KEY VALUE" for each put
+  std::vector<Rank> in_barrier_;
+};
+
+}  // namespace halyard::launcher

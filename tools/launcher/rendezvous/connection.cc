@@ -1,0 +1,97 @@
+#include "launcher/rendezvous/connection.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/error.h"
+#include "path/sockets.h"
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+Encoded copy_of(ByteView bytes) { return std::make_shared<Bytes>(bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
+    : socket_(std::move(socket)), interest_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
+  set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
+  if (state() == Handshake::State::kWantsChallenge) send(copy_of(bytes_of(handshake_.hello())));
+}
+
+std::vector<Message> Connection::pump() {
+  flush();
+  shake_hands();
+  std::vector<Message> messages;
+  if (!proven() || closed_) return messages;
+
+  std::array<std::byte, 64 * kKiB> buffer;
+  inbox_.insert(inbox_.end(), buffer.begin(), buffer.begin() + receive(buffer));
+  ByteView rest = inbox_;
+  try {
+    while (std::optional<Message> message = decode(rest)) messages.push_back(std::move(*message));
+  } catch (const Error&) {
+    closed_ = true;
+  }
+  inbox_.erase(inbox_.begin(), inbox_.end() - static_cast<ptrdiff_t>(rest.size()));
+  return messages;
+}
+
+void Connection::shake_hands() {
+  while (!handshake_.space().empty()) {
+    const size_t count = receive(handshake_.space());
+    if (count == 0) return;
+    if (const ByteView answer = handshake_.received(count); !answer.empty()) send(copy_of(answer));
+  }
+  if (!proven() || handshake_.hello().purpose != Purpose::kRendezvous) closed_ = true;
+}
+
+size_t Connection::receive(ByteSpan space) {
+  const ssize_t count = recv(socket_.get(), space.data(), space.size(), 0);
+  if (count > 0) {
+    restart_silence();
+    return count;
+  }
+  if (count == 0 || errno != EAGAIN) closed_ = true;
+  if (count < 0 && closed_ && error_ == 0) error_ = errno;
+  return 0;
+}
+
+void Connection::send(Encoded bytes) {
+  if (finishing_) return;
+  outbox_.push_back(std::move(bytes));
+  flush();
+}
+
+void Connection::finish() {
+  finishing_ = true;
+  flush();
+}
+
+// After an error the socket is readable, so `pump` finds it closed, once it has read whatever came before.
+void Connection::flush() {
+  while (!outbox_.empty()) {
+    const ByteView rest = ByteView(*outbox_.front()).subspan(sent_);
+    const ssize_t count = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    if (count < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
+    if (count < 0) break;
+    sent_ += count;
+    if (sent_ < outbox_.front()->size()) break;
+    outbox_.pop_front();
+    sent_ = 0;
+  }
+  interest_.await(outbox_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  if (finishing_ && outbox_.empty()) shutdown(socket_.get(), SHUT_WR);
+}
+
+Ipv4 Connection::local_address() const {
+  sockaddr_in local{};
+  socklen_t size = sizeof local;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
+  return local.sin_addr.s_addr;
+}
+
+}  // namespace halyard::launcher::rendezvous

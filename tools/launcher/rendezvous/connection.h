@@ -1,0 +1,56 @@
+// One TCP connection of the rendezvous: the handshake, and then messages. Nothing is buffered for an unproven peer.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "launcher/loop.h"
+#include "launcher/rendezvous/message.h"
+#include "path/handshake.h"
+
+namespace halyard::launcher::rendezvous {
+
+// Shared, so that a table of cards for a thousand hosts is held once.
+using Encoded = std::shared_ptr<const Bytes>;
+
+class Connection {
+ public:
+  // `on_ready` should call `pump`. The socket of a dialler may still be connecting.
+  Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready);
+
+  // Moves what bytes it can, and returns the messages that are now whole. The connection may be closed afterwards.
+  std::vector<Message> pump();
+  // Only once it is proven.
+  void send(Encoded bytes);
+  void send(Message message) { send(std::make_shared<Bytes>(encode(std::move(message)))); }
+  // Closes this end once everything is sent. The other end then closes its own.
+  void finish();
+
+  Handshake::State state() const { return handshake_.state(); }
+  bool proven() const { return state() == Handshake::State::kProven; }
+  bool closed() const { return closed_; }
+  int error() const { return error_; }  // the errno that closed it, if one did
+  Ipv4 local_address() const;
+
+  // Counts a tick, and returns how many have passed since a byte last came.
+  int count_silence() { return ++silent_ticks_; }
+  void restart_silence() { silent_ticks_ = 0; }
+
+ private:
+  size_t receive(ByteSpan space);
+  void shake_hands();
+  void flush();
+
+  Fd socket_;
+  Interest interest_;
+  Handshake handshake_;
+  Bytes inbox_;
+  std::deque<Encoded> outbox_;
+  size_t sent_ = 0;  // of the first in the outbox
+  int silent_ticks_ = 0;
+  int error_ = 0;
+  bool finishing_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace halyard::launcher::rendezvous

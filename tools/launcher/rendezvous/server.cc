@@ -1,0 +1,127 @@
+#include "launcher/rendezvous/server.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+
+#include "base/error.h"
+#include "launcher/descriptors.h"
+#include "launcher/rendezvous/endpoint.h"
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+constexpr int kTicksToProve = 10s / Hub::kTick;
+constexpr int kTicksOfSilence = 30s / Hub::kTick;
+
+// The table for 4,096 ranks, sent to 1,000 hosts, is 197 MB. Sent at once it would overflow the first queue on the way,
+// and leave each connection to its retransmit timer.
+constexpr size_t kBurst = kMiB;
+constexpr Duration kBurstGap = 10ms;
+
+// Every launcher may call at once, and each is a stranger at first.
+size_t room_for_strangers(const JobOptions& options) {
+  constexpr size_t kLeast = 16;
+  const size_t needed = descriptors_for(options.block_of(options.host_index).count) + options.hosts;
+  require_descriptors(needed + kLeast, fmt::format("serve the rendezvous for {} hosts", options.hosts));
+  return std::min<size_t>(options.hosts + 1024, std::max(kLeast, (descriptor_limit() - needed) / 2));
+}
+
+}  // namespace
+
+Server::Server(Loop& loop, Fd listener, const Secret& secret, const JobOptions& options, Token token)
+    : loop_(loop),
+      secret_(secret),
+      most_strangers_(room_for_strangers(options)),
+      hub_(options, token),
+      listener_(std::move(listener)) {
+  listening_.emplace(loop_, listener_.get(), [this] { accept_some(); });
+  tick();
+}
+
+// Fewer than the queue holds, so that each gets a turn of the loop before it can be evicted.
+void Server::accept_some() {
+  for (size_t count = 0; count < std::min<size_t>(64, most_strangers_ / 4); ++count) {
+    Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket) {
+      if (errno != EAGAIN && errno != ECONNABORTED && !evict_stranger()) listening_->await(0);  // until the next tick
+      return;
+    }
+    if (mute_.size() + unproven_.size() >= most_strangers_) evict_stranger();
+    const CallerId id = next_id_++;
+    connections_.try_emplace(id, loop_, std::move(socket), Handshake(secret_), [this, id] { serve(id); });
+    mute_.insert(id);
+  }
+}
+
+// From the longer queue, so that a flood of one kind does not push out a launcher that is passing through the other.
+bool Server::evict_stranger() {
+  const std::set<CallerId>& longer = mute_.size() > unproven_.size() ? mute_ : unproven_;
+  if (longer.empty()) return false;
+  drop(*longer.begin());
+  return true;
+}
+
+void Server::serve(CallerId id) {
+  Connection& connection = connections_.at(id);
+  std::vector<Message> messages = connection.pump();
+  if (connection.state() != Handshake::State::kWantsHello && mute_.erase(id)) unproven_.insert(id);
+  if (connection.proven() && unproven_.erase(id) && !is_loopback(connection.local_address()))
+    hub_.reached_at(connection.local_address());
+  for (Message& message : messages) hub_.handle(id, std::move(message), now());
+  if (connection.closed()) drop(id);
+  deliver();
+}
+
+void Server::drop(CallerId id) {
+  mute_.erase(id);
+  unproven_.erase(id);
+  connections_.erase(id);
+  hub_.hang_up(id);
+}
+
+void Server::tick() {
+  std::vector<CallerId> silent;
+  for (auto& [id, connection] : connections_)
+    if (connection.count_silence() > (connection.proven() ? kTicksOfSilence : kTicksToProve)) silent.push_back(id);
+  for (const CallerId id : silent) drop(id);
+  if (listening_) listening_->await(EPOLLIN);
+  hub_.tick();
+  deliver();
+  ticker_.set(Hub::kTick, [this] { tick(); });
+}
+
+void Server::deliver() {
+  for (Delivery& delivery : hub_.take_deliveries()) {
+    const Encoded bytes = std::make_shared<Bytes>(encode(std::move(delivery.message)));
+    for (const CallerId id : delivery.to) queue_.push_back({id, bytes});
+  }
+  for (size_t sent = 0; !queue_.empty() && !pacer_.pending(); queue_.pop_front()) {
+    const auto& [id, bytes] = queue_.front();
+    const auto found = connections_.find(id);
+    if (found == connections_.end()) continue;
+    if (!bytes) {
+      found->second.finish();
+      continue;
+    }
+    found->second.send(bytes);
+    sent += bytes->size();
+    if (sent >= kBurst) pacer_.set(kBurstGap, [this] { deliver(); });
+  }
+}
+
+void Server::stop_listening() {
+  listening_.reset();
+  listener_ = {};
+  std::vector<CallerId> unseated;
+  for (const auto& [id, connection] : connections_)
+    if (!hub_.seated(id)) unseated.push_back(id);
+  for (const CallerId id : unseated) drop(id);
+}
+
+void Server::finish() {
+  for (const auto& [id, connection] : connections_) queue_.push_back({id, nullptr});
+  deliver();
+}
+
+}  // namespace halyard::launcher::rendezvous

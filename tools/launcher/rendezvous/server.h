@@ -1,0 +1,49 @@
+// A hub's listening socket and connections. A stranger gets a few seconds and a place in a bounded queue.
+#pragma once
+
+#include <set>
+
+#include "launcher/rendezvous/connection.h"
+#include "launcher/rendezvous/hub.h"
+
+namespace halyard::launcher::rendezvous {
+
+class Server {
+ public:
+  Server(Loop& loop, Fd listener, const Secret& secret, const JobOptions& options, Token token);
+
+  // Keeps only the callers that have a seat, so that the next job can have the port.
+  void stop_listening();
+  // Sends what is left, and closes every connection.
+  void finish();
+  bool idle() const { return connections_.empty(); }
+
+ private:
+  struct Queued {
+    CallerId to;
+    Encoded bytes;  // null to finish the connection
+  };
+
+  void accept_some();
+  bool evict_stranger();
+  void serve(CallerId id);
+  void drop(CallerId id);
+  void tick();
+  void deliver();
+
+  Loop& loop_;
+  const Secret& secret_;
+  size_t most_strangers_;
+  Hub hub_;
+  Fd listener_;
+  std::optional<Interest> listening_;
+  std::map<CallerId, Connection> connections_;
+  CallerId next_id_ = 0;
+  std::set<CallerId> mute_;      // strangers that have not sent a whole hello, oldest first
+  std::set<CallerId> unproven_;  // those that have
+  std::deque<Queued> queue_;
+  Timer ticker_{loop_};
+  Timer pacer_{loop_};
+};
+
+}  // namespace halyard::launcher::rendezvous

@@ -1,0 +1,137 @@
+#include "launcher/spawner.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <deque>
+#include <system_error>
+
+#include "base/text.h"
+#include "launcher/binding.h"
+#include "launcher/birth.h"
+#include "launcher/descriptors.h"
+#include "launcher/pipes.h"
+
+namespace halyard::launcher {
+namespace {
+
+// The C library flushes each line only to a terminal, so when a person is watching, each rank gets one. They are
+// scarce.
+constexpr Rank kMostTerminals = 256;
+
+Fd keep(const Fd& end) {
+  Fd kept = Fd::checked(fcntl(end.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor), "keep a rank's descriptors");
+  fcntl(kept.get(), F_SETFL, O_NONBLOCK);
+  return kept;
+}
+
+std::vector<char*> pointers_to(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (std::string& string : strings) pointers.push_back(string.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// What one rank is handed, which the launcher holds only until the rank has execed.
+struct Endowment {
+  SocketPair control{SOCK_SEQPACKET};
+  SocketPair pmi{SOCK_STREAM};
+  Pipe out;
+  Pipe error;
+  std::vector<std::string> variables;
+  std::vector<char*> environment;
+
+  Endowment(Rank rank, bool terminal, std::vector<std::string>& common)
+      : out(terminal ? Pipe::terminal() : Pipe()),
+        variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
+                  fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
+        environment(pointers_to(common)) {
+    for (std::string& variable : variables) environment.insert(environment.end() - 1, variable.data());
+  }
+};
+
+bool is_program(const std::string& path) {
+  struct stat facts {};
+  return stat(path.c_str(), &facts) == 0 && S_ISREG(facts.st_mode) && access(path.c_str(), X_OK) == 0;
+}
+
+std::string find_program(const std::string& name) {
+  if (name.find('/') != std::string::npos) {
+    if (access(name.c_str(), X_OK) != 0) fail_errno("run " + name);
+    return name;
+  }
+  const char* path = std::getenv("PATH");
+  for (const std::string_view folder : split(path ? path : "/usr/bin:/bin", ':')) {
+    std::string candidate = fmt::format("{}/{}", folder.empty() ? "." : folder, name);
+    if (is_program(candidate)) return candidate;
+  }
+  fail(HALYARD_LAUNCH_FAILED, "cannot find {} in PATH{}", name, is_program(name) ? "; try ./" + name : "");
+}
+
+// Returns the limit as it was.
+rlimit raise_descriptor_limit(Rank ranks) {
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit raised{before.rlim_max, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &raised);
+  require_descriptors(descriptors_for(ranks), fmt::format("start {} ranks", ranks));
+  return before;
+}
+
+}  // namespace
+
+Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command)
+    : block_(options.block_of(options.host_index)),
+      command_(std::move(command)),
+      program_(find_program(command_.at(0))),
+      ranks_limit_(raise_descriptor_limit(block_.count)),
+      nothing_(Fd::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
+  terminals_ = isatty(STDOUT_FILENO) && block_.count <= kMostTerminals;
+  if (options.bind) cores_ = share_cores(block_.count);
+  for (char** entry = environ; *entry; ++entry) {
+    const std::string_view variable = *entry;
+    const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_") ||
+                                variable.starts_with("HALYARD_RANK=") || variable.starts_with("HALYARD_LAUNCHER_FD=");
+    if (!outer_launcher) environment_.emplace_back(variable);
+  }
+  set_variable("HALYARD_SECRET", settings.secret);
+  set_variable("PMI_SIZE", std::to_string(options.ranks));
+}
+
+void Spawner::set_variable(std::string_view name, std::string_view value) {
+  const std::string prefix = fmt::format("{}=", name);
+  std::erase_if(environment_, [&](const std::string& variable) { return variable.starts_with(prefix); });
+  environment_.push_back(prefix + std::string(value));
+}
+
+std::vector<Spawned> Spawner::spawn(Block ranks, int input) {
+  const std::vector<char*> arguments = pointers_to(command_);
+  std::deque<Endowment> endowments;
+  std::vector<Birth> births;
+  std::vector<Spawned> spawned;
+  for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
+    const Endowment& its = endowments.emplace_back(rank, terminals_, environment_);
+    spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
+    Birth& birth = births.emplace_back(
+        Birth{.program = program_.c_str(),
+              .arguments = arguments.data(),
+              .environment = its.environment.data(),
+              .standard = {rank == 0 ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
+              .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
+              .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
+              .descriptor_limit = &ranks_limit_});
+    birth.first_unwanted =
+        std::max({kFirstKeptDescriptor - 1, std::ranges::max(birth.standard), std::ranges::max(birth.inherited)}) + 1;
+  }
+  give_birth(births);
+  for (size_t i = 0; i < births.size(); ++i) {
+    spawned[i].pid = births[i].pid;
+    if (births[i].error == 0) continue;
+    spawned[i].failure = fmt::format("cannot start {}: {}", program_, std::generic_category().message(births[i].error));
+  }
+  return spawned;
+}
+
+}  // namespace halyard::launcher

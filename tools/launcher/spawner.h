@@ -1,0 +1,49 @@
+// Starts the ranks' processes, each with its streams, its sockets to the launcher and its variables.
+#pragma once
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <string>
+#include <vector>
+
+#include "base/handles.h"
+#include "base/settings.h"
+#include "launcher/launch.h"
+
+namespace halyard::launcher {
+
+// The launcher's ends of a new process.
+struct Spawned {
+  Rank rank = kNoRank;
+  pid_t pid = 0;
+  Fd out;
+  Fd error;
+  Fd control;
+  Fd pmi;
+  std::string failure;  // why there is no process, if there is none
+};
+
+class Spawner {
+ public:
+  static constexpr Rank kBatch = 24;  // their eight descriptors each fit below the kept ones
+
+  // Finds the program, and raises this process's limit on descriptors. The ranks get the old limit.
+  Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command);
+
+  void set_variable(std::string_view name, std::string_view value);
+  // No more than `kBatch` ranks, which start in parallel. `input` is for rank 0.
+  std::vector<Spawned> spawn(Block ranks, int input);
+
+ private:
+  Block block_;
+  std::vector<std::string> command_;
+  std::string program_;
+  std::vector<std::string> environment_;
+  std::vector<cpu_set_t> cores_;  // for each rank of the block, if they are bound
+  rlimit ranks_limit_{};
+  Fd nothing_;
+  bool terminals_ = false;
+};
+
+}  // namespace halyard::launcher
