@@ -14,6 +14,12 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(CMAKE_INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR};$ORIGIN")
 
+# Line tables are enough for a stack trace. Full debug information takes a fifth of the build's time: use a Debug build.
+add_compile_options($<$<CONFIG:RelWithDebInfo>:-g1>)
+if(HALYARD_TESTS)
+  add_compile_definitions(HALYARD_CHECK_INVARIANTS)
+endif()
+
 set(warnings -Wall -Wextra -Wno-missing-field-initializers $<$<BOOL:${HALYARD_WERROR}>:-Werror>)
 add_compile_options("$<$<COMPILE_LANGUAGE:C,CXX>:${warnings}>")
 
@@ -27,6 +33,7 @@ endif()
 
 # A put crosses three layers. Link-time optimisation inlines the calls between them.
 include(CheckIPOSupported)
-if(NOT HALYARD_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+option(HALYARD_LINK_TIME_OPTIMIZATION "Optimise the shared library as a whole" ON)
+if(HALYARD_LINK_TIME_OPTIMIZATION AND NOT HALYARD_SANITIZE AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   check_ipo_supported(RESULT HALYARD_LTO LANGUAGES CXX)
 endif()

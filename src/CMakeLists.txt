@@ -8,7 +8,7 @@ add_library(halyard_objects OBJECT ${inner_sources})
 target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
 target_include_directories(halyard_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})  # the library is loaded on demand
 target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(halyard_objects PUBLIC fmt::fmt-header-only PkgConfig::sodium PkgConfig::uring Threads::Threads
+target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::sodium PkgConfig::uring Threads::Threads
                                              ${CMAKE_DL_LIBS})
 
 # Not an archive: the index of one made from these objects lists inline functions that their plain code lacks, and the

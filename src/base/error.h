@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/assert.h"
 #include "base/ids.h"
 #include "halyard/status.h"
 
@@ -58,10 +59,4 @@ template <typename... Arguments>
 // Reports errno after a failed system call. `doing` completes "cannot ...".
 [[noreturn]] void fail_errno(std::string_view doing);
 
-[[noreturn]] void broken_invariant(const char* condition, const char* file, int line);
-
 }  // namespace halyard
-
-// For our own bugs only, and on in every build.
-#define HALYARD_ASSERT(condition) \
-  (__builtin_expect(!!(condition), 1) ? void() : ::halyard::broken_invariant(#condition, __FILE__, __LINE__))

@@ -3,7 +3,6 @@
 #include <thread>
 
 #include "collective/grace.h"
-#include "halo/halo.h"
 
 namespace halyard {
 
@@ -52,7 +51,7 @@ void Group::close() {
     wiring_.close(despite_failure(flush), concern());
   else
     wiring_.close(false, kNoConcern);
-  for (Arena::Block& block : halos_.retired) arena_.abandon(std::move(block));
+  for (Arena::Block& block : attachments_.retired) arena_.abandon(std::move(block));
 }
 
 }  // namespace halyard

@@ -6,12 +6,11 @@
 #include <memory>
 #include <mutex>
 
+#include "collective/attachment.h"
 #include "collective/health.h"
 #include "collective/wiring.h"
 
 namespace halyard {
-
-class Halo;
 
 class Group {
  public:
@@ -55,14 +54,14 @@ class Group {
   // A collective call that carries no data.
   void agree(const Call& call);
 
-  // The halo objects, oldest first, and the memory of those that were destroyed with strips still on their way.
-  struct Halos {
+  // The attachments, oldest first, and the memory of those that were destroyed while writes to it were in flight.
+  struct Attachments {
     std::mutex mutex;  // a recovery holds it throughout
-    std::list<std::unique_ptr<Halo>> living;
+    std::list<std::unique_ptr<Attachment>> living;
     std::vector<Arena::Block> retired;
     std::atomic<uint64_t> made{0};  // which gives each a name that the members share
   };
-  Halos& halos() { return halos_; }
+  Attachments& attachments() { return attachments_; }
 
   // What one call to recover leaves for the next.
   struct Recovering {
@@ -81,7 +80,7 @@ class Group {
   const Members& members_;
   Wiring wiring_;
   Health* health_ = nullptr;
-  Halos halos_;
+  Attachments attachments_;
   Recovering recovering_;
   std::atomic<int> users_{0};  // sequentially consistent, as Health's suspension is
   std::mutex turn_;            // held through a collective call

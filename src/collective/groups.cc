@@ -26,7 +26,7 @@ void Groups::destroy(Group* group) {
   std::unique_lock lock(mutex_);
   if (group == world_) fail(HALYARD_INVALID_ARGUMENT, "HALYARD_WORLD cannot be destroyed");
   if (!living_.contains(group)) fail(HALYARD_INVALID_ARGUMENT, "that is not a group, or it has been destroyed");
-  if (!group->halos().living.empty()) fail(HALYARD_INVALID_ARGUMENT, "destroy the group's halo objects first");
+  if (!group->attachments().living.empty()) fail(HALYARD_INVALID_ARGUMENT, "destroy the group's halo objects first");
   const auto entry = living_.extract(group);
   lock.unlock();
   group->close();

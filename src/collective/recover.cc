@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "base/digest.h"
-#include "halo/halo.h"
 
 namespace halyard {
 namespace {
@@ -44,7 +43,7 @@ void Recovery::run() {
   health_.suspend();
   health_.call_to_recover();
   group_.settle();
-  const std::lock_guard lock(group_.halos().mutex);
+  const std::lock_guard lock(group_.attachments().mutex);
   await_replacements();
   agent_.drain([&](Rank rank) { return group_.members().contains(rank); },
                [&] { roster_.check(agent_, group_.members()); });
@@ -69,7 +68,7 @@ void Recovery::run() {
   groups_.settle();
   for (const Identity replacement : roster_.replacements())
     if (replacement != agent_.self()) agent_.forgive(replacement);
-  group_.halos().retired.clear();
+  group_.attachments().retired.clear();
   health_.restore(roster_, round_);
 }
 
@@ -104,7 +103,7 @@ void Recovery::attempt() {
   compare_set_ups(meeting);
   // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
   group_.wiring().open(meeting);
-  for (const auto& halo : group_.halos().living) halo->open(meeting);
+  for (const auto& attachment : group_.attachments().living) attachment->open(meeting);
   reset_ = true;
   meeting.sync();
 }
@@ -122,7 +121,7 @@ void Recovery::check_attempt() const {
 
 void Recovery::compare_set_ups(Meeting& meeting) {
   // The greatest complement is the complement of the least.
-  const uint64_t halos = group_.halos().living.size();
+  const uint64_t halos = group_.attachments().living.size();
   std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.alone()};
   meeting.maximum(values);
   const auto [most_layout, least_layout, most_halos, least_halos, any_new] = values;

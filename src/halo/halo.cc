@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "base/digest.h"
-#include "halo/edges.h"
 #include "collective/operations.h"
 #include "collective/set_up.h"
+#include "halo/edges.h"
 
 namespace halyard {
 
@@ -31,18 +31,19 @@ Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
     throw;
   }
   if (!halo) make();  // the recovery will open it
-  const std::lock_guard lock(group.halos().mutex);
-  return *group.halos().living.emplace_back(std::move(halo));
+  const std::lock_guard lock(group.attachments().mutex);
+  return static_cast<Halo&>(*group.attachments().living.emplace_back(std::move(halo)));
 }
 
 void Halo::destroy(Halo& halo) {
   Group& group = halo.group_;
-  Group::Halos& halos = group.halos();
-  std::unique_lock lock(halos.mutex);
-  const auto place = std::ranges::find(halos.living, &halo, &std::unique_ptr<Halo>::get);
-  const uint64_t ordinal = std::distance(halos.living.begin(), place);
-  const std::unique_ptr<Halo> owned = std::move(*place);
-  halos.living.erase(place);
+  Group::Attachments& attachments = group.attachments();
+  std::unique_lock lock(attachments.mutex);
+  const auto place =
+      std::ranges::find(attachments.living, static_cast<Attachment*>(&halo), &std::unique_ptr<Attachment>::get);
+  const uint64_t ordinal = std::distance(attachments.living.begin(), place);
+  const std::unique_ptr<Attachment> owned = std::move(*place);
+  attachments.living.erase(place);
   lock.unlock();
 
   try {
@@ -56,7 +57,7 @@ void Halo::destroy(Halo& halo) {
 }
 
 Halo::Halo(Group& group, std::span<const halyard_edge> edges)
-    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.health().id(), group.halos().made++)) {
+    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.health().id(), group.attachments().made++)) {
   check_edges(edges, group.members(), group.arena().capacity() / 2);
   size_t total = sizeof(Alternating<Tally>);
   for (const halyard_edge& edge : edges)
@@ -127,8 +128,8 @@ void Halo::open_first() {
 }
 
 void Halo::retire() {
-  const std::lock_guard lock(group_.halos().mutex);
-  group_.halos().retired.push_back(std::move(block_));
+  const std::lock_guard lock(group_.attachments().mutex);
+  group_.attachments().retired.push_back(std::move(block_));
 }
 
 std::byte* Halo::outbox(size_t edge) const {

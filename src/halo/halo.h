@@ -10,7 +10,7 @@
 
 namespace halyard {
 
-class Halo {
+class Halo final : public Attachment {
  public:
   // Collective. The group owns the object.
   static Halo& create(Group& group, std::span<const halyard_edge> edges);
@@ -20,7 +20,7 @@ class Halo {
   // It needs nobody else.
   Halo(Group& group, std::span<const halyard_edge> edges);
   // Starts afresh at step 0, and swaps addresses with the neighbours. Nothing may be on its way here.
-  void open(Meeting& meeting);
+  void open(Meeting& meeting) override;
 
   std::byte* outbox(size_t edge) const;
   void start();

@@ -4,12 +4,12 @@
 
 #include "base/text.h"
 #include "cli/commands.h"
+#include "cli/options.h"
 #include "inspect/terminal.h"
 #include "inspect/top.h"
 #include "inspect/trace.h"
 #include "inspect/why.h"
 #include "inspect/wording.h"
-#include "cli/options.h"
 
 namespace halyard::inspect {
 namespace {

@@ -1,0 +1,17 @@
+// An object that is built on a group and that each recovery of the group must reopen, such as a halo object.
+#pragma once
+
+#include "collective/meeting.h"
+
+namespace halyard {
+
+class Attachment {
+ public:
+  virtual ~Attachment() = default;
+
+  // Resets the object and exchanges addresses with the other members. Every member opens the group's attachments in
+  // the order of their creation. No earlier write to the object can still land.
+  virtual void open(Meeting& meeting) = 0;
+};
+
+}  // namespace halyard
