@@ -10,9 +10,9 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
-| [rationed-machines](rationed-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [rationed-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
-| [salvo](salvo.md) | Why do a step's strips leave in one system call? |
+| [salvo](batched-sends.md) | Why do a step's strips leave in one system call? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |
@@ -24,17 +24,17 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [waiting](waiting.md) | Spin, yield or sleep? |
 | [binding](binding.md) | Why are ranks not pinned? |
 | [small-puts](small-puts.md) | What does an 8-byte put on one host cost? |
-| [slow-rhythms](slow-rhythms.md) | What does a step cost once the cache has gone cold? |
-| [crowded-memory](crowded-memory.md) | When does a copy go round the cache? |
+| [slow-rhythms](cold-caches.md) | What does a step cost once the cache has gone cold? |
+| [crowded-memory](nontemporal-stores.md) | When does a copy go round the cache? |
 | [fresh-strips](fresh-strips.md) | Why stream strips that would fit in the cache? |
 | [crowded-tcp](crowded-tcp.md) | What limits 216 ranks over TCP? |
 
 | Failure | |
 |---|---|
 | [membership-datagrams](membership-datagrams.md) | Why do heartbeats use UDP, on a thread of their own? |
-| [membership-roll](membership-roll.md) | How do watchers agree, and know that they are the majority? |
+| [membership-roll](membership-heartbeat-vector.md) | How do watchers agree, and know that they are the majority? |
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
-| [gate](gate.md) | How is a writer on the same host fenced, in the middle of a copy? |
+| [gate](writer-guard.md) | How is a writer on the same host fenced, in the middle of a copy? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
 | [full-link-starved](full-link-starved.md) | And when the cores are overloaded too? |
 | [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |

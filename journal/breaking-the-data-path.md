@@ -28,7 +28,7 @@ One failure was the simulator's own. Its paths reported bytes as delivered while
 
 - **A sleeper stranded for ever.** A writer marks a bed awake and then makes the system call. If it died in between, the verdict's
   wake-up skipped that bed, since it looked awake. A seccomp filter kills the writer at exactly that call. The argument in
-  `sleepers.h` was right only for writers that live; the Spin model now lets them die at each step.
+  `wait_queue.h` was right only for writers that live; the Spin model now lets them die at each step.
 - A peer that asked for replies and never read them could grow a path's backlog without bound.
 - A program could put to the library's arena, which lies just below the heap.
 - A region registered at an odd address had its words split between fragments; and ranks could register regions aligned

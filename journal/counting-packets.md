@@ -62,4 +62,4 @@ Leaving a socket unread also leaves probes unanswered, and drew 60% more of them
 
 What is left is a rank's own time: 40 to 60 µs more for a step than the floor on two cores, and 150 on one.
 
-[A later profile](rationed-machines.md) found that about a third of the gap was probes, acknowledgements and their timers. And [halving did win](halved-strips.md) in the end.
+[A later profile](cpu-limited-machines.md) found that about a third of the gap was probes, acknowledgements and their timers. And [halving did win](halved-strips.md) in the end.

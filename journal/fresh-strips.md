@@ -50,7 +50,7 @@ which gave 2% to 8% there.
 
 ## On shared memory: time both ways
 
-[Streaming](crowded-memory.md#when-to-stream) was used only when the strips outgrow the cache, because below that it takes stamped strips from 26,000 steps a second to 9,000.
+[Streaming](nontemporal-stores.md#when-to-stream) was used only when the strips outgrow the cache, because below that it takes stamped strips from 26,000 steps a second to 9,000.
 The sizes are the same in both cases. What differs is whether the neighbour reads the lines, and how far away it is, and the sender is told neither.
 
 | Option | |
@@ -72,7 +72,7 @@ The sizes are the same in both cases. What differs is whether the neighbour read
 
 Open MPI's own shared memory made 2,203 with dense 64 KiB strips, in a series in which we made 5,089. Puts under 2 KiB were not tried.
 
-We had warned ourselves against [rules that read a clock](crowded-memory.md#when-to-stream), because their own decision changes what they see. The trial throws away each way's first four
+We had warned ourselves against [rules that read a clock](nontemporal-stores.md#when-to-stream), because their own decision changes what they see. The trial throws away each way's first four
 copies for that reason. That is enough for up to two strips a step to each neighbour. With more, its stores meet lines that streaming has left cold, so a neighbour that stops reading
 may go on being streamed to. That was not measured.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-On small virtual machines a tunnel carries each packet on the ranks' own cores, so [the cost is by the packet](rationed-machines.md). Their packets hold 60,000 bytes, and a strip needs two.
+On small virtual machines a tunnel carries each packet on the ranks' own cores, so [the cost is by the packet](cpu-limited-machines.md). Their packets hold 60,000 bytes, and a strip needs two.
 TCP answers every second packet at once, so each strip costs three. With strips of 56 KiB, whose one packet is acknowledged on the next strip back, the floor made 139 steps a second and not 92.
 
 ## Options

@@ -4,7 +4,7 @@ This page was written afterwards, from the code. IPv6 was never built or tried.
 
 ## The problem
 
-A [card](../src/base/card.h) says how to reach a process, at up to four addresses. Cards cross the network as they are, and every host
+A [card](../src/base/endpoint.h) says how to reach a process, at up to four addresses. Cards cross the network as they are, and every host
 gets the whole job's at start-up, so their size is multiplied by the ranks and again by the hosts.
 
 ## Options

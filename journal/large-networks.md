@@ -64,7 +64,7 @@ were to pace a launcher's replacements, and to pass no verdict while one's own s
 23,000 datagrams a second from 32 ranks is 720 each: every rank was sending news and acknowledgements along every edge at its fastest rate, once in 20 ms. So
 commit `c7b83fa` makes three changes, which we did not separate:
 
-- After ten quick flushes, a process [slows down](../src/membership/pace.h) to one in 5 ms for each rank on its host. Hosts of up to four ranks are as they were.
+- After ten quick flushes, a process [slows down](../src/membership/gossip_limiter.h) to one in 5 ms for each rank on its host. Hosts of up to four ranks are as they were.
 - An edge gets at most four datagrams of facts at a time. Each join makes new edges, and each of those starts from the first fact.
 - Asking after one rank's standing no longer searches the list of failures. A recovering thread did that for every failure, at every piece of news, under a lock
   that the watch needs.

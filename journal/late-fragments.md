@@ -42,7 +42,7 @@ take seconds on a large network.
 ## Calm and lossy weather
 
 On a network that loses nothing, lateness means a busy peer. A process therefore waits 12 ms before it asks, until one of its paths has
-really had to resend something. For the next 5 s it waits only 1.25 round trips. A far path now [waits longer](rationed-machines.md#the-choice) in calm weather.
+really had to resend something. For the next 5 s it waits only 1.25 round trips. A far path now [waits longer](cpu-limited-machines.md#the-choice) in calm weather.
 
 On 300 1-core machines with no loss, we made two changes together: no probe while the kernel still reports progress, and the short
 timeout only on a connection that has lost packets. Steps a second went from 42.9 and 41.9 to 46.6 and 51.9, probes from 140,000 to

@@ -9,7 +9,7 @@ loop is run by whichever thread holds its lock, so a heartbeat could wait for a 
 version was built.
 
 With datagrams, a lost beat costs only itself, and one socket serves every peer. The price is that facts need their own
-acknowledgements (`feed.h`, 40 lines), that each datagram needs a proof, that UDP must pass between hosts, and that beats
+acknowledgements (`log_sync.h`, 40 lines), that each datagram needs a proof, that UDP must pass between hosts, and that beats
 no longer show that data can pass. So the agent reports stalls, and those count by themselves.
 
 ## What watching costs

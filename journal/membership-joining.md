@@ -33,7 +33,7 @@ A sponsor that has accepted one never admits the other, so the second round near
 
 A soak test killed all four ranks of a one-host job within 0.3 s, and about one run in six waited out the start-up deadline. The
 simulator had only ever killed everyone at the same instant. Spreading the kills, with a launcher that restarts each rank at once
-(`tests/membership/founding_test.cc`), stuck in 51 seeds of 400. In between, the dying had admitted some claimants, and then:
+(`tests/membership/all_ranks_exit_test.cc`), stuck in 51 seeds of 400. In between, the dying had admitted some claimants, and then:
 
 - an admitted claimant's knock no longer carried its predecessor's exit;
 - two that had been admitted each took the other for a living member, though both were knocking;

@@ -49,7 +49,7 @@ Bare sockets again, commit `e1d774a`, two runs on 12 cores:
 | **The same, from a huge page** | 399, 395 | 4,977, 5,008 | 317, 314 |
 
 It is level with keeping nothing, or better, since the kernel no longer allocates and clears pages for each strip. So each process that makes
-many such puts has one 2 MiB page, [the depot](../src/path/depot.h). In the library, on a quiet machine, three alternating runs of `61dfa83`
+many such puts has one 2 MiB page, [the depot](../src/path/staging_buffer.h). In the library, on a quiet machine, three alternating runs of `61dfa83`
 and `c695050`, which also has [the mended lease](who-runs-the-loop.md):
 
 | | Before | With the depot | Bare sockets, six runs |

@@ -3,7 +3,7 @@
 ## Direct stores, a ring, or a socket
 
 A direct store is one copy and no hand-over, but the writer can be stopped in the middle of it, which is why there is a
-[gate](../src/memory/gate.h). Frames need no gate, and can go through a ring in shared memory or over a Unix socket.
+[gate](../src/memory/writer_guard.h). Frames need no gate, and can go through a ring in shared memory or over a Unix socket.
 
 Commit `f482d96` has all three. Its ring holds 256 KiB each way. A waiting thread polls it with no system call, and the socket only
 wakes an end that sleeps. The same programs ran on heap memory (direct) and on static variables (frames), in turn. The first row is
@@ -34,7 +34,7 @@ Steps a second on 27 pinned ranks, medians of six (commit `e4b58fd`):
 | 29,300 | 29,700 | 30,000 | 30,900 |
 
 We had expected to pay for whole words. The difference is within the noise. When the strips outgrow the cache, the copy
-[goes round it](crowded-memory.md).
+[goes round it](nontemporal-stores.md).
 
 ## Whole words from a socket
 

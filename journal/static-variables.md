@@ -13,7 +13,7 @@ frames even on one host: 3,440 steps a second with 27 ranks, against the heap's 
 | `process_vm_writev` | Not built. It has no atomics, and needs the right to debug the target. |
 | **Move the variables into the segment** | Chosen: 28,900 (27,400 to 31,000), beside the heap's 28,800 (26,100 to 31,200). |
 
-`halyard_init` copies the pages to the [annex](../src/memory/annex.h), a part of the segment's file, and maps that over them. From then
+`halyard_init` copies the pages to the [annex](../src/memory/shared_data.h), a part of the segment's file, and maps that over them. From then
 on they are behind the same gate as the heap. Each rank decides for itself, and says so in its segment, so one that could not move its
 variables is still reached by frames.
 

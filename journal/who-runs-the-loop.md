@@ -14,7 +14,7 @@ waiter, pays for two wake-ups. And the moments between a program's calls are jus
 4. **A lease that can cover a whole step.** At 200 steps a second, the third option still woke the background thread in each step, for
    its timer or for an early strip: 7% of all CPU samples.
 
-We kept the fourth: [8 ms](../src/agent/lease.h), until someone depends on promptness. That is a probe, a request, a quiet, bulk data, a
+We kept the fourth: [8 ms](../src/agent/handoff_delay.h), until someone depends on promptness. That is a probe, a request, a quiet, bulk data, a
 backlog, a held batch, lossy weather, another sleeping thread, or a lease that ran out with data waiting. It then drops to 1 ms for
 50 ms, and for twice as long each time that the need comes straight back.
 
@@ -30,7 +30,7 @@ polls a word with plain loads, straight after sending, sees it change that much 
 ## When the lease collapsed
 
 With eight ranks on each core, `perf` put a quarter of all samples in the background thread, which should have been asleep. A slow wait
-[yields once](slow-rhythms.md) before it sleeps, and it did so while it held only the lease. On a crowded core that yield can outlast the
+[yields once](cold-caches.md) before it sleeps, and it did so while it held only the lease. On a crowded core that yield can outlast the
 lease, which then counted as a program that had not come back. The short lease ran out sooner still, and the caution only ever doubled, up
 to a minute. The variants are in commit `c31b121`. Each line adds to the one above; 96 ranks on 12 cores, two runs, on a busy machine:
 

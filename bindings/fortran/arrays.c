@@ -8,15 +8,15 @@
 
 enum { BAD_ARRAY = -1 };  // HALYARD_BAD_ARRAY in the module
 
-static _Thread_local char complaint[160];
+static _Thread_local char refusal_message[160];
 
 static int refuse(const char* why) {
-  snprintf(complaint, sizeof complaint, "%s", why);
+  snprintf(refusal_message, sizeof refusal_message, "%s", why);
   return BAD_ARRAY;
 }
 
 static int refuse_size(size_t found, size_t wanted) {
-  snprintf(complaint, sizeof complaint, "an array has %zu bytes where %zu are needed", found, wanted);
+  snprintf(refusal_message, sizeof refusal_message, "an array has %zu bytes where %zu are needed", found, wanted);
   return BAD_ARRAY;
 }
 
@@ -68,14 +68,14 @@ static void copy(const Layout* array, char* packed, Direction direction) {
 }
 
 // The array's elements side by side: in place if they already are, and otherwise a copy. NULL if memory has run out.
-static char* borrow(const Layout* array) {
+static char* make_contiguous(const Layout* array) {
   if (array->dimensions == 0) return array->base;
   char* packed = malloc(array->bytes);
   if (packed) copy(array, packed, PACK);
   return packed;
 }
 
-static void give_back(const Layout* array, char* packed, bool changed) {
+static void release_contiguous(const Layout* array, char* packed, bool changed) {
   if (array->dimensions == 0 || !packed) return;
   if (changed) copy(array, packed, UNPACK);
   free(packed);
@@ -104,14 +104,14 @@ int halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, ui
   const Layout there = layout_of(target), here = layout_of(source);
   halyard_strides strides;
   if (find_strides(&there, &here, &strides)) return BAD_ARRAY;
-  char* packed = borrow(&here);
+  char* packed = make_contiguous(&here);
   if (!packed && here.bytes) return refuse(kNoMemory);
   const halyard_context context = HALYARD_DEFAULT_CONTEXT;
   const int status = there.dimensions
                          ? halyard_put_strided(context, there.base, packed, &strides, signal, value, op, rank)
                      : signal ? halyard_put_signal(context, there.base, packed, here.bytes, signal, value, op, rank)
                               : halyard_put(context, there.base, packed, here.bytes, rank);
-  give_back(&here, packed, false);
+  release_contiguous(&here, packed, false);
   return status;
 }
 
@@ -120,22 +120,22 @@ int halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* targe
   const Layout there = layout_of(target), here = layout_of(destination);
   halyard_strides strides;
   if (find_strides(&there, &here, &strides)) return BAD_ARRAY;
-  char* packed = borrow(&here);
+  char* packed = make_contiguous(&here);
   if (!packed && here.bytes) return refuse(kNoMemory);
   const halyard_context context = HALYARD_DEFAULT_CONTEXT;
   const int status = there.dimensions ? halyard_get_strided(context, packed, there.base, &strides, rank)
                                       : halyard_get(context, packed, there.base, here.bytes, rank);
-  give_back(&here, packed, true);
+  release_contiguous(&here, packed, true);
   return status;
 }
 
 int halyard_fortran_broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
   if (is_unsized(data)) return refuse(kUnsized);
   const Layout array = layout_of(data);
-  char* packed = borrow(&array);
+  char* packed = make_contiguous(&array);
   if (!packed && array.bytes) return refuse(kNoMemory);
   const int status = halyard_broadcast(group, packed, array.bytes, root);
-  give_back(&array, packed, true);
+  release_contiguous(&array, packed, true);
   return status;
 }
 
@@ -145,10 +145,10 @@ int halyard_fortran_allgather(halyard_group group, const CFI_cdesc_t* mine, cons
   int members = 0, status = halyard_group_size(group, &members);
   if (status) return status;
   if (whole.bytes != members * part.bytes) return refuse_size(whole.bytes, members * part.bytes);
-  char *from = borrow(&part), *to = borrow(&whole);
+  char *from = make_contiguous(&part), *to = make_contiguous(&whole);
   status = (from && to) || !part.bytes ? (int)halyard_allgather(group, from, to, part.bytes) : refuse(kNoMemory);
-  give_back(&part, from, false);
-  give_back(&whole, to, true);
+  release_contiguous(&part, from, false);
+  release_contiguous(&whole, to, true);
   return status;
 }
 
@@ -161,10 +161,10 @@ int halyard_fortran_allreduce(halyard_group group, const CFI_cdesc_t* data, int 
   if (type < 0) return refuse("a reduction takes integers or reals of 4 or 8 bytes");
   if (is_unsized(data)) return refuse(kUnsized);
   const Layout array = layout_of(data);
-  char* packed = borrow(&array);
+  char* packed = make_contiguous(&array);
   if (!packed && array.bytes) return refuse(kNoMemory);
   const int status = halyard_allreduce(group, packed, packed, array.bytes / data->elem_len, type, reduction);
-  give_back(&array, packed, true);
+  release_contiguous(&array, packed, true);
   return status;
 }
 
@@ -191,7 +191,9 @@ int halyard_fortran_halo_unpack(halyard_halo halo, const halyard_edge* edges, in
 
 // Fills `text` as Fortran does, with blanks at the end.
 void halyard_fortran_message(int status, const CFI_cdesc_t* text) {
-  const char* message = status == HALYARD_OK ? "" : status == BAD_ARRAY ? complaint : halyard_last_error()->message;
+  const char* message = status == HALYARD_OK  ? ""
+                        : status == BAD_ARRAY ? refusal_message
+                                              : halyard_last_error()->message;
   memset(text->base_addr, ' ', text->elem_len);
   memcpy(text->base_addr, message, strnlen(message, text->elem_len));
 }

@@ -24,7 +24,7 @@ float damping(int at, int model_length) {
   return 1.5 * std::log(100) / kSponge * depth * depth;
 }
 
-uint64_t stir(uint64_t x) {
+uint64_t mix_bits(uint64_t x) {
   x = (x ^ x >> 31) * 0x9e3779b97f4a7c15;
   x = (x ^ x >> 29) * 0xd6e8feb86659fd93;
   return x ^ x >> 32;
@@ -112,7 +112,8 @@ uint64_t Wave::checksum(int step) {
   const Box grid = survey_.grid();
   uint64_t sum = 0;
   block_.for_each_column([&](Point p) {
-    for (; p[2] < block_.high[2]; ++p[2]) sum += stir(stir(grid.index(p)) ^ std::bit_cast<uint32_t>(*field(step, p)));
+    for (; p[2] < block_.high[2]; ++p[2])
+      sum += mix_bits(mix_bits(grid.index(p)) ^ std::bit_cast<uint32_t>(*field(step, p)));
   });
   return sum;
 }

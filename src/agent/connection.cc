@@ -9,40 +9,40 @@ constexpr Duration kAfterRefusal = 1ms;
 constexpr Duration kAfterPostponement = 5ms;
 constexpr Duration kAfterNoAnswer = 100ms;  // well before the kernel would repeat a lost SYN
 constexpr Duration kLongestRedial = 400ms;
-constexpr size_t kMaxDials = 4;
+constexpr size_t kMaxConnecting = 4;
 constexpr Duration kStuckTooLong = 40ms;
 constexpr Duration kUselessTooLong = 2s;
 
-Duration backed_off(Duration first, int setbacks) {
-  return std::min(first * (1 << std::min(setbacks, 10)), kLongestRedial);
+Duration backed_off(Duration first, int failures) {
+  return std::min(first * (1 << std::min(failures, 10)), kLongestRedial);
 }
 
 }  // namespace
 
-Connection::Connection(const Shared& shared, Rank rank, const Card& card, size_t wanted_paths)
+Connection::Connection(const Shared& shared, Rank rank, const Endpoint& endpoint, size_t wanted_paths)
     : shared_(shared),
       rank_(rank),
-      card_(card),
+      endpoint_(endpoint),
       wanted_paths_(wanted_paths),
-      paths_(shared.quay, *this),
-      link_(paths_, *this, shared.commons) {}
+      paths_(shared.path_shared, *this),
+      link_(paths_, *this, shared.link_shared) {}
 
-Ticket Connection::enter(StreamId stream, const Operation& operation, Time now) {
+OperationId Connection::enter(StreamId stream, const Operation& operation, Time now) {
   if (!link_.in_flight()) owed_since_ = now;
   last_issued_ = now;
   return link_.issue(stream, operation, now);
 }
 
-Ticket Connection::issue(StreamId stream, const Operation& operation, Time now) {
-  const Ticket ticket = enter(stream, operation, now);
-  const bool small = operation.source.size() <= Outbox::kSmallPayload;
+OperationId Connection::issue(StreamId stream, const Operation& operation, Time now) {
+  const OperationId operation_id = enter(stream, operation, now);
+  const bool small = operation.source.size() <= SendQueue::kSmallPayload;
   if (small && paths_.count() != 0 && batching_.should_hold(now)) {
     held_since_ = std::min(held_since_, now);
-    return ticket;
+    return operation_id;
   }
   flush(now);
   batching_.on_sent(halyard::now());
-  return ticket;
+  return operation_id;
 }
 
 void Connection::load(StreamId stream, const Operation& operation, Time now) {
@@ -54,29 +54,29 @@ void Connection::flush(Time now) {
   if (paths_.flush(link_, now) || paths_.count() == 0) service(now);
 }
 
-void Connection::hurry(StreamId stream, Time now) {
-  link_.hurry(stream, now);
+void Connection::start_flush(StreamId stream, Time now) {
+  link_.start_flush(stream, now);
   service(now);
 }
 
 void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   if (hello.from.rank == shared_.self) {
-    --dialling_;
-    dial_at_ = link_.recovery().all_stuck(now) && paths_.count() != 0 ? now + kStuckTooLong : now;
+    --connecting_;
+    connect_at_ = link_.recovery().all_stuck(now) && paths_.count() != 0 ? now + kStuckTooLong : now;
   }
-  setbacks_ = 0;
+  failed_connects_ = 0;
   opening_ = false;
   const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
-  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.quay.depot), order, link_,
+  paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging), order, link_,
              !shared_.settings.impairment.any(), now);
-  paths_.give_way(giving_way_);
+  paths_.throttle(throttled_);
 }
 
-void Connection::on_dial_failed(Time now) {
-  --dialling_;
-  dial_at_ = now + backed_off(kAfterRefusal, setbacks_);
+void Connection::on_connect_failed(Time now) {
+  --connecting_;
+  connect_at_ = now + backed_off(kAfterRefusal, failed_connects_);
 }
 
 void Connection::close_paths() {
@@ -101,13 +101,13 @@ void Connection::service(Time now) {
   do link_.service(now);
   while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
-  if (wants_path_ && dial_at_ <= now) dial(now);
+  if (wants_path_ && connect_at_ <= now) start_connect(now);
 }
 
 Time Connection::due() const {
   const Time batch = holds_batch() ? held_since_ + Batching::kLongestHold : kNever;
-  return std::min(
-      {link_.due(), shared_.settings.impairment.any() ? paths_.due() : kNever, batch, wants_path_ ? dial_at_ : kNever});
+  return std::min({link_.due(), shared_.settings.impairment.any() ? paths_.due() : kNever, batch,
+                   wants_path_ ? connect_at_ : kNever});
 }
 
 Time Connection::host_last_heard(Time now) const {
@@ -122,43 +122,43 @@ bool Connection::timing_out() const {
   return false;
 }
 
-bool Connection::give_way(bool on) {
-  if (std::exchange(giving_way_, on) == on) return false;
-  paths_.give_way(on);
+bool Connection::throttle(bool on) {
+  if (std::exchange(throttled_, on) == on) return false;
+  paths_.throttle(on);
   return true;
 }
 
 // A closed path is replaced only when there is a use for it, so that either end may close idle ones.
 bool Connection::wants_path(Time now) const {
-  if (dialling_ >= kMaxDials) return false;
+  if (connecting_ >= kMaxConnecting) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
   const LossRecovery& recovery = link_.recovery();
-  if (link_.in_flight() && ((recovery.jammed() && dialling_ == 0) || recovery.all_stuck(now - kStuckTooLong)))
+  if (link_.in_flight() && ((recovery.stalled() && connecting_ == 0) || recovery.all_stuck(now - kStuckTooLong)))
     return true;
-  return shared_.self < rank_ && paths_.count() + dialling_ < wanted_paths_ && now - last_used() < kUselessTooLong;
+  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ && now - last_used() < kUselessTooLong;
 }
 
-void Connection::dial(Time now) {
-  switch (shared_.owner.dial(*this, dials_)) {
-    case Dialled::kPostponed:
+void Connection::start_connect(Time now) {
+  switch (shared_.owner.start_connect(*this, connects_)) {
+    case ConnectResult::kPostponed:
       // The shortage is ours, so the peer is not to blame for its silence.
-      if (paths_.count() == 0 && dialling_ == 0) owed_since_ = now;
-      dial_at_ = now + (paths_.count() == 0 ? kAfterPostponement : kLongestRedial);
+      if (paths_.count() == 0 && connecting_ == 0) owed_since_ = now;
+      connect_at_ = now + (paths_.count() == 0 ? kAfterPostponement : kLongestRedial);
       return;
-    case Dialled::kRefused:
-      dial_at_ = now + backed_off(kAfterRefusal, setbacks_);
+    case ConnectResult::kRefused:
+      connect_at_ = now + backed_off(kAfterRefusal, failed_connects_);
       break;
-    case Dialled::kStarted:
-      dial_at_ = now + backed_off(kAfterNoAnswer, static_cast<int>(dialling_++));
+    case ConnectResult::kStarted:
+      connect_at_ = now + backed_off(kAfterNoAnswer, static_cast<int>(connecting_++));
       break;
   }
-  ++dials_;
-  ++setbacks_;
+  ++connects_;
+  ++failed_connects_;
 }
 
 void Connection::on_ready(int descriptor, uint32_t events) {
-  if (!link_.in_flight()) owed_since_ = shared_.turn_began;  // what is read may draw a reply
-  paths_.on_ready(descriptor, events, link_, shared_.turn_began);
+  if (!link_.in_flight()) owed_since_ = shared_.poll_began;  // what is read may draw a reply
+  paths_.on_ready(descriptor, events, link_, shared_.poll_began);
   shared_.owner.needs_service(*this);
 }
 

@@ -4,7 +4,7 @@
 #include "agent/batching.h"
 #include "agent/mailbox.h"
 #include "agent/path_set.h"
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "memory/regions.h"
 #include "path/handshake.h"
 
@@ -12,12 +12,12 @@ namespace halyard {
 
 class Connection final : private Poller::Handler, private Target {
  public:
-  enum class Dialled { kStarted, kRefused, kPostponed };
+  enum class ConnectResult { kStarted, kRefused, kPostponed };
 
   // The network that it is part of.
   class Owner {
    public:
-    virtual Dialled dial(const Connection& connection, uint16_t ordinal) = 0;
+    virtual ConnectResult start_connect(const Connection& connection, uint16_t ordinal) = 0;
     virtual void needs_service(Connection& connection) = 0;
 
    protected:
@@ -26,37 +26,37 @@ class Connection final : private Poller::Handler, private Target {
 
   struct Shared {
     Owner& owner;
-    Quay& quay;
-    Commons& commons;
+    PathShared& path_shared;
+    LinkShared& link_shared;
     const Regions& regions;
     Mailbox& mailbox;
     const Settings& settings;
     Rank self;
-    const Time& turn_began;
+    const Time& poll_began;
   };
 
   // It keeps `wanted_paths` open while it is in use.
-  Connection(const Shared& shared, Rank rank, const Card& card, size_t wanted_paths);
+  Connection(const Shared& shared, Rank rank, const Endpoint& endpoint, size_t wanted_paths);
 
-  Identity peer() const { return {rank_, card_.incarnation}; }
-  const Card& card() const { return card_; }
+  Identity peer() const { return {rank_, endpoint_.incarnation}; }
+  const Endpoint& endpoint() const { return endpoint_; }
   const Link& link() const { return link_; }
   size_t path_count() const { return paths_.count(); }
 
-  Ticket issue(StreamId stream, const Operation& operation, Time now);
+  OperationId issue(StreamId stream, const Operation& operation, Time now);
   // The same in two steps, between which a salvo may flush the paths. The source must be lent, and the lock be kept.
   void load(StreamId stream, const Operation& operation, Time now);
   void list_dirty(std::vector<Path*>& paths) { paths_.list_dirty(paths); }
   void flush(Time now);
-  void hurry(StreamId stream, Time now);
-  bool detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned) {
-    return link_.detach(stream, end, copies, on_disowned);
+  void start_flush(StreamId stream, Time now);
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled) {
+    return link_.detach(stream, end, copies, on_cancelled);
   }
   // Dials although there is nothing to send yet.
   void open() { opening_ = true; }
 
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
-  void on_dial_failed(Time now);
+  void on_connect_failed(Time now);
   void close_paths();
   // Closes paths that have long been suspect, and spare ones that have long been idle.
   void prune(Time now);
@@ -80,7 +80,7 @@ class Connection final : private Poller::Handler, private Target {
   // Whether some path leads through a long queue that drops packets.
   bool overflowing() const { return paths_.overflowing(); }
   // While it does, it offers that queue as little as it can. True if it needs service.
-  bool give_way(bool on);
+  bool throttle(bool on);
 
  private:
   void on_ready(int descriptor, uint32_t events) override;
@@ -92,13 +92,13 @@ class Connection final : private Poller::Handler, private Target {
   bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
 
-  Ticket enter(StreamId stream, const Operation& operation, Time now);
+  OperationId enter(StreamId stream, const Operation& operation, Time now);
   bool wants_path(Time now) const;
-  void dial(Time now);
+  void start_connect(Time now);
 
   const Shared& shared_;
   Rank rank_;
-  Card card_;
+  Endpoint endpoint_;
   size_t wanted_paths_;
   PathSet paths_;
   Link link_;
@@ -109,12 +109,12 @@ class Connection final : private Poller::Handler, private Target {
   Sequence owed_ = 0;  // the oldest fragment in flight, when the link was last served
 
   bool opening_ = false;
-  bool giving_way_ = false;
+  bool throttled_ = false;
   bool wants_path_ = false;
-  size_t dialling_ = 0;
-  uint16_t dials_ = 0;
-  int setbacks_ = 0;  // dials since the last that succeeded
-  Time dial_at_{};
+  size_t connecting_ = 0;
+  uint16_t connects_ = 0;
+  int failed_connects_ = 0;  // dials since the last that succeeded
+  Time connect_at_{};
 };
 
 }  // namespace halyard

@@ -12,9 +12,9 @@
 namespace halyard {
 
 // The C library's name for a thread would not do, since it passes to the next one.
-inline Lender this_lender() {
-  static std::atomic<Lender> lenders{0};
-  [[gnu::tls_model("initial-exec")]] static thread_local const Lender own = ++lenders;
+inline OwnerThread this_lender() {
+  static std::atomic<OwnerThread> lenders{0};
+  [[gnu::tls_model("initial-exec")]] static thread_local const OwnerThread own = ++lenders;
   return own;
 }
 
@@ -46,7 +46,7 @@ class Context {
   // The agent's lock guards these three.
   std::vector<Rank> lost;  // those that failed while it had operations unfinished with them
   // The failures for which a thread's replies from a living rank were disowned, until that thread has been told.
-  std::map<std::pair<Lender, Rank>, Error> disowned;
+  std::map<std::pair<OwnerThread, Rank>, Error> disowned;
   bool destroyed = false;  // with operations still under way, which keep its stream from being used again
 
  private:

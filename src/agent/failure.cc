@@ -10,57 +10,57 @@ void Agent::on_verdict(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   if (rank == job_.rank) return;  // about a predecessor
   try {
-    gatehouse_.shut_out(verdict.process);
+    guard_table_.revoke(verdict.process);
   } catch (const Error& error) {
     const std::lock_guard guard(loop_.lock());
     stop(error);
-    return watch_->resign();
+    return detector_->resign();
   }
   const std::lock_guard guard(loop_.lock());
-  if (bulletin_.standing(rank).incarnation <= verdict.process.incarnation) {
-    Neighbour* neighbour = peers_[rank].neighbour;
+  if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
+    LocalPeer* local_peer = peers_[rank].local_peer;
     cut_off(rank);
-    if (neighbour && verdict.cause != HALYARD_CAUSE_LEFT) neighbour->bury();
+    if (local_peer && verdict.cause != HALYARD_CAUSE_LEFT) local_peer->release_in_background();
   }
-  bulletin_.record(verdict);
-  if (bulletin_.standing(rank).failure) peers_[rank].barred = true;
+  view_.record(verdict);
+  if (view_.peer_status(rank).failure) peers_[rank].barred = true;
   counters_.verdicts.add();
   wake_everyone();
 }
 
-void Agent::on_joined(Rank rank, const Card& card) {
-  bootstrap_->report_joined(rank, card);
+void Agent::on_joined(Rank rank, const Endpoint& endpoint) {
+  bootstrap_->report_joined(rank, endpoint);
   const std::lock_guard guard(loop_.lock());
   if (rank == job_.rank) return;
-  recorder_.note_host(card);
-  if (bulletin_.card(rank) != card) cut_off(rank);
-  bulletin_.record(rank, card);
-  peers_[rank].nearby = is_nearby(card);
+  recorder_.note_host(endpoint);
+  if (view_.endpoint(rank) != endpoint) cut_off(rank);
+  view_.record(rank, endpoint);
+  peers_[rank].nearby = is_nearby(endpoint);
   wake_everyone();
 }
 
-void Agent::on_out(const Verdict& reason) {
+void Agent::on_excluded(const Verdict& reason) {
   recorder_.note_verdict(reason, true);
-  bootstrap_->report_out(reason);
-  gatehouse_.shut_out_everyone();
+  bootstrap_->report_evicted(reason);
+  guard_table_.revoke_all();
   const std::lock_guard guard(loop_.lock());
   stop(Error(reason));
 }
 
-void Agent::on_notice(const Notice& notice) {
-  bulletin_.record(notice);
+void Agent::on_epoch_broadcast(const EpochBroadcast& notice) {
+  view_.record(notice);
   wake_everyone();
 }
 
-void Agent::proclaim(uint64_t topic, uint64_t round) {
-  const Notice notice{topic, round, self_};
-  watch_->proclaim(notice);
-  on_notice(notice);
+void Agent::broadcast_epoch(uint64_t topic, uint64_t round) {
+  const EpochBroadcast notice{topic, round, self_};
+  detector_->broadcast_epoch(notice);
+  on_epoch_broadcast(notice);
 }
 
-void Agent::forgive(Identity replacement) {
+void Agent::acknowledge_failure(Identity replacement) {
   const std::lock_guard guard(loop_.lock());
-  if (!bulletin_.standing(replacement.rank).failure || !bulletin_.forgive(replacement)) return;
+  if (!view_.peer_status(replacement.rank).failure || !view_.acknowledge_failure(replacement)) return;
   const auto forget = [&](Context& context) {
     context.untouch(replacement.rank);
     std::erase(context.lost, replacement.rank);
@@ -73,10 +73,10 @@ void Agent::forgive(Identity replacement) {
 
 // With the lock held. Whatever was half received, parked or waiting to be sent goes with the connection.
 void Agent::cut_off(Rank rank) {
-  if (Neighbour* neighbour = peers_[rank].neighbour.exchange(nullptr)) neighbour->abandon();
+  if (LocalPeer* local_peer = peers_[rank].local_peer.exchange(nullptr)) local_peer->detach();
   if (!network_) return;  // a replacement hears old news before it has one
   if (const Connection* connection = network_->find(rank)) {
-    for (const auto& stream : connection->link().outbox().streams()) {
+    for (const auto& stream : connection->link().send_queue().streams()) {
       if (stream->id < kFirstContextStream || stream->unfinished == 0) continue;
       (stream->id == kFirstContextStream ? default_context_ : *contexts_[stream->id - kFirstContextStream - 1])
           .lost.push_back(rank);
@@ -91,18 +91,18 @@ void Agent::stop(const Error& reason) {
     peers_[rank].barred = true;
     if (rank != job_.rank) cut_off(rank);
   }
-  bulletin_.stop(reason);
+  view_.stop(reason);
   wake_everyone();
 }
 
 void Agent::wake_everyone() {
   ++turns_;
-  if (segment_.sleepers().rouse()) loop_.doorbell().ring(listeners_.card.token);
+  if (segment_.wait_queue().wake_all()) loop_.doorbell().ring(listeners_.endpoint.token);
 }
 
 // The neighbour's gate is closed to us: either it has failed or we have, and the verdict is on its way.
-void Agent::await_failure_of(Identity neighbour) {
-  for (;;) await({Activity::kVerdict, {&neighbour.rank, 1}}, [&] { return bulletin_.check(neighbour), false; });
+void Agent::await_failure_of(Identity local_peer) {
+  for (;;) await({Activity::kVerdict, {&local_peer.rank, 1}}, [&] { return view_.check(local_peer), false; });
 }
 
 }  // namespace halyard

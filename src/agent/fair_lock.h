@@ -28,7 +28,7 @@ class FairLock {
 
   // Calls `step` under the lock until it returns true. It gives way only after each `shift`, since on a starved core a
   // hand-over takes far longer than a step.
-  void work_in_shifts(Duration shift, FunctionRef<bool()> step) {
+  void run_in_slices(Duration shift, FunctionRef<bool()> step) {
     for (;; give_way()) {
       const std::lock_guard guard(*this);
       const Time end = now() + shift;

@@ -47,13 +47,13 @@ void Loop::stop() {
 void Loop::attend(Time now, Time due) {
   const bool sooner = due < due_.load();
   if (sooner) due_ = due;
-  if (driven_) {
+  if (has_leader_) {
     if (sooner) doorbell_.ring(token_);
     return;
   }
   note_return(now);
   // Sending does not renew a lease, or a program that only sent would never receive.
-  if (const Time end = now + lease_.length(now); alarm_at_.load() > end) set_alarm(end);
+  if (const Time end = now + handoff_delay_.length(now); alarm_at_.load() > end) set_alarm(end);
 }
 
 void Loop::flush() {
@@ -74,9 +74,9 @@ void Loop::run_in_background() {
     if (stopping_) return;
     const bool rang = alarm_at_.load() <= now();
     if (rang) alarm_at_ = kNever;
-    if (driven_ || (!listening_ && !rang)) continue;
+    if (has_leader_ || (!listening_ && !rang)) continue;
     const auto events = poller_.collect(storage, {});
-    if (!listening_ && !events.empty()) lease_.on_needed(now());
+    if (!listening_ && !events.empty()) handoff_delay_.on_needed(now());
     due_ = work_.turn(events);
     hand_over();
   }
@@ -104,31 +104,31 @@ void Loop::set_alarm(Time when) {
   timerfd_settime(alarm_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-Loop::Drive::Drive(Loop& loop) : loop_(loop) {
+Loop::Leader::Leader(Loop& loop) : loop_(loop) {
   const std::lock_guard guard(loop.lock_);
-  if (std::exchange(loop.driven_, true)) return;
+  if (std::exchange(loop.has_leader_, true)) return;
   driving_ = true;
   loop.note_return(now());
 }
 
-Loop::Drive::~Drive() {
+Loop::Leader::~Leader() {
   if (!driving_) return;
   const std::lock_guard guard(loop_.lock_);
   const Time present = now();
-  loop_.driven_ = false;
+  loop_.has_leader_ = false;
   loop_.left_at_ = present;
   const Time alarm = loop_.alarm_at_;
-  const Time end = present + loop_.lease_.length(present);
+  const Time end = present + loop_.handoff_delay_.length(present);
   if (present + loop_.absence_ >= end)
     loop_.hand_over();
-  else if (alarm > end || alarm < end - Lease::kShort / 2)
+  else if (alarm > end || alarm < end - HandoffDelay::kShort / 2)
     loop_.set_alarm(end);
 }
 
-bool Loop::Drive::poll(Time now, bool look) {
+bool Loop::Leader::poll(Time now, bool look) {
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
-  const bool alarm_near = loop_.alarm_at_.load() < now + Lease::kShort / 4;
+  const bool alarm_near = loop_.alarm_at_.load() < now + HandoffDelay::kShort / 4;
   if (!work && !alarm_near) return false;
   {
     const std::lock_guard guard(loop_.lock_);
@@ -140,7 +140,7 @@ bool Loop::Drive::poll(Time now, bool look) {
   return work;
 }
 
-void Loop::Drive::sleep(Time deadline) {
+void Loop::Leader::sleep(Time deadline) {
   if (loop_.alarm_at_.load() != kNever) {  // or it would wake the background thread for nothing
     const std::lock_guard guard(loop_.lock_);
     loop_.set_alarm(kNever);

@@ -11,7 +11,7 @@
 #include <thread>
 
 #include "agent/fair_lock.h"
-#include "agent/lease.h"
+#include "agent/handoff_delay.h"
 #include "base/threads.h"
 #include "path/doorbell.h"
 #include "path/poller.h"
@@ -30,11 +30,11 @@ class Loop final : private Poller::Handler {
   };
 
   // A waiting thread's time at the loop. Only one thread has it; for the others this is false.
-  class Drive {
+  class Leader {
    public:
-    explicit Drive(Loop& loop);
-    Drive(const Drive&) = delete;
-    ~Drive();
+    explicit Leader(Loop& loop);
+    Leader(const Leader&) = delete;
+    ~Leader();
     explicit operator bool() const { return driving_; }
 
     // Takes a turn if there is anything to do, and says whether there was. Unless told to `look`, it knows only of the
@@ -63,13 +63,13 @@ class Loop final : private Poller::Handler {
   // With the lock held, by a thread that has just sent something: takes the lease, and says when work is next due.
   void attend(Time now, Time due);
   // A thread sleeps while another drives, and will depend on the background thread when that one leaves.
-  void on_bystander() {
+  void on_follower() {
     const std::lock_guard guard(lock_);
-    lease_.on_needed(now());
-    if (!driven_) hand_over();
+    handoff_delay_.on_needed(now());
+    if (!has_leader_) hand_over();
   }
   // With the lock held: a peer depends on this process reading promptly.
-  void on_needed(Time now) { lease_.on_needed(now); }
+  void on_needed(Time now) { handoff_delay_.on_needed(now); }
   // Takes a turn now, without looking for events.
   void flush();
 
@@ -89,8 +89,8 @@ class Loop final : private Poller::Handler {
   Fd background_epoll_;  // holds the alarm, and the poller while the background thread listens
   Fd alarm_;
 
-  Lease lease_;
-  bool driven_ = false;
+  HandoffDelay handoff_delay_;
+  bool has_leader_ = false;
   bool listening_ = false;
   bool stopping_ = false;
   Duration absence_{};     // how long the program took to come back last time

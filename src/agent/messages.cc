@@ -6,7 +6,7 @@ namespace halyard {
 void Agent::send_message(Identity to, uint64_t tag, ByteView body) {
   HALYARD_ASSERT(body.size() <= kMaxMessageBytes && to.rank != self_.rank);
   std::unique_lock lock(loop_.lock());
-  bulletin_.check(to);
+  view_.check(to);
   issue(lock, network_->connection(to.rank, now() + settings_.startup_timeout), kMessageStream,
         {.header = {.kind = FrameKind::kMessage, .operand = tag},
          .source = body,

@@ -25,29 +25,31 @@ size_t descriptor_limit() {
 
 Network::Network(Setup setup)
     : setup_(std::move(setup)),
-      host_(setup_.job.cards[setup_.self.rank].host),
+      host_(setup_.job.endpoints[setup_.self.rank].host),
       max_paths_(descriptor_limit() / 2),
-      commons_(setup_.counters),
-      quay_{setup_.poller, setup_.counters},
-      shared_{*this, quay_, commons_, setup_.regions, setup_.mailbox, setup_.settings, setup_.self.rank, turn_began_},
-      switchboard_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
-                   setup_.listeners, setup_.poller, setup_.counters, *this),
+      link_shared_(setup_.counters),
+      path_shared_{setup_.poller, setup_.counters},
+      shared_{*this,          path_shared_,    link_shared_,     setup_.regions,
+              setup_.mailbox, setup_.settings, setup_.self.rank, poll_began_},
+      connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
+                          setup_.listeners, setup_.poller, setup_.counters, *this),
       stalls_(setup_.settings, host_, setup_.poller, descriptor_limit() / 8),
-      salvo_(setup_.settings.io_uring),
+      send_batch_(setup_.settings.io_uring),
       entries_(setup_.job.size()) {
-  if (setup_.settings.impairment.any()) commons_.lossy_until = kNever;
+  if (setup_.settings.impairment.any()) link_shared_.lossy_until = kNever;
 }
 
-bool Network::is_local(const Card& card) const { return setup_.settings.use_shm && card.host == host_; }
+bool Network::is_local(const Endpoint& endpoint) const { return setup_.settings.use_shm && endpoint.host == host_; }
 
 Connection& Network::connection(Rank rank, Time patient_until) {
   std::unique_ptr<Entry>& entry = entries_[rank];
   if (!entry) {
-    const Card card = setup_.bulletin.card(rank);
-    if (!is_local(card) && !setup_.settings.use_tcp)
+    const Endpoint endpoint = setup_.view.endpoint(rank);
+    if (!is_local(endpoint) && !setup_.settings.use_tcp)
       fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
-    entry = std::make_unique<Entry>(shared_, rank, card,
-                                    is_local(card) ? 1 : std::max(setup_.settings.tcp_paths, card.address_count()));
+    entry =
+        std::make_unique<Entry>(shared_, rank, endpoint,
+                                is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.address_count()));
     entry->patient_until = now() + setup_.settings.first_contact_timeout;
   }
   entry->patient_until = std::max(entry->patient_until, patient_until);
@@ -67,8 +69,8 @@ Network::Entry& Network::activate(Connection& connection) {
 void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
-  commons_.pressed |=
-      connection.backlogged() || connection.holds_batch() || connection.last_used() < commons_.lossy_until;
+  link_shared_.urgent |=
+      connection.backlogged() || connection.holds_batch() || connection.last_used() < link_shared_.lossy_until;
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);
@@ -76,20 +78,20 @@ void Network::used(Connection& connection) {
 
 void Network::load(Rank rank, StreamId stream, const Operation& operation, Time now) {
   Connection& target = connection(rank);
-  if (std::ranges::find(loaded_, &target) == loaded_.end()) loaded_.push_back(&target);
+  if (std::ranges::find(batched_, &target) == batched_.end()) batched_.push_back(&target);
   activate(target);
   target.load(stream, operation, now);
 }
 
-void Network::fire(Time now) {
+void Network::submit(Time now) {
   dirty_.clear();
-  for (Connection* each : loaded_) each->list_dirty(dirty_);
-  setup_.counters.salvo_sends.add(salvo_.fire(dirty_));
-  for (Connection* each : loaded_) {
+  for (Connection* each : batched_) each->list_dirty(dirty_);
+  setup_.counters.salvo_sends.add(send_batch_.submit(dirty_));
+  for (Connection* each : batched_) {
     each->flush(now);
     used(*each);
   }
-  loaded_.clear();
+  batched_.clear();
 }
 
 void Network::needs_service(Connection& connection) {
@@ -98,21 +100,21 @@ void Network::needs_service(Connection& connection) {
 }
 
 void Network::drop(Rank rank) {
-  switchboard_.hang_up(rank);
+  connection_manager_.hang_up(rank);
   stalls_.forget(rank);
   attaching_.erase(rank);
   if (!entries_[rank]) return;
   std::erase(active_, entries_[rank].get());
   std::erase(queued_, entries_[rank].get());
-  std::erase(loaded_, &entries_[rank]->connection);  // if `fire` threw
+  std::erase(batched_, &entries_[rank]->connection);  // if `submit` threw
   entries_[rank].reset();
 }
 
 void Network::turn(std::span<const epoll_event> events) {
-  turn_began_ = now();
+  poll_began_ = now();
   setup_.poller.dispatch(events);
-  const Time present = events.empty() ? turn_began_ : now();
-  if (switchboard_.due() <= present) switchboard_.on_timer(present);
+  const Time present = events.empty() ? poll_began_ : now();
+  if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
   if (review_at_ <= present) review(present);
   if (stalls_.due() <= present) stalls_.on_timer(present);
 
@@ -136,8 +138,8 @@ void Network::turn(std::span<const epoll_event> events) {
 }
 
 void Network::review(Time now) {
-  switchboard_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
-    if (entries_[rank]) entries_[rank]->call_timing_out = true;
+  connection_manager_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
+    if (entries_[rank]) entries_[rank]->connect_timing_out = true;
   });
   for (Entry* entry : active_) {
     report(*entry, now);
@@ -146,8 +148,8 @@ void Network::review(Time now) {
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
   relieve_overload(now);
-  if (const Time until = std::max(overloaded_until_, stalls_.full_until()); now < until)
-    setup_.watch.found_full_link(until);
+  if (const Time until = std::max(overloaded_until_, stalls_.congested_until()); now < until)
+    setup_.watch.found_congestion(until);
   std::erase_if(active_, [&](Entry* entry) {
     const Connection& connection = entry->connection;
     entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
@@ -167,18 +169,18 @@ void Network::relieve_overload(Time now) {
   });
   if (overflowing == kOverflowingAtOnce) overloaded_until_ = now + kMemoryOfOverload;
   for_each_active([&](Connection& each) {
-    if (each.give_way(now < overloaded_until_ && stuck(each))) needs_service(each);
+    if (each.throttle(now < overloaded_until_ && stuck(each))) needs_service(each);
   });
 }
 
 void Network::show_arrears(Time now) {
-  std::vector<Arrear> arrears;
+  std::vector<OverdueAck> overdue_acks;
   for_each_active([&](const Connection& each) {
     if (each.silent_since() < now - kReviewPeriod / 2)
-      arrears.push_back({each.silent_since(), each.peer().rank, static_cast<uint32_t>(each.path_count())});
+      overdue_acks.push_back({each.silent_since(), each.peer().rank, static_cast<uint32_t>(each.path_count())});
   });
-  std::ranges::sort(arrears, {}, &Arrear::since);
-  setup_.recorder.note_arrears(arrears);
+  std::ranges::sort(overdue_acks, {}, &OverdueAck::since);
+  setup_.recorder.note_overdue_acks(overdue_acks);
 }
 
 void Network::report(Entry& entry, Time now) {
@@ -186,7 +188,7 @@ void Network::report(Entry& entry, Time now) {
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
   const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
-  const Stall stall = stalls_.examine(connection, owed, std::exchange(entry.call_timing_out, false), now);
+  const Stall stall = stalls_.examine(connection, owed, std::exchange(entry.connect_timing_out, false), now);
 
   if (stall.since < now - timeout / 2)
     setup_.watch.stalled(connection.peer(), stall);
@@ -198,35 +200,37 @@ void Network::report(Entry& entry, Time now) {
   }
 }
 
-Connection::Dialled Network::dial(const Connection& connection, uint16_t ordinal) {
+Connection::ConnectResult Network::start_connect(const Connection& connection, uint16_t ordinal) {
   // A spare path is a luxury, for when descriptors are plentiful.
   const bool first = connection.path_count() == 0;
-  const bool room =
-      quay_.open_paths < (first ? max_paths_ : max_paths_ / 2) || (first && close_least_used(&connection, false));
-  if (!room || !switchboard_.can_dial()) return Connection::Dialled::kPostponed;
+  const bool room = path_shared_.open_paths < (first ? max_paths_ : max_paths_ / 2) ||
+                    (first && close_least_used(&connection, false));
+  if (!room || !connection_manager_.can_connect()) return Connection::ConnectResult::kPostponed;
 
   // Different pairs start on different interfaces, and each further path takes the next.
   // A grid's neighbours differ by even numbers, so the ranks' sum would not do.
   const std::array<Rank, 2> pair{std::min(setup_.self.rank, connection.peer().rank),
                                  std::max(setup_.self.rank, connection.peer().rank)};
-  Fd socket = open_socket(connection.card(), XXH32(pair.data(), sizeof pair, 0) + size_t{ordinal});
-  if (!socket) return Connection::Dialled::kRefused;
-  switchboard_.dial(std::move(socket), !is_local(connection.card()), connection.peer(), Purpose::kFrames, ordinal);
-  return Connection::Dialled::kStarted;
+  Fd socket = open_socket(connection.endpoint(), XXH32(pair.data(), sizeof pair, 0) + size_t{ordinal});
+  if (!socket) return Connection::ConnectResult::kRefused;
+  connection_manager_.start_connect(std::move(socket), !is_local(connection.endpoint()), connection.peer(),
+                                    Purpose::kFrames, ordinal);
+  return Connection::ConnectResult::kStarted;
 }
 
 void Network::attach(Identity owner) {
-  if (attaching(owner.rank) || !switchboard_.can_dial()) return;
-  Fd socket = open_socket(setup_.bulletin.card(owner.rank), 0);
+  if (attaching(owner.rank) || !connection_manager_.can_connect()) return;
+  Fd socket = open_socket(setup_.view.endpoint(owner.rank), 0);
   if (!socket) return;
-  switchboard_.dial(std::move(socket), false, owner, Purpose::kAttach, 0);
+  connection_manager_.start_connect(std::move(socket), false, owner, Purpose::kAttach, 0);
   attaching_.insert(owner.rank);
 }
 
-Fd Network::open_socket(const Card& card, size_t address) {
+Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
   try {
-    Fd socket = is_local(card) ? dial_local(card.token)
-                               : dial_tcp(card.addresses[address % card.address_count()], card.stream_port);
+    Fd socket = is_local(endpoint)
+                    ? connect_local(endpoint.token)
+                    : connect_tcp(endpoint.addresses[address % endpoint.address_count()], endpoint.stream_port);
     short_since_ = kNever;
     return socket;
   } catch (const Error& error) {
@@ -264,29 +268,29 @@ bool Network::close_least_used(const Connection* except, bool even_if_busy) {
 
 void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
   const Identity peer = hello.from == setup_.self ? hello.to : hello.from;
-  if (peer.rank == setup_.self.rank || !setup_.bulletin.is_current(peer)) return setup_.counters.rejected.add();
+  if (peer.rank == setup_.self.rank || !setup_.view.is_current(peer)) return setup_.counters.rejected.add();
   short_since_ = kNever;
   Connection& joined = connection(peer.rank);
-  if (quay_.open_paths >= max_paths_) close_least_used(&joined, true);
-  joined.on_path(hello, std::move(socket), tcp, turn_began_);
+  if (path_shared_.open_paths >= max_paths_) close_least_used(&joined, true);
+  joined.on_path(hello, std::move(socket), tcp, poll_began_);
   needs_service(joined);
 }
 
 std::optional<uint32_t> Network::on_attach(Identity writer, pid_t pid) {
   short_since_ = kNever;
-  return setup_.bulletin.is_current(writer) ? setup_.gatehouse.admit(writer, pid) : std::nullopt;
+  return setup_.view.is_current(writer) ? setup_.guard_table.admit(writer, pid) : std::nullopt;
 }
 
-void Network::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
+void Network::on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) {
   attaching_.erase(owner.rank);
-  if (gate < Segment::kGates) setup_.granted(owner, heap, gate);
+  if (writer_guard < Segment::kWriterGuards) setup_.granted(owner, heap, writer_guard);
 }
 
-void Network::on_dial_failed(const Hello& hello) {
+void Network::on_connect_failed(const Hello& hello) {
   if (hello.purpose == Purpose::kAttach) {
     attaching_.erase(hello.to.rank);
   } else if (Connection* failed = find(hello.to.rank)) {
-    failed->on_dial_failed(now());
+    failed->on_connect_failed(now());
     needs_service(*failed);
   }
 }

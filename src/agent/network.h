@@ -6,20 +6,20 @@
 #include <set>
 #include <vector>
 
-#include "agent/bulletin.h"
 #include "agent/connection.h"
-#include "agent/stalls.h"
-#include "memory/gatehouse.h"
-#include "path/salvo.h"
-#include "path/switchboard.h"
+#include "agent/membership_view.h"
+#include "agent/stall_detector.h"
+#include "memory/guard_table.h"
+#include "path/connection_manager.h"
+#include "path/send_batch.h"
 #include "status/recorder.h"
 
 namespace halyard {
 
-class Network final : private Connection::Owner, private Switchboard::Client {
+class Network final : private Connection::Owner, private ConnectionManager::Client {
  public:
   // A heap on this host has been handed over.
-  using Granted = std::function<void(Identity owner, const Fd& heap, uint32_t gate)>;
+  using Granted = std::function<void(Identity owner, const Fd& heap, uint32_t writer_guard)>;
 
   struct Setup {
     const Settings& settings;
@@ -28,10 +28,10 @@ class Network final : private Connection::Owner, private Switchboard::Client {
     Listeners& listeners;
     const Fd& heap;
     const Regions& regions;
-    const Bulletin& bulletin;
-    Gatehouse& gatehouse;
+    const MembershipView& view;
+    GuardTable& guard_table;
     Mailbox& mailbox;
-    Watch& watch;
+    FailureDetector& watch;
     Poller& poller;
     Counters& counters;
     Recorder& recorder;
@@ -45,9 +45,9 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   Connection& connection(Rank rank, Time patient_until = {});
   // To be called after each use of a connection from outside a turn.
   void used(Connection& connection);
-  // An operation that is loaded waits for `fire`, which must follow before the lock is let go, and stands for `used`.
+  // An operation that is loaded waits for `submit`, which must follow before the lock is let go, and stands for `used`.
   void load(Rank rank, StreamId stream, const Operation& operation, Time now);
-  void fire(Time now);
+  void submit(Time now);
   void drop(Rank rank);
 
   // Those that have been used lately, which include all with anything unfinished.
@@ -62,38 +62,38 @@ class Network final : private Connection::Owner, private Switchboard::Client {
 
   void turn(std::span<const epoll_event> events);
   // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
-  bool take_pressed() { return std::exchange(commons_.pressed, false); }
-  Time due() const { return std::min({due_, review_at_, switchboard_.due(), stalls_.due()}); }
+  bool take_urgent() { return std::exchange(link_shared_.urgent, false); }
+  Time due() const { return std::min({due_, review_at_, connection_manager_.due(), stalls_.due()}); }
 
   // These need no lock.
   bool holds_batch() const { return holds_batch_.load(std::memory_order_relaxed); }
   Time last_traffic() const { return last_traffic_.load(std::memory_order_relaxed); }
-  const std::atomic<uint64_t>& landings() const { return quay_.landings; }
+  const std::atomic<uint64_t>& direct_reads() const { return path_shared_.direct_reads; }
 
  private:
   struct Entry {
-    Entry(const Connection::Shared& shared, Rank rank, const Card& card, size_t paths)
-        : connection(shared, rank, card, paths) {}
+    Entry(const Connection::Shared& shared, Rank rank, const Endpoint& endpoint, size_t paths)
+        : connection(shared, rank, endpoint, paths) {}
 
     Connection connection;
     bool active = false;
     bool queued = false;  // for service at the end of the turn
     Time patient_until{};
     Time engaged_at{};
-    bool call_timing_out = false;
+    bool connect_timing_out = false;
   };
 
-  Connection::Dialled dial(const Connection& connection, uint16_t ordinal) override;
+  Connection::ConnectResult start_connect(const Connection& connection, uint16_t ordinal) override;
   void needs_service(Connection& connection) override;
   void on_path(const Hello& hello, Fd& socket, bool tcp) override;
   std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
-  void on_granted(Identity owner, const Fd& heap, uint32_t gate) override;
-  void on_dial_failed(const Hello& hello) override;
+  void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) override;
+  void on_connect_failed(const Hello& hello) override;
   void on_out_of_descriptors() override;
 
-  bool is_local(const Card& card) const;
+  bool is_local(const Endpoint& endpoint) const;
   Entry& activate(Connection& connection);
-  Fd open_socket(const Card& card, size_t address);
+  Fd open_socket(const Endpoint& endpoint, size_t address);
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, Time now);
@@ -103,19 +103,19 @@ class Network final : private Connection::Owner, private Switchboard::Client {
   Setup setup_;
   HostIndex host_;
   size_t max_paths_;
-  Time turn_began_{};
-  Commons commons_;
-  Quay quay_;
+  Time poll_began_{};
+  LinkShared link_shared_;
+  PathShared path_shared_;
   Connection::Shared shared_;
-  Switchboard switchboard_;
-  Stalls stalls_;
-  Salvo salvo_;
+  ConnectionManager connection_manager_;
+  StallDetector stalls_;
+  SendBatch send_batch_;
 
   std::vector<std::unique_ptr<Entry>> entries_;  // by rank
   std::vector<Entry*> active_;
   std::vector<Entry*> queued_;
-  std::vector<Connection*> loaded_;
-  std::vector<Path*> dirty_;  // theirs, during `fire`
+  std::vector<Connection*> batched_;
+  std::vector<Path*> dirty_;  // theirs, during `submit`
   std::set<Rank> attaching_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;

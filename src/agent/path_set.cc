@@ -3,17 +3,18 @@
 namespace halyard {
 namespace {
 
-constexpr size_t kWorthLanding = 32 * kKiB;  // copying any less is cheaper than the system calls that would avoid it
+constexpr size_t kDirectReadMinBytes =
+    32 * kKiB;  // copying any less is cheaper than the system calls that would avoid it
 // These reads take little, in case the next frame is a strip that can go straight to its place.
-constexpr size_t kFirstRead = kWorthLanding + sizeof(Header);
-constexpr size_t kAfterLanding = 2 * kKiB;
+constexpr size_t kFirstRead = kDirectReadMinBytes + sizeof(Header);
+constexpr size_t kReadAfterDirectBytes = 2 * kKiB;
 constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
 
 }  // namespace
 
 PathSet::~PathSet() {
   for (const PathId path : open_) release(path);
-  quay_.depot.retire();  // the link's blocks have come back unacknowledged, and the peer may yet read them
+  path_shared_.staging.retire();  // the link's blocks have come back unacknowledged, and the peer may yet read them
 }
 
 void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now) {
@@ -23,13 +24,13 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   const auto id = static_cast<PathId>(slot - slots_.begin());
   if (open_.has(id)) close(id, link);
 
-  quay_.poller.watch(path.socket(), EPOLLIN, handler_);
-  const Receipt first = path.receipt();
+  path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
+  const PathStats first = path.stats();
   link.set_packet_bytes(first.near() ? 0 : first.packet_bytes);  // close by, a packet costs less than a system call
   slot->emplace(Slot{std::move(path), order, now});
   open_.add(id);
-  ++quay_.open_paths;
-  quay_.counters.paths_opened.add();
+  ++path_shared_.open_paths;
+  path_shared_.counters.paths_opened.add();
   last_heard_ = now;
   link.on_path_up(id, order, reliable);
 }
@@ -40,12 +41,12 @@ void PathSet::close(PathId path, Link& link) {
 }
 
 void PathSet::release(PathId path) {
-  quay_.poller.forget(slots_[path]->path.socket());
+  path_shared_.poller.forget(slots_[path]->path.socket());
   slots_[path]->path.hang_up();
   slots_[path].reset();
   open_.remove(path);
-  --quay_.open_paths;
-  quay_.counters.paths_closed.add();
+  --path_shared_.open_paths;
+  path_shared_.counters.paths_closed.add();
 }
 
 void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
@@ -55,7 +56,7 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
     try {
       if (events & ~EPOLLOUT) read(path, link, now);
     } catch (const MalformedFrame&) {
-      quay_.counters.rejected.add();
+      path_shared_.counters.rejected.add();
       close(path, link);
     }
     return;
@@ -64,41 +65,42 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
 
 void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
-  size_t appetite = kFirstRead;
+  size_t read_bytes = kFirstRead;
   Header header;
   if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < kReadsAtOnce; ++reads) {
-    const ByteSpan place =
-        link.payload_to_come(id) >= kWorthLanding ? (++quay_.landings, link.landing(id, path.readable())) : ByteSpan();
-    const ByteSpan scratch(quay_.scratch.get(), place.empty() ? appetite : kAfterLanding);
+    const ByteSpan place = link.payload_to_come(id) >= kDirectReadMinBytes
+                               ? (++path_shared_.direct_reads, link.placement(id, path.readable()))
+                               : ByteSpan();
+    const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : kReadAfterDirectBytes);
     const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);
-    if (quay_.landings.load(std::memory_order_relaxed) % 2) ++quay_.landings;
+    if (path_shared_.direct_reads.load(std::memory_order_relaxed) % 2) ++path_shared_.direct_reads;
     if (count == 0) return;
 
     last_heard_ = slots_[id]->last_used = now;
-    const size_t landed = std::min(count, place.size());
-    slots_[id]->carried_bulk |= landed != 0 || count == scratch.size();
-    if (landed != 0) link.on_landed(id, landed);
-    link.on_bytes(id, scratch.first(count - landed), now);
+    const size_t placed = std::min(count, place.size());
+    slots_[id]->carried_bulk |= placed != 0 || count == scratch.size();
+    if (placed != 0) link.on_placed(id, placed);
+    link.on_bytes(id, scratch.first(count - placed), now);
     if (count < place.size() + scratch.size()) return;
-    appetite = Quay::kScratchBytes;
+    read_bytes = PathShared::kScratchBytes;
   }
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
-  if (quay_.lossy) slots_[path]->path.expect_loss();
+  if (path_shared_.lossy) slots_[path]->path.expect_loss();
   slots_[path]->path.send(bytes_of(header), payload, holding_);
 }
 
-Receipt PathSet::receipt(PathId path) {
-  const Receipt receipt = slots_[path]->path.receipt();
-  quay_.lossy |= slots_[path]->path.expects_loss() && receipt.near();
-  return receipt;
+PathStats PathSet::stats(PathId path) {
+  const PathStats stats = slots_[path]->path.stats();
+  path_shared_.lossy |= slots_[path]->path.expects_loss() && stats.near();
+  return stats;
 }
 
-Block PathSet::stage(size_t bytes) {
-  return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? quay_.depot.take(bytes) : Block();
+PooledBuffer PathSet::stage(size_t bytes) {
+  return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? path_shared_.staging.take(bytes) : PooledBuffer();
 }
 
 bool PathSet::overflowing() const {
@@ -107,8 +109,8 @@ bool PathSet::overflowing() const {
   return false;
 }
 
-void PathSet::give_way(bool on) {
-  for (const PathId path : open_) slots_[path]->path.give_way(on);
+void PathSet::throttle(bool on) {
+  for (const PathId path : open_) slots_[path]->path.throttle(on);
 }
 
 bool PathSet::blocked() const {
@@ -143,7 +145,7 @@ bool PathSet::flush(Link& link, Time now) {
       close(id, link);
       closed = true;
     } else if (std::exchange(slot.awaits_room, slot.path.blocked()) != slot.path.blocked()) {
-      quay_.poller.watch(slot.path.socket(), slot.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
+      path_shared_.poller.watch(slot.path.socket(), slot.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
     }
   }
   return closed;

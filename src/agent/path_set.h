@@ -13,23 +13,23 @@
 namespace halyard {
 
 // What all of a process's path sets share.
-struct Quay {
+struct PathShared {
   Poller& poller;
   Counters& counters;
-  Depot depot;
+  StagingBuffer staging;
   size_t open_paths = 0;
   // Some near path loses packets. A spare one carries too few to learn that for itself before it is needed.
   bool lossy = false;
   // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
-  std::atomic<uint64_t> landings{0};
+  std::atomic<uint64_t> direct_reads{0};
   std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
 
   static constexpr size_t kScratchBytes = 64 * kKiB;
 };
 
-class PathSet final : public Carrier {
+class PathSet final : public Transport {
  public:
-  PathSet(Quay& quay, Poller::Handler& handler) : quay_(quay), handler_(handler) {}
+  PathSet(PathShared& path_shared, Poller::Handler& handler) : path_shared_(path_shared), handler_(handler) {}
   PathSet(const PathSet&) = delete;
   ~PathSet();
 
@@ -47,7 +47,7 @@ class PathSet final : public Carrier {
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
   bool overflowing() const;
-  void give_way(bool on);
+  void throttle(bool on);
   bool blocked() const;
   // Large frames that `sending` sends wait for the next flush too, and so their payloads must last until then.
   void holding_frames(FunctionRef<void()> sending);
@@ -58,8 +58,8 @@ class PathSet final : public Carrier {
 
   bool ready(PathId path) const override { return !slots_[path]->path.blocked(); }
   void send(PathId path, const Header& header, ByteView payload) override;
-  Block stage(size_t bytes) override;
-  Receipt receipt(PathId path) override;
+  PooledBuffer stage(size_t bytes) override;
+  PathStats stats(PathId path) override;
 
  private:
   struct Slot {
@@ -73,7 +73,7 @@ class PathSet final : public Carrier {
   void read(PathId path, Link& link, Time now);
   void release(PathId path);
 
-  Quay& quay_;
+  PathShared& path_shared_;
   Poller::Handler& handler_;
   PathMask open_;
   bool holding_ = false;

@@ -3,26 +3,26 @@
 
 namespace halyard {
 
-void Agent::on_granted(Identity owner, const Fd& heap, uint32_t gate) {
-  neighbours_.push_back(std::make_unique<Neighbour>(owner, heap, gate, bulletin_.card(owner.rank).token));
-  peers_[owner.rank].neighbour = neighbours_.back().get();
+void Agent::on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) {
+  local_peers_.push_back(std::make_unique<LocalPeer>(owner, heap, writer_guard, view_.endpoint(owner.rank).token));
+  peers_[owner.rank].local_peer = local_peers_.back().get();
 }
 
-void Agent::connect(std::span<const Rank> ranks, Concern also) { reach(ranks, false, also); }
+void Agent::connect(std::span<const Rank> ranks, AbortCheck also) { reach(ranks, false, also); }
 
 // Returns when each rank's heap is mapped or, unless `heaps_only`, a path to it is open.
-void Agent::reach(std::span<const Rank> ranks, bool heaps_only, Concern also) {
+void Agent::reach(std::span<const Rank> ranks, bool heaps_only, AbortCheck also) {
   const Time deadline = now() + settings_.startup_timeout;
   std::vector<Identity> missing;
   for (const Rank rank : ranks) {
     if (rank == self_.rank) continue;
-    missing.push_back({rank, bulletin_.standing(rank).incarnation});
-    if (!heaps_only) watch_->engage(missing.back(), true, deadline);
+    missing.push_back({rank, view_.peer_status(rank).incarnation});
+    if (!heaps_only) detector_->engage(missing.back(), true, deadline);
   }
   const auto by_heap = [&](Identity peer) { return heaps_only || peers_[peer.rank].nearby; };
   const auto reached = [&](Identity peer) {
-    bulletin_.check(peer);
-    if (by_heap(peer)) return peers_[peer.rank].neighbour != nullptr;
+    view_.check(peer);
+    if (by_heap(peer)) return peers_[peer.rank].local_peer != nullptr;
     const Connection* connection = network_->find(peer.rank);
     return connection && connection->path_count() != 0;
   };
@@ -56,15 +56,15 @@ void Agent::reach(std::span<const Rank> ranks, bool heaps_only, Concern also) {
 }
 
 std::byte* Agent::pointer_to(Rank rank, Address address) {
-  const bool mappable = settings_.use_shm && segment_.holds(address) && host_of(rank) == listeners_.card.host;
+  const bool mappable = settings_.use_shm && segment_.holds(address) && host_of(rank) == listeners_.endpoint.host;
   if (rank != self_.rank && !mappable) return nullptr;
   check([&](Rank failed) { return failed == rank; });
-  if (!peers_[rank].neighbour) reach({&rank, 1}, true);
-  Neighbour* neighbour = peers_[rank].neighbour;
-  if (!neighbour) return nullptr;  // it has just failed
-  if (neighbour->sleepers().expose() && neighbour->sleepers().wake([](const Interest&) { return true; }))
-    loop_.doorbell().ring(bulletin_.card(rank).token);
-  return neighbour->locate(address, 0);
+  if (!peers_[rank].local_peer) reach({&rank, 1}, true);
+  LocalPeer* local_peer = peers_[rank].local_peer;
+  if (!local_peer) return nullptr;  // it has just failed
+  if (local_peer->wait_queue().expose() && local_peer->wait_queue().wake([](const WakeCondition&) { return true; }))
+    loop_.doorbell().ring(view_.endpoint(rank).token);
+  return local_peer->locate(address, 0);
 }
 
 }  // namespace halyard

@@ -1,30 +1,36 @@
 // How a thread waits: it spins, then yields, then sleeps; and while frames are flowing it runs the loop as it does so.
 #pragma once
 
-#include "agent/bulletin.h"
 #include "agent/loop.h"
+#include "agent/membership_view.h"
 #include "agent/network.h"
 #include "base/function_ref.h"
-#include "base/home_core.h"
-#include "memory/sleepers.h"
-#include "status/vigil.h"
+#include "base/preferred_core.h"
+#include "memory/wait_queue.h"
+#include "status/wait_recorder.h"
 
 namespace halyard {
 
 // What a wait depends on: it throws if the wait must end. It is called when the wait starts and whenever there is news,
 // but not at all while the job has had no verdict, join or notice.
-using Concern = FunctionRef<void()>;
+using AbortCheck = FunctionRef<void()>;
 
 class Waiter {
  public:
-  Waiter(Loop& loop, const Network& network, const Bulletin& bulletin, Sleepers& sleepers, Counters& counters,
-         HomeCore home)
-      : loop_(loop), network_(network), bulletin_(bulletin), sleepers_(sleepers), counters_(counters), home_(home) {}
+  Waiter(Loop& loop, const Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
+         PreferredCore home)
+      : loop_(loop),
+        network_(network),
+        view_(view),
+        wait_queue_(wait_queue),
+        counters_(counters),
+        preferred_core_(home) {}
 
   // False at the deadline. Once `done` has returned true it is not called again.
-  bool wait(const Interest& interest, FunctionRef<bool()> done, Concern concern, Vigil& vigil, Time deadline);
+  bool wait(const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
+            WaitRecorder& wait_recorder, Time deadline);
   // Does the little that a program which polls is owed between its polls.
-  void between_tests(Vigil& vigil);
+  void between_tests(WaitRecorder& wait_recorder);
 
  private:
   class Wait;
@@ -33,10 +39,10 @@ class Waiter {
 
   Loop& loop_;
   const Network& network_;
-  const Bulletin& bulletin_;
-  Sleepers& sleepers_;
+  const MembershipView& view_;
+  WaitQueue& wait_queue_;
   Counters& counters_;
-  HomeCore home_;
+  PreferredCore preferred_core_;
 };
 
 }  // namespace halyard

@@ -18,12 +18,13 @@ std::span<Byte> buffer(Void* memory, size_t count, size_t item_bytes, const char
   return items(static_cast<Byte*>(memory), bytes, name);
 }
 
-void reduce(Group& group, const Call& call, const Reduction& reduction, const void* mine, void* result, size_t count) {
+void reduce(Group& group, const CollectiveCall& call, const Reduction& reduction, const void* mine, void* result,
+            size_t count) {
   const ByteView given = buffer<const std::byte>(mine, count, reduction.element_bytes, "mine");
   allreduce(group, call, reduction, given, buffer<std::byte>(result, count, reduction.element_bytes, "result"));
 }
 
-void create(const Health* parent, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
+void create(const GroupState* parent, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
   Groups& groups = process().groups();
   halyard_group& handle = required(group, "group");
   const std::span list = items(ranks, count, "ranks");
@@ -38,7 +39,7 @@ halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag
 
 halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count, uint64_t tag,
                                            halyard_group* group) {
-  return guarded([&] { create(&process().group(parent).health(), ranks, count, tag, group); });
+  return guarded([&] { create(&process().group(parent).state(), ranks, count, tag, group); });
 }
 
 halyard_status halyard_group_destroy(halyard_group group) {
@@ -62,7 +63,7 @@ halyard_status halyard_group_rank_of(halyard_group group, int member, int* rank)
 }
 
 halyard_status halyard_sync(halyard_group group) {
-  return guarded([&] { process().group(group).agree({Call::kSync}); });
+  return guarded([&] { process().group(group).agree({CollectiveCall::kSync}); });
 }
 
 halyard_status halyard_barrier(halyard_group group) {
@@ -91,14 +92,14 @@ halyard_status halyard_allreduce_with(halyard_group handle, const void* mine, vo
     Group& group = process().group(handle);
     required(combine, "combine");
     if (element_bytes == 0) fail(HALYARD_INVALID_ARGUMENT, "element_bytes must not be 0");
-    reduce(group, {Call::kAllreduceWith, {count, element_bytes}}, {element_bytes, combine, argument}, mine, result,
-           count);
+    reduce(group, {CollectiveCall::kAllreduceWith, {count, element_bytes}}, {element_bytes, combine, argument}, mine,
+           result, count);
   });
 }
 
 halyard_status halyard_allreduce(halyard_group handle, const void* mine, void* result, size_t count,
                                  halyard_datatype type, halyard_reduction reduction) {
-  const Call call{Call::kAllreduce, {count, type, reduction}};
+  const CollectiveCall call{CollectiveCall::kAllreduce, {count, type, reduction}};
   return guarded([&] {
     Group& group = process().group(handle);
     reduce(group, call, built_in_reduction(call.arguments[1], call.arguments[2]), mine, result, count);

@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "api/boundary.h"
-#include "collective/farewell.h"
-#include "collective/grace.h"
+#include "collective/finalize_barrier.h"
+#include "collective/grace_period.h"
 
 namespace halyard {
 namespace {
@@ -31,24 +31,27 @@ void fail_not_started() {
   fail(HALYARD_NOT_STARTED, "{}", finalized ? "halyard_finalize has been called" : "call halyard_init first");
 }
 
-Process::Process(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap)
-    : agent_(std::move(settings), std::move(heap), annex, std::move(bootstrap)),
+Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap)
+    : agent_(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
       groups_(agent_),
       heap_(groups_.world()) {
   try {
     // This process has joined by now, so a failure is for its next call to report.
-    despite_failure([&] { groups_.world().agree({Call::kInit, {agent_.settings().set_up_despite_failure}}); });
+    completes_without_failure([&] {
+      groups_.world().agree({CollectiveCall::kInit, {agent_.settings().set_up_despite_failure}});
+    });
   } catch (const Error& error) {
-    if (error.status() == HALYARD_MISMATCH) despite_failure([&] { leave(); });  // together, so that all hear why
+    if (error.status() == HALYARD_MISMATCH)
+      completes_without_failure([&] { leave(); });  // together, so that all hear why
     throw;
   }
 }
 
 void Process::leave() {
   try {
-    bid_farewell(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0);
+    finalize_barrier(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0);
   } catch (...) {
-    agent_.shut_out_everyone();  // others may still be at work, and the annex outlives the library
+    agent_.revoke_all();  // others may still be at work, and the annex outlives the library
     throw;
   }
 }
@@ -69,9 +72,10 @@ halyard_status halyard_init(const halyard_init_options* given) {
     Fd heap = Segment::make_file(settings.heap_bytes);
     const ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
     // Before the bootstrap, which may start threads.
-    const Annex annex = settings.use_shm && settings.share_variables ? Segment::make_annex(variables, heap) : Annex();
+    const SharedData shared_data =
+        settings.use_shm && settings.share_variables ? Segment::make_shared_data(variables, heap) : SharedData();
     std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
-    running_process.store(new Process(std::move(settings), std::move(heap), annex, std::move(bootstrap)),
+    running_process.store(new Process(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
                           std::memory_order_release);
   });
 }

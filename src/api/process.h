@@ -11,7 +11,7 @@ namespace halyard {
 
 class Process {
  public:
-  Process(Settings settings, Fd heap, const Annex& annex, std::unique_ptr<Bootstrap> bootstrap);
+  Process(Settings settings, Fd heap, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap);
 
   Agent& agent() { return agent_; }
   Groups& groups() { return groups_; }

@@ -114,7 +114,7 @@ halyard_status halyard_put(halyard_context context, void* target, const void* so
 }
 
 halyard_status halyard_put_nbi(halyard_context context, void* target, const void* source, size_t bytes, int rank) {
-  return put(context, target, source, bytes, rank, Buffer::kLent);
+  return put(context, target, source, bytes, rank, Buffer::kBorrowed);
 }
 
 halyard_status halyard_put_signal(halyard_context context, void* target, const void* source, size_t bytes,
@@ -124,7 +124,7 @@ halyard_status halyard_put_signal(halyard_context context, void* target, const v
 
 halyard_status halyard_put_signal_nbi(halyard_context context, void* target, const void* source, size_t bytes,
                                       uint64_t* signal, uint64_t value, halyard_signal_op op, int rank) {
-  return put_signal(context, target, source, bytes, signal, value, op, rank, Buffer::kLent);
+  return put_signal(context, target, source, bytes, signal, value, op, rank, Buffer::kBorrowed);
 }
 
 halyard_status halyard_put_strided(halyard_context context, void* target, const void* source,
@@ -150,7 +150,7 @@ halyard_status halyard_get(halyard_context context, void* destination, const voi
 }
 
 halyard_status halyard_get_nbi(halyard_context context, void* destination, const void* target, size_t bytes, int rank) {
-  return get(context, destination, target, bytes, rank, Buffer::kLent);
+  return get(context, destination, target, bytes, rank, Buffer::kBorrowed);
 }
 
 halyard_status halyard_get_strided(halyard_context context, void* destination, const void* target,
@@ -162,7 +162,7 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     const Address address = checked_target(agent, target, destination, extent);
     checked_rank(agent, rank);
     if (extent == 0) return;
-    const uint64_t began = agent.news();
+    const uint64_t began = agent.generation();
     for_each_block(*strides, [&](size_t local, size_t remote) {
       agent.get(stream, rank, address + remote, {static_cast<std::byte*>(destination) + local, strides->block_bytes},
                 Buffer::kAwaited);
@@ -178,7 +178,7 @@ halyard_status halyard_atomic(halyard_context context, halyard_atomic_op op, voi
 
 halyard_status halyard_atomic_nbi(halyard_context context, halyard_atomic_op op, void* word, size_t width,
                                   uint64_t operand, uint64_t expected, void* fetched, int rank) {
-  return atomic(context, op, word, width, operand, expected, fetched, rank, Buffer::kLent);
+  return atomic(context, op, word, width, operand, expected, fetched, rank, Buffer::kBorrowed);
 }
 
 halyard_status halyard_fence(halyard_context context) {

@@ -24,8 +24,8 @@ class Request {
   }
 
   // Throws if what the wait depends on has failed.
-  auto concern() const {
-    return [this, on_group = process_.group(options_.group).concern(), began = process_.agent().news()] {
+  auto abort_check() const {
+    return [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().generation()] {
       if (!options_.ranks) return on_group();
       const auto listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
       process_.agent().check(listed);
@@ -35,26 +35,26 @@ class Request {
 
   Agent::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return process_.agent().wait_any(conditions_, concern(), reason(Activity::kWait), deadline());
+    return process_.agent().wait_any(conditions_, abort_check(), reason(Activity::kWait), deadline());
   }
   void wait_all() const {
     const Time limit = deadline();
-    const auto whole_wait = concern();
+    const auto whole_wait = abort_check();
     for (const halyard_condition& condition : conditions_)
       process_.agent().wait_any({&condition, 1}, whole_wait, reason(Activity::kWait), limit);
   }
 
   std::optional<Agent::Met> test_any() const {
-    return process_.agent().test_any(conditions_, concern(), reason(Activity::kPoll));
+    return process_.agent().test_any(conditions_, abort_check(), reason(Activity::kPoll));
   }
   bool test_all() const {
     return std::all_of(conditions_.begin(), conditions_.end(), [&](const halyard_condition& condition) {
-      return process_.agent().test_any({&condition, 1}, concern(), reason(Activity::kPoll)).has_value();
+      return process_.agent().test_any({&condition, 1}, abort_check(), reason(Activity::kPoll)).has_value();
     });
   }
 
  private:
-  Reason reason(Activity activity) const {
+  WaitReason reason(Activity activity) const {
     return {activity, {options_.ranks, options_.ranks ? options_.rank_count : 0}};
   }
 

@@ -25,7 +25,7 @@ struct Verdict {
 struct Eviction {
   Rank peer = kNoRank;
   Rank loser = kNoRank;  // the peer, or the process itself
-  bool beats_passed = false;
+  bool heartbeats_passed = false;
 };
 
 class Error : public std::runtime_error {

@@ -19,7 +19,7 @@ std::string read_proc_file(pid_t pid, const char* name) {
   return {text.data(), static_cast<size_t>(std::max<ssize_t>(count, 0))};
 }
 
-std::optional<ProcessFacts> facts_of(pid_t pid) {
+std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   enum Field { kState, kParent, kUserTicks = 11, kSystemTicks, kBirth = 19 };  // counted from the one after the name
   const std::string text = read_proc_file(pid, "stat");
   const size_t open = text.find('(');
@@ -28,7 +28,7 @@ std::optional<ProcessFacts> facts_of(pid_t pid) {
   const auto fields = split(std::string_view(text).substr(close + 2), ' ');
   if (fields.size() <= kBirth) return std::nullopt;
   const auto number = [&](Field field) { return std::strtoll(fields[field].data(), nullptr, 10); };
-  return ProcessFacts{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
+  return KernelStatus{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
                       Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
                       static_cast<uint64_t>(number(kBirth))};
 }

@@ -18,7 +18,7 @@ inline void release(const void* /*place*/) {}
 // What one thread tells another process, by a frame or by a direct store, may be what leads that process to tell a
 // second thread here something. The sanitizer assumes as much of TCP sockets, but not of the mixture.
 inline constexpr char kOtherProcesses = 0;
-inline void telling_others() { release(&kOtherProcesses); }
-inline void heard_from_others() { acquire(&kOtherProcesses); }
+inline void release_to_other_processes() { release(&kOtherProcesses); }
+inline void acquire_from_other_processes() { acquire(&kOtherProcesses); }
 
 }  // namespace halyard::sanitizer

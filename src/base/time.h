@@ -19,7 +19,7 @@ inline Time now() { return std::chrono::steady_clock::now(); }
 
 // From half of `gap` to one and a half, by `luck`. A full queue takes the head of a burst and loses the rest, so probes
 // must not fall into step with anything.
-inline Duration scattered(Duration gap, uint64_t luck) { return gap / 2 + Duration(luck % (gap.count() + 1)); }
+inline Duration jittered(Duration gap, uint64_t luck) { return gap / 2 + Duration(luck % (gap.count() + 1)); }
 
 inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 

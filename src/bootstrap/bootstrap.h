@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
@@ -22,17 +22,17 @@ struct Job {
   Secret secret;
   // One card for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of date:
   // they are only where it starts to look for the living.
-  std::span<const Card> cards;
+  std::span<const Endpoint> endpoints;
   // The job was already running. Membership then settles this process's incarnation.
   bool replacement = false;
   // The predecessor, if this host's launcher saw it exit. Replacing it then needs no majority.
   std::optional<Incarnation> seen_exit;
 
-  Rank size() const { return static_cast<Rank>(cards.size()); }
+  Rank size() const { return static_cast<Rank>(endpoints.size()); }
 };
 
 // The cards' tokens are random, so everyone who has a new job's cards can work out an id for it, with no leader.
-JobId job_id_of(std::span<const Card> cards);
+JobId job_id_of(std::span<const Endpoint> endpoints);
 
 constexpr std::string_view kSecretNeeded =
     "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
@@ -47,16 +47,17 @@ class Bootstrap {
   // Where to listen: only loopback for a job on one host.
   virtual std::vector<Ipv4> addresses() = 0;
   // Gives this process's card, whose host and incarnation are ignored, and waits for everyone's.
-  virtual Job exchange(const Card& mine, Time deadline) = 0;
+  virtual Job exchange(const Endpoint& mine, Time deadline) = 0;
   // Whether a rank that fails may be replaced. Known once the cards have been swapped.
   virtual bool replaces_ranks() const { return false; }
 
   // News for the launcher. These may be called from any thread, and never throw.
-  virtual void report_joined(Rank /*rank*/, const Card& /*card*/) {}  // this process, or a replacement that it heard of
+  virtual void report_joined(Rank /*rank*/, const Endpoint& /*card*/) {
+  }  // this process, or a replacement that it heard of
   virtual void report_page(const Fd& /*status_page*/) {}
   virtual void report_verdict(const Verdict& /*verdict*/) {}
   virtual void report_eviction(const Eviction& /*eviction*/) {}
-  virtual void report_out(const Verdict& /*reason*/) {}
+  virtual void report_evicted(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}
   virtual void abort(int /*exit_status*/) {}
 };

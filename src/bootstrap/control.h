@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/error.h"
 #include "base/handles.h"
 
@@ -13,11 +13,11 @@ namespace halyard {
 // From a rank to its launcher.
 struct Report {
   enum class Kind : uint32_t {
-    kCard = 1,  // `card` is mine, and I wait for a Welcome; may carry my pidfd
-    kOverdue,   // my start-up deadline has passed: say who is missing
-    kJoined,    // `rank` is now `card`
-    kVerdict,   // `verdict`
-    kOut,       // for the reason in `verdict`
+    kEndpoint = 1,  // `endpoint` is mine, and I wait for a Welcome; may carry my pidfd
+    kOverdue,       // my start-up deadline has passed: say who is missing
+    kJoined,        // `rank` is now `endpoint`
+    kVerdict,       // `verdict`
+    kOut,           // for the reason in `verdict`
     kFinalized,
     kAbort,  // `exit_status`; a refusal answers it, once every launcher knows
     kPage,   // it carries my status page, for a trace if the job fails
@@ -26,7 +26,7 @@ struct Report {
 
   Kind kind{};
   Rank rank = kNoRank;
-  Card card;
+  Endpoint endpoint;
   Verdict verdict;
   Eviction eviction;
   int32_t exit_status = 0;

@@ -21,12 +21,12 @@ struct Introduction {
   int32_t secret_file = -1;
 };
 
-struct SignedCard {
-  Card card;
+struct SignedEndpoint {
+  Endpoint endpoint;
   Proof proof;  // so that ranks with different secrets learn why they cannot connect
 };
 
-constexpr std::string_view kCardPurpose = "bootstrap: card";
+constexpr std::string_view kEndpointPurpose = "bootstrap: card";
 
 std::string first_line_of(const std::string& path) {
   std::string line;
@@ -62,7 +62,7 @@ class Gathered final : public Bootstrap {
 
     std::map<uint64_t, HostIndex> hosts;
     for (const Introduction& each : introductions)
-      cards_.push_back({.host = hosts.try_emplace(each.host, hosts.size()).first->second});
+      endpoints_.push_back({.host = hosts.try_emplace(each.host, hosts.size()).first->second});
     const Introduction& first = introductions.front();
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
@@ -72,20 +72,20 @@ class Gathered final : public Bootstrap {
 
   std::vector<Ipv4> addresses() override { return addresses_; }
 
-  Job exchange(const Card& mine, Time deadline) override {
+  Job exchange(const Endpoint& mine, Time deadline) override {
     const Secret secret(passphrase_);
-    const auto all = gather(SignedCard{mine, secret.prove(kCardPurpose, {bytes_of(mine)})}, deadline);
+    const auto all = gather(SignedEndpoint{mine, secret.prove(kEndpointPurpose, {bytes_of(mine)})}, deadline);
     secret_file_ = {};
     for (size_t rank = 0; rank < all.size(); ++rank) {
-      if (!secret.verify(all[rank].proof, kCardPurpose, {bytes_of(all[rank].card)}))
+      if (!secret.verify(all[rank].proof, kEndpointPurpose, {bytes_of(all[rank].endpoint)}))
         fail(HALYARD_BAD_SETTING, "ranks {} and {} have different secrets; set the same HALYARD_SECRET in every rank",
              allgather_->rank(), rank);
-      const HostIndex host = cards_[rank].host;
-      cards_[rank] = all[rank].card;
-      cards_[rank].host = host;
-      cards_[rank].incarnation = 0;
+      const HostIndex host = endpoints_[rank].host;
+      endpoints_[rank] = all[rank].endpoint;
+      endpoints_[rank].host = host;
+      endpoints_[rank].incarnation = 0;
     }
-    return {.id = job_id_of(cards_), .rank = allgather_->rank(), .secret = secret, .cards = cards_};
+    return {.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
   }
 
   void abort(int exit_status) override { allgather_->abort(exit_status); }
@@ -102,12 +102,12 @@ class Gathered final : public Bootstrap {
   std::string passphrase_;
   Fd secret_file_;
   std::vector<Ipv4> addresses_;
-  std::vector<Card> cards_;
+  std::vector<Endpoint> endpoints_;
 };
 
 }  // namespace
 
-JobId job_id_of(std::span<const Card> cards) { return digest(std::as_bytes(cards)); }
+JobId job_id_of(std::span<const Endpoint> endpoints) { return digest(std::as_bytes(endpoints)); }
 
 std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather) {
   return std::make_unique<Gathered>(settings, std::move(allgather));

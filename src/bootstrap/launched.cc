@@ -45,12 +45,12 @@ class Launched final : public Bootstrap {
   // The launcher has put its choice in HALYARD_INTERFACES.
   std::vector<Ipv4> addresses() override { return addresses_; }
 
-  Job exchange(const Card& mine, Time deadline) override {
+  Job exchange(const Endpoint& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
-    insist({.kind = Report::Kind::kCard, .card = mine}, self ? &self : nullptr);
+    insist({.kind = Report::Kind::kEndpoint, .endpoint = mine}, self ? &self : nullptr);
     const Welcome welcome = await_welcome(deadline);
     Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
-    job.cards = {reinterpret_cast<const Card*>(table_.data()), table_.size() / sizeof(Card)};
+    job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
     if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
     replaces_ranks_ = welcome.replaces_ranks != 0;
     return job;
@@ -59,8 +59,8 @@ class Launched final : public Bootstrap {
   bool replaces_ranks() const override { return replaces_ranks_; }
 
   // Every rank hears every verdict, and the watch must not wait for a launcher that is stopped, so these may be lost.
-  void report_joined(Rank rank, const Card& card) override {
-    offer({.kind = Report::Kind::kJoined, .rank = rank, .card = card});
+  void report_joined(Rank rank, const Endpoint& endpoint) override {
+    offer({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
   }
   void report_verdict(const Verdict& verdict) override {
     if (verdict.cause != HALYARD_CAUSE_LEFT) offer({.kind = Report::Kind::kVerdict, .verdict = verdict});
@@ -70,7 +70,7 @@ class Launched final : public Bootstrap {
   }
 
   void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
-  void report_out(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
+  void report_evicted(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
   void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
 
   // A launcher that heard of this process's exit first would replace the ranks that fail because of it.

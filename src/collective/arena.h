@@ -12,9 +12,9 @@
 namespace halyard {
 
 // A count that partners add to with signals, and that its owner waits on.
-class alignas(kCacheLine) Tally {
+class alignas(kCacheLine) SignalCounter {
  public:
-  halyard_condition reaching(uint64_t count) const { return {&word_, count, HALYARD_GE, HALYARD_WORD_U64}; }
+  halyard_condition at_least(uint64_t count) const { return {&word_, count, HALYARD_GE, HALYARD_WORD_U64}; }
   // Only while nothing can land. The message that gives a partner the address orders this before its next signal.
   void reset() { std::atomic_ref(word_).store(0, std::memory_order_relaxed); }
 
@@ -36,7 +36,7 @@ class Arena {
 
   Block allocate(size_t bytes);
   // For a block that a late write may still reach: frees its pages, but never hands its addresses out again.
-  void abandon(Block block) { release(block.release(), false); }
+  void quarantine(Block block) { release(block.release(), false); }
 
   size_t capacity() const { return region_.size(); }
   Address address_of(const void* memory) const { return {Address::kArena, offset_of(memory)}; }

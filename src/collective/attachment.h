@@ -1,7 +1,7 @@
 // An object that is built on a group and that each recovery of the group must reopen, such as a halo object.
 #pragma once
 
-#include "collective/meeting.h"
+#include "collective/control_exchange.h"
 
 namespace halyard {
 
@@ -11,7 +11,7 @@ class Attachment {
 
   // Resets the object and exchanges addresses with the other members. Every member opens the group's attachments in
   // the order of their creation. No earlier write to the object can still land.
-  virtual void open(Meeting& meeting) = 0;
+  virtual void open(ControlExchange& control) = 0;
 };
 
 }  // namespace halyard

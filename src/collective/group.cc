@@ -2,16 +2,16 @@
 
 #include <thread>
 
-#include "collective/grace.h"
+#include "collective/grace_period.h"
 
 namespace halyard {
 
 Group::Group(Agent& agent, Arena& arena, const Members& members)
-    : agent_(agent), arena_(arena), members_(members), wiring_(agent, arena, members) {}
+    : agent_(agent), arena_(arena), members_(members), channels_(agent, arena, members) {}
 
 Group::~Group() = default;
 
-Group::Use::Use(Group& group) : users_(group.users_) {
+Group::UseGuard::UseGuard(Group& group) : users_(group.users_) {
   group.check();  // so that threads which keep trying a broken group cannot keep it from settling
   ++users_;
   try {
@@ -22,36 +22,37 @@ Group::Use::Use(Group& group) : users_(group.users_) {
   }
 }
 
-void Group::settle() const {
-  while (users_ > 0 && health_->trouble()) std::this_thread::sleep_for(200us);
+void Group::wait_until_idle() const {
+  while (users_ > 0 && state_->fault()) std::this_thread::sleep_for(200us);
 }
 
-void Group::collectively(FunctionRef<void(Concern)> body) {
-  const Use use(*this);
-  const std::unique_lock turn(turn_, std::try_to_lock);
-  if (!turn) fail(HALYARD_INVALID_ARGUMENT, "another thread is in a collective call on this group; make one at a time");
+void Group::collectively(FunctionRef<void(AbortCheck)> body) {
+  const UseGuard use(*this);
+  const std::unique_lock call_lock(call_mutex_, std::try_to_lock);
+  if (!call_lock)
+    fail(HALYARD_INVALID_ARGUMENT, "another thread is in a collective call on this group; make one at a time");
   try {
-    body(concern());
+    body(abort_check());
   } catch (const Error& error) {
-    if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) health_->call_to_recover();
+    if (error.status() != HALYARD_PEER_FAILED && error.status() != HALYARD_MISMATCH) state_->request_recovery();
     throw;
   } catch (...) {
-    health_->call_to_recover();
+    state_->request_recovery();
     throw;
   }
 }
 
-void Group::agree(const Call& call) {
-  collectively([&](Concern concern) { wiring_.agree(call, concern); });
+void Group::agree(const CollectiveCall& call) {
+  collectively([&](AbortCheck abort_check) { channels_.agree(call, abort_check); });
 }
 
 void Group::close() {
-  const auto flush = [&] { collectively([&](Concern concern) { wiring_.flush(concern); }); };
-  if (health_)
-    wiring_.close(despite_failure(flush), concern());
+  const auto flush = [&] { collectively([&](AbortCheck abort_check) { channels_.flush(abort_check); }); };
+  if (state_)
+    channels_.close(completes_without_failure(flush), abort_check());
   else
-    wiring_.close(false, kNoConcern);
-  for (Arena::Block& block : attachments_.retired) arena_.abandon(std::move(block));
+    channels_.close(false, kNoAbortCheck);
+  for (Arena::Block& block : attachments_.retired) arena_.quarantine(std::move(block));
 }
 
 }  // namespace halyard

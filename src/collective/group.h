@@ -7,8 +7,8 @@
 #include <mutex>
 
 #include "collective/attachment.h"
-#include "collective/health.h"
-#include "collective/wiring.h"
+#include "collective/group_state.h"
+#include "collective/tree_channels.h"
 
 namespace halyard {
 
@@ -18,41 +18,41 @@ class Group {
   Group(Agent& agent, Arena& arena, const Members& members);
   ~Group();
   // Members settle a group's id only as they open it. Until then it can only be opened or closed.
-  void adopt(Health& health) {
-    health_ = &health;
-    wiring_.name(health.id());
+  void attach_state(GroupState& state) {
+    state_ = &state;
+    channels_.name(state.id());
   }
 
   Agent& agent() const { return agent_; }
   Arena& arena() const { return arena_; }
-  Context& context() const { return wiring_.context(); }
+  Context& context() const { return channels_.context(); }
   const Members& members() const { return members_; }
-  Health& health() const { return *health_; }
-  Wiring& wiring() { return wiring_; }
+  GroupState& state() const { return *state_; }
+  TreeChannels& channels() { return channels_; }
 
-  void check() const { health_->check(); }
+  void check() const { state_->check(); }
   // What a wait that depends on this group passes to the agent. Make one for each wait.
-  auto concern() const { return health_->concern(); }
+  auto abort_check() const { return state_->abort_check(); }
   // Whether this is a replacement that is still repeating its predecessor's set-up, which needs nobody else.
-  bool alone() const { return !health_->roster(); }
+  bool is_unjoined() const { return !state_->incarnations(); }
 
   // Held by every call that writes to the members' arenas. It throws if the group is broken.
-  class Use {
+  class UseGuard {
    public:
-    explicit Use(Group& group);
-    Use(const Use&) = delete;
-    ~Use() { --users_; }
+    explicit UseGuard(Group& group);
+    UseGuard(const UseGuard&) = delete;
+    ~UseGuard() { --users_; }
 
    private:
     std::atomic<int>& users_;
   };
   // If the group is broken, waits until the calls that were using it have noticed and left.
-  void settle() const;
+  void wait_until_idle() const;
 
   // Runs one collective call. Should it fail here alone, the others are failed too rather than left waiting.
-  void collectively(FunctionRef<void(Concern)> body);
+  void collectively(FunctionRef<void(AbortCheck)> body);
   // A collective call that carries no data.
-  void agree(const Call& call);
+  void agree(const CollectiveCall& call);
 
   // The attachments, oldest first, and the memory of those that were destroyed while writes to it were in flight.
   struct Attachments {
@@ -64,12 +64,12 @@ class Group {
   Attachments& attachments() { return attachments_; }
 
   // What one call to recover leaves for the next.
-  struct Recovering {
-    std::mutex mutex;                // held throughout
-    std::optional<Verdict> vacancy;  // the failure whose replacement it waited for...
-    Time since;                      // ...and when that wait began
+  struct RecoveryState {
+    std::mutex mutex;                           // held throughout
+    std::optional<Verdict> unreplaced_failure;  // the failure whose replacement it waited for...
+    Time since;                                 // ...and when that wait began
   };
-  Recovering& recovering() { return recovering_; }
+  RecoveryState& recovery_state() { return recovering_; }
 
   // Lets go of everything, with no help from the other members. Only destruction may follow.
   void close();
@@ -78,12 +78,12 @@ class Group {
   Agent& agent_;
   Arena& arena_;
   const Members& members_;
-  Wiring wiring_;
-  Health* health_ = nullptr;
+  TreeChannels channels_;
+  GroupState* state_ = nullptr;
   Attachments attachments_;
-  Recovering recovering_;
+  RecoveryState recovering_;
   std::atomic<int> users_{0};  // sequentially consistent, as Health's suspension is
-  std::mutex turn_;            // held through a collective call
+  std::mutex call_mutex_;      // held through a collective call
 };
 
 }  // namespace halyard

@@ -17,15 +17,15 @@ class Groups {
   Group& world() const { return *world_; }
 
   // Collective over `ranks`, except in a replacement that has not yet recovered a group which holds them all.
-  Group& create(std::vector<Rank> ranks, uint64_t tag, const Health* parent = nullptr);
+  Group& create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent = nullptr);
   // It needs nobody else.
   void destroy(Group* group);
 
   // Settles every group that is broken.
-  void settle() const;
+  void wait_until_idle() const;
 
   // Of every group that there has been.
-  std::vector<Health*> healths();
+  std::vector<GroupState*> states();
 
  private:
   struct Living {
@@ -35,14 +35,14 @@ class Groups {
   };
 
   // Without a roster, it is made alone.
-  Group& make(const Members& members, uint64_t name, const std::optional<Roster>& roster,
-              const Health* parent = nullptr);
-  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal, const Roster& roster,
-                              const Health* parent);
+  Group& make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
+              const GroupState* parent = nullptr);
+  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal,
+                              const Incarnations& incarnations, const GroupState* parent);
   const Members& intern(Members&& members);
-  std::optional<Roster> roster_for(const Members& members);
+  std::optional<Incarnations> incarnations_for(const Members& members);
   uint64_t next_ordinal(uint64_t name) const;
-  Health& health_of(const Members& members, uint64_t name, uint64_t ordinal, const Health* parent);
+  GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
 
   Agent& agent_;
   Arena arena_;
@@ -50,7 +50,7 @@ class Groups {
   std::map<uint64_t, Members> member_lists_;  // by digest
   // By id. They outlive their groups: they say which replacements this process has met, and a replacement may still
   // ask to recover a group that the others have destroyed.
-  std::map<uint64_t, Health> healths_;
+  std::map<uint64_t, GroupState> states_;
   std::map<const Group*, Living> living_;
   Group* world_ = nullptr;
 };

@@ -34,7 +34,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   lock.unlock();
   // No peer can leave the call, and write here, until this rank has joined in.
   if (offset) wipe(region_.subspan(*offset, bytes));
-  agree({Call::kAlloc, {bytes, alignment, region_.size()}});
+  agree({CollectiveCall::kAlloc, {bytes, alignment, region_.size()}});
 
   lock.lock();
   if (!offset)
@@ -49,10 +49,10 @@ void Heap::free(const void* memory) {
   const size_t offset = offset_of(memory);
   Agent& agent = world_.agent();
   if (agent.settings().set_up_despite_failure)
-    agent.free_buffers(agent.default_context(), world_.concern());
-  else if (!world_.alone())
-    agent.quiet(agent.default_context(), world_.concern());
-  agree({Call::kFree, {offset}});
+    agent.free_buffers(agent.default_context(), world_.abort_check());
+  else if (!world_.is_unjoined())
+    agent.quiet(agent.default_context(), world_.abort_check());
+  agree({CollectiveCall::kFree, {offset}});
 
   wipe(region_.subspan(offset, bytes));
   const std::lock_guard lock(mutex_);
@@ -73,7 +73,7 @@ void Heap::add_region(ByteSpan memory) {
     if (overlap(memory, regions.region(index)))
       fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
            fmt::ptr(memory.data()));
-  const Call call{Call::kRegister, {memory.size(), Regions::skew(memory)}};
+  const CollectiveCall call{CollectiveCall::kRegister, {memory.size(), Regions::skew(memory)}};
   agree(call);
   world_.agent().add_region(memory);
   agree(call);  // nobody writes to it before everyone has added it
@@ -93,8 +93,8 @@ size_t Heap::offset_of(const void* memory) const {
   return reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(region_.data());
 }
 
-void Heap::agree(const Call& call) {
-  if (!world_.alone()) with_the_others(world_.agent(), [&] { world_.agree(call); });
+void Heap::agree(const CollectiveCall& call) {
+  if (!world_.is_unjoined()) try_collectively(world_.agent(), [&] { world_.agree(call); });
 }
 
 }  // namespace halyard

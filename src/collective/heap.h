@@ -20,7 +20,7 @@ class Heap {
 
  private:
   size_t offset_of(const void* memory) const;
-  void agree(const Call& call);
+  void agree(const CollectiveCall& call);
 
   Group& world_;
   const ByteSpan region_;

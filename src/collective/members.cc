@@ -7,7 +7,7 @@
 namespace halyard {
 namespace {
 
-std::vector<bool> mark(std::span<const Rank> ranks, Rank job_size) {
+std::vector<bool> membership_bitmap(std::span<const Rank> ranks, Rank job_size) {
   std::vector<bool> included(job_size);
   for (const Rank rank : ranks) {
     if (rank < 0 || rank >= job_size)
@@ -28,7 +28,7 @@ Member position_of(Rank rank, std::span<const Rank> ranks) {
 
 Members::Members(const Agent& agent, std::vector<Rank> ranks)
     : ranks_(std::move(ranks)),
-      included_(mark(ranks_, agent.size())),
+      included_(membership_bitmap(ranks_, agent.size())),
       self_(position_of(agent.self().rank, ranks_)),
       digest_(halyard::digest(std::as_bytes(std::span(ranks_)))),
       tree_(hosts(agent), self_) {}

@@ -17,7 +17,7 @@ struct Reduction {
   void* argument;
 };
 // `mine` and `result` are equally long, and are either the same memory or apart.
-void allreduce(Group& group, const Call& call, const Reduction& reduction, ByteView mine, ByteSpan result);
+void allreduce(Group& group, const CollectiveCall& call, const Reduction& reduction, ByteView mine, ByteSpan result);
 
 // Throws unless they are a halyard_datatype and a halyard_reduction.
 Reduction built_in_reduction(unsigned type, unsigned kind);

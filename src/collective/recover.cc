@@ -12,12 +12,12 @@
 namespace halyard {
 namespace {
 
-uint64_t topic_of_refusals(const Health& health) { return mix(health.id(), Call::kFinalize); }
+uint64_t topic_of_refusals(const GroupState& state) { return mix(state.id(), CollectiveCall::kFinalize); }
 
 class Recovery {
  public:
   Recovery(Groups& groups, Group& group, uint64_t layout)
-      : groups_(groups), group_(group), agent_(group.agent()), health_(group.health()), layout_(layout) {}
+      : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), layout_(layout) {}
 
   void run();
 
@@ -27,26 +27,26 @@ class Recovery {
   void await_replacements();
   void attempt();
   void check_attempt() const;
-  void compare_set_ups(Meeting& meeting);
+  void compare_set_ups(ControlExchange& control);
 
   Groups& groups_;
   Group& group_;
   Agent& agent_;
-  Health& health_;
+  GroupState& state_;
   const uint64_t layout_;
-  Roster roster_;
+  Incarnations incarnations_;
   uint64_t round_ = 0;
   bool reset_ = false;
 };
 
 void Recovery::run() {
-  health_.suspend();
-  health_.call_to_recover();
-  group_.settle();
+  state_.suspend();
+  state_.request_recovery();
+  group_.wait_until_idle();
   const std::lock_guard lock(group_.attachments().mutex);
   await_replacements();
   agent_.drain([&](Rank rank) { return group_.members().contains(rank); },
-               [&] { roster_.check(agent_, group_.members()); });
+               [&] { incarnations_.check(agent_, group_.members()); });
 
   while (!reset_) {
     try {
@@ -56,28 +56,29 @@ void Recovery::run() {
     } catch (const Error& error) {
       // An attempt that was broken off here alone cannot be taken up again, so the next needs a new name. A failure
       // gives it one. A mismatch stops all at the same point, and a new round could make a slow member miss it.
-      if (error.status() != HALYARD_MISMATCH && !roster_.failure(agent_, group_.members())) health_.close_round(round_);
+      if (error.status() != HALYARD_MISMATCH && !incarnations_.failure(agent_, group_.members()))
+        state_.close_round(round_);
       throw;
     } catch (const std::exception&) {
-      health_.close_round(round_);
+      state_.close_round(round_);
       throw;
     }
   }
 
   // Once forgiven, a rank's calls reach its replacement. Another group's call must not do that with old addresses.
-  groups_.settle();
-  for (const Identity replacement : roster_.replacements())
-    if (replacement != agent_.self()) agent_.forgive(replacement);
+  groups_.wait_until_idle();
+  for (const Identity replacement : incarnations_.replacements())
+    if (replacement != agent_.self()) agent_.acknowledge_failure(replacement);
   group_.attachments().retired.clear();
-  health_.restore(roster_, round_);
+  state_.restore(incarnations_, round_);
 }
 
 void Recovery::await_replacements() {
   const Members& members = group_.members();
   const size_t known = agent_.verdicts().size();
   const auto no_new_failure = [&] {
-    agent_.check_not_out();
-    health_.check_parent();
+    agent_.check_not_evicted();
+    state_.check_parent();
     const std::vector<Verdict> verdicts = agent_.verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
       if (members.contains(verdict.process.rank)) throw Error(verdict);
@@ -85,45 +86,47 @@ void Recovery::await_replacements() {
 
   // Those who give up exit, which fails the others' calls. If each next call were as patient as the first, a job would
   // take a timeout for each of its ranks to end.
-  Group::Recovering& state = group_.recovering();
-  const std::optional<Verdict> vacancy = Roster::vacancy(agent_, members);
-  if (std::exchange(state.vacancy, vacancy) != vacancy || !vacancy) state.since = now();
+  Group::RecoveryState& state = group_.recovery_state();
+  const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, members);
+  if (std::exchange(state.unreplaced_failure, unreplaced_failure) != unreplaced_failure || !unreplaced_failure)
+    state.since = now();
   try {
-    roster_ = Roster::await(agent_, members, no_new_failure, state.since);
+    incarnations_ = Incarnations::await(agent_, members, no_new_failure, state.since);
   } catch (const Error& error) {
-    if (error.status() == HALYARD_TIMED_OUT) state.vacancy.reset();  // the caller may choose to wait again
+    if (error.status() == HALYARD_TIMED_OUT) state.unreplaced_failure.reset();  // the caller may choose to wait again
     throw;
   }
 }
 
 void Recovery::attempt() {
-  round_ = health_.call_to_recover();
-  const auto concern = [this] { check_attempt(); };
-  Meeting meeting(agent_, group_.members(), roster_, mix(health_.id(), round_), concern, Activity::kRecovery);
-  compare_set_ups(meeting);
+  round_ = state_.request_recovery();
+  const auto abort_check = [this] { check_attempt(); };
+  ControlExchange control(agent_, group_.members(), incarnations_, mix(state_.id(), round_), abort_check,
+                          Activity::kRecovery);
+  compare_set_ups(control);
   // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
-  group_.wiring().open(meeting);
-  for (const auto& attachment : group_.attachments().living) attachment->open(meeting);
+  group_.channels().open(control);
+  for (const auto& attachment : group_.attachments().living) attachment->open(control);
   reset_ = true;
-  meeting.sync();
+  control.sync();
 }
 
 void Recovery::check_attempt() const {
-  roster_.check(agent_, group_.members());
-  health_.check_parent();
-  const std::optional<Notice> refusal = agent_.notice(topic_of_refusals(health_));
-  if (refusal && refusal->author == roster_.identity(refusal->author.rank))
+  incarnations_.check(agent_, group_.members());
+  state_.check_parent();
+  const std::optional<EpochBroadcast> refusal = agent_.notice(topic_of_refusals(state_));
+  if (refusal && refusal->author == incarnations_.identity(refusal->author.rank))
     fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has called halyard_finalize",
          refusal->author.rank);
-  if (const std::optional<Notice> notice = agent_.notice(health_.id()); notice && notice->round > round_)
+  if (const std::optional<EpochBroadcast> notice = agent_.notice(state_.id()); notice && notice->round > round_)
     throw Superseded();
 }
 
-void Recovery::compare_set_ups(Meeting& meeting) {
+void Recovery::compare_set_ups(ControlExchange& control) {
   // The greatest complement is the complement of the least.
   const uint64_t halos = group_.attachments().living.size();
-  std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.alone()};
-  meeting.maximum(values);
+  std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.is_unjoined()};
+  control.maximum(values);
   const auto [most_layout, least_layout, most_halos, least_halos, any_new] = values;
 
   // Otherwise another thread may be allocating, and be further on at some members than at others.
@@ -140,20 +143,20 @@ void Recovery::compare_set_ups(Meeting& meeting) {
 }  // namespace
 
 void recover(Groups& groups, Group& group, uint64_t layout) {
-  const std::unique_lock only(group.recovering().mutex, std::try_to_lock);
+  const std::unique_lock only(group.recovery_state().mutex, std::try_to_lock);
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
   Recovery(groups, group, layout).run();
 }
 
-void decline_to_recover(Agent& agent, const Health& health) {
-  if (!health.trouble()) return;
-  const std::optional<Roster> roster = Roster::living(agent, health.members());
-  if (!roster) return;
+void refuse_recovery(Agent& agent, const GroupState& state) {
+  if (!state.fault()) return;
+  const std::optional<Incarnations> incarnations = Incarnations::living(agent, state.members());
+  if (!incarnations) return;
   // A refusal lapses if its author is replaced, so each change of roster gets one of a higher round.
   uint64_t round = 1;
-  for (const Identity replacement : roster->replacements()) round += replacement.incarnation;
-  const std::optional<Notice> refusal = agent.notice(topic_of_refusals(health));
-  if (!refusal || refusal->round < round) agent.proclaim(topic_of_refusals(health), round);
+  for (const Identity replacement : incarnations->replacements()) round += replacement.incarnation;
+  const std::optional<EpochBroadcast> refusal = agent.notice(topic_of_refusals(state));
+  if (!refusal || refusal->round < round) agent.broadcast_epoch(topic_of_refusals(state), round);
 }
 
 }  // namespace halyard

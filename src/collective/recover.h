@@ -10,6 +10,6 @@ void recover(Groups& groups, Group& group, uint64_t layout);
 
 // For a process that is finalizing, to call whenever there is news. If the group is broken, it tells the members that
 // this one will never join them in recovering it.
-void decline_to_recover(Agent& agent, const Health& health);
+void refuse_recovery(Agent& agent, const GroupState& state);
 
 }  // namespace halyard

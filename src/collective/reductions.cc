@@ -16,12 +16,12 @@ T add(T a, T b) {
 }
 
 template <typename T>
-T least(T a, T b) {
+T minimum(T a, T b) {
   return std::min(a, b);
 }
 
 template <typename T>
-T most(T a, T b) {
+T maximum(T a, T b) {
   return std::max(a, b);
 }
 
@@ -33,7 +33,7 @@ void combine(void* into, const void* from, size_t count, void* /*argument*/) {
 
 template <typename T>
 constexpr std::array<Reduction, 3> kOf{
-    {{sizeof(T), combine<T, add<T>>}, {sizeof(T), combine<T, least<T>>}, {sizeof(T), combine<T, most<T>>}}};
+    {{sizeof(T), combine<T, add<T>>}, {sizeof(T), combine<T, minimum<T>>}, {sizeof(T), combine<T, maximum<T>>}}};
 
 // By halyard_datatype, then by halyard_reduction.
 constexpr std::array kTable{kOf<int32_t>, kOf<uint32_t>, kOf<int64_t>, kOf<uint64_t>, kOf<float>, kOf<double>};

@@ -7,13 +7,13 @@
 namespace halyard {
 
 // Runs the part of a set-up call that needs the other members. False if the call is to go ahead without them.
-inline bool with_the_others(const Agent& agent, FunctionRef<void()> part) {
+inline bool try_collectively(const Agent& agent, FunctionRef<void()> part) {
   try {
     part();
     return true;
   } catch (const Error& error) {
     if (error.status() != HALYARD_PEER_FAILED || !agent.settings().set_up_despite_failure) throw;
-    agent.check_not_out();
+    agent.check_not_evicted();
     return false;
   }
 }

@@ -8,7 +8,7 @@ namespace {
 
 // Deals out `count` items in runs that are as even as can be. `start(i)` is where item i begins in the order.
 template <typename Start>
-void deal(size_t count, const Start& start, std::vector<Tree::Branch>& branches) {
+void split_evenly(size_t count, const Start& start, std::vector<Tree::Branch>& branches) {
   const size_t runs = std::min(count, Tree::kFanOut);
   for (size_t run = 0; run < runs; ++run)
     branches.push_back({start(count * run / runs), start(count * (run + 1) / runs)});
@@ -40,8 +40,8 @@ std::vector<Tree::Branch> Tree::split(Branch branch, std::span<const HostIndex> 
   const auto member_start = [&](size_t member) { return first + member; };
   const auto host_start = [&](size_t host) { return host_ends[host]; };
   std::vector<Branch> children;
-  deal(host_ends.front() - first, member_start, children);
-  deal(host_ends.size() - 1, host_start, children);
+  split_evenly(host_ends.front() - first, member_start, children);
+  split_evenly(host_ends.size() - 1, host_start, children);
   return children;
 }
 

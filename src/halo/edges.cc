@@ -19,7 +19,7 @@ uint64_t term(const halyard_edge& edge, Member self) {
          mix(word(member), word(self), word(receive_tag), word(send_tag), receive_bytes, send_bytes);
 }
 
-[[noreturn]] void report(std::span<const halyard_edge> edges, Member self, Member low, Member high) {
+[[noreturn]] void throw_fault(std::span<const halyard_edge> edges, Member self, Member low, Member high) {
   const std::string who = low == high ? fmt::format("member {}'s edges to itself do not match", low)
                                       : fmt::format("the edges between members {} and {} do not match", low, high);
   std::string listed;
@@ -51,7 +51,7 @@ void check_edges(std::span<const halyard_edge> edges, const Members& members, si
 
 // Each pair of members has a number. Everyone sums the terms by ranges of those numbers, and then looks more closely
 // into a range whose sum is not zero. When all is well that is one round.
-void match_edges(std::span<const halyard_edge> edges, const Members& members, Meeting& meeting) {
+void match_edges(std::span<const halyard_edge> edges, const Members& members, ControlExchange& control) {
   const Member self = members.self();
   const uint64_t size = members.size();
   uint64_t first = 0;
@@ -63,12 +63,12 @@ void match_edges(std::span<const halyard_edge> edges, const Members& members, Me
       const uint64_t pair = std::min(self, edge.member) * size + std::max(self, edge.member);
       if (pair >= first && (pair - first) / width < kBuckets) sums[(pair - first) / width] += term(edge, self);
     }
-    meeting.sum(sums);
+    control.sum(sums);
     const auto* const wrong = std::ranges::find_if(sums, [](uint64_t sum) { return sum != 0; });
     if (wrong == sums.end()) return;
     first += (wrong - sums.begin()) * width;
   } while (width > 1);
-  report(edges, self, static_cast<Member>(first / size), static_cast<Member>(first % size));
+  throw_fault(edges, self, static_cast<Member>(first / size), static_cast<Member>(first % size));
 }
 
 }  // namespace halyard

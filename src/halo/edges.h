@@ -1,7 +1,7 @@
 // Checking a halo object's edges: each member's own list, and then that all the lists fit together.
 #pragma once
 
-#include "collective/meeting.h"
+#include "collective/control_exchange.h"
 #include "halyard/halo.h"
 
 namespace halyard {
@@ -11,6 +11,6 @@ void check_edges(std::span<const halyard_edge> edges, const Members& members, si
 
 // Throws at every member, naming two who disagree, unless each edge has its mirror image at the other end.
 // It talks only along the tree: asking the neighbours would hang on one that does not expect the question.
-void match_edges(std::span<const halyard_edge> edges, const Members& members, Meeting& meeting);
+void match_edges(std::span<const halyard_edge> edges, const Members& members, ControlExchange& control);
 
 }  // namespace halyard

@@ -13,21 +13,21 @@ namespace halyard {
 Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
   std::unique_ptr<Halo> halo;
   const auto make = [&] { halo = std::make_unique<Halo>(group, edges); };
-  std::optional<Group::Use> use;  // until the object is listed, so that no recovery overlooks it
+  std::optional<Group::UseGuard> use;  // until the object is listed, so that no recovery overlooks it
   const auto make_together = [&] {
     use.emplace(group);
-    const std::exception_ptr trouble = trouble_in(make);
-    Rank culprit = trouble ? group.agent().self().rank : kNoRank;
-    const ByteSpan note = writable_bytes_of(culprit);
-    allreduce(group, {Call::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
-    share_blame(trouble, culprit, "halyard_halo_create");
+    const std::exception_ptr fault = capture_error(make);
+    Rank failed_rank = fault ? group.agent().self().rank : kNoRank;
+    const ByteSpan note = writable_bytes_of(failed_rank);
+    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
+    throw_if_any_failed(fault, failed_rank, "halyard_halo_create");
     halo->open_first();
   };
   try {
-    if (!group.alone()) with_the_others(group.agent(), make_together);
+    if (!group.is_unjoined()) try_collectively(group.agent(), make_together);
   } catch (...) {
     // A neighbour for whom the call ended well may be sending already.
-    if (halo && group.health().trouble()) halo->retire();
+    if (halo && group.state().fault()) halo->retire();
     throw;
   }
   if (!halo) make();  // the recovery will open it
@@ -47,9 +47,9 @@ void Halo::destroy(Halo& halo) {
   lock.unlock();
 
   try {
-    if (group.alone()) return;
-    group.agent().quiet(group.context(), group.concern());
-    group.agree({Call::kHaloDestroy, {ordinal}});
+    if (group.is_unjoined()) return;
+    group.agent().quiet(group.context(), group.abort_check());
+    group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
   } catch (...) {
     halo.retire();
     throw;
@@ -57,14 +57,14 @@ void Halo::destroy(Halo& halo) {
 }
 
 Halo::Halo(Group& group, std::span<const halyard_edge> edges)
-    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.health().id(), group.attachments().made++)) {
+    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.state().id(), group.attachments().made++)) {
   check_edges(edges, group.members(), group.arena().capacity() / 2);
-  size_t total = sizeof(Alternating<Tally>);
+  size_t total = sizeof(Alternating<SignalCounter>);
   for (const halyard_edge& edge : edges)
     total += 2 * (round_up(edge.send_bytes, kCacheLine) + round_up(edge.receive_bytes, kCacheLine));
   block_ = group.arena().allocate(total);
 
-  std::byte* next = block_.get() + sizeof(Alternating<Tally>);
+  std::byte* next = block_.get() + sizeof(Alternating<SignalCounter>);
   const auto carve = [&](size_t bytes) { return std::exchange(next, next + round_up(bytes, kCacheLine)); };
   for (const halyard_edge& edge : edges) {
     sends_.push_back({boxes_.size(), group.members().rank_of(edge.member)});
@@ -81,15 +81,15 @@ Halo::Halo(Group& group, std::span<const halyard_edge> edges)
       neighbours_.push_back(send.rank);
 }
 
-void Halo::open(Meeting& meeting) {
-  for (Tally& tally : arrivals()) tally.reset();
+void Halo::open(ControlExchange& control) {
+  for (SignalCounter& counter : arrivals()) counter.reset();
   step_ = 0;
-  group_.agent().recorder().reach({topic_, 0});
+  group_.agent().recorder().note_progress({topic_, 0});
   started_ = false;
-  match_edges(edges_, group_.members(), meeting);
+  match_edges(edges_, group_.members(), control);
 
   const Rank self = group_.agent().self().rank;
-  meeting.connect(neighbours_);
+  control.connect(neighbours_);
 
   // Landings are told in the order of their receive tags, and so are heard in the order of the send tags.
   std::vector<size_t> receiving(edges_.size());
@@ -101,15 +101,15 @@ void Halo::open(Meeting& meeting) {
     if (rank == self)
       own.push_back(landing(edge));
     else
-      meeting.tell(rank, landing(edge));
+      control.send_value(rank, landing(edge));
   }
   auto next_own = own.begin();
   Alternating<Puts> puts;
   for (const auto& [edge, rank] : sends_) {
-    const Landing there = rank == self ? *next_own++ : meeting.hear<Landing>(rank);
+    const Landing there = rank == self ? *next_own++ : control.receive_value<Landing>(rank);
     for (const size_t set : {0, 1}) {
       const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
-      const LentPut put{rank, there.inbox[set], strip, {there.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
+      const BorrowedPut put{rank, there.inbox[set], strip, {there.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
       (group_.agent().may_go_together(put) ? puts[set].together : puts[set].apart).push_back(put);
     }
   }
@@ -117,13 +117,13 @@ void Halo::open(Meeting& meeting) {
 }
 
 void Halo::open_first() {
-  const Health& health = group_.health();
-  group_.collectively([&](Concern concern) {
-    const Roster roster = health.roster().value_or(Roster());
-    const uint64_t subject = mix(health.id(), health.round(), Call::kHaloCreate);
-    Meeting meeting(group_.agent(), group_.members(), roster, subject, concern);
-    open(meeting);
-    meeting.sync();
+  const GroupState& state = group_.state();
+  group_.collectively([&](AbortCheck abort_check) {
+    const Incarnations incarnations = state.incarnations().value_or(Incarnations());
+    const uint64_t subject = mix(state.id(), state.round(), CollectiveCall::kHaloCreate);
+    ControlExchange control(group_.agent(), group_.members(), incarnations, subject, abort_check);
+    open(control);
+    control.sync();
   });
 }
 
@@ -138,7 +138,7 @@ std::byte* Halo::outbox(size_t edge) const {
 }
 
 void Halo::start() {
-  const Group::Use use(group_);
+  const Group::UseGuard use(group_);
   if (started_) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
   started_ = true;
   Recorder& recorder = group_.agent().recorder();
@@ -147,26 +147,26 @@ void Halo::start() {
     const auto& [together, apart] = puts_[step_ % 2];
     group_.agent().put_together(group_.context(), together);
     for (const auto& [rank, target, strip, signal] : apart)
-      group_.agent().put(group_.context(), rank, target, strip, &signal, Buffer::kLent);
+      group_.agent().put(group_.context(), rank, target, strip, &signal, Buffer::kBorrowed);
   } catch (...) {
-    if (!group_.health().trouble()) group_.health().call_to_recover();  // or the rest would wait for ever
+    if (!group_.state().fault()) group_.state().request_recovery();  // or the rest would wait for ever
     throw;
   }
-  recorder.reach({topic_, step_ + 1});
+  recorder.note_progress({topic_, step_ + 1});
 }
 
 void Halo::wait() {
-  const Group::Use use(group_);
+  const Group::UseGuard use(group_);
   if (!started_) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
-  const halyard_condition complete = arrivals()[step_ % 2].reaching((step_ / 2 + 1) * edges_.size());
-  group_.agent().wait_any({&complete, 1}, group_.concern(), {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
+  const halyard_condition complete = arrivals()[step_ % 2].at_least((step_ / 2 + 1) * edges_.size());
+  group_.agent().wait_any({&complete, 1}, group_.abort_check(), {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
   started_ = false;
   ++step_;
 }
 
 void Halo::quiet() {
-  const Group::Use use(group_);
-  group_.agent().quiet(group_.context(), group_.concern());
+  const Group::UseGuard use(group_);
+  group_.agent().quiet(group_.context(), group_.abort_check());
 }
 
 const std::byte* Halo::inbox(size_t edge) const {

@@ -20,7 +20,7 @@ class Halo final : public Attachment {
   // It needs nobody else.
   Halo(Group& group, std::span<const halyard_edge> edges);
   // Starts afresh at step 0, and swaps addresses with the neighbours. Nothing may be on its way here.
-  void open(Meeting& meeting) override;
+  void open(ControlExchange& control) override;
 
   std::byte* outbox(size_t edge) const;
   void start();
@@ -46,15 +46,15 @@ class Halo final : public Attachment {
     Rank rank;
   };
   struct Puts {
-    std::vector<LentPut> together;
-    std::vector<LentPut> apart;
+    std::vector<BorrowedPut> together;
+    std::vector<BorrowedPut> apart;
   };
 
   void open_first();
   // Keeps the memory out of use until the group has recovered.
   void retire();
 
-  Alternating<Tally>& arrivals() const { return *reinterpret_cast<Alternating<Tally>*>(block_.get()); }
+  Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }
   Landing landing(size_t edge) const;
   const Boxes& boxes(size_t edge) const;
   [[noreturn]] void refuse(const char* message) const;

@@ -19,12 +19,12 @@ struct Columns {
 };
 
 // The `step`th of `count` places, from one end or from the other.
-int either_way(int step, int count, bool backwards) { return backwards ? count - 1 - step : step; }
+int index_from_end_if(int step, int count, bool backwards) { return backwards ? count - 1 - step : step; }
 
 Shape strides_of(Shape shape) { return {1, shape[0], shape[0] * shape[1]}; }
 
 // Every cell, once. Each row, layer and column is walked the opposite way to the one before.
-std::vector<int> wind(Shape shape, Columns columns) {
+std::vector<int> serpentine_path(Shape shape, Columns columns) {
   const Shape stride = strides_of(shape);
   const int u = (columns.axis + 1) % 3;
   const int v = (columns.axis + 2) % 3;
@@ -34,15 +34,17 @@ std::vector<int> wind(Shape shape, Columns columns) {
 
   std::vector<int> path;
   for (int column = 0; column < across * rows; ++column) {
-    const int u0 = either_way(column % across, across, column / across % 2) * columns.section[0];
+    const int u0 = index_from_end_if(column % across, across, column / across % 2) * columns.section[0];
     const int v0 = column / across * columns.section[1];
     const int width = std::min(columns.section[0], shape[u] - u0);
     const int area = width * std::min(columns.section[1], shape[v] - v0);
     for (int layer = 0; layer < length; ++layer) {
-      const int origin = either_way(layer, length, column % 2) * stride[columns.axis] + u0 * stride[u] + v0 * stride[v];
+      const int origin =
+          index_from_end_if(layer, length, column % 2) * stride[columns.axis] + u0 * stride[u] + v0 * stride[v];
       for (int step = 0; step < area; ++step) {
-        const int at = either_way(step, area, layer % 2);
-        path.push_back(origin + either_way(at % width, width, at / width % 2) * stride[u] + at / width * stride[v]);
+        const int at = index_from_end_if(step, area, layer % 2);
+        path.push_back(origin + index_from_end_if(at % width, width, at / width % 2) * stride[u] +
+                       at / width * stride[v]);
       }
     }
   }
@@ -119,9 +121,10 @@ std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts)
   std::vector<Member> cells(hosts.size());
   const int count = static_cast<int>(cells.size());
   for (const Columns columns : likely_columns(shape, std::get<0>(queue.back()))) {
-    const std::vector<int> path = wind(shape, columns);
+    const std::vector<int> path = serpentine_path(shape, columns);
     for (const bool largest_first : {false, true}) {
-      for (int at = 0; at < count; ++at) cells[path[at]] = std::get<2>(queue[either_way(at, count, largest_first)]);
+      for (int at = 0; at < count; ++at)
+        cells[path[at]] = std::get<2>(queue[index_from_end_if(at, count, largest_first)]);
       const auto faces = faces_between_hosts(shape, cells, hosts);
       if (faces >= fewest) continue;
       fewest = faces;

@@ -5,12 +5,12 @@
 #include <bit>
 #include <vector>
 
-#include "base/block.h"
+#include "base/pooled_buffer.h"
 #include "wire/frame.h"
 
 namespace halyard {
 
-class BlockPool final : private BlockOwner {
+class BlockPool final : private BufferPoolOwner {
  public:
   BlockPool() = default;
   BlockPool(const BlockPool&) = delete;
@@ -19,11 +19,11 @@ class BlockPool final : private BlockOwner {
       for (std::byte* block : blocks) operator delete(block, kAlignment);
   }
 
-  Block take(size_t bytes) {
+  PooledBuffer take(size_t bytes) {
     const size_t size = std::bit_ceil(std::max(bytes, kCacheLine));
     auto& blocks = free_[std::countr_zero(size)];
     if (blocks.empty()) return {static_cast<std::byte*>(operator new(size, kAlignment)), {this, size}};
-    Block block(blocks.back(), {this, size});
+    PooledBuffer block(blocks.back(), {this, size});
     blocks.pop_back();
     kept_bytes_ -= size;
     return block;

@@ -6,26 +6,26 @@
 #include <optional>
 
 #include "link/loss_recovery.h"
-#include "link/outbox.h"
-#include "link/path_choice.h"
+#include "link/path_selector.h"
 #include "link/receiver.h"
+#include "link/send_queue.h"
 
 namespace halyard {
 
 class Link final : private Receiver::Replies {
  public:
   // Both ends number their fragments from `first`.
-  Link(Carrier& carrier, Target& target, Commons& commons, Sequence first = 0);
+  Link(Transport& transport, Target& target, LinkShared& shared, Sequence first = 0);
   Link(const Link&) = delete;
 
-  // Sends what it can at once. Ask `outbox()` what has become of the ticket.
-  Ticket issue(StreamId stream, Operation operation, Time now);
+  // Sends what it can at once. Ask `send_queue()` what has become of the ticket.
+  OperationId issue(StreamId stream, Operation operation, Time now);
   // A quiet has begun on `stream`.
-  void hurry(StreamId stream, Time now);
+  void start_flush(StreamId stream, Time now);
 
   // That quiet has failed, and must give back the memory that was lent to the operations before `end`. They go on
   // without it: sources are copied, and replies go nowhere. It does a little at a time, and is false until it is done.
-  bool detach(StreamId stream, Ticket end, Copies& copies, FunctionRef<void(Lender)> on_disowned);
+  bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled);
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
@@ -37,25 +37,25 @@ class Link final : private Receiver::Replies {
   // To spare a copy, payload may instead be read straight to its place: if much of it is to come, ask where the next
   // `available` bytes go, read exactly as many as that gives, and say so.
   size_t payload_to_come(PathId path) const;
-  ByteSpan landing(PathId path, size_t available);
-  void on_landed(PathId path, size_t count);
+  ByteSpan placement(PathId path, size_t available);
+  void on_placed(PathId path, size_t count);
 
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
   void service(Time now);
-  Time due() const { return outbox_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }
+  Time due() const { return send_queue_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
   Sequence oldest() const { return window_.begin(); }  // of those in flight
-  bool backlogged() const { return window_.due() != 0 || outbox_.has_queue(); }
+  bool backlogged() const { return window_.due() != 0 || send_queue_.has_queue(); }
   bool unfinished() const { return in_flight() || !requests_.empty(); }
-  const Outbox& outbox() const { return outbox_; }
-  const PathChoice& paths() const { return choice_; }
+  const SendQueue& send_queue() const { return send_queue_; }
+  const PathSelector& paths() const { return selector_; }
   const LossRecovery& recovery() const { return recovery_; }
 
  private:
   // How far one path has got through its present frame.
-  struct Inlet {
+  struct FrameParser {
     Header header;
     size_t header_bytes = 0;
     size_t payload_bytes = 0;
@@ -78,12 +78,12 @@ class Link final : private Receiver::Replies {
   void send_ack(PathId path, std::optional<uint64_t> probe);
   void send_acks(Time now);
 
-  Carrier& carrier_;
-  Commons& commons_;
+  Transport& transport_;
+  LinkShared& shared_;
   SendWindow window_;
   Requests requests_;
-  Outbox outbox_;
-  PathChoice choice_;
+  SendQueue send_queue_;
+  PathSelector selector_;
   LossRecovery recovery_;
   Receiver receiver_;
   PathMask probed_;  // and not yet answered
@@ -93,7 +93,7 @@ class Link final : private Receiver::Replies {
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};
   Time rested_until_{};
-  std::array<Inlet, kMaxPaths> inlets_;
+  std::array<FrameParser, kMaxPaths> parsers_;
 };
 
 }  // namespace halyard

@@ -12,90 +12,90 @@ void Link::on_bytes(PathId path, ByteView bytes, Time now) {
 }
 
 size_t Link::payload_to_come(PathId path) const {
-  const Inlet& inlet = inlets_[path];
-  return inlet.header_bytes == sizeof(Header) ? inlet.header.length - inlet.payload_bytes : 0;
+  const FrameParser& parser = parsers_[path];
+  return parser.header_bytes == sizeof(Header) ? parser.header.length - parser.payload_bytes : 0;
 }
 
-ByteSpan Link::landing(PathId path, size_t available) {
-  const Inlet& inlet = inlets_[path];
-  if (payload_to_come(path) == 0 || !inlet.header.is_fragment()) return {};
-  return receiver_.landing(inlet.header.sequence, inlet.payload_bytes, available);
+ByteSpan Link::placement(PathId path, size_t available) {
+  const FrameParser& parser = parsers_[path];
+  if (payload_to_come(path) == 0 || !parser.header.is_fragment()) return {};
+  return receiver_.placement(parser.header.sequence, parser.payload_bytes, available);
 }
 
-void Link::on_landed(PathId path, size_t count) {
-  Inlet& inlet = inlets_[path];
-  inlet.payload_bytes += count;
-  receiver_.landed(inlet.header.sequence, count);
+void Link::on_placed(PathId path, size_t count) {
+  FrameParser& parser = parsers_[path];
+  parser.payload_bytes += count;
+  receiver_.placed(parser.header.sequence, count);
 }
 
 // Both of these return the bytes that they did not use.
 ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
-  Inlet& inlet = inlets_[path];
-  const Header& header = inlet.header;
-  inlet.header_bytes %= sizeof(Header);
-  const size_t count = std::min(bytes.size(), sizeof(Header) - inlet.header_bytes);
-  std::memcpy(writable_bytes_of(inlet.header).data() + inlet.header_bytes, bytes.data(), count);
-  inlet.header_bytes += count;
+  FrameParser& parser = parsers_[path];
+  const Header& header = parser.header;
+  parser.header_bytes %= sizeof(Header);
+  const size_t count = std::min(bytes.size(), sizeof(Header) - parser.header_bytes);
+  std::memcpy(writable_bytes_of(parser.header).data() + parser.header_bytes, bytes.data(), count);
+  parser.header_bytes += count;
   bytes = bytes.subspan(count);
-  if (inlet.header_bytes < sizeof(Header)) return bytes;
+  if (parser.header_bytes < sizeof(Header)) return bytes;
 
   if (!well_formed(header)) throw MalformedFrame{"has a malformed header"};
-  if (header.is_request() && outbox_.has_queue()) {
-    const Stream* replies = outbox_.find(kReplyStream);
+  if (header.is_request() && send_queue_.has_queue()) {
+    const Stream* replies = send_queue_.find(kReplyStream);
     if (replies && replies->queue.size() > kMaxRequests) throw MalformedFrame{"is one request too many"};
   }
   window_.acknowledge(header.ack);
-  commons_.pressed |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
+  shared_.urgent |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
-    inlet.payload_bytes = 0;
-    inlet.bitmap.clear();
+    parser.payload_bytes = 0;
+    parser.bitmap.clear();
     if (header.is_fragment()) receiver_.begin(header);
     return bytes;
   }
-  inlet.payload_bytes = header.length;
+  parser.payload_bytes = header.length;
   if (header.is_fragment()) {
     receiver_.receive(header, bytes.first(header.length));
   } else if (header.kind == FrameKind::kAck) {
     on_ack(path, header, bytes.first(header.length), now);
   } else {
-    inlet.probe = header.operand;
+    parser.probe = header.operand;
     probed_.add(path);
   }
   return bytes.subspan(header.length);
 }
 
 ByteView Link::read_payload(PathId path, ByteView bytes, Time now) {
-  Inlet& inlet = inlets_[path];
+  FrameParser& parser = parsers_[path];
   const ByteView piece = bytes.first(std::min(bytes.size(), payload_to_come(path)));
-  const size_t offset = std::exchange(inlet.payload_bytes, inlet.payload_bytes + piece.size());
-  if (inlet.header.is_fragment()) {
-    receiver_.take(inlet.header.sequence, offset, piece);
+  const size_t offset = std::exchange(parser.payload_bytes, parser.payload_bytes + piece.size());
+  if (parser.header.is_fragment()) {
+    receiver_.take(parser.header.sequence, offset, piece);
   } else {
-    inlet.bitmap.insert(inlet.bitmap.end(), piece.begin(), piece.end());
-    if (payload_to_come(path) == 0) on_ack(path, inlet.header, inlet.bitmap, now);
+    parser.bitmap.insert(parser.bitmap.end(), piece.begin(), piece.end());
+    if (payload_to_come(path) == 0) on_ack(path, parser.header, parser.bitmap, now);
   }
   return bytes.subspan(piece.size());
 }
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
-  if (header.flags & Header::kTwice) recovery_.on_needless_copy(now);
-  if (!(header.flags & Header::kEcho)) return;
+  if (header.flags & Header::kDuplicateSeen) recovery_.on_needless_copy(now);
+  if (!(header.flags & Header::kProbeAck)) return;
   if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"echoes no probe"};
-  recovery_.on_echo(path, Time(Duration(header.operand)), now);
+  recovery_.on_probe_ack(path, Time(Duration(header.operand)), now);
 }
 
 // A reply never waits for room: it queues. So two processes that flood each other with requests both keep reading.
 // It leaves at the next service, by when it can carry the acknowledgement of its request.
 void Link::reply(uint32_t token, ByteView payload) {
   Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .source = payload};
-  outbox_.issue(kReplyStream, operation, [](Fragment&) {});
+  send_queue_.issue(kReplyStream, operation, [](Fragment&) {});
 }
 
 void Link::reply_word(uint32_t token, uint64_t value, size_t width) {
   Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .word = value, .word_bytes = width};
-  outbox_.issue(kReplyStream, operation, [](Fragment&) {});
+  send_queue_.issue(kReplyStream, operation, [](Fragment&) {});
 }
 
 }  // namespace halyard

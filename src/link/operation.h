@@ -9,10 +9,10 @@
 
 namespace halyard {
 
-using StreamId = uint32_t;  // one for each context
-using Ticket = uint64_t;    // counts a link's operations in the order of their issue
-using Epoch = uint64_t;     // counts a context's fences
-using Lender = uint64_t;    // names a thread, and is never 0
+using StreamId = uint32_t;     // one for each context
+using OperationId = uint64_t;  // counts a link's operations in the order of their issue
+using Epoch = uint64_t;        // counts a context's fences
+using OwnerThread = uint64_t;  // names a thread, and is never 0
 
 constexpr StreamId kReplyStream = 0;
 constexpr StreamId kMessageStream = 1;
@@ -23,19 +23,19 @@ struct Operation {
   ByteView source;    // of any length for kWrite; otherwise one fragment's worth at most
   uint64_t word = 0;  // instead of a source: the value that a fetching atomic replies with, which has no other home
   size_t word_bytes = 0;
-  ByteSpan destination;  // for a request: where the reply goes
-  Lender lender = 0;     // of `destination`, unless the caller waits for the reply
-  bool copy = false;     // the source is released as soon as the operation has been admitted...
-  bool at_once = false;  // ...or even if it must be queued; for at most one of Copies' slices
-  bool ordered = false;  // it lands after the stream's earlier fragments, as if fenced
-  bool crowded = false;  // this host sends more than its cache holds, so even a lent source is best staged
+  ByteSpan destination;          // for a request: where the reply goes
+  OwnerThread owner_thread = 0;  // of `destination`, unless the caller waits for the reply
+  bool copy = false;             // the source is released as soon as the operation has been admitted...
+  bool at_once = false;          // ...or even if it must be queued; for at most one of Copies' slices
+  bool ordered = false;          // it lands after the stream's earlier fragments, as if fenced
+  bool crowded = false;          // this host sends more than its cache holds, so even a lent source is best staged
   Epoch epoch = 0;
 
-  Ticket ticket = 0;  // the link's own
+  OperationId operation_id = 0;  // the link's own
   bool split = false;
-  bool halve = false;     // its first half is to go as a fragment of its own, by another path
-  bool disowned = false;  // the reply is to go nowhere
-  bool cold = false;      // the link has just rested for so long that its buffers will have left the cache
+  bool halve = false;      // its first half is to go as a fragment of its own, by another path
+  bool cancelled = false;  // the reply is to go nowhere
+  bool cold = false;       // the link has just rested for so long that its buffers will have left the cache
 };
 
 // An operation that has not been wholly admitted to the window.

@@ -5,7 +5,7 @@
 namespace halyard {
 
 void Receiver::receive(const Header& header, ByteView payload) {
-  if (!ledger_.fence_passed(header) || find(header.sequence)) {
+  if (!window_.fence_passed(header) || find(header.sequence)) {
     begin(header);
     return take(header.sequence, 0, payload);
   }
@@ -16,54 +16,54 @@ void Receiver::receive(const Header& header, ByteView payload) {
 }
 
 void Receiver::begin(const Header& header) {
-  if (const Arrival* open = find(header.sequence)) {
+  if (const Reassembly* open = find(header.sequence)) {
     if (open->header().length != header.length) throw MalformedFrame{"differs from its earlier copy"};
     ack_now_ = true;
     return;
   }
   if (!is_wanted(header)) return;
   std::byte* place = destination(header);
-  if (place && ledger_.fence_passed(header)) {
-    arriving_.emplace_back(header, place, Block());
+  if (place && window_.fence_passed(header)) {
+    reassembling_.emplace_back(header, place, PooledBuffer());
     return;
   }
   // The sender's window covers whatever is buffered here, so a fence can never keep out the fragment that it waits for.
   if (buffered_bytes_ + header.length > kWindowBytes) throw MalformedFrame{"overfills the window"};
-  arriving_.emplace_back(header, nullptr, commons_.blocks.take(header.length));
+  reassembling_.emplace_back(header, nullptr, shared_.blocks.take(header.length));
   buffered_bytes_ += header.length;
 }
 
 void Receiver::take(Sequence sequence, size_t offset, ByteView piece) {
-  Arrival* arrival = find(sequence);
-  if (!arrival) return;
-  arrival->take(offset, piece, target_);
-  if (arrival->complete()) complete(*arrival);
+  Reassembly* reassembly = find(sequence);
+  if (!reassembly) return;
+  reassembly->take(offset, piece, target_);
+  if (reassembly->complete()) complete(*reassembly);
 }
 
-ByteSpan Receiver::landing(Sequence sequence, size_t offset, size_t available) {
-  Arrival* arrival = find(sequence);
-  return arrival ? arrival->landing(offset, available) : ByteSpan();
+ByteSpan Receiver::placement(Sequence sequence, size_t offset, size_t available) {
+  Reassembly* reassembly = find(sequence);
+  return reassembly ? reassembly->placement(offset, available) : ByteSpan();
 }
 
-void Receiver::landed(Sequence sequence, size_t count) {
-  Arrival& arrival = *find(sequence);
-  arrival.landed(count);
-  if (arrival.complete()) complete(arrival);
+void Receiver::placed(Sequence sequence, size_t count) {
+  Reassembly& reassembly = *find(sequence);
+  reassembly.placed(count);
+  if (reassembly.complete()) complete(reassembly);
 }
 
-void Receiver::divert_reply(uint32_t token) {
-  for (Arrival& arrival : arriving_) {
-    const Header& header = arrival.header();
+void Receiver::discard_reply(uint32_t token) {
+  for (Reassembly& reassembly : reassembling_) {
+    const Header& header = reassembly.header();
     if (header.kind != FrameKind::kReply || header.token != token) continue;
-    arrival.divert(commons_.blocks.take(header.length));
+    reassembly.divert(shared_.blocks.take(header.length));
     buffered_bytes_ += header.length;
   }
 }
 
 // Duplicates are turned away here, before a byte of them is written.
 bool Receiver::is_wanted(const Header& header) {
-  if (ledger_.has_arrived(header.sequence)) {
-    commons_.counters.duplicates.add();
+  if (window_.has_arrived(header.sequence)) {
+    shared_.counters.duplicates.add();
     ack_now_ = duplicate_ = true;
     return false;
   }
@@ -96,24 +96,24 @@ std::byte* Receiver::destination(const Header& header) {
   }
 }
 
-Arrival* Receiver::find(Sequence sequence) {
-  for (Arrival& arrival : arriving_)
-    if (arrival.header().sequence == sequence) return &arrival;
+Reassembly* Receiver::find(Sequence sequence) {
+  for (Reassembly& reassembly : reassembling_)
+    if (reassembly.header().sequence == sequence) return &reassembly;
   return nullptr;
 }
 
-void Receiver::complete(Arrival& arrival) {
-  std::swap(arrival, arriving_.back());
-  Arrival whole = std::move(arriving_.back());
-  arriving_.pop_back();
+void Receiver::complete(Reassembly& reassembly) {
+  std::swap(reassembly, reassembling_.back());
+  Reassembly whole = std::move(reassembling_.back());
+  reassembling_.pop_back();
 
   const Header header = whole.header();
-  if (ledger_.fence_passed(header)) {
+  if (window_.fence_passed(header)) {
     buffered_bytes_ -= whole.buffered().size();
     apply(header, whole.buffered());
   } else {
-    parked_.emplace(header.sequence - header.behind - first_, std::move(whole));
-    commons_.counters.parked.add();
+    held_behind_fence_.emplace(header.sequence - header.behind - first_, std::move(whole));
+    shared_.counters.parked.add();
   }
   record(header);
 }
@@ -146,21 +146,21 @@ void Receiver::apply(const Header& header, ByteView payload) {
     default:
       break;
   }
-  commons_.counters.fragments_received.add();
-  commons_.counters.bytes_received.add(header.length);
+  shared_.counters.fragments_received.add();
+  shared_.counters.bytes_received.add(header.length);
 }
 
 void Receiver::record(const Header& header) {
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
   // A fragment that fills a gap may be what a quiet has been kept waiting for, but then the peer will have asked.
-  const bool fills_gap = ledger_.has_gap() && header.sequence == ledger_.next();
+  const bool fills_gap = window_.has_gap() && header.sequence == window_.next();
   ack_now_ |= (header.flags & Header::kAckNow) || (fills_gap && acked_alone_);
 
-  ledger_.mark_arrived(header.sequence);
-  while (ledger_.advance()) {
-    while (!parked_.empty() && ledger_.fence_passed(parked_.begin()->second.header())) {
-      const auto released = parked_.extract(parked_.begin());
+  window_.mark_arrived(header.sequence);
+  while (window_.advance()) {
+    while (!held_behind_fence_.empty() && window_.fence_passed(held_behind_fence_.begin()->second.header())) {
+      const auto released = held_behind_fence_.extract(held_behind_fence_.begin());
       buffered_bytes_ -= released.mapped().buffered().size();
       apply(released.mapped().header(), released.mapped().buffered());
     }

@@ -5,9 +5,9 @@
 #include <utility>
 #include <vector>
 
-#include "link/arrival.h"
 #include "link/operation.h"
-#include "link/receive_ledger.h"
+#include "link/reassembly.h"
+#include "link/receive_window.h"
 #include "link/requests.h"
 
 namespace halyard {
@@ -24,8 +24,8 @@ class Receiver {
     ~Replies() = default;
   };
 
-  Receiver(Sequence first, Target& target, Requests& requests, Replies& replies, Commons& commons)
-      : first_(first), target_(target), requests_(requests), replies_(replies), commons_(commons), ledger_(first) {}
+  Receiver(Sequence first, Target& target, Requests& requests, Replies& replies, LinkShared& shared)
+      : first_(first), target_(target), requests_(requests), replies_(replies), shared_(shared), window_(first) {}
 
   // A fragment that came in one piece.
   void receive(const Header& header, ByteView payload);
@@ -33,13 +33,13 @@ class Receiver {
   // One that comes in pieces. Each piece looks its arrival up afresh, since another copy may have completed meanwhile.
   void begin(const Header& header);
   void take(Sequence sequence, size_t offset, ByteView piece);
-  ByteSpan landing(Sequence sequence, size_t offset, size_t available);
-  void landed(Sequence sequence, size_t count);
+  ByteSpan placement(Sequence sequence, size_t offset, size_t available);
+  void placed(Sequence sequence, size_t count);
 
   // The request has been disowned. If its reply is half read, the rest must go nowhere.
-  void divert_reply(uint32_t token);
+  void discard_reply(uint32_t token);
 
-  const ReceiveLedger& ledger() const { return ledger_; }
+  const ReceiveWindow& window() const { return window_; }
   bool owes_ack() const { return unacked_fragments_ != 0; }
   bool owes_ack_now() const {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
@@ -52,8 +52,8 @@ class Receiver {
  private:
   bool is_wanted(const Header& header);
   std::byte* destination(const Header& header);
-  Arrival* find(Sequence sequence);
-  void complete(Arrival& arrival);
+  Reassembly* find(Sequence sequence);
+  void complete(Reassembly& reassembly);
   void apply(const Header& header, ByteView payload);
   void record(const Header& header);
 
@@ -61,16 +61,16 @@ class Receiver {
   Target& target_;
   Requests& requests_;
   Replies& replies_;
-  Commons& commons_;
-  std::vector<Arrival> arriving_;
-  std::multimap<uint64_t, Arrival> parked_;  // by the fragment that each waits for, counted from first_
+  LinkShared& shared_;
+  std::vector<Reassembly> reassembling_;
+  std::multimap<uint64_t, Reassembly> held_behind_fence_;  // by the fragment that each waits for, counted from first_
   size_t buffered_bytes_ = 0;
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
   bool acked_alone_ = true;
   bool duplicate_ = false;
-  ReceiveLedger ledger_;
+  ReceiveWindow window_;
 };
 
 }  // namespace halyard

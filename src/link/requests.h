@@ -25,7 +25,8 @@ class Requests {
     }
     const uint32_t token = free_.back();
     free_.pop_back();
-    slots_[token] = {operation.destination, &stream, operation.ticket, operation.lender, operation.disowned};
+    slots_[token] = {operation.destination, &stream, operation.operation_id, operation.owner_thread,
+                     operation.cancelled};
     bytes_ += operation.destination.size();
     ++stream.unfinished;
     return token;
@@ -39,15 +40,16 @@ class Requests {
     if (!request.stream || request.claimed || request.destination.size() != reply.length)
       throw MalformedFrame{"does not fit its request"};
     request.claimed = true;
-    return request.disowned ? nullptr : request.destination.data();
+    return request.cancelled ? nullptr : request.destination.data();
   }
 
   // Gives back the destinations that were lent to the stream's requests before `end`. `visit` gets each one's token.
-  void disown(const Stream& stream, Ticket end, FunctionRef<void(uint32_t, Lender)> visit) {
+  void cancel(const Stream& stream, OperationId end, FunctionRef<void(uint32_t, OwnerThread)> visit) {
     for (uint32_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
-      if (request.stream == &stream && request.ticket < end && request.lender && !std::exchange(request.disowned, true))
-        visit(token, request.lender);
+      if (request.stream == &stream && request.operation_id < end && request.owner_thread &&
+          !std::exchange(request.cancelled, true))
+        visit(token, request.owner_thread);
     }
   }
 
@@ -60,9 +62,9 @@ class Requests {
   }
 
   // Whether the stream awaits a reply for an operation with a ticket in [first, end).
-  bool awaits(const Stream& stream, Ticket first, Ticket end) const {
+  bool awaits(const Stream& stream, OperationId first, OperationId end) const {
     return !empty() && std::any_of(slots_.begin(), slots_.end(), [&](const Request& request) {
-      return request.stream == &stream && request.ticket >= first && request.ticket < end;
+      return request.stream == &stream && request.operation_id >= first && request.operation_id < end;
     });
   }
 
@@ -70,9 +72,9 @@ class Requests {
   struct Request {
     ByteSpan destination;
     Stream* stream = nullptr;  // null in a free slot
-    Ticket ticket = 0;
-    Lender lender = 0;
-    bool disowned = false;
+    OperationId operation_id = 0;
+    OwnerThread owner_thread = 0;
+    bool cancelled = false;
     bool claimed = false;
   };
 

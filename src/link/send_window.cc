@@ -4,7 +4,7 @@ namespace halyard {
 
 using State = Fragment::State;
 
-Fragment& SendWindow::push(const Header& header, Stream& stream, Ticket ticket) {
+Fragment& SendWindow::push(const Header& header, Stream& stream, OperationId operation_id) {
   if (end_ - begin_ == ring_.size()) {
     std::vector<Fragment> larger(std::max<size_t>(4, 2 * ring_.size()));
     for (Sequence at = begin_; at != end_; ++at) larger[at & (larger.size() - 1)] = std::move((*this)[at]);
@@ -14,7 +14,7 @@ Fragment& SendWindow::push(const Header& header, Stream& stream, Ticket ticket) 
   fragment.header = header;
   fragment.header.sequence = end_++;
   fragment.ever_sent = false;
-  fragment.ticket = ticket;
+  fragment.operation_id = operation_id;
   fragment.stream = &stream;
   change(fragment, State::kDue);
   bytes_ += header.length;

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/time.h"
+#include "link/environment.h"
 #include "link/operation.h"
-#include "link/surroundings.h"
 
 namespace halyard {
 
@@ -25,11 +25,11 @@ struct Fragment {
   bool ever_sent = false;
   bool aside = false;  // it goes first by the second-best path
   Time sent;
-  Ticket ticket = 0;
+  OperationId operation_id = 0;
   Stream* stream = nullptr;
 
   const std::byte* source = nullptr;  // the caller's memory or `copy`; null if the payload is in `tiny`
-  Block copy;
+  PooledBuffer copy;
   std::array<std::byte, 16> tiny;
 
   ByteView payload() const { return {source ? source : tiny.data(), header.length}; }
@@ -50,7 +50,7 @@ class SendWindow {
     return end_ - begin_ < kWindowFragments && bytes_ + length <= (small ? kWindowBytes : kWindowBytes / 4 * 3);
   }
   // Numbers the fragment, and counts it against its stream. It is due.
-  Fragment& push(const Header& header, Stream& stream, Ticket ticket);
+  Fragment& push(const Header& header, Stream& stream, OperationId operation_id);
 
   size_t bytes() const { return bytes_; }
   size_t due() const { return due_; }

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "membership/timing.h"
+#include "membership/thresholds.h"
 
 namespace halyard {
 

@@ -8,11 +8,11 @@
 
 namespace halyard {
 
-using Grain = int64_t;
+using Tick = int64_t;
 
-constexpr Grain kNoWord = -kOldest;  // as old as can be said, even when the job has only just begun
+constexpr Tick kNoWord = -kOldest;  // as old as can be said, even when the job has only just begun
 
-inline Age age_at(Grain reference, Grain then) { return std::clamp<Grain>(reference - then, 0, kOldest); }
+inline Age age_at(Tick reference, Tick then) { return std::clamp<Tick>(reference - then, 0, kOldest); }
 
 class JobClock {
  public:
@@ -29,9 +29,9 @@ class JobClock {
   }
 
   // Hearsay is rounded down on a grid that everyone shares, so that rounding does not add up as it is retold.
-  Grain grain_of(Duration stamp) const { return stamp / grain_; }
-  Grain grain_of(Time local) const { return grain_of(stamp(local)); }
-  Time start_of(Grain grain) const { return local(grain * grain_); }
+  Tick grain_of(Duration stamp) const { return stamp / grain_; }
+  Tick grain_of(Time local) const { return grain_of(stamp(local)); }
+  Time start_of(Tick grain) const { return local(grain * grain_); }
 
  private:
   Time origin_;

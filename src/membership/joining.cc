@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "membership/membership.h"
-#include "membership/watch_graph.h"
+#include "membership/observer_graph.h"
 
 namespace halyard {
 namespace {
@@ -12,68 +12,68 @@ constexpr int kMostAdmissions = 5;  // each that comes to nothing is one more fa
 }  // namespace
 
 void Membership::pursue_claim(Time now) {
-  if (!claim_) return;
+  if (!joiner_) return;
   if (phase_ == Phase::kCatchingUp) {
     const auto lively = [&](const auto& entry) { return now - entry.second.quiet_since() < timing_.farewell; };
     if (std::ranges::none_of(edges_, lively)) knock_again(now);
   }
-  if (phase_ != Phase::kKnocking) return;
+  if (phase_ != Phase::kRequesting) return;
 
-  if (claim_->refused(now)) {
+  if (joiner_->refused(now)) {
     phase_ = Phase::kOut;
     events_.emplace_back(Refused{view_.holder(self_.rank)});
-  } else if (claim_->must_found(now)) {
-    view_.add(claim_->request());
+  } else if (joiner_->must_found(now)) {
+    view_.add(joiner_->request());
     self_ = view_.holder(self_.rank);
     phase_ = Phase::kStarting;
     follow_view(now);
   } else if (now >= next_beat_) {
-    for (const Claim::Door& door : claim_->take_doors(now)) knock_at(door, claim_->request(), now);
+    for (const Joiner::Door& door : joiner_->take_doors(now)) knock_at(door, joiner_->request(), now);
   }
 }
 
 // Behind the door may be another claimant, with nobody else left to tell it which incarnations have gone.
-void Membership::knock_at(const Claim::Door& door, const Admission& request, Time now) {
-  Datagram knock = draft(Datagram::Kind::kKnock, now);
+void Membership::knock_at(const Joiner::Door& door, const Admission& request, Time now) {
+  Datagram knock = draft(Datagram::Kind::kJoinRequest, now);
   knock.admissions = {request};
   for (const Rank rank : {self_.rank, door.rank})
     if (const auto verdict = view_.latest_verdict(rank)) knock.verdicts.push_back(*verdict);
-  send(knock, {door.rank, 0}, door.card);
+  send(knock, {door.rank, 0}, door.endpoint);
 }
 
 void Membership::handle_knock(const Datagram& knock, Time now) {
   if (knock.admissions.size() != 1) return;
   const Admission& request = knock.admissions.front();
   for (const Verdict& verdict : knock.verdicts) view_.add(verdict);
-  if (claim_ && request.rank != self_.rank) {
-    claim_->met(request);  // even with a sponsor, which may yet be lost: a launcher's introduction comes only once
-    const bool used = view_.verdict_on({request.rank, request.card.incarnation}).has_value();
-    if (used && phase_ == Phase::kKnocking) knock_at({request.rank, request.card}, claim_->request(), now);
+  if (joiner_ && request.rank != self_.rank) {
+    joiner_->met(request);  // even with a sponsor, which may yet be lost: a launcher's introduction comes only once
+    const bool used = view_.verdict_on({request.rank, request.endpoint.incarnation}).has_value();
+    if (used && phase_ == Phase::kRequesting) knock_at({request.rank, request.endpoint}, joiner_->request(), now);
   }
   follow_view(now);
   if (!is_member()) return;
 
   // A request names the incarnation that it wants, so an old one that is replayed asks for one that has gone.
   const Identity holder = view_.holder(request.rank);
-  if (!view_.living(holder) && request.card.incarnation == holder.incarnation + 1) view_.add(request);
+  if (!view_.living(holder) && request.endpoint.incarnation == holder.incarnation + 1) view_.add(request);
 
-  Datagram answer = draft(Datagram::Kind::kAnswer, now);
+  Datagram answer = draft(Datagram::Kind::kJoinReply, now);
   view_.copy_fact_about(request.rank, answer);
   view_.copy_fact_about(self_.rank, answer);
-  send(answer, knock.header.from, request.card);
+  send(answer, knock.header.from, request.endpoint);
 }
 
 void Membership::handle_answer(const Datagram& answer, Time now) {
-  if (phase_ != Phase::kKnocking || !claim_ || answer.header.to.rank != self_.rank) return;
+  if (phase_ != Phase::kRequesting || !joiner_ || answer.header.to.rank != self_.rank) return;
   const Identity sponsor = answer.header.from;
   view_.add_facts_of(answer);
   if (!view_.living(sponsor) || sponsor.rank == self_.rank) return;
-  claim_->answered_by(sponsor.rank, now);
+  joiner_->answered_by(sponsor.rank, now);
   clock_.catch_up(answer.header.stamp, now);
 
   // This process may remember an admission that only a sponsor that has since failed ever knew of.
   const bool confirmed = std::ranges::count(answer.admissions, self_.rank, &Admission::rank) > 0;
-  if (!claim_->granted() || !confirmed) return;
+  if (!joiner_->granted() || !confirmed) return;
   admissions_ += std::exchange(self_, view_.holder(self_.rank)) != self_;
   phase_ = Phase::kCatchingUp;
   edges_.to(sponsor.rank, now).gossip_until = kNever;
@@ -83,11 +83,11 @@ void Membership::handle_answer(const Datagram& answer, Time now) {
 void Membership::knock_again(Time now) {
   const auto verdict = view_.verdict_on(self_);
   if (verdict && admissions_ >= kMostAdmissions) return go_out(*verdict, verdict->cause, now);
-  phase_ = Phase::kKnocking;
+  phase_ = Phase::kRequesting;
   edges_.clear();
   wired_digest_.reset();
   depth_ = 0;
-  if (claim_) claim_->start_over(now);
+  if (joiner_) joiner_->start_over(now);
 }
 
 // Of the thousands of ways that a large job opens at once, a few may take very long, and the whole job would wait for
@@ -117,7 +117,7 @@ void Membership::finish_starting() {
       return;
   }
   phase_ = Phase::kRunning;
-  claim_.reset();
+  joiner_.reset();
   events_.emplace_back(Ready{self_.incarnation});
 }
 

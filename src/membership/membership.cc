@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "membership/watch_graph.h"
+#include "membership/observer_graph.h"
 
 namespace halyard {
 namespace {
@@ -15,23 +15,23 @@ bool may_still_run(const std::optional<Verdict>& verdict) {
   return verdict && verdict->cause != HALYARD_CAUSE_EXITED && verdict->cause != HALYARD_CAUSE_PAUSED;
 }
 
-Card with_host(Card card, HostIndex host) {
-  card.host = host;
-  card.incarnation = 0;
-  return card;
+Endpoint with_host(Endpoint endpoint, HostIndex host) {
+  endpoint.host = host;
+  endpoint.incarnation = 0;
+  return endpoint;
 }
 
 }  // namespace
 
 Membership::Membership(const Setup& setup, Time now)
-    : view_(setup.cards, setup.rank),
+    : view_(setup.endpoints, setup.rank),
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
-      mine_(with_host(setup.mine, setup.cards[setup.rank].host)),
+      mine_(with_host(setup.mine, setup.endpoints[setup.rank].host)),
       replacement_(setup.replacement),
       started_at_(now),
       patient_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
-      phase_(setup.replacement ? Phase::kKnocking : Phase::kStarting),
+      phase_(setup.replacement ? Phase::kRequesting : Phase::kStarting),
       clock_(now, timing_.grain),
       edges_(timing_, view_, setup.rank),
       pace_(timing_, view_.ranks_on(mine_.host).size()),
@@ -44,19 +44,19 @@ Membership::Membership(const Setup& setup, Time now)
       next_beat_(now),
       next_flush_(now) {
   if (setup.seen_exit) view_.add(Verdict{{setup.rank, *setup.seen_exit}, HALYARD_CAUSE_EXITED});
-  if (replacement_) claim_.emplace(timing_, view_, setup.rank, mine_, now);
+  if (replacement_) joiner_.emplace(timing_, view_, setup.rank, mine_, now);
   follow_view(now);
 }
 
 void Membership::handle_exit(Identity process) {
-  if (!is_member() && phase_ != Phase::kKnocking) return;
+  if (!is_member() && phase_ != Phase::kRequesting) return;
   // This may be the only witness, and its program may exit as soon as it is told. So the news cannot wait for company.
   if (view_.living(process)) next_flush_ = kLongAgo;
   view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
 }
 
 // It needs no second opinion, since a process that wakes after so long finds by itself that it is out.
-void Membership::handle_pulse(Identity process, Time when, Time now) {
+void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
   if (when <= now - timing_.suspect_after) disputes_.complain(self_.rank, process.rank, now);
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }
@@ -88,7 +88,7 @@ void Membership::advance(Time now) {
   const bool alarmed = roll_.alarmed(now);
   const bool new_alarm = !std::exchange(alarm_passed_on_, alarmed) && alarmed;
   const bool beat = now >= next_beat_ || new_alarm || forming;
-  if (beat) next_beat_ = now + (alarmed || claim_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
+  if (beat) next_beat_ = now + (alarmed || joiner_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
   // A program may exit on the first news that it hears, and must not then be taken for the first to fail.
   const bool first_news = view_.has_news() && std::exchange(latest_news_, now) < now - timing_.farewell;
   if (beat || first_news || now >= next_flush_) send_due(beat, new_alarm || forming, now);
@@ -114,7 +114,7 @@ std::optional<Membership::Event> Membership::take_event() {
     return event;
   }
   if (!is_member()) return std::nullopt;
-  const std::optional<Fact> fact = view_.take_news();
+  const std::optional<Update> fact = view_.take_news();
   if (!fact) return std::nullopt;
   return std::visit([](const auto& news) { return Event(news); }, *fact);
 }
@@ -122,18 +122,19 @@ std::optional<Membership::Event> Membership::take_event() {
 std::vector<Identity> Membership::exits_to_watch() const {
   std::vector<Identity> watched;
   if (is_member()) watched = exit_neighbours_;
-  if (phase_ == Phase::kKnocking && claim_) watched = claim_->exits_to_watch();
+  if (phase_ == Phase::kRequesting && joiner_) watched = joiner_->exits_to_watch();
   // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
-  std::erase_if(watched, [&](Identity peer) { return view_.card(peer.rank).addresses != mine_.addresses; });
+  std::erase_if(watched, [&](Identity peer) { return view_.endpoint(peer.rank).addresses != mine_.addresses; });
   return watched;
 }
 
-std::vector<Identity> Membership::pulses_to_take(Time now) const {
+std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
   std::vector<Identity> unheard;
   if (!is_member() || !roll_.alarmed(now)) return unheard;
   for (const auto& [rank, edge] : edges_) {
-    const Card& card = view_.card(rank);
-    if (edge.fixed && edge.counts_from > edge.heard_at && card.host == mine_.host && card.addresses == mine_.addresses)
+    const Endpoint& endpoint = view_.endpoint(rank);
+    if (edge.fixed && edge.counts_from > edge.heard_at && endpoint.host == mine_.host &&
+        endpoint.addresses == mine_.addresses)
       unheard.push_back(edge.peer);
   }
   return unheard;
@@ -151,7 +152,7 @@ void Membership::wake(Time now) {
 void Membership::follow_view(Time now) {
   if (!is_member() && phase_ != Phase::kCatchingUp) return;
   if (const auto verdict = view_.verdict_on(self_)) {
-    if (claim_) return knock_again(now);
+    if (joiner_) return knock_again(now);
     return go_out(*verdict, verdict->cause, now);
   }
   for (const Identity failed : edges_.prune(now))
@@ -199,7 +200,7 @@ void Membership::go_out(const Verdict& reason, halyard_cause told, Time now) {
   last_words_ = verdicts_on_host({self_, told});
   last_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoMajority : 0;
   // A claimant with no sponsor has no incarnation of its own to give up.
-  if (phase_ == Phase::kKnocking) edges_.clear();
+  if (phase_ == Phase::kRequesting) edges_.clear();
   phase_ = Phase::kOut;
   events_.emplace_back(Out{reason});
   next_beat_ = now;

@@ -10,21 +10,21 @@
 #include <variant>
 #include <vector>
 
-#include "membership/claim.h"
-#include "membership/judge.h"
-#include "membership/pace.h"
+#include "membership/evaluator.h"
+#include "membership/gossip_limiter.h"
+#include "membership/joiner.h"
 
 namespace halyard {
 
 class Membership {
  public:
   // Of what may be the last thing that a process says, or that is said of it.
-  static constexpr int kCopiesOfLastWords = 3;
+  static constexpr int kFinalMessageCopies = 3;
 
   struct Setup {
-    std::span<const Card> cards;  // outlive the membership
+    std::span<const Endpoint> endpoints;  // outlive the membership
     Rank rank = 0;
-    Card mine;
+    Endpoint mine;
     bool replacement = false;
     std::optional<Incarnation> seen_exit;
     Duration failure_timeout{};  // zero when silence is never a failure
@@ -32,7 +32,7 @@ class Membership {
   };
 
   struct Outgoing {
-    Card to;
+    Endpoint to;
     Bytes bytes;
     bool urgent;  // if not, the receiver need not read it before its own next beat
   };
@@ -48,24 +48,24 @@ class Membership {
     Verdict reason;
   };
   struct Gone {};  // after `leave`: the watchers have been told, or have had long enough to listen
-  using Event = std::variant<Verdict, Admission, Notice, Eviction, Ready, Refused, Out, Gone>;
+  using Event = std::variant<Verdict, Admission, EpochBroadcast, Eviction, Ready, Refused, Out, Gone>;
 
   Membership(const Setup& setup, Time now);
   Membership(const Membership&) = delete;
 
   // The datagram must already have proved that it comes from this job. Returns false if it is malformed.
   // `source` is enough of a card to reply to, for a sender that the view has no place for.
-  bool handle_datagram(ByteView bytes, const Card& source, Time now);
+  bool handle_datagram(ByteView bytes, const Endpoint& source, Time now);
   void handle_exit(Identity process);
-  // One of `pulses_to_take` had not run since `when`, at `now`.
-  void handle_pulse(Identity process, Time when, Time now);
+  // One of `liveness_stamps_to_read` had not run since `when`, at `now`.
+  void handle_liveness_stamp(Identity process, Time when, Time now);
 
-  // As in agent/watch.h.
+  // As in detector/failure_detector.h.
   void engage(Identity peer, bool lasting, Time patient_until, Time now);
   void heard(Identity peer, Time when) { edges_.heard(peer, when); }
   void stalled(Identity peer, Stall stall, Time now) { edges_.stalled(peer, stall, now); }
-  void found_full_link(Time until) { roll_.beware(clock_.stamp(until)); }
-  void proclaim(const Notice& notice) { view_.add(notice); }
+  void found_congestion(Time until) { roll_.beware(clock_.stamp(until)); }
+  void broadcast_epoch(const EpochBroadcast& notice) { view_.add(notice); }
   void leave(Time now);
   // This process is giving up without having passed the final barrier.
   void resign(Time now);
@@ -78,12 +78,12 @@ class Membership {
   // The processes on this host whose exits `handle_exit` should hear of.
   std::vector<Identity> exits_to_watch() const;
   // Those on this host that it has only just come to watch, and that may have stopped along with their last watchers.
-  std::vector<Identity> pulses_to_take(Time now) const;
+  std::vector<Identity> liveness_stamps_to_read(Time now) const;
   const View& view() const { return view_; }
 
  private:
   enum class Phase {
-    kKnocking,    // a claimant with no sponsor
+    kRequesting,  // a claimant with no sponsor
     kCatchingUp,  // admitted, and reading its sponsor's log
     kStarting,    // a full member, waiting for its watchers or for its predecessor to be fenced
     kRunning,
@@ -102,7 +102,7 @@ class Membership {
 
   // joining.cc
   void pursue_claim(Time now);
-  void knock_at(const Claim::Door& door, const Admission& request, Time now);
+  void knock_at(const Joiner::Door& door, const Admission& request, Time now);
   void handle_knock(const Datagram& knock, Time now);
   void handle_answer(const Datagram& answer, Time now);
   void knock_again(Time now);
@@ -110,22 +110,22 @@ class Membership {
   void finish_starting();
 
   // receiving.cc
-  void handle_sign_of_life(const Datagram& datagram, const Card& source, Time now);
-  void handle_beat(const Datagram& beat, Edge& edge, bool newest, Time now);
+  void handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now);
+  void handle_beat(const Datagram& beat, PeerState& edge, bool newest, Time now);
   void handle_obituary(const Datagram& obituary, Time now);
   void handle_after_the_end(const Datagram& datagram, Time now);
 
   // sending.cc
   Datagram draft(Datagram::Kind kind, Time now) const;
-  void send(Datagram& datagram, Identity to, const Card& card, bool urgent = true);
-  void send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now);
+  void send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent = true);
+  void send_obituary(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags, Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
-  void send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
+  void send_along(PeerState& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
   void repeat_outgoing();
   void press(Time now);
   void nudge(Time now);
   void send_due(bool beat, bool urgent, Time now);
-  void send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
+  void send_beat(PeerState& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
   std::vector<Datagram> write_notes(Time now);
   std::vector<Verdict> verdicts_on_host(const Verdict& first) const;
   void tell_condemned(Time now);
@@ -133,7 +133,7 @@ class Membership {
 
   View view_;
   const Timing timing_;
-  const Card mine_;
+  const Endpoint mine_;
   const bool replacement_;
   const Time started_at_;
   Time patient_until_;  // with a new watcher, which may not have started yet
@@ -141,13 +141,13 @@ class Membership {
   Phase phase_;
 
   JobClock clock_;
-  Edges edges_;
-  Pace pace_;
-  Roll roll_;
-  Disputes disputes_;
-  Judge judge_;
+  PeerTable edges_;
+  GossipLimiter pace_;
+  HeartbeatVector roll_;
+  PartitionReports disputes_;
+  Evaluator judge_;
 
-  std::optional<Claim> claim_;
+  std::optional<Joiner> joiner_;
   int admissions_ = 0;
   std::optional<int> farthest_;  // hops, in the wired view
 

@@ -15,28 +15,28 @@ const Verdict* find_left(const Datagram& datagram) {
 
 }  // namespace
 
-bool Membership::handle_datagram(ByteView bytes, const Card& source, Time now) {
+bool Membership::handle_datagram(ByteView bytes, const Endpoint& source, Time now) {
   const std::optional<Datagram> datagram = Datagram::parse(bytes, view_.size(), view_.host_count());
   if (!datagram) return false;
   wake(now);
   const Datagram::Header& header = datagram->header;
   if (phase_ == Phase::kOver || phase_ == Phase::kOut)
     handle_after_the_end(*datagram, now);
-  else if (header.kind == Kind::kKnock)
+  else if (header.kind == Kind::kJoinRequest)
     handle_knock(*datagram, now);
-  else if (header.kind == Kind::kAnswer)
+  else if (header.kind == Kind::kJoinReply)
     handle_answer(*datagram, now);
-  else if (header.kind == Kind::kObituary)
+  else if (header.kind == Kind::kFailureNotice)
     handle_obituary(*datagram, now);
-  else if (phase_ != Phase::kKnocking && header.to == self_ && header.from.rank != self_.rank)
+  else if (phase_ != Phase::kRequesting && header.to == self_ && header.from.rank != self_.rank)
     handle_sign_of_life(*datagram, source, now);
   return true;
 }
 
-void Membership::handle_sign_of_life(const Datagram& datagram, const Card& source, Time now) {
+void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now) {
   const Datagram::Header& header = datagram.header;
   const Identity from = header.from;
-  if (view_.living(from) && from.incarnation > 0 && view_.card(from.rank).token != header.token)
+  if (view_.living(from) && from.incarnation > 0 && view_.endpoint(from.rank).token != header.token)
     view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // a rival claimant was admitted too
   if (const auto verdict = view_.verdict_on(from)) return send_obituary(from, source, {*verdict}, 0, now);
   view_.add_facts_of(datagram);  // which may be the first word of the sender's own admission
@@ -46,7 +46,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
   roll_.witness(from.rank, header.stamp);
   roll_.beware(header.wary_until);
 
-  Edge* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
+  PeerState* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
   if (!edge) {
     if (datagram.has(Datagram::kAnswerMe)) send_probe(from, 0, now);
     return;
@@ -62,10 +62,10 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Card& sourc
       edge->owed_answer = true;
     if (datagram.has(Datagram::kKeepEdge)) edge->courtesy_until = now + timing_.timeout;
   }
-  if (header.kind == Kind::kBeat) handle_beat(datagram, *edge, newest, now);
+  if (header.kind == Kind::kHeartbeat) handle_beat(datagram, *edge, newest, now);
 }
 
-void Membership::handle_beat(const Datagram& beat, Edge& edge, bool newest, Time now) {
+void Membership::handle_beat(const Datagram& beat, PeerState& edge, bool newest, Time now) {
   const Datagram::Header& header = beat.header;
   edge.feed.receive(beat, newest, view_, pace_.resend(now), now);
   if (newest) {
@@ -106,7 +106,7 @@ void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
   if (phase_ == Phase::kOut) {
     // When a whole host goes out, those of its ranks that watch no other host have only their neighbours to speak for
     // them.
-    if (header.kind != Kind::kObituary || now >= farewell_until_) return;
+    if (header.kind != Kind::kFailureNotice || now >= farewell_until_) return;
     for (const Verdict& verdict : datagram.verdicts) {
       if (view_.host_of(verdict.process.rank) != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||
           last_words_.size() >= Datagram::kMostVerdicts ||
@@ -119,11 +119,11 @@ void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
   }
 
   const bool knows = find_left(datagram) != nullptr;
-  if (Edge* edge = edges_.find(header.from); edge && knows) edge->knows_job_is_over = true;
+  if (PeerState* edge = edges_.find(header.from); edge && knows) edge->knows_job_is_over = true;
   if (header.from.rank == kNoRank || (knows && !datagram.has(Datagram::kAnswerMe))) return;
-  const bool claimant = header.kind == Kind::kKnock && !datagram.admissions.empty();
-  send_obituary(header.from, claimant ? datagram.admissions.front().card : view_.card(header.from.rank), last_words_, 0,
-                now);
+  const bool claimant = header.kind == Kind::kJoinRequest && !datagram.admissions.empty();
+  send_obituary(header.from, claimant ? datagram.admissions.front().endpoint : view_.endpoint(header.from.rank),
+                last_words_, 0, now);
 }
 
 }  // namespace halyard

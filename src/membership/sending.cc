@@ -20,27 +20,28 @@ Datagram Membership::draft(Kind kind, Time now) const {
                      .log_size = view_.log_size()}};
 }
 
-void Membership::send(Datagram& datagram, Identity to, const Card& card, bool urgent) {
+void Membership::send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent) {
   datagram.header.to = to;
-  outgoing_.push_back({card, datagram.encode(), urgent});
+  outgoing_.push_back({endpoint, datagram.encode(), urgent});
 }
 
-void Membership::send_obituary(Identity to, const Card& card, std::vector<Verdict> verdicts, uint8_t flags, Time now) {
-  Datagram obituary = draft(Kind::kObituary, now);
+void Membership::send_obituary(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags,
+                               Time now) {
+  Datagram obituary = draft(Kind::kFailureNotice, now);
   obituary.header.flags = flags;
   obituary.verdicts = std::move(verdicts);
-  send(obituary, to, card);
+  send(obituary, to, endpoint);
 }
 
 void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   Datagram probe = draft(Kind::kProbe, now);
   probe.header.flags = flags;
-  send(probe, to, view_.card(to.rank));
+  send(probe, to, view_.endpoint(to.rank));
 }
 
 void Membership::repeat_outgoing() {
   const std::vector<Outgoing> once = outgoing_;
-  for (int copies = 1; copies < kCopiesOfLastWords; ++copies)
+  for (int copies = 1; copies < kFinalMessageCopies; ++copies)
     outgoing_.insert(outgoing_.end(), once.begin(), once.end());
 }
 
@@ -51,7 +52,7 @@ void Membership::press(Time now) {
   for (const auto& [rank, edge] : edges_) {
     if (!edge.contested() || edge.disputably_quiet_since() > now - timing_.suspect_after) continue;
     send_probe(edge.peer, Datagram::kAnswerMe, now);
-    next_press_ = now + scattered(timing_.press, mix(self_.rank, rank, now.time_since_epoch().count()));
+    next_press_ = now + jittered(timing_.press, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 
@@ -64,7 +65,7 @@ void Membership::nudge(Time now) {
     const Duration quiet = now - edge.read_at;  // frames will not do, since the roll does not tell of them
     if (quiet < timing_.nudge_after || quiet >= timing_.suspect_after) continue;
     send_probe(edge.peer, Datagram::kAnswerMe, now);
-    next_nudge_ = now + scattered(timing_.nudge, mix(self_.rank, rank, now.time_since_epoch().count()));
+    next_nudge_ = now + jittered(timing_.nudge, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 
@@ -77,7 +78,7 @@ void Membership::send_due(bool beat, bool urgent, Time now) {
   if (!beat && outgoing_.size() > sent_before) next_flush_ = pace_.after_flush(now);
 }
 
-void Membership::send_along(Edge& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now) {
+void Membership::send_along(PeerState& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now) {
   const bool owed = std::exchange(edge.owed_answer, false);
   const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
   const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
@@ -98,23 +99,23 @@ std::vector<Datagram> Membership::write_notes(Time now) {
   roll_.witness(self_.rank, clock_.stamp(now));
   for (const auto& [rank, edge] : edges_)
     if (edge.stamp >= Duration::zero()) roll_.witness(rank, edge.stamp);
-  const Datagram blank = draft(Kind::kBeat, now);
+  const Datagram blank = draft(Kind::kHeartbeat, now);
   roll_.copy_to(notes, blank);
   disputes_.copy_to(notes, blank);
   return notes;
 }
 
-void Membership::send_beat(Edge& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
+void Membership::send_beat(PeerState& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
   if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
     datagram.header.log_acked = edge.feed.received();
-    send(datagram, edge.peer, view_.card(edge.peer.rank), urgent || datagram.header.log_next > 0);
+    send(datagram, edge.peer, view_.endpoint(edge.peer.rank), urgent || datagram.header.log_next > 0);
   };
   // A new edge starts from the first fact. Several such at once must not fill the peer's socket, and push out beats.
   constexpr int kMostAtOnce = 4;
   for (int sent = 0; sent < kMostAtOnce && ((sent == 0 && notes.empty()) || edge.feed.due(view_) <= now); ++sent) {
-    Datagram beat = draft(Kind::kBeat, now);
+    Datagram beat = draft(Kind::kHeartbeat, now);
     edge.feed.fill(beat, view_, timing_, pace_.resend(now), now);
     post(beat);
   }
@@ -137,11 +138,11 @@ void Membership::tell_condemned(Time now) {
   });
   for (const auto& [process, until] : condemned_)
     if (const auto verdict = view_.verdict_on(process))
-      send_obituary(process, view_.card(process.rank), verdicts_on_host(*verdict), 0, now);
+      send_obituary(process, view_.endpoint(process.rank), verdicts_on_host(*verdict), 0, now);
 }
 
 void Membership::say_farewell(Time now) {
-  const auto untold = [&](const Edge& edge) {
+  const auto untold = [&](const PeerState& edge) {
     return edge.gossips(farewell_until_ - timing_.farewell) && !edge.knows_job_is_over;
   };
   const bool done =
@@ -153,7 +154,7 @@ void Membership::say_farewell(Time now) {
     next_beat_ = now + (phase_ == Phase::kOver ? timing_.hurried_beat : timing_.resend);
     const uint8_t flags = phase_ == Phase::kOver ? uint8_t{Datagram::kAnswerMe} : last_flags_;
     for (const auto& [rank, edge] : edges_)
-      if (untold(edge)) send_obituary(edge.peer, view_.card(rank), last_words_, flags, now);
+      if (untold(edge)) send_obituary(edge.peer, view_.endpoint(rank), last_words_, flags, now);
   }
 }
 

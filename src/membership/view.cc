@@ -7,11 +7,15 @@
 
 namespace halyard {
 
-View::View(std::span<const Card> cards, Rank own_rank)
-    : cards_(cards), own_rank_(own_rank), by_host_(cards.size()), living_(cards.size(), true), living_count_(size()) {
-  for (const Card& card : cards) {
-    if (card.host >= living_on_.size()) living_on_.resize(card.host + 1);
-    ++living_on_[card.host];
+View::View(std::span<const Endpoint> endpoints, Rank own_rank)
+    : endpoints_(endpoints),
+      own_rank_(own_rank),
+      by_host_(endpoints.size()),
+      living_(endpoints.size(), true),
+      living_count_(size()) {
+  for (const Endpoint& endpoint : endpoints) {
+    if (endpoint.host >= living_on_.size()) living_on_.resize(endpoint.host + 1);
+    ++living_on_[endpoint.host];
   }
   host_starts_.resize(host_count() + 1);
   std::partial_sum(living_on_.begin(), living_on_.end(), host_starts_.begin() + 1);
@@ -25,12 +29,12 @@ std::span<const Rank> View::ranks_on(HostIndex host) const {
 
 Identity View::holder(Rank rank) const {
   const auto found = records_.find(rank);
-  return {rank, found == records_.end() ? 0 : found->second.card.incarnation};
+  return {rank, found == records_.end() ? 0 : found->second.endpoint.incarnation};
 }
 
-const Card& View::card(Rank rank) const {
+const Endpoint& View::endpoint(Rank rank) const {
   const auto found = records_.find(rank);
-  return found == records_.end() ? cards_[rank] : found->second.card;
+  return found == records_.end() ? endpoints_[rank] : found->second.endpoint;
 }
 
 std::optional<Verdict> View::verdict_on(Identity process) const {
@@ -46,26 +50,26 @@ std::optional<Verdict> View::latest_verdict(Rank rank) const {
 void View::add(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   if (verdict_on(verdict.process)) return;
-  Card last = card(rank);
+  Endpoint last = endpoint(rank);
   last.incarnation = verdict.process.incarnation;
   record(rank, last, verdict.cause, false);
   if (rank != own_rank_) news_.emplace_back(verdict);
 }
 
 void View::add(const Admission& admission) {
-  const Identity newcomer{admission.rank, admission.card.incarnation};
+  const Identity newcomer{admission.rank, admission.endpoint.incarnation};
   if (newcomer.incarnation == 0 || verdict_on(newcomer)) return;
   if (living(newcomer)) {
     // Two sponsors admitted two claimants at once. Some have heard of one and some of the other, so both must go.
-    if (card(newcomer.rank).token != admission.card.token) add(Verdict{newcomer, HALYARD_CAUSE_UNREACHABLE});
+    if (endpoint(newcomer.rank).token != admission.endpoint.token) add(Verdict{newcomer, HALYARD_CAUSE_UNREACHABLE});
     return;
   }
   add(Verdict{{newcomer.rank, newcomer.incarnation - 1}, admission.cause});
-  record(newcomer.rank, admission.card, admission.cause, true);
+  record(newcomer.rank, admission.endpoint, admission.cause, true);
   if (newcomer.rank != own_rank_) news_.emplace_back(admission);
 }
 
-void View::add(const Notice& notice) {
+void View::add(const EpochBroadcast& notice) {
   const auto found = topics_.find(notice.topic);
   if (found != topics_.end() && found->second.notice.round >= notice.round) return;
   topics_[notice.topic] = {notice, log_size()};
@@ -76,24 +80,24 @@ void View::add(const Notice& notice) {
 void View::add_facts_of(const Datagram& datagram) {
   for (const Verdict& verdict : datagram.verdicts) add(verdict);
   for (const Admission& admission : datagram.admissions) add(admission);
-  for (const Notice& notice : datagram.notices) add(notice);
+  for (const EpochBroadcast& notice : datagram.notices) add(notice);
 }
 
-void View::record(Rank rank, const Card& card, halyard_cause cause, bool living) {
+void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living) {
   const int change = int{living} - int{living_[rank]};
   living_on_[host_of(rank)] += change;
   living_count_ += change;
 
   digest_ ^= digest_of(rank);
   living_[rank] = living;
-  records_[rank] = {card, cause, log_size()};
+  records_[rank] = {endpoint, cause, log_size()};
   digest_ ^= digest_of(rank);
   log_.push_back({false, static_cast<uint64_t>(rank)});
 }
 
 uint64_t View::digest_of(Rank rank) const {
   if (!records_.contains(rank)) return 0;
-  return mix(rank, holder(rank).incarnation, living(rank), living(rank) ? card(rank).token : 0);
+  return mix(rank, holder(rank).incarnation, living(rank), living(rank) ? endpoint(rank).token : 0);
 }
 
 uint32_t View::copy_log(uint32_t first, Datagram& datagram) const {
@@ -114,14 +118,14 @@ void View::copy_fact_about(Rank rank, Datagram& datagram) const {
   if (found == records_.end()) return;
   const Record& record = found->second;
   if (living(rank))
-    datagram.admissions.push_back({rank, record.cause, record.card});
+    datagram.admissions.push_back({rank, record.cause, record.endpoint});
   else
     datagram.verdicts.push_back({holder(rank), record.cause});
 }
 
-std::optional<Fact> View::take_news() {
+std::optional<Update> View::take_news() {
   if (news_.empty()) return std::nullopt;
-  const Fact fact = news_.front();
+  const Update fact = news_.front();
   news_.pop_front();
   return fact;
 }

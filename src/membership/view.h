@@ -14,17 +14,17 @@
 
 namespace halyard {
 
-using Fact = std::variant<Verdict, Admission, Notice>;
+using Update = std::variant<Verdict, Admission, EpochBroadcast>;
 
 class View {
  public:
   // Starts with incarnation 0 of every rank alive. The cards outlive the view.
-  View(std::span<const Card> cards, Rank own_rank);
+  View(std::span<const Endpoint> endpoints, Rank own_rank);
 
   // A rank stays under its host's index for the whole job.
-  Rank size() const { return static_cast<Rank>(cards_.size()); }
+  Rank size() const { return static_cast<Rank>(endpoints_.size()); }
   HostIndex host_count() const { return living_on_.size(); }
-  HostIndex host_of(Rank rank) const { return cards_[rank].host; }
+  HostIndex host_of(Rank rank) const { return endpoints_[rank].host; }
   std::span<const Rank> ranks_on(HostIndex host) const;  // ascending
 
   bool living(Rank rank) const { return living_[rank]; }
@@ -32,8 +32,10 @@ class View {
   Rank living_count() const { return living_count_; }
   Rank living_on(HostIndex host) const { return living_on_[host]; }
   Identity holder(Rank rank) const;  // the newest incarnation, alive or not
-  const Card& card(Rank rank) const;
-  const Card& first_card(Rank rank) const { return cards_[rank]; }  // the one that this process started with
+  const Endpoint& endpoint(Rank rank) const;
+  const Endpoint& first_endpoint(Rank rank) const {
+    return endpoints_[rank];
+  }  // the one that this process started with
   std::optional<Verdict> verdict_on(Identity process) const;
   std::optional<Verdict> latest_verdict(Rank rank) const;
   // Equal in two views if they agree on every rank.
@@ -41,7 +43,7 @@ class View {
 
   void add(const Verdict& verdict);
   void add(const Admission& admission);
-  void add(const Notice& notice);
+  void add(const EpochBroadcast& notice);
   void add_facts_of(const Datagram& datagram);
 
   // The log lists the facts in the order in which they came here.
@@ -51,17 +53,17 @@ class View {
   void copy_fact_about(Rank rank, Datagram& datagram) const;
 
   // What has changed, oldest first, but for this process's own rank. A verdict precedes its replacement's admission.
-  std::optional<Fact> take_news();
+  std::optional<Update> take_news();
   bool has_news() const { return !news_.empty(); }
 
  private:
   struct Record {
-    Card card;            // its incarnation is the holder's; the rest is stale if the holder has failed
+    Endpoint endpoint;    // its incarnation is the holder's; the rest is stale if the holder has failed
     halyard_cause cause;  // of the holder's failure, or else of its predecessor's
     uint32_t entry;       // in the log
   };
   struct Topic {
-    Notice notice;
+    EpochBroadcast notice;
     uint32_t entry;
   };
   struct Entry {
@@ -69,10 +71,10 @@ class View {
     uint64_t key;  // a topic or a rank
   };
 
-  void record(Rank rank, const Card& card, halyard_cause cause, bool living);
+  void record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living);
   uint64_t digest_of(Rank rank) const;
 
-  std::span<const Card> cards_;
+  std::span<const Endpoint> endpoints_;
   Rank own_rank_;
   std::vector<Rank> by_host_;
   std::vector<uint32_t> host_starts_;  // into by_host_
@@ -84,7 +86,7 @@ class View {
   std::unordered_map<uint64_t, Topic> topics_;
   uint64_t digest_ = 0;
   std::vector<Entry> log_;
-  std::deque<Fact> news_;
+  std::deque<Update> news_;
 };
 
 }  // namespace halyard

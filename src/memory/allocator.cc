@@ -13,7 +13,7 @@ namespace halyard {
 namespace {
 
 // Even an empty block has an address of its own.
-size_t footprint(size_t bytes) { return round_up(std::max<size_t>(bytes, 1), kCacheLine); }
+size_t block_size(size_t bytes) { return round_up(std::max<size_t>(bytes, 1), kCacheLine); }
 
 }  // namespace
 
@@ -21,7 +21,7 @@ Allocator::Allocator(size_t capacity) { add_gap(0, capacity / kCacheLine * kCach
 
 std::optional<size_t> Allocator::find(size_t bytes, size_t alignment) const {
   if (bytes > largest_gap()) return std::nullopt;  // and so nothing below overflows
-  const size_t needed = footprint(bytes);
+  const size_t needed = block_size(bytes);
   for (auto gap = gaps_by_size_.lower_bound({needed, 0}); gap != gaps_by_size_.end(); ++gap) {
     const auto [size, begin] = *gap;
     const size_t offset = round_up(begin, alignment);
@@ -33,10 +33,10 @@ std::optional<size_t> Allocator::find(size_t bytes, size_t alignment) const {
 void Allocator::take(size_t offset, size_t bytes) {
   const auto gap = std::prev(gaps_.upper_bound(offset));
   const auto [begin, end] = *gap;
-  HALYARD_ASSERT(offset + footprint(bytes) <= end);
+  HALYARD_ASSERT(offset + block_size(bytes) <= end);
   remove_gap(gap);
   add_gap(begin, offset);
-  add_gap(offset + footprint(bytes), end);
+  add_gap(offset + block_size(bytes), end);
   blocks_.emplace(offset, bytes);
 }
 
@@ -44,7 +44,7 @@ void Allocator::release(size_t offset) {
   const auto block = blocks_.extract(offset);
   HALYARD_ASSERT(block);
   size_t begin = offset;
-  size_t end = offset + footprint(block.mapped());
+  size_t end = offset + block_size(block.mapped());
   if (const auto after = gaps_.find(end); after != gaps_.end()) {
     end = after->second;
     remove_gap(after);

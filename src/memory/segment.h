@@ -9,10 +9,10 @@
 
 #include "base/handles.h"
 #include "memory/address.h"
-#include "memory/annex.h"
-#include "memory/gate.h"
 #include "memory/regions.h"
-#include "memory/sleepers.h"
+#include "memory/shared_data.h"
+#include "memory/wait_queue.h"
+#include "memory/writer_guard.h"
 
 namespace halyard {
 
@@ -21,23 +21,23 @@ class Segment {
   static constexpr size_t kAlignment = 2 * kMiB;
   static constexpr size_t kOwnHeapAlignment = kGiB;  // the most that an allocation may ask for
   static constexpr size_t kArenaBytes = 4 * kGiB;
-  static constexpr uint32_t kGates = 1 << 17;  // one for each incarnation on this host that ever writes here
+  static constexpr uint32_t kWriterGuards = 1 << 17;  // one for each incarnation on this host that ever writes here
 
   static Fd make_file(size_t heap_bytes);
-  static Annex make_annex(ByteSpan memory, const Fd& file) { return {memory, file, kControlBytes}; }
-  // Only the owner has an `annex` to give.
-  explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const Annex& annex = {});
+  static SharedData make_shared_data(ByteSpan memory, const Fd& file) { return {memory, file, kControlBytes}; }
+  // Only the owner has an `shared_data` to give.
+  explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const SharedData& shared_data = {});
 
   const std::byte* start() const { return mapping_.data(); }
-  Sleepers& sleepers() const { return control().sleepers; }
-  Gate& gate(uint32_t index) const { return control().gates[index]; }
+  WaitQueue& wait_queue() const { return control().wait_queue; }
+  WriterGuard& writer_guard(uint32_t index) const { return control().writer_guards[index]; }
   ByteSpan region(uint32_t index) const { return regions_[index]; }
 
   // The owner has registered `memory` as region `index`. Others can reach the first such that lies in the annex.
   void on_registered(uint32_t index, ByteView memory) const;
   bool holds(Address address) const {
     // Pairs with the store in on_registered.
-    return address.shareable() || address.region() == control().annexed_region.load(std::memory_order_acquire);
+    return address.shareable() || address.region() == control().shared_data_region.load(std::memory_order_acquire);
   }
 
   // Null unless the whole range is in this file.
@@ -45,27 +45,27 @@ class Segment {
     if (address.shareable()) [[likely]]
       return within(region(address.region()), address.offset(), bytes);
     if (!holds(address)) return nullptr;
-    return within(contents().first(Annex::kMostBytes),
-                  control().annexed_at.load(std::memory_order_relaxed) + address.offset(), bytes);
+    return within(contents().first(SharedData::kMostBytes),
+                  control().shared_data_offset.load(std::memory_order_relaxed) + address.offset(), bytes);
   }
 
   // Stores into a peer's memory go nowhere after this. The addresses stay valid, since another thread may be half way
   // through a copy.
-  void abandon();
-  // Then lets go of the rest of its file, and so of its pages, which can take seconds. `own_gate` stays closed.
-  void release(uint32_t own_gate);
+  void detach();
+  // Then lets go of the rest of its file, and so of its pages, which can take seconds. `own_guard` stays closed.
+  void release(uint32_t own_guard);
   // Moves this process's own heap, arena and annex to private memory, out of reach of a writer that cannot be stopped.
-  void withdraw(const Fd& file);
+  void make_private(const Fd& file);
 
  private:
   struct Control {
-    Sleepers sleepers;
-    std::atomic<uint32_t> annexed_region;  // 0 for none
-    std::atomic<uint32_t> annexed_at;      // where in the annex its addresses count from
-    std::array<Gate, kGates> gates;
+    WaitQueue wait_queue;
+    std::atomic<uint32_t> shared_data_region;  // 0 for none
+    std::atomic<uint32_t> shared_data_offset;  // where in the annex its addresses count from
+    std::array<WriterGuard, kWriterGuards> writer_guards;
   };
   static constexpr size_t kControlBytes = round_up(sizeof(Control), kAlignment);
-  static constexpr size_t kHeapOffset = kControlBytes + Annex::kMostBytes + kArenaBytes;
+  static constexpr size_t kHeapOffset = kControlBytes + SharedData::kMostBytes + kArenaBytes;
 
   static std::byte* within(ByteSpan part, uint64_t offset, uint64_t bytes) {
     return Regions::fits(part, offset, bytes) ? part.data() + offset : nullptr;
@@ -74,7 +74,7 @@ class Segment {
   ByteSpan contents() const { return {mapping_.data() + kControlBytes, mapping_.size() - kControlBytes}; }
 
   Mapping mapping_;
-  Annex annex_;
+  SharedData shared_data_;
   std::array<ByteSpan, Address::kFirstRegistered> regions_;
 };
 

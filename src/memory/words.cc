@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/cold_copy.h"
+#include "base/nontemporal_copy.h"
 
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
 #define HALYARD_WIDE_STORES
@@ -66,7 +66,7 @@ void stream_whole_words(std::byte* to, ByteView from) {
   store_any_range(to, from.first(done));
   _mm_sfence();  // streamed stores keep no order of their own
   const size_t lines = (from.size() - done) / kCacheLine * kCacheLine;
-  cold_copy(to + done, from.subspan(done, lines));
+  nontemporal_copy(to + done, from.subspan(done, lines));
   done += lines;
 #endif
   store_any_range(to + done, from.subspan(done));

@@ -39,9 +39,9 @@ class WorkingSet {
   static constexpr size_t kFramesWeight = 12;
   static constexpr auto kRelaxed = std::memory_order_relaxed;
 
-  class Tally {
+  class ByteCount {
    public:
-    explicit Tally(size_t limit) : limit_(limit) {}
+    explicit ByteCount(size_t limit) : limit_(limit) {}
 
     bool overflows_with(size_t bytes) {
       this_round_.store(this_round_.load(kRelaxed) + bytes, kRelaxed);
@@ -61,8 +61,8 @@ class WorkingSet {
     std::atomic<size_t> last_round_{0};
   };
 
-  Tally stores_;
-  Tally frames_;
+  ByteCount stores_;
+  ByteCount frames_;
   std::atomic<const std::byte*> latest_{nullptr};  // storing to one place over and over takes no more room
 };
 

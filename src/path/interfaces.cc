@@ -51,7 +51,7 @@ std::vector<Ipv4> select_addresses(std::span<const std::string> selectors) {
   const std::vector<Interface> interfaces = list_interfaces();
   std::vector<Ipv4> chosen;
   const auto choose = [&](Ipv4 address) {
-    if (chosen.size() < Card::kMaxAddresses && std::count(chosen.begin(), chosen.end(), address) == 0)
+    if (chosen.size() < Endpoint::kMaxAddresses && std::count(chosen.begin(), chosen.end(), address) == 0)
       chosen.push_back(address);
   };
   for (const std::string& selector : selectors)

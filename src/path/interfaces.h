@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/handles.h"
 #include "base/settings.h"
 

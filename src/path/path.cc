@@ -4,7 +4,7 @@
 
 #include "base/sanitizer.h"
 #include "path/sockets.h"
-#include "path/tcp_facts.h"
+#include "path/tcp_info.h"
 
 namespace halyard {
 namespace {
@@ -22,19 +22,19 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 
 }  // namespace
 
-Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot)
-    : socket_(std::move(socket)), depot_(&depot), tcp_(tcp), short_rto_(settings.short_rto) {
+Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const StagingBuffer& staging)
+    : socket_(std::move(socket)), staging_(&staging), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
   if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
 }
 
 void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
 
-void Path::send(ByteView head, ByteView body, bool lent) {
+void Path::send(ByteView head, ByteView body, bool borrowed) {
   if (broken_) return;
-  if (!impairer_) return write(head, body, lent);
+  if (!impairer_) return write(head, body, borrowed);
   const Time present = now();
-  if (impairer_->take(head, body, present, [&] { write(head, body, lent); })) return on_timer(present);
+  if (impairer_->take(head, body, present, [&] { write(head, body, borrowed); })) return on_timer(present);
   abort_on_close(socket_);
   broken_ = true;
 }
@@ -43,11 +43,11 @@ void Path::on_timer(Time now) {
   while (const auto frame = impairer_ ? impairer_->release(now) : std::nullopt) write({}, *frame, false);
 }
 
-void Path::write(ByteView head, ByteView body, bool lent) {
-  if (!lent_.empty()) flush();
+void Path::write(ByteView head, ByteView body, bool borrowed) {
+  if (!borrowed_.empty()) flush();
   if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) {
-    if (!lent || body.size() <= kWorthCopying || depot_->holds(body)) return push(head, body);
-    lent_ = std::exchange(body, {});
+    if (!borrowed || body.size() <= kWorthCopying || staging_->holds(body)) return push(head, body);
+    borrowed_ = std::exchange(body, {});
   }
   broken_ |= pending_.size() - sent_ > kMaxBacklog;
   if (broken_) return;
@@ -57,29 +57,29 @@ void Path::write(ByteView head, ByteView body, bool lent) {
 
 void Path::flush() {
   if (held_back_) let_go();
-  if (sent_ < pending_.size()) push({}, std::exchange(lent_, {}));
+  if (sent_ < pending_.size()) push({}, std::exchange(borrowed_, {}));
 }
 
-Path::Unsent Path::unsent() const { return {part(ByteView(pending_).subspan(sent_)), part(lent_)}; }
+Path::Unsent Path::unsent() const { return {part(ByteView(pending_).subspan(sent_)), part(borrowed_)}; }
 
 void Path::on_sent(ssize_t result) {
   broken_ |= result < 0 && result != -EAGAIN && result != -EINTR;
-  keep_rest(std::max<ssize_t>(result, 0), {}, std::exchange(lent_, {}));
+  keep_rest(std::max<ssize_t>(result, 0), {}, std::exchange(borrowed_, {}));
 }
 
 // Gives the socket what is pending and then this frame, and keeps what it does not take.
 void Path::push(ByteView head, ByteView body) {
-  const bool in_place = depot_->holds(body);
+  const bool in_place = staging_->holds(body);
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(in_place ? ByteView() : body)};
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  sanitizer::telling_others();
+  sanitizer::release_to_other_processes();
   const ssize_t result = head.empty() && body.empty()
                              ? ::send(socket_.get(), parts[0].iov_base, parts[0].iov_len, MSG_NOSIGNAL)
                              : sendmsg(socket_.get(), &message, MSG_NOSIGNAL | (in_place ? MSG_MORE : 0));
   broken_ |= result < 0 && !would_block();
 
   size_t taken = std::max<ssize_t>(result, 0);
-  if (in_place && taken == parts[0].iov_len + head.size()) taken += depot_->send(socket_, body);
+  if (in_place && taken == parts[0].iov_len + head.size()) taken += staging_->send(socket_, body);
   keep_rest(taken, head, body);
 }
 
@@ -93,12 +93,12 @@ void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   for (const ByteView bytes : {head, body})
     pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
   blocked_ = !pending_.empty();
-  if (giving_way_) hold_back();
+  if (throttled_) hold_back();
 }
 
 // If this machine's own queue has dropped a burst, TCP offers it again at every write, however small.
 void Path::hold_back() {
-  if (held_back_ || !lent_.empty() || TcpFacts(socket_).tcpi_notsent_bytes == 0) return;
+  if (held_back_ || !borrowed_.empty() || TcpInfo(socket_).tcpi_notsent_bytes == 0) return;
   await_empty(socket_, true);
   held_back_ = blocked_ = true;
 }
@@ -113,10 +113,10 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
   std::array parts{part(seen), part(first), part(second)};
   msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
   const bool plain = seen.empty() && second.empty();
-  sanitizer::heard_from_others();  // for what is read straight into place
+  sanitizer::acquire_from_other_processes();  // for what is read straight into place
   const size_t count =
       outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
-  sanitizer::heard_from_others();
+  sanitizer::acquire_from_other_processes();
   broken_ |= count < seen.size();
   return count - std::min(count, seen.size());
 }
@@ -138,37 +138,38 @@ size_t Path::readable() const {
 }
 
 Duration Path::host_silence() const {
-  return std::chrono::milliseconds(tcp_ ? TcpFacts(socket_).tcpi_last_ack_recv : 0);
+  return std::chrono::milliseconds(tcp_ ? TcpInfo(socket_).tcpi_last_ack_recv : 0);
 }
 
 void Path::expect_loss() {
   if (!tcp_ || std::exchange(lossy_, true)) return;
   tune_for_loss(socket_, short_rto_);
-  ignore_loss(socket_, !giving_way_);
+  ignore_loss(socket_, !throttled_);
 }
 
-void Path::give_way(bool on) {
-  if (!tcp_ || std::exchange(giving_way_, on) == on) return;
+void Path::throttle(bool on) {
+  if (!tcp_ || std::exchange(throttled_, on) == on) return;
   if (lossy_) ignore_loss(socket_, !on);
   if (on) hold_back();
   if (!on && held_back_) let_go();
 }
 
-bool Path::overflowing() const { return tcp_ && TcpFacts(socket_).overflowing(); }
+bool Path::overflowing() const { return tcp_ && TcpInfo(socket_).overflowing(); }
 
-bool Path::timing_out() const { return tcp_ && TcpFacts(socket_).timing_out(); }
+bool Path::timing_out() const { return tcp_ && TcpInfo(socket_).timing_out(); }
 
-Receipt Path::receipt() {
+PathStats Path::stats() {
   if (!tcp_) return {.delivered = pending_.empty()};
-  const TcpFacts info(socket_);
+  const TcpInfo info(socket_);
   // A duplicate that the far end reports was a retransmit for nothing.
-  const uint64_t repairs = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
-  if (repairs >= kRepairsToBeLossy && repairs * kSegmentsPerRepair > info.tcpi_data_segs_out) expect_loss();
+  const uint64_t retransmissions = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
+  if (retransmissions >= kRepairsToBeLossy && retransmissions * kSegmentsPerRepair > info.tcpi_data_segs_out)
+    expect_loss();
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
-          .repairing = info.tcpi_lost != 0,
+          .retransmitting = info.tcpi_lost != 0,
           .progress = info.tcpi_bytes_acked,
-          .repairs = repairs,
+          .retransmissions = retransmissions,
           .silence = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .round_trip = std::chrono::microseconds(info.tcpi_rtt),
           .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),

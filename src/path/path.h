@@ -7,15 +7,15 @@
 #include <memory>
 
 #include "base/handles.h"
-#include "base/receipt.h"
-#include "path/depot.h"
+#include "base/path_stats.h"
 #include "path/impairer.h"
+#include "path/staging_buffer.h"
 
 namespace halyard {
 
 class Path {
  public:
-  Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const Depot& depot);
+  Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const StagingBuffer& staging);
 
   const Fd& socket() const { return socket_; }
   bool is_tcp() const { return tcp_; }
@@ -29,8 +29,8 @@ class Path {
   void hang_up() const;
 
   // A small frame waits for the next flush; a large one goes at once. Whatever the socket does not take is copied.
-  // If `lent`, a large one waits too, and its body must stay as it is until that flush.
-  void send(ByteView head, ByteView body, bool lent);
+  // If `borrowed`, a large one waits too, and its body must stay as it is until that flush.
+  void send(ByteView head, ByteView body, bool borrowed);
   void flush();
   // A flush in two steps, for whoever makes the system call in between. Its result is a count, or minus an error.
   using Unsent = std::array<iovec, 2>;
@@ -52,8 +52,8 @@ class Path {
   void expect_loss();
   bool expects_loss() const { return lossy_; }
   // For a link that is full: the path slows down when it loses packets, and is blocked until all that it has has left.
-  void give_way(bool on);
-  Receipt receipt();
+  void throttle(bool on);
+  PathStats stats();
   // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
   Duration host_silence() const;
   bool timing_out() const;
@@ -61,25 +61,25 @@ class Path {
 
  private:
   size_t outcome(ssize_t result);
-  void write(ByteView head, ByteView body, bool lent);
+  void write(ByteView head, ByteView body, bool borrowed);
   void push(ByteView head, ByteView body);
   void keep_rest(size_t taken, ByteView head, ByteView body);
   void hold_back();
   void let_go();
 
   Fd socket_;
-  const Depot* depot_;
+  const StagingBuffer* staging_;
   bool tcp_;
   bool short_rto_;
   bool lossy_ = false;
-  bool giving_way_ = false;
+  bool throttled_ = false;
   bool held_back_ = false;
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;
   Bytes pending_;
-  size_t sent_ = 0;  // of pending_
-  ByteView lent_;    // the body that follows pending_
+  size_t sent_ = 0;    // of pending_
+  ByteView borrowed_;  // the body that follows pending_
   std::unique_ptr<Impairer> impairer_;
 };
 

@@ -47,8 +47,8 @@ Fd open_stream(int family) {
 }
 
 // The layout of a message that carries one descriptor.
-struct Envelope {
-  Envelope(void* data, size_t size) : part{data, size} {}
+struct DescriptorMessage {
+  DescriptorMessage(void* data, size_t size) : part{data, size} {}
 
   iovec part;
   alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
@@ -67,29 +67,29 @@ LocalName::LocalName(uint64_t token, std::string_view use) {
 }
 
 Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) {
-  card.pid = getpid();
-  card.token = random_word();
-  card.status_port = settings.status_port;
-  std::copy_n(addresses.begin(), std::min(addresses.size(), card.addresses.size()), card.addresses.begin());
+  endpoint.pid = getpid();
+  endpoint.token = random_word();
+  endpoint.status_port = settings.status_port;
+  std::copy_n(addresses.begin(), std::min(addresses.size(), endpoint.addresses.size()), endpoint.addresses.begin());
 
   BoundSocket stream = bind_socket(SOCK_STREAM, addresses, settings.ports);
   tcp = std::move(stream.socket);
-  card.stream_port = stream.port;
+  endpoint.stream_port = stream.port;
   tune(tcp);
   set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT,
              kSilentCallerSeconds);  // a caller that says nothing costs no descriptor
 
   BoundSocket datagram = bind_socket(SOCK_DGRAM, addresses, settings.ports);
   datagrams = std::move(datagram.socket);
-  card.datagram_port = datagram.port;
+  endpoint.datagram_port = datagram.port;
 
   local = open_stream(AF_UNIX);
-  const LocalName name(card.token, "calls");
+  const LocalName name(endpoint.token, "calls");
   if (bind(local.get(), name.address(), name.size()) != 0 || listen(local.get(), SOMAXCONN) != 0)
     fail_errno("listen for processes on this host");
 }
 
-Fd dial_tcp(Ipv4 to, uint16_t port) {
+Fd connect_tcp(Ipv4 to, uint16_t port) {
   Fd socket = open_stream(AF_INET);
   tune(socket);
   const sockaddr_in address = socket_address(to, port);
@@ -100,7 +100,7 @@ Fd dial_tcp(Ipv4 to, uint16_t port) {
   return {};
 }
 
-Fd dial_local(uint64_t token) {
+Fd connect_local(uint64_t token) {
   Fd socket = open_stream(AF_UNIX);
   const LocalName name(token, "calls");
   return connect(socket.get(), name.address(), name.size()) == 0 ? std::move(socket) : Fd();
@@ -126,7 +126,7 @@ void ignore_loss(const Fd& socket, bool on) {
 void await_empty(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
-  Envelope envelope(const_cast<std::byte*>(bytes.data()), bytes.size());
+  DescriptorMessage envelope(const_cast<std::byte*>(bytes.data()), bytes.size());
   cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
   *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
   const int descriptor = passed.get();
@@ -135,7 +135,7 @@ bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
 }
 
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags) {
-  Envelope envelope(bytes.data(), bytes.size());
+  DescriptorMessage envelope(bytes.data(), bytes.size());
   const ssize_t count = recvmsg(socket.get(), &envelope.message, flags | MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
   const cmsghdr* header = count > 0 ? CMSG_FIRSTHDR(&envelope.message) : nullptr;
   if (header && header->cmsg_type == SCM_RIGHTS && header->cmsg_len >= CMSG_LEN(sizeof(int))) {

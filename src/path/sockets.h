@@ -6,7 +6,7 @@
 
 #include <string_view>
 
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/handles.h"
 #include "base/settings.h"
 
@@ -28,7 +28,7 @@ class LocalName {
 struct Listeners {
   Listeners(const Settings& settings, std::span<const Ipv4> addresses);
 
-  Card card;
+  Endpoint endpoint;
   Fd tcp;
   Fd local;
   Fd datagrams;
@@ -39,8 +39,8 @@ void set_option(const Fd& socket, int level, int name, int value);
 
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
 // throws.
-Fd dial_tcp(Ipv4 to, uint16_t port);
-Fd dial_local(uint64_t token);
+Fd connect_tcp(Ipv4 to, uint16_t port);
+Fd connect_local(uint64_t token);
 
 // Closing this socket will send a reset, and drop whatever it holds.
 void abort_on_close(const Fd& socket);

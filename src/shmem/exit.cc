@@ -23,9 +23,9 @@ void set_word(uint64_t* word, uint64_t value, int rank) {
 }
 
 // Whether every PE is exiting. This is no collective call, which another PE's barrier could be mistaken for.
-bool farewell(const Pe& pe) {
+bool exit_barrier(const Pe& pe) {
   const halyard_wait_options options{.size = sizeof options, .timeout_ns = kFarewellTimeoutNs};
-  uint64_t* word = pe.anchor->farewell;
+  uint64_t* word = pe.anchor->exit_barrier;
   for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
     set_word(word, 1, static_cast<int>((pe.rank + distance) % pe.size));
     if (halyard_wait(word, HALYARD_EQ, 1, &options, nullptr) != HALYARD_OK) return false;
@@ -39,7 +39,7 @@ void leave_job(int status, void*) {
   if (member_process != getpid() || is_exiting_globally()) return;
   const Pe& pe = this_pe();
   std::fflush(stdout);
-  if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || farewell(pe)))) halyard_finalize();
+  if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || exit_barrier(pe)))) halyard_finalize();
 }
 
 // Only one thread may call exit.

@@ -13,8 +13,8 @@ namespace halyard::shmem {
 
 // The library's own block of the heap, and the origin of heap offsets.
 struct Anchor {
-  uint64_t farewell[32];  // a word for each round
-  uint64_t global_exit;   // once a PE has called shmem_global_exit: bit 32, and the status below it
+  uint64_t exit_barrier[32];  // a word for each round
+  uint64_t global_exit;       // once a PE has called shmem_global_exit: bit 32, and the status below it
 };
 
 struct Pe {

@@ -6,13 +6,13 @@
 #include "base/bytes.h"
 #include "base/counters.h"
 #include "path/secret.h"
-#include "status/cell.h"
 #include "status/records.h"
+#include "status/relaxed_cell.h"
 
 namespace halyard {
 
 // What never changes.
-struct PageFacts {
+struct ProcessInfo {
   JobId job = 0;
   Rank rank = 0;
   Rank ranks = 0;
@@ -26,7 +26,7 @@ struct PageFacts {
 
 class WaitSlot {
  public:
-  enum State : uint64_t { kFree, kBusy, kWaiting, kLapsed };
+  enum State : uint64_t { kFree, kBusy, kWaiting, kBetweenTries };
   static State state_of(uint64_t version) { return static_cast<State>(version % 4); }
   static uint64_t next(uint64_t version, State state) { return (version | 3) + 1 + state; }
 
@@ -38,11 +38,11 @@ class WaitSlot {
 struct StatusPage {
   static constexpr const char* kFileName = "halyard-status";
   static constexpr size_t kEvents = 1024;
-  static constexpr size_t kFootprintWays = 4;
-  static constexpr size_t kFootprintSets = 128;
-  static constexpr size_t kMilestones = 256;
+  static constexpr size_t kRecentWriteWays = 4;
+  static constexpr size_t kRecentWriteSets = 128;
+  static constexpr size_t kProgressCounters = 256;
   static constexpr size_t kWaits = 16;
-  static constexpr size_t kArrears = 16;
+  static constexpr size_t kOverdueAcks = 16;
   static constexpr size_t kVerdicts = 8;
 
   // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
@@ -57,7 +57,7 @@ struct StatusPage {
   const Cell<HostRecord>* hosts() const { return reinterpret_cast<const Cell<HostRecord>*>(this + 1); }
 
   std::atomic<uint64_t> ready;  // `layout()`, once the facts, the secret and the hosts are written
-  PageFacts facts;
+  ProcessInfo facts;
   Secret secret;
   std::atomic<Incarnation> incarnation;
   std::atomic<bool> joined;
@@ -66,11 +66,11 @@ struct StatusPage {
   Counters counters;
 
   alignas(kCacheLine) std::array<Cell<Event>, kEvents> events;
-  std::array<std::array<Cell<Footprint>, kFootprintWays>, kFootprintSets> footprints;
-  std::array<Cell<Milestone>, kMilestones> milestones;  // by topic, modulo their number
+  std::array<std::array<Cell<RecentWrite>, kRecentWriteWays>, kRecentWriteSets> recent_writes;
+  std::array<Cell<ProgressCounter>, kProgressCounters> progress_counters;  // by topic, modulo their number
   std::array<WaitSlot, kWaits> waits;
-  std::array<Cell<Arrear>, kArrears> arrears;
-  std::array<Cell<HeardVerdict>, kVerdicts> verdicts;  // the latest
+  std::array<Cell<OverdueAck>, kOverdueAcks> overdue_acks;
+  std::array<Cell<VerdictRecord>, kVerdicts> verdicts;  // the latest
 };
 static_assert(sizeof(StatusPage) <= 52 * kKiB);
 

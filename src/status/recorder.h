@@ -18,12 +18,12 @@ class Recorder {
 
   void note_put(Rank rank, Address target, size_t bytes, const Address* signal) {
     note({latest_time(), target, bytes, rank, signal ? Activity::kPutSignal : Activity::kPut});
-    if (signal || bytes <= sizeof(uint64_t)) tread(rank, signal ? *signal : target);
+    if (signal || bytes <= sizeof(uint64_t)) count_write(rank, signal ? *signal : target);
   }
   void note_get(Rank rank, Address source, size_t bytes) { note({latest_time(), source, bytes, rank, Activity::kGet}); }
   void note_atomic(Rank rank, Address word, size_t width, bool writes) {
     note({latest_time(), word, width, rank, Activity::kAtomic});
-    if (writes) tread(rank, word);
+    if (writes) count_write(rank, word);
   }
   void note_halo_start(Time now, uint64_t step) {
     note_time(now);
@@ -41,43 +41,43 @@ class Recorder {
   }
   // Whoever has read the clock anyway says so, and the events that follow take their time from that.
   void note_time(Time now) { page_.counters.clock_ns.set(now.time_since_epoch().count()); }
-  void reach(Milestone milestone) {
-    Cell<Milestone>& place = page_.milestones[milestone.topic % StatusPage::kMilestones];
-    place.set(&Milestone::round, milestone.round);
-    place.set(&Milestone::topic, milestone.topic);
+  void note_progress(ProgressCounter progress) {
+    Cell<ProgressCounter>& place = page_.progress_counters[progress.topic % StatusPage::kProgressCounters];
+    place.set(&ProgressCounter::round, progress.round);
+    place.set(&ProgressCounter::topic, progress.topic);
   }
 
   // One thread at a time may call these.
   void note_joined(Incarnation incarnation);
-  void note_host(const Card& card);
-  void note_verdict(const Verdict& verdict, bool put_out);
-  void note_arrears(std::span<const Arrear> arrears);
+  void note_host(const Endpoint& endpoint);
+  void note_verdict(const Verdict& verdict, bool caused_eviction);
+  void note_overdue_acks(std::span<const OverdueAck> overdue_acks);
 
  private:
-  friend class Vigil;
-  using FootprintSet = std::array<Cell<Footprint>, StatusPage::kFootprintWays>;
+  friend class WaitRecorder;
+  using RecentWriteSet = std::array<Cell<RecentWrite>, StatusPage::kRecentWriteWays>;
 
   Time latest_time() const { return Time(Duration(page_.counters.clock_ns.get())); }
 
-  void tread(Rank rank, Address word) {
+  void count_write(Rank rank, Address word) {
     constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
     const uint64_t hash = (word.bits() + (static_cast<uint64_t>(rank) << 24)) * kGoldenRatio;
-    FootprintSet& set = page_.footprints[hash / (UINT64_MAX / StatusPage::kFootprintSets + 1)];
-    if (!deepen(set[0], rank, word)) tread_further(set, rank, word);
+    RecentWriteSet& set = page_.recent_writes[hash / (UINT64_MAX / StatusPage::kRecentWriteSets + 1)];
+    if (!count_if_same(set[0], rank, word)) count_write_slow_path(set, rank, word);
   }
-  static bool deepen(Cell<Footprint>& place, Rank rank, Address word) {
-    if (place.get(&Footprint::word).bits() != word.bits() || place.get(&Footprint::rank) != rank) return false;
-    place.set(&Footprint::count, place.get(&Footprint::count) + 1);
+  static bool count_if_same(Cell<RecentWrite>& place, Rank rank, Address word) {
+    if (place.get(&RecentWrite::word).bits() != word.bits() || place.get(&RecentWrite::rank) != rank) return false;
+    place.set(&RecentWrite::count, place.get(&RecentWrite::count) + 1);
     return true;
   }
-  [[gnu::noinline]] static void tread_further(FootprintSet& set, Rank rank, Address word);
+  [[gnu::noinline]] static void count_write_slow_path(RecentWriteSet& set, Rank rank, Address word);
 
   Fd file_;
   Mapping mapping_;
   StatusPage& page_;
   size_t verdicts_ = 0;
   // For vigils: a bit for each slot that may have lapsed, and when a failed test is next worth showing.
-  std::atomic<uint32_t> lapsed_{0};
+  std::atomic<uint32_t> between_tries_{0};
   std::atomic<Time> next_poll_{};
 };
 

@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/error.h"
 #include "base/time.h"
 #include "memory/address.h"
@@ -44,7 +44,7 @@ constexpr bool is_wait(Activity activity) { return activity < Activity::kPut; }
 constexpr bool needs_only_an_agent(Activity activity) { return activity >= Activity::kQuiet && is_wait(activity); }
 
 // How far a process has come in something that its peers take part in too, such as the steps of one halo object.
-struct Milestone {
+struct ProgressCounter {
   uint64_t topic = 0;  // the same in each of them; 0 for none
   uint64_t round = 0;
 };
@@ -59,7 +59,7 @@ struct Event {
 };
 
 // How often a process has written to one word of one peer. It shows whom a wait for that word probably depends on.
-struct Footprint {
+struct RecentWrite {
   static constexpr uint32_t kPartial = 1U << 31;  // in `count`: it may have been displaced once, and begun again
 
   Address word;
@@ -71,18 +71,18 @@ struct Footprint {
 struct WaitRecord {
   static constexpr size_t kMaxRanks = 32;
   // A wait that has timed out, or a test that has failed, goes on if it is made again within this time.
-  static constexpr Duration kLongestLapse = 250ms;
+  static constexpr Duration kLongestRetryGap = 250ms;
 
   std::span<const Rank> named() const { return {ranks.data(), rank_count}; }
 
   Activity activity{};
   uint32_t rank_count = 0;  // 0 if it may depend on anyone
   std::array<Rank, kMaxRanks> ranks{};
-  Milestone awaited;  // a named rank that has reached this has done its part
+  ProgressCounter awaited;  // a named rank that has reached this has done its part
 
-  Time since;               // counting earlier tries
-  Time began;               // of this try
-  Time lapsed_at = kNever;  // when this try ended in vain
+  Time since;                  // counting earlier tries
+  Time began;                  // of this try
+  Time try_ended_at = kNever;  // when this try ended in vain
 
   // The condition on the lowest of the words, if there are any.
   uint32_t words = 0;
@@ -96,16 +96,16 @@ struct WaitRecord {
 };
 
 // A peer that owes this process an acknowledgement, and has been silent.
-struct Arrear {
+struct OverdueAck {
   Time since;  // zero for an empty place
   Rank rank = 0;
   uint32_t paths = 0;
 };
 
-struct HeardVerdict {
+struct VerdictRecord {
   Time time;  // zero for an empty place
   Verdict verdict;
-  uint32_t put_out = 0;  // whether it was the reason that this process was given for being out
+  uint32_t caused_eviction = 0;  // whether it was the reason that this process was given for being out
 };
 
 // One host of the job, and where its launcher shows its ranks to the other hosts.

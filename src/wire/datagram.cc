@@ -44,16 +44,18 @@ struct Limits {
   bool allow(Duration stamp) const { return stamp >= Duration::zero() && stamp <= kLatestStamp; }
   bool allow(Age) const { return true; }
   bool allow(const Verdict& verdict) const { return allow(verdict.process) && is_cause(verdict.cause); }
-  bool allow(const Notice& notice) const { return allow(notice.author); }
-  bool allow(const Inquiry& inquiry) const { return allow(inquiry.rank); }
-  bool allow(const Complaint& complaint) const { return allow(complaint.complainant) && allow(complaint.respondent); }
+  bool allow(const EpochBroadcast& notice) const { return allow(notice.author); }
+  bool allow(const IndirectProbe& inquiry) const { return allow(inquiry.rank); }
+  bool allow(const PartitionReport& complaint) const {
+    return allow(complaint.complainant) && allow(complaint.respondent);
+  }
   bool allow(const Admission& admission) const {
-    return allow(Identity{admission.rank, admission.card.incarnation}) && is_cause(admission.cause) &&
-           admission.card.host < hosts;
+    return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
+           admission.endpoint.host < hosts;
   }
   bool allow(const Datagram::Header& header) const {
-    const bool from_launcher = header.kind == Datagram::Kind::kObituary && header.from.rank == kNoRank;
-    return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kAnswer &&
+    const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
+    return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
            allow(header.alarm_until) && allow(header.wary_until) && header.log_first <= header.log_next &&
            header.log_next <= header.log_size;

@@ -1,4 +1,4 @@
-// What membership says over UDP. docs/membership.md explains the protocol; agent/watch_socket.h adds the proof.
+// What membership says over UDP. docs/membership.md explains the protocol; detector/datagram_socket.h adds the proof.
 #pragma once
 
 #include <cstdint>
@@ -6,14 +6,14 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "base/error.h"
 #include "base/time.h"
 
 namespace halyard {
 
 // "`author` has entered round `round` of `topic`." For each topic, the highest round reaches every process.
-struct Notice {
+struct EpochBroadcast {
   uint64_t topic = 0;
   uint64_t round = 0;
   Identity author;
@@ -23,7 +23,7 @@ struct Notice {
 struct Admission {
   Rank rank = kNoRank;
   halyard_cause cause = HALYARD_CAUSE_SILENT;  // of the predecessor's failure
-  Card card;
+  Endpoint endpoint;
 };
 
 // An age counts grains of the job's clock back from the datagram's stamp. A grain is 1/64 of the failure timeout.
@@ -31,7 +31,7 @@ using Age = uint8_t;
 constexpr Age kOldest = UINT8_MAX;  // or older, or never
 
 // "Somebody misses `rank`, and this is the latest that anybody has heard from it."
-struct Inquiry {
+struct IndirectProbe {
   Rank rank = kNoRank;
   Age asked = 0;
   Age alive = kOldest;
@@ -39,7 +39,7 @@ struct Inquiry {
 };
 
 // "`complainant` cannot reach `respondent`." If the two are the same, it is a majority that it cannot reach.
-struct Complaint {
+struct PartitionReport {
   Rank complainant = kNoRank;
   Rank respondent = kNoRank;
   Age made = 0;
@@ -51,11 +51,12 @@ struct Datagram {
   static constexpr size_t kMostVerdicts = 100;  // that fit with nothing else
 
   enum class Kind : uint8_t {
-    kBeat,      // a sign of life along an edge that gossips, with facts and, during an alarm, the roll
-    kProbe,     // a sign of life alone
-    kObituary,  // verdicts that need no edge: to a process that is out, from one, from a launcher, or at the job's end
-    kKnock,     // a claimant asks for a rank
-    kAnswer,    // what the sender knows of the claimed rank
+    kHeartbeat,      // a sign of life along an edge that gossips, with facts and, during an alarm, the roll
+    kProbe,          // a sign of life alone
+    kFailureNotice,  // verdicts that need no edge: to a process that is out, from one, from a launcher, or at the job's
+                     // end
+    kJoinRequest,    // a claimant asks for a rank
+    kJoinReply,      // what the sender knows of the claimed rank
   };
   enum Flag : uint8_t {
     kAnswerMe = 1,    // the sender wants a sign of life at once
@@ -65,7 +66,7 @@ struct Datagram {
 
   struct Header {
     uint8_t version = 1;
-    Kind kind = Kind::kBeat;
+    Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
     uint8_t depth = 0;        // everyone fewer than this many hops from the sender has fenced the view in `digest`
     uint32_t first_host = 0;  // whom `hosts` starts with
@@ -85,10 +86,10 @@ struct Datagram {
   Header header;
   std::vector<Verdict> verdicts;
   std::vector<Admission> admissions;
-  std::vector<Notice> notices;
+  std::vector<EpochBroadcast> notices;
   std::vector<Age> hosts;  // since anybody last heard from each host
-  std::vector<Inquiry> inquiries;
-  std::vector<Complaint> complaints;
+  std::vector<IndirectProbe> inquiries;
+  std::vector<PartitionReport> complaints;
 
   bool has(Flag flag) const { return header.flags & flag; }
   // How many more bytes of entries fit.
@@ -101,6 +102,6 @@ struct Datagram {
 };
 
 static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
-              sizeof(Notice) == 24 && sizeof(Inquiry) == 8 && sizeof(Complaint) == 12);
+              sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12);
 
 }  // namespace halyard

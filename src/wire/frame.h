@@ -32,8 +32,8 @@ enum class FrameKind : uint8_t {
 struct Header {
   static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so read promptly and do not hold the acknowledgement
   static constexpr uint8_t kFetch = 2;   // kWrite: reply with the word's old value
-  static constexpr uint8_t kEcho = 4;    // kAck: `operand` is that of the probe that it answers
-  static constexpr uint8_t kTwice = 8;   // kAck: some fragment has come twice since the last
+  static constexpr uint8_t kProbeAck = 4;       // kAck: `operand` is that of the probe that it answers
+  static constexpr uint8_t kDuplicateSeen = 8;  // kAck: some fragment has come twice since the last
   static constexpr uint8_t kLastOp = 6;
 
   FrameKind kind{};

@@ -101,7 +101,7 @@ TEST_P(Flow, OneContextsQuietDoesNotWaitForAnothersLongPutToTheSameRank) {
 }
 
 // A whole window that is sent at once is all but sure to meet a reset before any of it has arrived.
-TEST(Trap, AFullWindowGetsThroughPathsThatBreakOftenerThanOnceAWindow) {
+TEST(Race, AFullWindowGetsThroughPathsThatBreakOftenerThanOnceAWindow) {
   constexpr uint64_t kSignals = 6000;
   ForkedJob job(2, "HALYARD_IMPAIR=delay=20ms,reset=0.005,seed=1 HALYARD_FAILURE_TIMEOUT=off");
   job.run([&](int rank) {

@@ -120,7 +120,7 @@ int ForkedJob::allgather(const void* mine, void* all, size_t bytes, void* self) 
   if (bytes > kMaxGathered) return 1;
   auto& job = *static_cast<ForkedJob*>(self);
   const auto meet = [&] {
-    const int everyone = ++job.meetings_ * job.ranks_;
+    const int everyone = ++job.allgathers_ * job.ranks_;
     ++job.shared_->arrivals;
     await_that([&] { return job.shared_->arrivals >= everyone; });
   };

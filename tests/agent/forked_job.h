@@ -62,7 +62,7 @@ class ForkedJob {
   std::span<uint8_t> variables_;
   Shared* shared_;
   int own_rank_ = -1;
-  int meetings_ = 0;
+  int allgathers_ = 0;
   std::vector<bool> reaped_;
 };
 

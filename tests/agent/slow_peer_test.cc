@@ -26,7 +26,7 @@ halyard_context make_context() {
   return context;
 }
 
-struct Scene {
+struct Fixture {
   const ForkedJob& job;
   uint8_t* buffer;
   uint64_t* word;
@@ -53,20 +53,20 @@ struct Scene {
 enum class Ending { kQuiet, kRecovery };
 
 // The caller plays its part while the slow rank is stopped, and must leave the pattern in that rank's buffer.
-void stage(const std::function<void(Scene&)>& play, Ending ending = Ending::kQuiet) {
+void stage(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQuiet) {
   ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
   job.start([&](int rank) {
-    Scene scene{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(2), group_of({kSlow, kCaller, kDoomed})};
+    Fixture fixture{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(2), group_of({kSlow, kCaller, kDoomed})};
     const halyard_group living = rank == kDoomed ? nullptr : group_of({kCaller, kSlow});
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     job.next_stage();
     job.await_stage(rank == kCaller ? 3 : 4);
     if (rank == kCaller) {
       job.pause(kSlow);
-      ASSERT_OK(halyard_put(kDefault, scene.buffer, scene.local.data(), 8, kDoomed));
-      play(scene);
-      std::ranges::fill(scene.local, kSpoilt);
-      std::ranges::fill(scene.fetched, kSpoilt);
+      ASSERT_OK(halyard_put(kDefault, fixture.buffer, fixture.local.data(), 8, kDoomed));
+      play(fixture);
+      std::ranges::fill(fixture.local, kSpoilt);
+      std::ranges::fill(fixture.fetched, kSpoilt);
       job.resume(kSlow);
       if (ending == Ending::kQuiet) {
         ASSERT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
@@ -76,16 +76,16 @@ void stage(const std::function<void(Scene&)>& play, Ending ending = Ending::kQui
         ASSERT_OK(halyard_recover(living));
       }
       job.await_stage(5);
-      EXPECT_EQ(std::ranges::count(scene.fetched, kSpoilt), kBytes);
+      EXPECT_EQ(std::ranges::count(fixture.fetched, kSpoilt), kBytes);
       return;
     }
     if (ending == Ending::kRecovery) {
       ASSERT_OK(halyard_recover(living));
     }
-    EXPECT_EQ(std::atomic_ref(*scene.word).load(), 1U);  // the last call has returned, so no wait may be needed
+    EXPECT_EQ(std::atomic_ref(*fixture.word).load(), 1U);  // the last call has returned, so no wait may be needed
     const halyard_wait_options on_caller{.size = sizeof on_caller, .ranks = &kCaller, .rank_count = 1};
-    ASSERT_OK(halyard_wait(scene.word, HALYARD_EQ, 1, &on_caller, nullptr));
-    EXPECT_TRUE(holds_pattern({scene.buffer, kBytes}, 7));
+    ASSERT_OK(halyard_wait(fixture.word, HALYARD_EQ, 1, &on_caller, nullptr));
+    EXPECT_TRUE(holds_pattern({fixture.buffer, kBytes}, 7));
     job.next_stage();
   });
   EXPECT_EQ(job.await_exit(kCaller), 0);
@@ -93,9 +93,9 @@ void stage(const std::function<void(Scene&)>& play, Ending ending = Ending::kQui
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
-  stage([](Scene& scene) {
-    scene.lend_two_puts();
-    const std::jthread killer = scene.kill_later();
+  stage([](Fixture& fixture) {
+    fixture.lend_two_puts();
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
@@ -103,9 +103,9 @@ TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
-  stage([](Scene& scene) {
-    scene.lend_two_puts();
-    const std::jthread killer = scene.kill_later();
+  stage([](Fixture& fixture) {
+    fixture.lend_two_puts();
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
@@ -113,77 +113,78 @@ TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
 
 // Some of the requests are in the window, and the rest, with the atomic that signals, in the queue.
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithRepliesWhichThenGoNowhere) {
-  stage([](Scene& scene) {
-    scene.local = pattern(7, kBytes);
-    ASSERT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, kBytes - 8, kSlow));
-    ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+  stage([](Fixture& fixture) {
+    fixture.local = pattern(7, kBytes);
+    ASSERT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, kBytes - 8, kSlow));
+    ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
-    ASSERT_OK(halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, scene.word, 8, 1, 0, &scene.fetched[kBytes - 8], kSlow));
-    const std::jthread killer = scene.kill_later();
+    ASSERT_OK(
+        halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, fixture.word, 8, 1, 0, &fixture.fetched[kBytes - 8], kSlow));
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithPutsOfAnyLength) {
-  stage([](Scene& scene) {
+  stage([](Fixture& fixture) {
     const std::vector<std::vector<uint8_t>> decoys(7, pattern(8, kBytes));
-    for (const auto& decoy : decoys) ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, decoy.data(), kBytes, kSlow));
+    for (const auto& decoy : decoys) ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, decoy.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
-    scene.lend_two_puts();
-    const std::jthread killer = scene.kill_later();
+    fixture.lend_two_puts();
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, DoesNotHoldUpABarrierWithPutsThatAreQueuedBehindAnEarlierCopy) {
-  stage([](Scene& scene) {
-    ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+  stage([](Fixture& fixture) {
+    ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
-    const std::jthread killer = scene.kill_later();
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-    scene.lend_two_puts();
+    fixture.lend_two_puts();
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
-  stage([](Scene& scene) {
-    kill(scene.job.pid(kDoomed), SIGKILL);
+  stage([](Fixture& fixture) {
+    kill(fixture.job.pid(kDoomed), SIGKILL);
     const uint64_t stalls = counter("window_stalls");
     std::atomic<bool> over = false;
     const std::jthread waker([&] {
       while (!over && counter("window_stalls") == stalls) std::this_thread::sleep_for(1ms);
-      scene.job.resume(kSlow);
+      fixture.job.resume(kSlow);
     });
     for (int round = 0; round < 8; ++round) {
-      ASSERT_OK(halyard_put_nbi(kDefault, scene.buffer, scene.local.data(), kBytes, kSlow));
+      ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
       ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     }
     over = true;
     EXPECT_GT(counter("window_stalls"), stalls);
     ASSERT_OK(halyard_fence(kDefault));
-    scene.lend_two_puts();
+    fixture.lend_two_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) {
-  stage([](Scene& scene) {
+  stage([](Fixture& fixture) {
     uint64_t awaited = kSpoilt;
     std::atomic<int> stage = 0;
-    std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, scene.word + 1, 8, kSlow)); });
+    std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, fixture.word + 1, 8, kSlow)); });
     std::jthread lender([&] {
-      EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+      EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
       for (stage = 1; stage != 2;) std::this_thread::sleep_for(1ms);
       EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, kDoomed);
       EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
     });
     while (stage != 1) std::this_thread::sleep_for(1ms);
-    scene.lend_two_puts();
-    const std::jthread killer = scene.kill_later();
+    fixture.lend_two_puts();
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-    scene.job.resume(kSlow);
+    fixture.job.resume(kSlow);
     stage = 2;
     blocked.join();
     EXPECT_EQ(awaited, 0U);
@@ -191,42 +192,42 @@ TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) 
 }
 
 // These two take several requests each, and wait for them much as a quiet does.
-void get_at_length(Scene& scene) {
+void get_at_length(Fixture& fixture) {
   std::vector<uint8_t> into(kBytes);
-  EXPECT_OK(halyard_get(kDefault, into.data(), scene.buffer, kBytes, kSlow));
+  EXPECT_OK(halyard_get(kDefault, into.data(), fixture.buffer, kBytes, kSlow));
 }
 
-void get_in_strides(Scene& scene) {
+void get_in_strides(Fixture& fixture) {
   uint64_t into[2];
   const halyard_strides strides{.block_bytes = 8, .count = {2, 1}, .local_stride = {8, 0}, .remote_stride = {16, 0}};
-  EXPECT_OK(halyard_get_strided(kDefault, into, scene.buffer, &strides, kSlow));
+  EXPECT_OK(halyard_get_strided(kDefault, into, fixture.buffer, &strides, kSlow));
 }
 
 // Runs `body` on a thread of its own, and fails a quiet once that has sent something.
-void beside_a_failed_quiet(Scene& scene, const std::function<void(const std::atomic<bool>& failed)>& body) {
+void beside_a_failed_quiet(Fixture& fixture, const std::function<void(const std::atomic<bool>& failed)>& body) {
   std::atomic<bool> failed = false;
   const uint64_t sent = counter("fragments_sent");
   const std::jthread other([&] { body(failed); });
   while (counter("fragments_sent") == sent) std::this_thread::sleep_for(1ms);
-  scene.lend_two_puts();
-  const std::jthread killer = scene.kill_later();
+  fixture.lend_two_puts();
+  const std::jthread killer = fixture.kill_later();
   EXPECT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-  scene.job.resume(kSlow);
+  fixture.job.resume(kSlow);
   failed = true;
 }
 
 TEST(SlowPeer, AnswersABlockingGetThoughAnotherThreadsQuietFails) {
   for (const auto get : {get_at_length, get_in_strides})
-    stage([&](Scene& scene) { beside_a_failed_quiet(scene, [&](const std::atomic<bool>&) { get(scene); }); });
+    stage([&](Fixture& fixture) { beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) { get(fixture); }); });
 }
 
 TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
   for (const auto get : {get_at_length, get_in_strides}) {
-    stage([&](Scene& scene) {
-      beside_a_failed_quiet(scene, [&](const std::atomic<bool>& failed) {
-        EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+    stage([&](Fixture& fixture) {
+      beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
+        EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
         while (!failed) std::this_thread::sleep_for(1ms);
-        get(scene);
+        get(fixture);
         EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
       });
     });
@@ -235,21 +236,21 @@ TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
 
 // The C library gives a new thread the name of one that has ended.
 TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsNoLaterThread) {
-  stage([](Scene& scene) {
-    beside_a_failed_quiet(scene, [&](const std::atomic<bool>&) {
-      EXPECT_OK(halyard_get_nbi(kDefault, scene.fetched.data(), scene.buffer, 8, kSlow));
+  stage([](Fixture& fixture) {
+    beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) {
+      EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
     });
     std::jthread([] { EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1)); });
   });
 }
 
 TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
-  const auto play = [](Scene& scene) {
+  const auto play = [](Fixture& fixture) {
     const halyard_context context = make_context();
-    ASSERT_OK(halyard_put(context, scene.buffer, scene.local.data(), 8, kDoomed));
-    ASSERT_OK(halyard_get_nbi(context, scene.fetched.data(), scene.buffer, 8, kSlow));
-    scene.lend_two_puts(context);
-    const std::jthread killer = scene.kill_later();
+    ASSERT_OK(halyard_put(context, fixture.buffer, fixture.local.data(), 8, kDoomed));
+    ASSERT_OK(halyard_get_nbi(context, fixture.fetched.data(), fixture.buffer, 8, kSlow));
+    fixture.lend_two_puts(context);
+    const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
     EXPECT_NE(make_context(), context);  // its stream is still in use
   };
@@ -258,14 +259,14 @@ TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
 
 // The caller's only partner in the group is the slow rank, whose window another context has filled.
 TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
-  const auto play = [](Scene& scene) {
+  const auto play = [](Fixture& fixture) {
     const halyard_context context = make_context();
     for (size_t put = 0; put < kWindowFragments + 10; ++put)
-      ASSERT_OK(halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, scene.word + 1, 8, 1, 0, nullptr, kSlow));
-    const std::jthread killer = scene.kill_later();
-    ASSERT_STATUS(halyard_barrier(scene.line), HALYARD_PEER_FAILED);
-    ASSERT_OK(halyard_group_destroy(scene.line));
-    scene.lend_two_puts();
+      ASSERT_OK(halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, fixture.word + 1, 8, 1, 0, nullptr, kSlow));
+    const std::jthread killer = fixture.kill_later();
+    ASSERT_STATUS(halyard_barrier(fixture.line), HALYARD_PEER_FAILED);
+    ASSERT_OK(halyard_group_destroy(fixture.line));
+    fixture.lend_two_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   };
   stage(play, Ending::kRecovery);

@@ -82,7 +82,7 @@ TEST_P(Waiting, EndsAtAStoreThroughARawPointer) {
 }
 
 // OpenSHMEM's wait is a loop of timeouts.
-TEST(Trap, ALongWaitLooksLessAndLessOftenForAStoreThroughARawPointer) {
+TEST(Race, ALongWaitLooksLessAndLessOftenForAStoreThroughARawPointer) {
   for (const uint64_t timeout_ns : {0, 50'000'000}) {
     ForkedJob(2, kShm.settings).run([&](int rank) {
       auto* word = allocate<uint64_t>(1);
@@ -102,7 +102,7 @@ TEST(Trap, ALongWaitLooksLessAndLessOftenForAStoreThroughARawPointer) {
 }
 
 // Each of these waits keeps the background thread away, so it has to read what has come, however soon it gives up.
-TEST(Trap, BriefWaitsBetweenSpellsOfWorkDoNotKeepWritesOut) {
+TEST(Race, BriefWaitsBetweenSpellsOfWorkDoNotKeepWritesOut) {
   constexpr uint64_t kSignals = 20;
   constexpr int kMostSteps = 20;  // between a signal's leaving and its being seen
   ForkedJob job(2, kTcp.settings);
@@ -142,7 +142,7 @@ bool die_on_waking() {
          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
 }
 
-TEST(Trap, AWriterThatDiesHalfWayThroughWakingASleeperDoesNotStrandIt) {
+TEST(Race, AWriterThatDiesHalfWayThroughWakingASleeperDoesNotStrandIt) {
   ForkedJob job(2, kShm.settings);
   job.start([](int rank) {
     auto* words = allocate<uint64_t>(2);

@@ -17,14 +17,14 @@ TEST(Proc, AChildWithAnAwkwardNameIsKnownUntilItIsReaped) {
   siginfo_t exit{};
   ASSERT_EQ(waitid(P_PID, child, &exit, WEXITED | WNOWAIT), 0);
 
-  const ProcessFacts facts = facts_of(child).value();
+  const KernelStatus facts = kernel_status_of(child).value();
   EXPECT_EQ(facts.name, "a) S 1 (b");
   EXPECT_EQ(facts.state, 'Z');
   EXPECT_EQ(facts.parent, getpid());
-  EXPECT_GT(facts.birth, facts_of(getpid()).value().birth);
+  EXPECT_GT(facts.start_ticks, kernel_status_of(getpid()).value().start_ticks);
 
   waitpid(child, nullptr, 0);
-  EXPECT_FALSE(facts_of(child));
+  EXPECT_FALSE(kernel_status_of(child));
 }
 
 }  // namespace

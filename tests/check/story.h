@@ -78,13 +78,13 @@ class Story : public testing::Test {
  private:
   static constexpr uint64_t kPooled = 11;
 
-  Life& begin(Process process, UnixTime time) {
+  ProcessLog& begin(Process process, UnixTime time) {
     const Range group = process.rank < 3 ? Range{0, 2} : Range{3, 5};
     return records.lives.emplace_back(
-        Life{process,
-             {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
-              {.kind = Kind::kJoined, .time = time, .process = process, .group = group, .group_hosts = group}},
-             std::vector<Entry>{}});
+        ProcessLog{process,
+                   {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
+                    {.kind = Kind::kJoined, .time = time, .process = process, .group = group, .group_hosts = group}},
+                   std::vector<Entry>{}});
   }
 
   void send(uint32_t sender, uint32_t receiver, uint64_t number, UnixTime time) {

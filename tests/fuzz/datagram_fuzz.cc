@@ -11,16 +11,16 @@ constexpr Rank kRanks = 24;
 constexpr HostIndex kHosts = 12;
 
 void feed(ByteView input, bool replacement) {
-  std::array<Card, kRanks> cards{};
-  for (Rank rank = 0; rank < kRanks; ++rank) cards[rank].host = rank % kHosts;
+  std::array<Endpoint, kRanks> endpoints{};
+  for (Rank rank = 0; rank < kRanks; ++rank) endpoints[rank].host = rank % kHosts;
   Time time{1h};
-  Membership membership({cards, 0, cards[0], replacement, {}, 2s, 60s}, time);
+  Membership membership({endpoints, 0, endpoints[0], replacement, {}, 2s, 60s}, time);
 
   // The input is a run of datagrams, each after a byte that gives its length in fours and one that gives a delay.
   while (input.size() >= 2) {
     const size_t size = std::min(std::to_integer<size_t>(input[0]) * 4, input.size() - 2);
     time += std::to_integer<int>(input[1]) * 5ms;
-    membership.handle_datagram(input.subspan(2, size), cards[1], time);
+    membership.handle_datagram(input.subspan(2, size), endpoints[1], time);
     input = input.subspan(2 + size);
     membership.advance(time);
     for (const auto& sent : membership.take_outgoing()) HALYARD_ASSERT(sent.bytes.size() <= Datagram::kMaxBytes);

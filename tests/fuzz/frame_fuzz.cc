@@ -18,9 +18,10 @@ constexpr size_t kByteBudget = 3 * kWindowBytes;  // for one input, to keep it q
 
 const Bytes filler(2 * kMaxPayload, std::byte{0xa5});
 
-class Victim final : private Carrier, private Target {
+class Victim final : private Transport, private Target {
  public:
-  explicit Victim(Script& script) : script_(script), first_(script.number()), link_(*this, *this, commons_, first_) {
+  explicit Victim(Script& script)
+      : script_(script), first_(script.number()), link_(*this, *this, link_shared_, first_) {
     static Bytes heap(kMaxPayload + 4096);
     static Bytes odd(1001);
     regions_.add(heap);
@@ -46,7 +47,7 @@ class Victim final : private Carrier, private Target {
           now_ += std::chrono::microseconds(script_.number() % 1'000'000);
           return service();
         case 6:
-          return choice & 128 ? link_.hurry(kStream, now_) : void(moods_ = script_.take());
+          return choice & 128 ? link_.start_flush(kStream, now_) : void(moods_ = script_.take());
         default:
           return redial(path);
       }
@@ -59,7 +60,7 @@ class Victim final : private Carrier, private Target {
 
  private:
   struct Lent {
-    Ticket ticket;
+    OperationId operation_id;
     Bytes memory;
   };
 
@@ -78,13 +79,13 @@ class Victim final : private Carrier, private Target {
     hear(path, frame);
   }
 
-  void hear_payload(PathId path, size_t count, bool landing) {
+  void hear_payload(PathId path, size_t count, bool placement) {
     count = std::min(count, link_.payload_to_come(path));
-    const ByteSpan place = landing ? link_.landing(path, count) : ByteSpan();
+    const ByteSpan place = placement ? link_.placement(path, count) : ByteSpan();
     if (place.empty()) return hear(path, ByteView(filler).first(count));
     HALYARD_ASSERT(place.size() <= count);
     std::ranges::fill(place, filler[0]);
-    link_.on_landed(path, place.size());
+    link_.on_placed(path, place.size());
   }
 
   void hear(PathId path, ByteView bytes) {
@@ -105,7 +106,8 @@ class Victim final : private Carrier, private Target {
 
   void service() {
     link_.service(now_);
-    while (!lent_.empty() && link_.outbox().settled(kStream, lent_.front().ticket + 1)) lent_.pop_front();
+    while (!lent_.empty() && link_.send_queue().complete_before(kStream, lent_.front().operation_id + 1))
+      lent_.pop_front();
   }
 
   void redial(PathId path) {
@@ -119,8 +121,8 @@ class Victim final : private Carrier, private Target {
     const Bytes copy(payload.begin(), payload.end());
     bytes_ += sizeof header + copy.size();
   }
-  Block stage(size_t) override { return {}; }
-  Receipt receipt(PathId /*path*/) override {
+  PooledBuffer stage(size_t) override { return {}; }
+  PathStats stats(PathId /*path*/) override {
     return {.delivered = (moods_ & 8) != 0, .in_flight = (moods_ & 16) != 0};
   }
 
@@ -137,7 +139,7 @@ class Victim final : private Carrier, private Target {
   Sequence first_;
   Regions regions_;
   Counters counters_;
-  Commons commons_{counters_};
+  LinkShared link_shared_{counters_};
   Link link_;
   std::list<Lent> lent_;
   Bytes message_;

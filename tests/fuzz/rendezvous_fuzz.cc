@@ -33,7 +33,7 @@ Message plausible(fuzz::Script& script) {
   }
 }
 
-void feed(Hub& hub, CallerId caller, ByteView bytes) {
+void feed(Hub& hub, ConnectionId caller, ByteView bytes) {
   try {
     for (ByteView before = bytes; std::optional<Message> message = decode(bytes); before = bytes) {
       HALYARD_ASSERT(std::ranges::equal(encode(*message), before.first(before.size() - bytes.size())));
@@ -50,7 +50,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   fuzz::Script script(data, size);
   Hub hub({.ranks = kHosts, .hosts = kHosts}, 1);
   while (!script.over()) {
-    const CallerId caller = script.take() % 6;
+    const ConnectionId caller = script.take() % 6;
     const uint8_t action = script.take() % 8;
     if (action == 0)
       hub.hang_up(caller);

@@ -47,10 +47,12 @@ struct Scene {
                    .last_word = kWord}};
     std::ranges::copy(named, wait.ranks.begin());
     (*this)[rank].waits.push_back(wait);
-    (*this)[rank].milestones = {wait.awaited};
+    (*this)[rank].progress_counters = {wait.awaited};
   }
 
-  void wrote(Rank writer, Rank target, uint32_t count) { (*this)[writer].footprints.push_back({kWord, target, count}); }
+  void wrote(Rank writer, Rank target, uint32_t count) {
+    (*this)[writer].recent_writes.push_back({kWord, target, count});
+  }
 
   std::vector<std::string> headlines() const {
     const Diagnosis diagnosis = diagnose(survey, kStuckAfter);
@@ -95,8 +97,8 @@ TEST(Diagnosis, ShortWaitsAreNoFindingUnlessTheyLeadToAHaltedRank) {
 TEST(Diagnosis, ANeighbourThatHasDoneItsPartIsNotLate) {
   Scene scene(3);
   scene.wait(0, Activity::kHalo, {1, 2}, 3);
-  scene[1].milestones = {{kTopic, 3}};
-  scene[2].milestones = {{kTopic, 2}};
+  scene[1].progress_counters = {{kTopic, 3}};
+  scene[2].progress_counters = {{kTopic, 2}};
   EXPECT_THAT(scene.headlines(), ElementsAre("rank 2 is running, but late; 1 rank waits on it"));
 }
 
@@ -104,8 +106,8 @@ TEST(Diagnosis, AStripThatWasSentAndHasNotComeIsTheNetworksFault) {
   Scene scene(4);
   scene.wait(0, Activity::kHalo, {1, 2}, 3);
   scene.wait(3, Activity::kHalo, {0}, 4);
-  scene[1].milestones = scene[2].milestones = {{kTopic, 3}};
-  scene[2].arrears = {{kPresent - 900ms, 0, 2}};
+  scene[1].progress_counters = scene[2].progress_counters = {{kTopic, 3}};
+  scene[2].overdue_acks = {{kPresent - 900ms, 0, 2}};
   EXPECT_THAT(scene.headlines(), ElementsAre("rank 0 waits on the network: rank 2 (host 0) has had no answer from rank "
                                              "0 (host 0) for 0.9 s; 1 rank waits on it"));
 }
@@ -160,7 +162,7 @@ TEST(Diagnosis, EveryStuckRankIsAccountedForInAnyJob) {
       if (is_long) stuck.insert(rank);
       scene.wrote(any_rank(), any_rank(), random() % 4);
     }
-    if (random() % 4 == 0) scene[any_rank()].arrears = {{kPresent - 1s, any_rank(), 1}};
+    if (random() % 4 == 0) scene[any_rank()].overdue_acks = {{kPresent - 1s, any_rank(), 1}};
     if (random() % 4 == 0) scene.stop(any_rank(), 1s);
     if (random() % 4 == 0) scene.survey.ranks[any_rank()].reset();
 
@@ -178,7 +180,7 @@ TEST(Encoding, AnAnswerThatIsCutShortOrDamagedIsRefusedOrHarmless) {
   Scene scene(3);
   scene.wait(0, Activity::kHalo, {1, 2}, 3);
   scene.wrote(0, 1, 1);
-  scene[0].arrears = {{kPresent - 1s, 2, 1}};
+  scene[0].overdue_acks = {{kPresent - 1s, 2, 1}};
   const Bytes whole = encode({&scene[0], 1});
   ASSERT_THAT(decode(whole, 3).value().at(0).waits.at(0).named(), ElementsAre(1, 2));
   EXPECT_FALSE(decode(whole, 2));

@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "inspect/reader.h"
-#include "status/vigil.h"
+#include "status/wait_recorder.h"
 
 namespace halyard::inspect {
 namespace {
@@ -21,30 +21,30 @@ class Page : public testing::Test {
   uint64_t& word() const { return *reinterpret_cast<uint64_t*>(memory_.data()); }
 
   // One try at a wait for the word, which ends in vain.
-  void time_out(Time from, Time to, const Reason& reason = {}) {
-    Vigil vigil(recorder_, regions_, reason, {&condition_, 1});
-    vigil.tick(from);
-    vigil.tick(to);
-    vigil.lapse();
+  void time_out(Time from, Time to, const WaitReason& reason = {}) {
+    WaitRecorder wait_recorder(recorder_, regions_, reason, {&condition_, 1});
+    wait_recorder.tick(from);
+    wait_recorder.tick(to);
+    wait_recorder.note_unsatisfied();
   }
 
-  const Card card_{};
+  const Endpoint endpoint_{};
   const Fd file_ = make_memory_file("test", 4 * kKiB);
   const Mapping memory_{file_, Mapping::Access::kReadWrite};
   Regions regions_;
-  Recorder recorder_{Job{.secret = Secret("test"), .cards = {&card_, 1}}, file_, memory_.data()};
+  Recorder recorder_{Job{.secret = Secret("test"), .endpoints = {&endpoint_, 1}}, file_, memory_.data()};
   const halyard_condition condition_{memory_.data(), 6, HALYARD_GE, HALYARD_WORD_U64};
-  const Reason plain_{};
+  const WaitReason plain_{};
   const Time start_ = now() + 1h;  // so that nothing goes stale by the real clock
 };
 
 TEST_F(Page, AShortWaitIsNeverShownAndALongOneHasTheWordsPresentValue) {
   {
-    Vigil vigil(recorder_, regions_, plain_, {&condition_, 1});
-    vigil.tick(start_);
-    vigil.tick(start_ + 5us);
+    WaitRecorder wait_recorder(recorder_, regions_, plain_, {&condition_, 1});
+    wait_recorder.tick(start_);
+    wait_recorder.tick(start_ + 5us);
     EXPECT_THAT(read().waits, IsEmpty());
-    vigil.tick(start_ + 1ms);
+    wait_recorder.tick(start_ + 1ms);
     word() = 5;
     EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::seen, 5)));
   }
@@ -57,7 +57,7 @@ TEST_F(Page, TriesThatTimeOutMakeOneWaitAndOneEvent) {
   EXPECT_THAT(read().waits, ElementsAre(Field(&SeenWait::since, start_)));
   EXPECT_THAT(read().events, IsEmpty());
 
-  { const Vigil satisfied_at_once(recorder_, regions_, plain_, {&condition_, 1}); }
+  { const WaitRecorder satisfied_at_once(recorder_, regions_, plain_, {&condition_, 1}); }
   EXPECT_THAT(read().waits, IsEmpty());
   EXPECT_THAT(read().events, ElementsAre(Field(&Event::amount, Duration(100s).count())));
 }
@@ -83,8 +83,10 @@ TEST_F(Page, ScatteredWritesDoNotWipeOutALoopsSignals) {
       for (int twice = 0; twice < 2; ++twice) recorder_.note_put(rank, signal + 64, kKiB, &signal);
     for (uint64_t word = 1; word < 5000; ++word) recorder_.note_put(3, signal + 8 * (5000 * step + word), 8, nullptr);
   }
-  const auto is_whole = [&](const Footprint& print) { return print.word.bits() == signal.bits() && print.count == 20; };
-  EXPECT_EQ(std::ranges::count_if(read(Detail::kFootprints).footprints, is_whole), 26);
+  const auto is_whole = [&](const RecentWrite& print) {
+    return print.word.bits() == signal.bits() && print.count == 20;
+  };
+  EXPECT_EQ(std::ranges::count_if(read(Detail::kRecentWrites).recent_writes, is_whole), 26);
 }
 
 TEST_F(Page, ARingThatIsBeingWrittenIsReadWithNoGapAndNothingTorn) {
@@ -106,11 +108,11 @@ TEST_F(Page, MoreWaitingThreadsThanSlotsLeaveNothingTornOrBehind) {
   for (uint64_t each = 1; each <= 2 * StatusPage::kWaits; ++each)
     threads.emplace_back([&, each](const std::stop_token& stop) {
       const halyard_condition condition{memory_.data(), each, HALYARD_GE, HALYARD_WORD_U64};
-      const Reason reason{.awaited = {each, each}};
+      const WaitReason reason{.awaited = {each, each}};
       while (!stop.stop_requested()) {
-        Vigil vigil(recorder_, regions_, reason, {&condition, 1});
-        vigil.tick(start_);
-        vigil.show();
+        WaitRecorder wait_recorder(recorder_, regions_, reason, {&condition, 1});
+        wait_recorder.tick(start_);
+        wait_recorder.show();
         std::this_thread::sleep_for(100us);
       }
     });

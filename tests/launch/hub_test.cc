@@ -16,16 +16,16 @@ class HubTest : public testing::Test {
  protected:
   explicit HubTest(HostIndex hosts = 3) : hosts_(hosts), hub_({.ranks = 4096, .hosts = hosts}, 1) {}
 
-  void tell(CallerId caller, Message message) { hub_.handle(caller, std::move(message), Time{} + 1h); }
-  void join(CallerId caller, HostIndex host, MeetingId meeting = 0, uint32_t age_ms = 0) {
-    tell(caller, Join{4096, hosts_, host, 100 + caller, meeting, age_ms});
+  void tell(ConnectionId caller, Message message) { hub_.handle(caller, std::move(message), Time{} + 1h); }
+  void join(ConnectionId caller, HostIndex host, SessionId session = 0, uint32_t age_ms = 0) {
+    tell(caller, Join{4096, hosts_, host, 100 + caller, session, age_ms});
   }
 
-  MeetingId begin() {
+  SessionId begin() {
     for (HostIndex host = 0; host < hosts_; ++host) join(host, host);
-    const MeetingId meeting = heard<Begin>(0).at(0).meeting;
-    for (HostIndex host = 0; host < hosts_; ++host) join(host, host, meeting, 1000);
-    return meeting;
+    const SessionId session = heard<Begin>(0).at(0).session;
+    for (HostIndex host = 0; host < hosts_; ++host) join(host, host, session, 1000);
+    return session;
   }
 
   void pass(Duration time) {
@@ -33,7 +33,7 @@ class HubTest : public testing::Test {
   }
 
   template <typename Kind>
-  std::vector<Kind> heard(CallerId caller) {
+  std::vector<Kind> heard(ConnectionId caller) {
     std::ranges::move(hub_.take_deliveries(), std::back_inserter(sent_));
     std::vector<Kind> found;
     for (const Delivery& delivery : sent_)
@@ -54,7 +54,7 @@ TEST_F(HubTest, AHostThatLeavesDuringTheRollCallIsMissingAgain) {
   join(2, 2);
   EXPECT_THAT(heard<Begin>(0), IsEmpty());
   tell(0, Ping{});
-  EXPECT_THAT(heard<Roll>(0).back().first_missing, ElementsAre(1));
+  EXPECT_THAT(heard<HubStatus>(0).back().first_missing, ElementsAre(1));
 }
 
 TEST_F(HubTest, PartsAreJoinedInTheOrderOfTheHosts) {
@@ -95,22 +95,22 @@ TEST_F(HubTest, ALauncherOfAnEarlierJobCannotEndThisOne) {
 }
 
 TEST_F(HubTest, TheYoungerOfTwoLaunchersKeepsTheSeatWhicheverCallsFirst) {
-  const MeetingId meeting = begin();
-  join(11, 1, meeting, 10);
-  join(12, 2, meeting, 5000);
+  const SessionId session = begin();
+  join(11, 1, session, 10);
+  join(12, 2, session, 5000);
   EXPECT_TRUE(heard<Refusal>(1).at(0).final);
   EXPECT_TRUE(heard<Refusal>(12).at(0).final);
   EXPECT_TRUE(hub_.seated(11) && hub_.seated(2));
 }
 
 TEST_F(HubTest, AHostIsLostOnlyUntilItCallsAgain) {
-  const MeetingId meeting = begin();
+  const SessionId session = begin();
   hub_.hang_up(2);
   pass(1s);
   EXPECT_THAT(heard<Lost>(0), IsEmpty());
   pass(1s);
   EXPECT_THAT(heard<Lost>(0).at(0).hosts, ElementsAre(2));
-  join(2, 2, meeting);
+  join(2, 2, session);
   pass(1s);
   EXPECT_THAT(heard<Lost>(0).at(1).hosts, IsEmpty());
 }
@@ -123,8 +123,8 @@ class LargeHubTest : public HubTest {
 TEST_F(LargeHubTest, NewsThatEveryHostHasIsNotSentAMillionTimes) {
   begin();
   for (Rank host = 0; host < 1000; ++host) {
-    tell(host, Gather{Topic::kCards, 0, Bytes(160)});
-    tell(host, Absence{Topic::kCards, 1, host});
+    tell(host, Gather{Topic::kEndpoints, 0, Bytes(160)});
+    tell(host, Absence{Topic::kEndpoints, 1, host});
     tell(host, End{{.rank = host}});
     tell(host, Done{});
   }

@@ -117,8 +117,8 @@ class LaunchTest(unittest.TestCase):
         return self.start([*before, HALYARD, "run", "-n", ranks, *options, "--", *program], **settings)
 
     def host(self, index, hosts, ranks, *program, options=(), rendezvous=None, **settings):
-        meeting = ["--hosts", hosts, "--host-index", index, "--rendezvous", rendezvous or f"127.0.0.1:{self.port}"]
-        return self.run_job(ranks, *program, options=[*meeting, *options], **{"SECRET": self.secret} | settings)
+        session = ["--hosts", hosts, "--host-index", index, "--rendezvous", rendezvous or f"127.0.0.1:{self.port}"]
+        return self.run_job(ranks, *program, options=[*session, *options], **{"SECRET": self.secret} | settings)
 
     def hosts(self, hosts, ranks, *program, **keywords):
         return [self.host(index, hosts, ranks, *program, **keywords) for index in range(hosts)]

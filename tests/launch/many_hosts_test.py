@@ -55,7 +55,7 @@ class Relay:
                 (hub if source is caller else caller).sendall(data)
 
 
-class Meeting(LaunchTest):
+class Session(LaunchTest):
     def test_ranks_lie_in_blocks_that_need_not_be_even(self):
         launchers = self.hosts(3, 8, "sh", "-c", f"{MEMBER} && {MEMBER}")
         self.expect(launchers, 0)

@@ -3,14 +3,14 @@
 
 #include <map>
 
-#include "base/receipt.h"
+#include "base/path_stats.h"
 #include "link/dice.h"
-#include "link/stage.h"
+#include "link/staging.h"
 #include "wire/frame.h"
 
 namespace halyard::sim {
 
-struct Nature {
+struct PathModel {
   Duration latency = 20us;
   Duration reading_time{};     // which TCP's smoothed round trip includes
   size_t capacity = 1 * kMiB;  // with more than this unread, the path has a backlog
@@ -24,17 +24,17 @@ struct Nature {
 
 class Pipe {
  public:
-  Nature nature;
+  PathModel model;
   Time stalled_until{};  // kNever for a black hole
 
-  void send(const Header& header, ByteView payload, const Stage::Reused& reused, Time now, Dice& dice) {
-    for (int copies = dice.chance(nature.duplicate) ? 2 : 1; copies > 0; --copies) {
-      if (dice.chance(nature.drop)) continue;
+  void send(const Header& header, ByteView payload, const Staging::Reused& reused, Time now, Dice& dice) {
+    for (int copies = dice.chance(model.duplicate) ? 2 : 1; copies > 0; --copies) {
+      if (dice.chance(model.drop)) continue;
       Bytes frame;
       frame.reserve(sizeof header + payload.size());
       for (const ByteView part : {bytes_of(header), payload}) frame.insert(frame.end(), part.begin(), part.end());
       unread_ += frame.size();
-      travelling_.emplace(now + nature.latency + dice.up_to(nature.jitter), Frame{std::move(frame), reused});
+      travelling_.emplace(now + model.latency + dice.up_to(model.jitter), Frame{std::move(frame), reused});
     }
   }
 
@@ -73,24 +73,24 @@ class Pipe {
   }
 
   size_t unread() const { return unread_; }
-  bool blocked() const { return unread_ > nature.capacity; }
+  bool blocked() const { return unread_ > model.capacity; }
 
-  Receipt receipt(Time now) const {
+  PathStats stats(Time now) const {
     const bool in_flight =
         unread_ != 0 && (now < stalled_until || (!travelling_.empty() && now < travelling_.rbegin()->first));
     return {.delivered = !in_flight && !blocked(),
             .in_flight = in_flight,
-            .repairing = in_flight && now < stalled_until,
+            .retransmitting = in_flight && now < stalled_until,
             .progress = progress_,
             .silence = now - moved_at_,
-            .round_trip = 2 * nature.latency + nature.reading_time,
-            .least_round_trip = 2 * nature.latency};
+            .round_trip = 2 * model.latency + model.reading_time,
+            .least_round_trip = 2 * model.latency};
   }
 
  private:
   struct Frame {
     Bytes bytes;
-    Stage::Reused reused;
+    Staging::Reused reused;
   };
 
   std::multimap<Time, Frame> travelling_;

@@ -87,7 +87,7 @@ void Program::transfer(Thread& thread, const Intent& intent) {
   Record& record = process_.issue(context.stream, context.epoch, intent);
   if (intent.blocking && (intent.fetch || intent.kind == Intent::Kind::kGet))
     thread.awaited = [this, &record] { return process_.answered(record); };
-  else if (intent.blocking || process_.link().outbox().find(context.stream)->queue.size() > kMaxQueued)
+  else if (intent.blocking || process_.link().send_queue().find(context.stream)->queue.size() > kMaxQueued)
     thread.awaited = [this, &record] { return process_.admitted(record); };
 }
 
@@ -118,10 +118,10 @@ void Program::send_message(Thread& thread) {
 
 void Program::quiet(Thread& thread) {
   Context& context = contexts_[thread.context];
-  const Ticket end = process_.begin_quiet(context.stream);
+  const OperationId end = process_.begin_quiet(context.stream);
   thread.awaited = [this, &thread, &context, end] {
-    if (!process_.settled(context.stream, end)) return false;
-    if (thread.ending && !process_.settled(kMessageStream, end)) return false;
+    if (!process_.complete_before(context.stream, end)) return false;
+    if (thread.ending && !process_.complete_before(kMessageStream, end)) return false;
     // The context is destroyed, and the next to be created takes over its stream.
     if (process_.idle(context.stream) && dice_.chance(0.5)) context.epoch = 0;
     return true;
@@ -131,10 +131,10 @@ void Program::quiet(Thread& thread) {
 // It waits for a few steps of the world, and then takes its buffers back, with a step between the slices.
 void Program::fail_quiet(Thread& thread) {
   const StreamId stream = contexts_[thread.context].stream;
-  const Ticket end = process_.begin_quiet(stream);
+  const OperationId end = process_.begin_quiet(stream);
   const auto steps = std::make_shared<size_t>(dice_.below(dice_.one_of({1, 10, 100})));
-  thread.awaited = [this, stream, end, steps, copies = std::make_shared<Copies>()] {
-    if (process_.settled(stream, end)) return true;
+  thread.awaited = [this, stream, end, steps, copies = std::make_shared<SourceCopies>()] {
+    if (process_.complete_before(stream, end)) return true;
     return *steps > 0 ? (--*steps, false) : process_.detached(stream, end, *copies);
   };
 }
@@ -142,7 +142,7 @@ void Program::fail_quiet(Thread& thread) {
 size_t Program::draw_size(size_t most) {
   size_t size = dice_.between(0, dice_.chance(0.7) ? usual_size_ : 40);
   if (usual_size_ > kMaxPayload && dice_.chance(0.2))  // at the edges of the link's own limits
-    size = dice_.one_of<size_t>({Outbox::kSmallPayload, kMaxPayload, 2 * kMaxPayload}) + dice_.below(19) - 9;
+    size = dice_.one_of<size_t>({SendQueue::kSmallPayload, kMaxPayload, 2 * kMaxPayload}) + dice_.below(19) - 9;
   size = std::min({size, most, std::max<size_t>(bytes_left_, 40)});
   bytes_left_ -= std::min(size, bytes_left_);
   return size;

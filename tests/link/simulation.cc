@@ -15,11 +15,11 @@ class Simulation {
     world_.quiets_fail = variation.quiets_fail;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
-    world_.landing_chance = dice_.one_of({0.0, 0.5, 1.0});
+    world_.placement_chance = dice_.one_of({0.0, 0.5, 1.0});
     for (size_t paths = dice_.below(4); paths > 0; --paths) dial();
   }
 
-  void run(Tally& tally) {
+  void run(Totals& totals) {
     const Duration between_faults = dice_.one_of<Duration>({100us, 2ms, 30ms});
     for (size_t faults = dice_.one_of({0, 3, 20, 100}); faults > 0 && !finished(); --faults) {
       run_until(world_.now + dice_.up_to(between_faults));
@@ -32,8 +32,8 @@ class Simulation {
     // Whatever is still held up in a path now arrives, long after its buffer was last used.
     for_each_pipe([](Pipe& pipe) { pipe.stalled_until = {}; });
     world_.run_for(2s);
-    world_.judge.check_untouched();
-    for (const int side : {0, 1}) add_to(tally, world_.side(side).counters());
+    world_.checker.check_untouched();
+    for (const int side : {0, 1}) add_to(totals, world_.side(side).counters());
   }
 
  private:
@@ -44,12 +44,12 @@ class Simulation {
     return edge - dice.below(dice.one_of({1, 10, 200}));
   }
 
-  static void add_to(Tally& tally, const Counters& counters) {
-    tally.fragments += counters.fragments_received.get();
-    tally.retransmits += counters.retransmits.get();
-    tally.hedges += counters.hedges.get();
-    tally.duplicates += counters.duplicates.get();
-    tally.parked += counters.parked.get();
+  static void add_to(Totals& totals, const Counters& counters) {
+    totals.fragments += counters.fragments_received.get();
+    totals.retransmits += counters.retransmits.get();
+    totals.hedges += counters.hedges.get();
+    totals.duplicates += counters.duplicates.get();
+    totals.parked += counters.parked.get();
   }
 
   template <typename Visit>
@@ -85,14 +85,14 @@ class Simulation {
   }
 
   void dial() {
-    Nature nature{.latency = dice_.one_of<Duration>({2us, 50us, 2ms}),
-                  .capacity = dice_.one_of<size_t>({2 * kKiB, 100 * kKiB, 8 * kMiB})};
+    PathModel model{.latency = dice_.one_of<Duration>({2us, 50us, 2ms}),
+                    .capacity = dice_.one_of<size_t>({2 * kKiB, 100 * kKiB, 8 * kMiB})};
     if (impaired_) {
-      nature.jitter = dice_.one_of<Duration>({1ns, 100us, 5ms});
-      nature.drop = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
-      nature.duplicate = dice_.one_of({0.0, 0.01, 0.3});
+      model.jitter = dice_.one_of<Duration>({1ns, 100us, 5ms});
+      model.drop = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
+      model.duplicate = dice_.one_of({0.0, 0.01, 0.3});
     }
-    world_.open(nature, dice_.below(100));
+    world_.open(model, dice_.below(100));
   }
 
   void strike() {
@@ -114,7 +114,7 @@ class Simulation {
   // Black holes stay: the links must find their way round them.
   void calm() {
     calm_ = true;
-    for_each_pipe([](Pipe& pipe) { pipe.nature.drop = 0; });
+    for_each_pipe([](Pipe& pipe) { pipe.model.drop = 0; });
     for (const int side : {0, 1}) world_.side(side).mailbox_full = false;
   }
 
@@ -128,6 +128,6 @@ class Simulation {
 
 }  // namespace
 
-void simulate(uint64_t seed, Tally& tally, Variation variation) { Simulation(seed, variation).run(tally); }
+void simulate(uint64_t seed, Totals& totals, Variation variation) { Simulation(seed, variation).run(totals); }
 
 }  // namespace halyard::sim

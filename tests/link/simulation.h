@@ -6,7 +6,7 @@
 namespace halyard::sim {
 
 // What a run has been through, so that a test can tell that the faults do bite.
-struct Tally {
+struct Totals {
   uint64_t fragments = 0;
   uint64_t retransmits = 0;
   uint64_t hedges = 0;
@@ -21,6 +21,6 @@ struct Variation {
 
 // Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.
 // Throws a Violation.
-void simulate(uint64_t seed, Tally& tally, Variation variation = {});
+void simulate(uint64_t seed, Totals& totals, Variation variation = {});
 
 }  // namespace halyard::sim

@@ -5,7 +5,7 @@
 
 #include <cinttypes>
 
-#include "link/judge.h"
+#include "link/contract_checker.h"
 
 namespace halyard::sim {
 namespace {
@@ -22,20 +22,21 @@ void run_seeds(Variation variation) {
   const char* chosen = getenv("SEEDS");
   if (chosen && sscanf(chosen, "%" SCNu64 "-%" SCNu64, &first, &last) == 1) last = first;
 
-  Tally tally;
+  Totals totals;
   uint64_t failures = 0;
   for (uint64_t seed = first; seed <= last; ++seed) {
     try {
-      simulate(seed, tally, variation);
+      simulate(seed, totals, variation);
     } catch (const Violation& violation) {
       if (++failures <= 10) ADD_FAILURE() << "SEEDS=" << seed << ": " << violation.what();
     }
   }
-  std::cout << failures << " of " << last - first + 1 << " seeds failed; " << tally.fragments << " fragments, "
-            << tally.retransmits << " retransmits, " << tally.hedges << " hedges, " << tally.duplicates
-            << " duplicates, " << tally.parked << " parked\n";
+  std::cout << failures << " of " << last - first + 1 << " seeds failed; " << totals.fragments << " fragments, "
+            << totals.retransmits << " retransmits, " << totals.hedges << " hedges, " << totals.duplicates
+            << " duplicates, " << totals.parked << " parked\n";
   if (chosen) return;
-  for (const uint64_t count : {tally.retransmits, tally.hedges, tally.duplicates, tally.parked}) EXPECT_GT(count, 0U);
+  for (const uint64_t count : {totals.retransmits, totals.hedges, totals.duplicates, totals.parked})
+    EXPECT_GT(count, 0U);
 }
 
 TEST(Simulation, KeepsEveryPromiseThroughFaultsAndThenFinishes) { run_seeds({}); }
@@ -46,8 +47,8 @@ TEST(Simulation, KeepsThemWhenPutsAreHalved) { run_seeds({.quiets_fail = true, .
 
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
-    Tally once;
-    Tally again;
+    Totals once;
+    Totals again;
     simulate(seed, once);
     simulate(seed, again);
     EXPECT_EQ(std::tie(once.fragments, once.retransmits, once.duplicates, once.parked),

@@ -10,7 +10,7 @@ namespace {
 constexpr StreamId kStream = kFirstContextStream;
 constexpr Intent kStrip{.bytes = 64 * kKiB, .width = 8};
 constexpr Intent kNote{.bytes = 100, .width = 8};
-constexpr Nature kLossy{.jitter = 1ns};
+constexpr PathModel kLossy{.jitter = 1ns};
 
 class Trap : public testing::Test {
  protected:
@@ -21,8 +21,8 @@ class Trap : public testing::Test {
     return eventually([&] { return record.updated; });
   }
   bool quiet(Process& process) {
-    const Ticket end = process.begin_quiet(kStream);
-    return eventually([&] { return process.settled(kStream, end); });
+    const OperationId end = process.begin_quiet(kStream);
+    return eventually([&] { return process.complete_before(kStream, end); });
   }
   void stall(PathId path) { world.pipe(path, 0).stalled_until = kNever; }
   void wake(PathId path) { world.pipe(path, 0).stalled_until = {}; }
@@ -33,7 +33,7 @@ class Trap : public testing::Test {
     stall(path);
   }
 
-  void TearDown() override { world.judge.check_untouched(); }
+  void TearDown() override { world.checker.check_untouched(); }
 
   World world;
   Process& sender = world.side(0);
@@ -73,8 +73,8 @@ TEST_F(Trap, TheRestOfAHalfReadReplyGoesNowhereOnceItHasBeenDisowned) {
   ASSERT_TRUE(eventually([&] { return sender.link().in_flight(); }));
   stall_after(path, 20'003);
   ASSERT_NE(get.place[0], std::byte{0});
-  Copies copies;
-  ASSERT_TRUE(receiver.detached(kStream, get.ticket + 1, copies));
+  SourceCopies copies;
+  ASSERT_TRUE(receiver.detached(kStream, get.operation_id + 1, copies));
   wake(path);
   receiver.read(path, 10'001, true);
   receiver.read(path, 10'001, false);
@@ -114,14 +114,14 @@ TEST_F(Trap, TheLastFrameIsSentAgainThoughNothingFollowsItAndNobodyQuiets) {
 
 TEST_F(Trap, AQuietReturnsThoughEveryAcknowledgementSoFarWasLost) {
   const PathId path = world.open(kLossy, 0);
-  world.pipe(path, 1).nature.drop = 1;
+  world.pipe(path, 1).model.drop = 1;
   const Record& put = sender.issue(kStream, 0, kNote);
-  const Ticket end = sender.begin_quiet(kStream);
+  const OperationId end = sender.begin_quiet(kStream);
   world.run_for(1s);
   ASSERT_TRUE(put.updated);
-  ASSERT_FALSE(sender.settled(kStream, end));
-  world.pipe(path, 1).nature.drop = 0;
-  EXPECT_TRUE(eventually([&] { return sender.settled(kStream, end); }));
+  ASSERT_FALSE(sender.complete_before(kStream, end));
+  world.pipe(path, 1).model.drop = 0;
+  EXPECT_TRUE(eventually([&] { return sender.complete_before(kStream, end); }));
 }
 
 TEST_F(Trap, TwoProcessesThatFloodEachOtherWithPutsAndGetsBothFinish) {
@@ -132,7 +132,7 @@ TEST_F(Trap, TwoProcessesThatFloodEachOtherWithPutsAndGetsBothFinish) {
       process->issue(kStream, 0, {.bytes = kMaxPayload, .width = 8});
     }
   }
-  ASSERT_TRUE(sender.link().outbox().has_queue() && receiver.link().outbox().has_queue());
+  ASSERT_TRUE(sender.link().send_queue().has_queue() && receiver.link().send_queue().has_queue());
   EXPECT_TRUE(quiet(sender));
   EXPECT_TRUE(quiet(receiver));
 }
@@ -140,10 +140,11 @@ TEST_F(Trap, TwoProcessesThatFloodEachOtherWithPutsAndGetsBothFinish) {
 TEST_F(Trap, FragmentsParkedBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
   const PathId path = world.open({.capacity = 4 * kWindowBytes, .jitter = 1ns}, 0);
   Epoch epoch = 0;
-  for (const size_t bytes : {size_t{0}, Outbox::kSmallPayload}) {  // the window fills with fragments, then with bytes
+  for (const size_t bytes :
+       {size_t{0}, SendQueue::kSmallPayload}) {  // the window fills with fragments, then with bytes
     sender.issue(kStream, epoch++, kStrip);
     world.pipe(path, 0).lose_frames();
-    while (!sender.link().outbox().has_queue()) sender.issue(kStream, epoch, {.bytes = bytes, .width = 8});
+    while (!sender.link().send_queue().has_queue()) sender.issue(kStream, epoch, {.bytes = bytes, .width = 8});
     ASSERT_TRUE(quiet(sender));
   }
   EXPECT_GT(receiver.counters().parked.get(), kWindowFragments);
@@ -164,12 +165,12 @@ TEST_F(TrapAtTheWrap, FencesAndDuplicatesAreStillToldApartWhenSequenceNumbersWra
 
 TEST_F(Trap, AWordIsWrittenWholeWhereverAReadSplitsIt) {
   const PathId path = world.open({}, 0);
-  for (const bool landing : {false, true}) {
+  for (const bool placement : {false, true}) {
     for (size_t misalignment = 0; misalignment < 8; ++misalignment) {
       for (size_t step = 1; step < 12; ++step) {
         sender.issue(kStream, 0, {.bytes = 45, .misalignment = misalignment});
         world.now += 1ms;
-        while (world.pipe(path, 0).unread() != 0) receiver.read(path, step, landing);
+        while (world.pipe(path, 0).unread() != 0) receiver.read(path, step, placement);
         ASSERT_TRUE(quiet(sender));
       }
     }
@@ -182,7 +183,7 @@ using Regression = Trap;
 TEST_F(Regression, APathThatOnceFailedAsAScoutIsStillWatchedWhenItIsUsed) {
   const PathId usual = world.open(kLossy, 0);
   const PathId spare = world.open(kLossy, 1);
-  world.pipe(spare, 0).nature.drop = 1;
+  world.pipe(spare, 0).model.drop = 1;
   stall(usual);
   sender.issue(kStream, 0, kNote);
   world.run_for(1s);
@@ -191,7 +192,7 @@ TEST_F(Regression, APathThatOnceFailedAsAScoutIsStillWatchedWhenItIsUsed) {
   world.reset(usual, 0, 0s);
 
   const Record& put = sender.issue(kStream, 0, kNote);
-  world.pipe(spare, 0).nature.drop = 0;
+  world.pipe(spare, 0).model.drop = 0;
   EXPECT_TRUE(signalled(put));
 }
 
@@ -207,12 +208,12 @@ TEST_F(Regression, ABlackHoleIsNoticedThoughItsBacklogKeepsEveryFragmentOut) {
 TEST_F(Regression, ASuspectPathThatIsTheLastOneLeftCanStillBeFoundStuck) {
   const PathId suspect = world.open(kLossy, 0);
   const PathId spare = world.open(kLossy, 1);
-  world.pipe(suspect, 0).nature.drop = 1;
+  world.pipe(suspect, 0).model.drop = 1;
   sender.issue(kStream, 0, kNote);
   ASSERT_TRUE(quiet(sender));
   ASSERT_TRUE(sender.link().paths().is_suspect(suspect));
 
-  world.pipe(suspect, 0).nature.drop = 0;
+  world.pipe(suspect, 0).model.drop = 0;
   stall(suspect);
   world.reset(spare, 0, 0s);
   sender.issue(kStream, 0, kNote);
@@ -229,8 +230,8 @@ TEST_F(Regression, AContextThatTakesOverAStreamKeepsItsFirstFenceWhenTheWindowIs
   sender.issue(kStream, 1, kNote);
   wake(path);
   ASSERT_TRUE(quiet(sender));
-  const Ticket end = sender.begin_quiet(kStream + 1);
-  EXPECT_TRUE(eventually([&] { return sender.settled(kStream + 1, end); }));
+  const OperationId end = sender.begin_quiet(kStream + 1);
+  EXPECT_TRUE(eventually([&] { return sender.complete_before(kStream + 1, end); }));
 }
 
 }  // namespace

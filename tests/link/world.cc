@@ -10,64 +10,66 @@ constexpr Duration kTimeOfAStep = 1us;
 }  // namespace
 
 Process::Process(World& world, int side, Sequence first)
-    : world_(world), side_(side), link_(*this, *this, commons_, first) {}
+    : world_(world), side_(side), link_(*this, *this, link_shared_, first) {}
 
 Record& Process::issue(StreamId stream, Epoch epoch, const Intent& intent, Record* after) {
-  Record& record = world_.judge.add(intent);
+  Record& record = world_.checker.add(intent);
   record.from = side_;
   record.stream = stream;
   record.epoch = epoch;
   record.after = after;
-  record.ticket = link_.issue(stream, world_.judge.prepare(record), world_.now);
+  record.operation_id = link_.issue(stream, world_.checker.prepare(record), world_.now);
   incomplete_[stream].push_back(&record);
   return record;
 }
 
 bool Process::admitted(Record& record) {
-  if (!link_.outbox().admitted(record.stream, record.ticket)) return false;
+  if (!link_.send_queue().admitted(record.stream, record.operation_id)) return false;
   if (!record.blocking) return true;
   copied_bytes_ += record.source.size();
   if (copied_bytes_ > world_.side(1 - side_).counters().bytes_received.get() + kWindowBytes)
     throw Violation("Memory: the link holds copies of more than a window");
-  Judge::release_source(record);
+  ContractChecker::release_source(record);
   return true;
 }
 
 bool Process::answered(Record& record) {
-  if (!link_.outbox().answered(record.stream, record.ticket)) return false;
-  world_.judge.complete(record);
+  if (!link_.send_queue().answered(record.stream, record.operation_id)) return false;
+  world_.checker.complete(record);
   return true;
 }
 
-Ticket Process::begin_quiet(StreamId stream) {
-  link_.hurry(stream, world_.now);
+OperationId Process::begin_quiet(StreamId stream) {
+  link_.start_flush(stream, world_.now);
   service();
-  return link_.outbox().next_ticket();
+  return link_.send_queue().next_operation_id();
 }
 
-bool Process::settled(StreamId stream, Ticket end) {
-  if (!link_.outbox().settled(stream, end)) return false;
-  for (auto& records = incomplete_[stream]; !records.empty() && records.front()->ticket < end; records.pop_front())
-    world_.judge.complete(*records.front());
+bool Process::complete_before(StreamId stream, OperationId end) {
+  if (!link_.send_queue().complete_before(stream, end)) return false;
+  for (auto& records = incomplete_[stream]; !records.empty() && records.front()->operation_id < end;
+       records.pop_front())
+    world_.checker.complete(*records.front());
   return true;
 }
 
-bool Process::detached(StreamId stream, Ticket end, Copies& copies) {
-  if (!link_.detach(stream, end, copies, [&](Lender lender) { world_.judge.lent_by(lender).disowned = true; }))
+bool Process::detached(StreamId stream, OperationId end, SourceCopies& copies) {
+  if (!link_.detach(stream, end, copies,
+                    [&](OwnerThread owner_thread) { world_.checker.owned_by(owner_thread).cancelled = true; }))
     return false;
   for (Record* record : incomplete_[stream])
-    if (record->ticket < end && !record->blocking) world_.judge.take_back(*record);
+    if (record->operation_id < end && !record->blocking) world_.checker.take_back(*record);
   return true;
 }
 
-void Process::read(PathId path, size_t most, bool landing) {
+void Process::read(PathId path, size_t most, bool placement) {
   const Bytes arrived = world_.pipe(path, 1 - side_).read(most, world_.now);
   ByteView rest = arrived;
   try {
-    if (const ByteSpan place = landing ? link_.landing(path, rest.size()) : ByteSpan(); !place.empty()) {
+    if (const ByteSpan place = placement ? link_.placement(path, rest.size()) : ByteSpan(); !place.empty()) {
       if (place.size() > std::min(rest.size(), link_.payload_to_come(path))) throw Violation("a landing is too long");
-      world_.judge.store(place.data(), rest.first(place.size()));
-      link_.on_landed(path, place.size());
+      world_.checker.store(place.data(), rest.first(place.size()));
+      link_.on_placed(path, place.size());
       rest = rest.subspan(place.size());
     }
     link_.on_bytes(path, rest, world_.now);
@@ -83,28 +85,28 @@ bool Process::ready(PathId path) const { return !world_.pipe(path, side_).blocke
 void Process::send(PathId path, const Header& header, ByteView payload) {
   if (!link_.paths().up().has(path)) throw Violation("a frame was given to a path that is down");
   Pipe& pipe = world_.pipe(path, side_);
-  pipe.send(header, payload, stage_.fate_of(payload.data()), world_.now, world_.dice);
+  pipe.send(header, payload, staging_.fate_of(payload.data()), world_.now, world_.dice);
   if (pipe.unread() > kMaxBacklog) throw Violation("Memory: a path's backlog keeps growing");
 }
 
-Receipt Process::receipt(PathId path) {
+PathStats Process::stats(PathId path) {
   // TCP learns what has arrived from its own acknowledgements, which need the other direction.
   if (world_.now < world_.pipe(path, 1 - side_).stalled_until) return {.in_flight = true};
-  return world_.pipe(path, side_).receipt(world_.now);
+  return world_.pipe(path, side_).stats(world_.now);
 }
 
-std::byte* Process::locate(uint64_t address, uint64_t bytes) { return world_.judge.locate(address, bytes); }
-void Process::store(std::byte* to, ByteView from) { world_.judge.store(to, from); }
-uint64_t Process::update(std::byte* word, const Header& header) { return world_.judge.update(word, header); }
-void Process::deliver(uint64_t tag, ByteView body) { world_.judge.deliver(tag, body); }
+std::byte* Process::locate(uint64_t address, uint64_t bytes) { return world_.checker.locate(address, bytes); }
+void Process::store(std::byte* to, ByteView from) { world_.checker.store(to, from); }
+uint64_t Process::update(std::byte* word, const Header& header) { return world_.checker.update(word, header); }
+void Process::deliver(uint64_t tag, ByteView body) { world_.checker.deliver(tag, body); }
 
-PathId World::open(const Nature& nature, uint32_t order) {
+PathId World::open(const PathModel& model, uint32_t order) {
   const PathId path = (std::find(wires_.begin(), wires_.end(), std::nullopt) - wires_.begin()) % kMaxPaths;
   for (const int index : {0, 1}) close(path, index);
   wires_[path] = Wire{};
   for (const int index : {0, 1}) {
-    pipe(path, index).nature = nature;
-    side(index).link().on_path_up(path, order, nature.reliable());
+    pipe(path, index).model = model;
+    side(index).link().on_path_up(path, order, model.reliable());
     woken_[index] = true;
   }
   return path;
@@ -142,7 +144,7 @@ void World::step(int index) {
       const bool was_blocked = inward.blocked();
       // However short the reads are, a long backlog must not take for ever.
       const size_t most = dice.chance(0.9) ? std::min(longest_read, inward.unread()) : inward.unread() / 4 + 1;
-      side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(landing_chance));
+      side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(placement_chance));
       woken_[1 - index] |= was_blocked && !inward.blocked();
     }
   }

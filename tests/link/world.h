@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/function_ref.h"
-#include "link/judge.h"
+#include "link/contract_checker.h"
 #include "link/link.h"
 #include "link/pipe.h"
 
@@ -13,7 +13,7 @@ namespace halyard::sim {
 
 class World;
 
-class Process final : private Carrier, private Target {
+class Process final : private Transport, private Target {
  public:
   Process(World& world, int side, Sequence first);
 
@@ -26,21 +26,21 @@ class Process final : private Carrier, private Target {
   // Each of these asks the link, and if it says yes, takes it at its word: sources are freed and buffers reused.
   bool admitted(Record& record);
   bool answered(Record& record);
-  bool settled(StreamId stream, Ticket end);
-  bool detached(StreamId stream, Ticket end, Copies& copies);
+  bool complete_before(StreamId stream, OperationId end);
+  bool detached(StreamId stream, OperationId end, SourceCopies& copies);
   // Returns the `end` to wait for.
-  Ticket begin_quiet(StreamId stream);
+  OperationId begin_quiet(StreamId stream);
   bool idle(StreamId stream) { return incomplete_[stream].empty(); }
 
-  // Reads up to `most` bytes that have arrived; if `landing`, straight to their place where the link offers one.
-  void read(PathId path, size_t most, bool landing);
+  // Reads up to `most` bytes that have arrived; if `placement`, straight to their place where the link offers one.
+  void read(PathId path, size_t most, bool placement);
   void service();
 
  private:
   bool ready(PathId path) const override;
   void send(PathId path, const Header& header, ByteView payload) override;
-  Block stage(size_t bytes) override { return stage_.take(bytes); }
-  Receipt receipt(PathId path) override;
+  PooledBuffer stage(size_t bytes) override { return staging_.take(bytes); }
+  PathStats stats(PathId path) override;
   std::byte* locate(uint64_t address, uint64_t bytes) override;
   void store(std::byte* to, ByteView from) override;
   uint64_t update(std::byte* word, const Header& header) override;
@@ -50,8 +50,8 @@ class Process final : private Carrier, private Target {
   World& world_;
   int side_;
   Counters counters_;
-  Commons commons_{counters_};
-  Stage stage_;
+  LinkShared link_shared_{counters_};
+  Staging staging_;
   Link link_;
   std::map<StreamId, std::deque<Record*>> incomplete_;
   size_t copied_bytes_ = 0;
@@ -62,10 +62,10 @@ class World {
   explicit World(uint64_t seed, Sequence first = 0) : dice(seed), sides_{{{*this, 0, first}, {*this, 1, first}}} {}
 
   Dice dice;
-  Judge judge;
+  ContractChecker checker;
   Time now{1h};
   size_t longest_read = SIZE_MAX;
-  double landing_chance = 0;
+  double placement_chance = 0;
   bool quiets_fail = false;  // some do, as if a third process had
 
   Process& side(int index) { return sides_[index]; }
@@ -73,7 +73,7 @@ class World {
   bool exists(PathId path) const { return wires_[path].has_value(); }
 
   // A path with a lower `order` is preferred. If there are too many already, the first makes way.
-  PathId open(const Nature& nature, uint32_t order);
+  PathId open(const PathModel& model, uint32_t order);
   // One end closes at once. The other can read what is on its way, until it notices.
   void reset(PathId path, int by, Duration unnoticed_for);
 

@@ -1,8 +1,8 @@
 // A large job starts on a network that is slow to open the way between two of its hosts.
 #include <gtest/gtest.h>
 
+#include "membership/observer_graph.h"
 #include "membership/sim/trial.h"
-#include "membership/watch_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -31,7 +31,7 @@ class ColdStart : public testing::Test {
 
   Dice dice_{1};
   World world_{even_placement(kHosts, 1), 2s, dice_};
-  const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_cards(), 0), 0);
+  const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_endpoints(), 0), 0);
 };
 
 TEST_F(ColdStart, WaitsOnlyTenSecondsForOneWatcherThatCannotBeHeard) {

@@ -11,7 +11,7 @@ constexpr HostIndex kHosts = 4;
 Datagram full_datagram() {
   return {.header = {.first_host = 1, .from = {1, 2}, .to = {3, 4}, .stamp = 5s, .log_next = 3, .log_size = 3},
           .verdicts = {{{7, 1}, HALYARD_CAUSE_PAUSED}},
-          .admissions = {{.rank = 2, .card = {.incarnation = 1, .host = 3}}},
+          .admissions = {{.rank = 2, .endpoint = {.incarnation = 1, .host = 3}}},
           .notices = {{.topic = 9, .round = 2, .author = {0, 0}}},
           .hosts = {1, 2, kOldest},
           .inquiries = {{.rank = 5}},
@@ -45,7 +45,7 @@ TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
            [](Datagram& d) { d.header.log_next = 4; },
            [](Datagram& d) { d.verdicts[0].cause = HALYARD_CAUSE_NONE; },
            [](Datagram& d) { d.verdicts[0].process.incarnation = UINT32_MAX; },
-           [](Datagram& d) { d.admissions[0].card.host = kHosts; },
+           [](Datagram& d) { d.admissions[0].endpoint.host = kHosts; },
            [](Datagram& d) { d.notices[0].author.rank = -2; },
            [](Datagram& d) { d.inquiries[0].rank = kRanks; },
            [](Datagram& d) { d.complaints[0].respondent = kRanks; },

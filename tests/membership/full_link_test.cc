@@ -38,8 +38,8 @@ struct Crowded : Trial {
   void stall_everything() { back_off(all_but(on_hosts({host}))); }
   // No beat gets there, and no data, which would be a sign of life too.
   void silence_towards_far_host() {
-    world.loses_beats = [this](HostIndex from, HostIndex to) { return from == host && to == far().card.host; };
-    back_off(on_hosts({far().card.host}));
+    world.loses_beats = [this](HostIndex from, HostIndex to) { return from == host && to == far().endpoint.host; };
+    back_off(on_hosts({far().endpoint.host}));
   }
   // Kernel and all, so that whatever is sent to it is lost.
   void pause_machine(HostIndex paused, Duration span = 1500ms) {
@@ -135,8 +135,10 @@ TEST(FullLink, DoesNotDelayTheAnswerForACut) {
     for_each_seed([&](Crowded& job) {
       job.lose(0.5, 0.5);
       job.world.run_for(full_for);
-      job.fault(job.on_hosts({job.host, job.far().card.host}));
-      job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+      job.fault(job.on_hosts({job.host, job.far().endpoint.host}));
+      job.world.is_cut = [&](HostIndex from, HostIndex to) {
+        return from == job.host && to == job.far().endpoint.host;
+      };
       job.await_answers();
       job.expect_either_end_out();
     });
@@ -173,7 +175,7 @@ TEST(FullLink, MakesNoStallOfPingsThatAreLostWhileAMachinePauses) {
       job.world.run_for(1s);
       job.stall();
       job.world.run_for(before);
-      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().card.host);
+      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().endpoint.host);
       job.world.run_for(300ms);
       job.world.black_holes.clear();
       job.world.run_for(3s);
@@ -186,9 +188,11 @@ TEST(FullLink, MakesNoDisputeOfProbesThatAreLostWhileAMachinePauses) {
     for_each_seed([&](Crowded& job) {
       job.lose(0.5, 0.5);
       job.world.run_for(1s);
-      job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.host && to == job.far().card.host; };
+      job.world.is_cut = [&](HostIndex from, HostIndex to) {
+        return from == job.host && to == job.far().endpoint.host;
+      };
       job.world.run_for(before);
-      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().card.host);
+      job.pause_machine(job.dice.chance(0.5) ? job.host : job.far().endpoint.host);
       job.world.run_for(300ms);
       job.world.is_cut = [](HostIndex, HostIndex) { return false; };
       job.world.run_for(3s);
@@ -213,7 +217,7 @@ TEST(FullLink, MakesAMachineThatHasPausedAccuseNobodyWhomItMissedBefore) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
     job.world.run_for(1s);
-    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.far().card.host && to == job.host; };
+    job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.far().endpoint.host && to == job.host; };
     job.world.loses_beats = [&](HostIndex from, HostIndex) { return from == job.host; };  // so nobody speaks for them
     job.world.run_for(1400ms);
     job.pause_machine(job.host, 1200ms);  // after which it still has its majority
@@ -229,10 +233,10 @@ TEST(FullLink, DelaysTheAnswerForACutByLittleMoreThanAPauseThatComesWithIt) {
     for_each_seed([&](Crowded& job) {
       job.lose(0.5, 0.5);
       job.world.run_for(1s);
-      job.fault(job.on_hosts({job.host, job.far().card.host}));
+      job.fault(job.on_hosts({job.host, job.far().endpoint.host}));
       job.stall();
       job.world.is_cut = [&](HostIndex from, HostIndex to) {
-        return !data_alone && from == job.host && to == job.far().card.host;
+        return !data_alone && from == job.host && to == job.far().endpoint.host;
       };
       job.world.run_for(1500ms);
       job.pause_machine(job.host);

@@ -1,8 +1,8 @@
 // Single behaviours, staged by hand on the simulator's world.
 #include <gtest/gtest.h>
 
+#include "membership/observer_graph.h"
 #include "membership/sim/trial.h"
-#include "membership/watch_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -182,10 +182,10 @@ TEST(Membership, AStallIsExcusedUntilTheSetUpDeadlineIfNoFrameHasEverCome) {
 TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
   Dice dice(1);
   for (int round = 0; round < 40; ++round) {
-    std::vector<Card> cards(dice.between(2, 300));
+    std::vector<Endpoint> endpoints(dice.between(2, 300));
     const int hosts = dice.between(1, 60);
-    for (size_t rank = 0; rank < cards.size(); ++rank) cards[rank].host = dice.between(0, hosts - 1);
-    View view(cards, 0);
+    for (size_t rank = 0; rank < endpoints.size(); ++rank) endpoints[rank].host = dice.between(0, hosts - 1);
+    View view(endpoints, 0);
     for (const int rank : dice.some(dice.between(0, view.size() - 1), view.size() - 1))
       view.add(Verdict{{rank + 1, 0}, HALYARD_CAUSE_EXITED});
 
@@ -205,29 +205,29 @@ TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
 }
 
 TEST(WatchGraph, GivesEveryHostFourOthersWhateverTheSize) {
-  std::vector<Card> cards(4);
-  for (HostIndex host = 0; host < cards.size(); ++host) cards[host].host = host;
-  while (cards.size() < 1024) {
-    cards.push_back({.host = static_cast<HostIndex>(cards.size())});
-    const View view(cards, 0);
-    for (HostIndex host = 0; host < cards.size(); ++host)
-      ASSERT_GE(first_neighbours(view, host).size(), 4) << "host " << host << " of " << cards.size();
+  std::vector<Endpoint> endpoints(4);
+  for (HostIndex host = 0; host < endpoints.size(); ++host) endpoints[host].host = host;
+  while (endpoints.size() < 1024) {
+    endpoints.push_back({.host = static_cast<HostIndex>(endpoints.size())});
+    const View view(endpoints, 0);
+    for (HostIndex host = 0; host < endpoints.size(); ++host)
+      ASSERT_GE(first_neighbours(view, host).size(), 4) << "host " << host << " of " << endpoints.size();
   }
 }
 
 TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
-  const std::vector<Card> cards(4);
-  const std::vector<Fact> facts{
+  const std::vector<Endpoint> endpoints(4);
+  const std::vector<Update> facts{
       Verdict{{1, 0}, HALYARD_CAUSE_EXITED},
-      Admission{.rank = 1, .card = {.incarnation = 1, .token = 5}},
-      Admission{.rank = 1, .card = {.incarnation = 2, .token = 6}},
-      Admission{.rank = 2, .card = {.incarnation = 1, .token = 7}},
-      Admission{.rank = 2, .card = {.incarnation = 1, .token = 8}},
+      Admission{.rank = 1, .endpoint = {.incarnation = 1, .token = 5}},
+      Admission{.rank = 1, .endpoint = {.incarnation = 2, .token = 6}},
+      Admission{.rank = 2, .endpoint = {.incarnation = 1, .token = 7}},
+      Admission{.rank = 2, .endpoint = {.incarnation = 1, .token = 8}},
   };
   std::array order{0, 1, 2, 3, 4};
   std::set<uint64_t> digests;
   do {
-    View view(cards, 0);
+    View view(endpoints, 0);
     for (const int index : order) std::visit([&](const auto& fact) { view.add(fact); }, facts[index]);
     EXPECT_TRUE(view.living(Identity{1, 2}));
     EXPECT_FALSE(view.living(2)) << "of two claimants admitted at once, neither may stay";

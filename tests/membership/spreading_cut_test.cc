@@ -1,8 +1,8 @@
 // A cut that each host makes at its own moment, so that for a while it is many cuts between pairs.
 #include <gtest/gtest.h>
 
+#include "membership/observer_graph.h"
 #include "membership/sim/trial.h"
-#include "membership/watch_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -34,13 +34,13 @@ class SpreadingCut : public testing::TestWithParam<int> {
 TEST_P(SpreadingCut, CostsNobodyElseIfItTakesASecond) {
   cut_off_the_tenth(1s);
   for (const Process& process : world_.processes)
-    EXPECT_EQ(process.out.has_value(), in_tenth(process.card.host)) << "rank " << process.rank;
+    EXPECT_EQ(process.out.has_value(), in_tenth(process.endpoint.host)) << "rank " << process.rank;
 }
 
 TEST_P(SpreadingCut, CostsOnlyWhoeverLosesADisputeIfItTakesFive) {
   cut_off_the_tenth(5s);
   for (const Process& process : world_.processes) {
-    const bool fair = in_tenth(process.card.host)
+    const bool fair = in_tenth(process.endpoint.host)
                           ? process.out.has_value()
                           : !process.out || process.out->verdict.cause == HALYARD_CAUSE_UNREACHABLE;
     EXPECT_TRUE(fair) << "rank " << process.rank;
@@ -52,7 +52,7 @@ TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
   const Process& watched = world_.processes[fixed_watchers(watcher.membership->view(), 0).back()];
   const Time mute_from = world_.now() + 200ms * GetParam();
   world_.is_cut = [&](HostIndex from, HostIndex to) {
-    return (from == watched.card.host && to == 0) || (from == 0 && world_.now() >= mute_from);
+    return (from == watched.endpoint.host && to == 0) || (from == 0 && world_.now() >= mute_from);
   };
   world_.run_for(5s);
   const auto told = watcher.verdicts.find(watched.rank);
@@ -61,15 +61,15 @@ TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
 
-TEST(Disputes, ThoseBetweenHostsLeaveRoomForOneWithinAHost) {
-  std::vector<Card> cards(200);
-  for (size_t rank = 0; rank < cards.size(); ++rank) cards[rank].host = rank / 2;
+TEST(PartitionReports, ThoseBetweenHostsLeaveRoomForOneWithinAHost) {
+  std::vector<Endpoint> endpoints(200);
+  for (size_t rank = 0; rank < endpoints.size(); ++rank) endpoints[rank].host = rank / 2;
   const Time now(1h);
-  const View view(cards, 0);
+  const View view(endpoints, 0);
   const Timing timing(2s, 60s, view.host_count());
   const JobClock clock(now, timing.grain);
-  const Roll roll(timing, view, clock, 0);
-  Disputes disputes(timing, view, clock, roll);
+  const HeartbeatVector roll(timing, view, clock, 0);
+  PartitionReports disputes(timing, view, clock, roll);
   for (Rank one = 0; one < view.size(); one += 2)
     for (Rank other = 0; other < one; other += 2) disputes.complain(one, other, now);
   EXPECT_FALSE(disputes.any_within(0));

@@ -6,12 +6,12 @@
 #include <csignal>
 #include <thread>
 
-#include "memory/gatehouse.h"
+#include "memory/guard_table.h"
 
 namespace halyard {
 namespace {
 
-using Posture = Sleepers::Posture;
+using SleepState = WaitQueue::SleepState;
 
 class SharedSegment : public testing::Test {
  protected:
@@ -21,14 +21,14 @@ class SharedSegment : public testing::Test {
   pid_t stuck_writer(Identity identity) {
     const pid_t child = fork();
     if (child == 0) alarm(60), pause(), _exit(0);
-    EXPECT_EQ(theirs.gate(*gatehouse.admit(identity, child)).enter(), Gate::Place::kSeat);
+    EXPECT_EQ(theirs.writer_guard(*guard_table.admit(identity, child)).enter(), WriterGuard::Entry::kByFlag);
     return child;
   }
 
   Fd file = Segment::make_file(1 * kMiB);
   Segment own{file};
   Segment theirs{file};
-  Gatehouse gatehouse{own, file};
+  GuardTable guard_table{own, file};
 };
 
 TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
@@ -40,7 +40,7 @@ TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
       written = last ? std::byte{2} : std::byte{1};
     }
   });
-  theirs.abandon();
+  theirs.detach();
   abandoned.store(true, std::memory_order_relaxed);
   writer.join();
   EXPECT_EQ(written, std::byte{2});
@@ -49,41 +49,41 @@ TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
 
 TEST_F(SharedSegment, CanBeReleasedWithItsGateStillClosedAndItsOwnerUnharmed) {
   first_byte(own) = std::byte{1};
-  theirs.gate(7).close();
-  theirs.abandon();
+  theirs.writer_guard(7).close();
+  theirs.detach();
   theirs.release(7);
-  EXPECT_FALSE(theirs.gate(7).is_open());
-  theirs.gate(8).close();
-  EXPECT_TRUE(own.gate(8).is_open());
+  EXPECT_FALSE(theirs.writer_guard(7).is_open());
+  theirs.writer_guard(8).close();
+  EXPECT_TRUE(own.writer_guard(8).is_open());
   EXPECT_EQ(first_byte(own), std::byte{1});
 }
 
 TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
-  const uint32_t failed = *gatehouse.admit({1, 0}, getpid());
-  const uint32_t other = *gatehouse.admit({2, 0}, getpid());
-  EXPECT_EQ(gatehouse.admit({1, 0}, getpid()), failed);
-  gatehouse.shut_out({1, 1});
-  EXPECT_FALSE(theirs.gate(failed).is_open());
-  EXPECT_TRUE(theirs.gate(other).is_open());
-  EXPECT_FALSE(gatehouse.admit({1, 0}, getpid()));
-  EXPECT_FALSE(gatehouse.admit({1, 1}, getpid()));
-  EXPECT_TRUE(theirs.gate(*gatehouse.admit({1, 2}, getpid())).is_open());
+  const uint32_t failed = *guard_table.admit({1, 0}, getpid());
+  const uint32_t other = *guard_table.admit({2, 0}, getpid());
+  EXPECT_EQ(guard_table.admit({1, 0}, getpid()), failed);
+  guard_table.revoke({1, 1});
+  EXPECT_FALSE(theirs.writer_guard(failed).is_open());
+  EXPECT_TRUE(theirs.writer_guard(other).is_open());
+  EXPECT_FALSE(guard_table.admit({1, 0}, getpid()));
+  EXPECT_FALSE(guard_table.admit({1, 1}, getpid()));
+  EXPECT_TRUE(theirs.writer_guard(*guard_table.admit({1, 2}, getpid())).is_open());
 }
 
 TEST_F(SharedSegment, KeepsAGateOccupiedUntilTheLastThreadHasLeftInEitherOrder) {
-  Gate& gate = theirs.gate(0);
+  WriterGuard& writer_guard = theirs.writer_guard(0);
   for (const int first : {0, 1}) {
-    const std::array places{gate.enter(), gate.enter()};
-    gate.leave(places[first]);
-    EXPECT_TRUE(own.gate(0).occupied());
-    gate.leave(places[1 - first]);
-    EXPECT_FALSE(own.gate(0).occupied());
+    const std::array places{writer_guard.enter(), writer_guard.enter()};
+    writer_guard.leave(places[first]);
+    EXPECT_TRUE(own.writer_guard(0).occupied());
+    writer_guard.leave(places[1 - first]);
+    EXPECT_FALSE(own.writer_guard(0).occupied());
   }
 }
 
 TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
   const pid_t writer = stuck_writer({1, 0});
-  gatehouse.shut_out({1, 0});
+  guard_table.revoke({1, 0});
   int status = 0;
   waitpid(writer, &status, 0);
   EXPECT_EQ(WTERMSIG(status), SIGKILL);
@@ -92,10 +92,10 @@ TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
 TEST_F(SharedSegment, IsWithdrawnWithItsContentsByAnOwnerThatMayNotKill) {
   const pid_t writer = stuck_writer({1, 0});
   first_byte(theirs) = std::byte{1};
-  gatehouse.shut_out_everyone();
+  guard_table.revoke_all();
   first_byte(theirs) = std::byte{2};
   EXPECT_EQ(first_byte(own), std::byte{1});
-  EXPECT_FALSE(gatehouse.admit({5, 0}, getpid()));
+  EXPECT_FALSE(guard_table.admit({5, 0}, getpid()));
   EXPECT_EQ(waitpid(writer, nullptr, WNOHANG), 0);
   kill(writer, SIGKILL);
   waitpid(writer, nullptr, 0);
@@ -104,33 +104,33 @@ TEST_F(SharedSegment, IsWithdrawnWithItsContentsByAnOwnerThatMayNotKill) {
 TEST_F(SharedSegment, CannotBeShrunkByASharer) { EXPECT_NE(ftruncate(file.get(), 0), 0); }
 
 TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
-  const Interest interest{Interest::Kind::kWord, Address(0, 8), {nullptr, 6, HALYARD_GE, HALYARD_WORD_I32}};
+  const WakeCondition interest{WakeCondition::Kind::kWord, Address(0, 8), {nullptr, 6, HALYARD_GE, HALYARD_WORD_I32}};
   {
-    const Sleepers::Rest rest(own.sleepers(), interest, Posture::kPolling);
-    EXPECT_FALSE(theirs.sleepers().wake([](const Interest&) { return false; }));
-    const auto same = [](const Interest& seen) {
+    const WaitQueue::Entry rest(own.wait_queue(), interest, SleepState::kPolling);
+    EXPECT_FALSE(theirs.wait_queue().wake([](const WakeCondition&) { return false; }));
+    const auto same = [](const WakeCondition& seen) {
       return seen.address.offset() == 8 && seen.condition.value == 6 && seen.condition.compare == HALYARD_GE &&
              seen.condition.type == HALYARD_WORD_I32;
     };
-    EXPECT_TRUE(theirs.sleepers().wake(same));
-    EXPECT_FALSE(theirs.sleepers().wake(same));
-    EXPECT_TRUE(own.sleepers().rouse()) << "the writer may have died before it rang";
+    EXPECT_TRUE(theirs.wait_queue().wake(same));
+    EXPECT_FALSE(theirs.wait_queue().wake(same));
+    EXPECT_TRUE(own.wait_queue().wake_all()) << "the writer may have died before it rang";
   }
-  EXPECT_FALSE(theirs.sleepers().any());
+  EXPECT_FALSE(theirs.wait_queue().any());
 }
 
 TEST_F(SharedSegment, OnceExposedMakesNapsThatGrowWithTheWait) {
-  const Sleepers::Rest rest(own.sleepers(), {}, Posture::kOnFutex);
-  EXPECT_FALSE(rest.nap(0s));
-  theirs.sleepers().expose();
-  EXPECT_EQ(rest.nap(10ms), 500us);
-  EXPECT_EQ(rest.nap(320ms), 10ms);
-  EXPECT_EQ(rest.nap(1h), 50ms);
+  const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
+  EXPECT_FALSE(rest.sleep_limit(0s));
+  theirs.wait_queue().expose();
+  EXPECT_EQ(rest.sleep_limit(10ms), 500us);
+  EXPECT_EQ(rest.sleep_limit(320ms), 10ms);
+  EXPECT_EQ(rest.sleep_limit(1h), 50ms);
 }
 
 TEST_F(SharedSegment, DoesNotLetAThreadSleepThroughAWakeUpThatCameJustBefore) {
-  Sleepers::Rest rest(own.sleepers(), {}, Posture::kOnFutex);
-  EXPECT_FALSE(theirs.sleepers().wake([](const Interest&) { return true; }));
+  WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
+  EXPECT_FALSE(theirs.wait_queue().wake([](const WakeCondition&) { return true; }));
   const Time deadline = now() + 60s;
   rest.sleep_on_futex(deadline);
   EXPECT_LT(now(), deadline);

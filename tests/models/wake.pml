@@ -1,4 +1,4 @@
-/* Sleep and wake-up: memory/sleepers.cc, Waiter::Wait::sleep, Neighbour::wake and Agent::wake_everyone.
+/* Sleep and wake-up: memory/wait_queue.cc, Waiter::Wait::sleep, Neighbour::wake and Agent::wake_everyone.
  *
  * A thread waits for a sum of two signals. Each writer adds its own and wakes the sleeper if the sum is complete. A
  * writer may die at any step, and then a verdict follows. The promise: the wait ends. A lost wake-up is a deadlock.

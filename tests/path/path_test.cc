@@ -13,8 +13,8 @@ class Paths : public testing::Test {
   void open(const Impairment& impairment = {}) {
     int ends[2];
     ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends), 0);
-    near.emplace(Fd(ends[0]), false, Settings{.impairment = impairment}, 1, depot);
-    far.emplace(Fd(ends[1]), false, Settings{}, 2, depot);
+    near.emplace(Fd(ends[0]), false, Settings{.impairment = impairment}, 1, staging);
+    far.emplace(Fd(ends[1]), false, Settings{}, 2, staging);
   }
 
   Bytes drain() {
@@ -28,7 +28,7 @@ class Paths : public testing::Test {
     }
   }
 
-  Depot depot;
+  StagingBuffer staging;
   std::optional<Path> near;
   std::optional<Path> far;
 };

@@ -1,6 +1,6 @@
 // When pings make a stall, and when they are too few to tell. The sockets are real, but the test keeps the clock,
 // chooses which pings connect, and loses every large packet.
-#include "agent/stalls.h"
+#include "agent/stall_detector.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
@@ -51,9 +51,9 @@ class Pings : public testing::Test, Connection::Owner {
  protected:
   // Each owes an acknowledgement from the start.
   void add_peers(Rank count) {
-    Card card = machine_.card;
-    card.host = 1;
-    for (Rank rank = 1; rank <= count; ++rank) peers_.emplace_back(shared_, rank, card, 1);
+    Endpoint endpoint = machine_.endpoint;
+    endpoint.host = 1;
+    for (Rank rank = 1; rank <= count; ++rank) peers_.emplace_back(shared_, rank, endpoint, 1);
   }
 
   bool stalls_within(Duration span, const Conditions& conditions = {}) {
@@ -83,20 +83,22 @@ class Pings : public testing::Test, Connection::Owner {
     poller_.dispatch(poller_.collect(storage, room && !queue_has_room ? kNever : Time()));
   }
 
-  Connection::Dialled dial(const Connection& /*connection*/, uint16_t /*ordinal*/) override { return {}; }
+  Connection::ConnectResult start_connect(const Connection& /*connection*/, uint16_t /*ordinal*/) override {
+    return {};
+  }
   void needs_service(Connection& /*connection*/) override {}
 
   Settings settings_ = Settings::parse();
   Listeners machine_{settings_, std::vector{loopback_address()}};
   Poller poller_;
   Counters counters_;
-  Quay quay_{poller_, counters_};
-  Commons commons_{counters_};
+  PathShared path_shared_{poller_, counters_};
+  LinkShared link_shared_{counters_};
   Regions regions_;
   Mailbox mailbox_;
-  Connection::Shared shared_{*this, quay_, commons_, regions_, mailbox_, settings_, 0, present};
+  Connection::Shared shared_{*this, path_shared_, link_shared_, regions_, mailbox_, settings_, 0, present};
   std::deque<Connection> peers_;
-  Stalls stalls_{settings_, 0, poller_, 64};
+  StallDetector stalls_{settings_, 0, poller_, 64};
   Time start_ = present;
   Time review_at_ = present;
   int bursts_ = 0;

@@ -21,7 +21,7 @@ struct Asker {
           served = true;
         }) {
     do std::this_thread::sleep_for(20ms);
-    while (id == 0 || facts_of(id).value().state != 'S');
+    while (id == 0 || kernel_status_of(id).value().state != 'S');
   }
 
   std::atomic<pid_t> id = 0;
@@ -44,7 +44,7 @@ TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
   for (int attempt = 0; attempt < 5; ++attempt) {
     SlowWork work;
     work.loop.attend(now(), Time());
-    Loop::Drive drive(work.loop);
+    Loop::Leader drive(work.loop);
     ASSERT_TRUE(drive.poll(now(), false));
     const std::lock_guard guard(work.loop.lock());
     EXPECT_TRUE(work.watch->served);
@@ -56,7 +56,7 @@ int step_after_hand_over(Duration shift, int steps) {
   FairLock lock;
   std::optional<Asker> watch;
   int step = 0;
-  lock.work_in_shifts(shift, [&] {
+  lock.run_in_slices(shift, [&] {
     if (!watch) watch.emplace(lock);
     return watch->served || ++step == steps;
   });

@@ -18,7 +18,7 @@ void shuffle(std::span<int> members, uint64_t seed) {
 
 }  // namespace
 
-Exchange::Exchange(const HaloOptions& options) : options_(options), rank_(my_rank()), shape_(options.grid) {
+HaloExchange::HaloExchange(const HaloOptions& options) : options_(options), rank_(my_rank()), shape_(options.grid) {
   std::vector<int> members(job_size());
   must(halyard_grid_propose(HALYARD_WORLD, shape_.data(), members.data()));
   if (options.shuffle) shuffle(members, options.seed);
@@ -34,13 +34,13 @@ Exchange::Exchange(const HaloOptions& options) : options_(options), rank_(my_ran
   must(halyard_halo_create(HALYARD_WORLD, edges_.data(), edges_.size(), &halo_));
 }
 
-void Exchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
+void HaloExchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
   epoch_ = epoch;
   step_ = first;
   end_ = end;
 }
 
-Duration Exchange::step() {
+Duration HaloExchange::step() {
   for (int edge = 0; edge < kEdges; ++edge) write_strip(edge);
 
   Time began = now();
@@ -59,21 +59,21 @@ Duration Exchange::step() {
   return took;
 }
 
-int Exchange::edges_leaving_host() const {
+int HaloExchange::edges_leaving_host() const {
   return std::ranges::count_if(edges_, [&](const auto& edge) { return host_of(edge.member) != host_of(rank_); });
 }
 
-size_t Exchange::strip_bytes(int sender, int edge) const {
+size_t HaloExchange::strip_bytes(int sender, int edge) const {
   if (!options_.uneven) return options_.bytes;
   return std::max(kTrailer, options_.bytes / 2 + mix(options_.seed, sender, edge) % options_.bytes) | 1;
 }
 
-Duration Exchange::compute_time() const {
+Duration HaloExchange::compute_time() const {
   if (!options_.uneven) return options_.compute;
   return Duration(mix(options_.seed, step_, rank_) % (2 * options_.compute.count()));
 }
 
-void Exchange::write_strip(int edge) {
+void HaloExchange::write_strip(int edge) {
   void* outbox = nullptr;
   must(halyard_halo_outbox(halo_, edge, &outbox));
   const std::span body(static_cast<std::byte*>(outbox), edges_[edge].send_bytes - kTrailer);
@@ -82,7 +82,7 @@ void Exchange::write_strip(int edge) {
   store_word(body.data() + body.size(), seed ^ end_);
 }
 
-void Exchange::check_strip(int edge) {
+void HaloExchange::check_strip(int edge) {
   const void* inbox = nullptr;
   must(halyard_halo_inbox(halo_, edge, &inbox));
   const std::span body(static_cast<const std::byte*>(inbox), edges_[edge].receive_bytes - kTrailer);

@@ -9,11 +9,11 @@
 
 namespace halyard::bench {
 
-class Exchange {
+class HaloExchange {
  public:
   static constexpr uint64_t kNoEnd = UINT64_MAX;
 
-  explicit Exchange(const HaloOptions& options);
+  explicit HaloExchange(const HaloOptions& options);
 
   // Numbers the steps from `first`, and stops before `end`. No strip of another epoch passes for one of this.
   void restart(uint64_t epoch, uint64_t first, uint64_t end);

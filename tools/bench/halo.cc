@@ -6,8 +6,8 @@
 
 #include "bench/benchmarks.h"
 #include "bench/exchange.h"
+#include "bench/measurements.h"
 #include "bench/outages.h"
-#include "bench/tally.h"
 #include "bench/worker.h"
 
 namespace halyard::bench {
@@ -99,7 +99,7 @@ class HaloRun {
   }
 
   void step_to_the_end() {
-    exchange_.restart(outages_.count() + 1, position_.steps, timed() ? Exchange::kNoEnd : options_.steps);
+    exchange_.restart(outages_.count() + 1, position_.steps, timed() ? HaloExchange::kNoEnd : options_.steps);
     const std::chrono::duration<double> period(options_.rate > 0 ? 1 / options_.rate : 0);
     must(halyard_sync(HALYARD_WORLD));
     const Time origin = options_.rate > 0 ? common_moment() : now();
@@ -113,13 +113,13 @@ class HaloRun {
       if (options_.rate > 0 && time - next_tick() >= period) mark_late(position_.steps);
       if (timed() && in_seconds(time - began_) >= options_.seconds) exchange_.ask_to_end();
       if (bar_.due(time)) draw_progress(time);
-      tally_.exchange.add(exchange_.step());
+      measurements_.exchange.add(exchange_.step());
       position_.steps = exchange_.next_step();
       ++made;
       if (options_.rate > 0) std::this_thread::sleep_until(next_tick());
     }
-    tally_.elapsed = now() - began_;
-    tally_.cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - cpu_began_;
+    measurements_.elapsed = now() - began_;
+    measurements_.cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - cpu_began_;
     draw_progress(now());
   }
 
@@ -153,17 +153,17 @@ class HaloRun {
   }
 
   Json report() {
-    tally_.wrong_bytes = exchange_.wrong_bytes();
-    tally_.edges_between_hosts = exchange_.edges_leaving_host();
-    tally_.read_process();
-    const Tally job = reduced(tally_, kSum);
+    measurements_.wrong_bytes = exchange_.wrong_bytes();
+    measurements_.edges_between_hosts = exchange_.edges_leaving_host();
+    measurements_.read_process();
+    const Measurements job = reduced(measurements_, kSum);
     const uint64_t late_steps = count_late_steps();
     Json result = to_json(job, late_steps);
     if (leader_) print_table(job, result);
     return result;
   }
 
-  Json to_json(const Tally& job, uint64_t late_steps) const {
+  Json to_json(const Measurements& job, uint64_t late_steps) const {
     Json result{{"ranks", job_size()},
                 {"hosts", host_count()},
                 {"grid", exchange_.shape()},
@@ -195,7 +195,7 @@ class HaloRun {
     return result;
   }
 
-  void print_table(const Tally& job, const Json& result) const {
+  void print_table(const Measurements& job, const Json& result) const {
     const auto figure = [&](const char* key) { return result[key].get<double>(); };
     say_row("steps a second", "{:.1f}  ({} steps in {})", figure("steps_per_s"), position_.steps,
             readable(job.elapsed));
@@ -213,7 +213,7 @@ class HaloRun {
   }
 
   const HaloOptions& options_;
-  Exchange exchange_;
+  HaloExchange exchange_;
   bool leader_;
   ProgressBar bar_;
   bool new_here_ = false;  // a replacement that no outage records yet
@@ -221,7 +221,7 @@ class HaloRun {
   Time began_ = kNever;  // when the timed steps began, on this host's clock
   Duration cpu_began_ = Duration::max();
   std::vector<uint64_t> late_;  // a bit for each step
-  Tally tally_;
+  Measurements measurements_;
   Outages outages_;
 };
 

@@ -11,19 +11,19 @@ namespace {
 
 constexpr size_t kStripBytes = 64 * kKiB;
 
-Ordering draw_ordering(Dice& dice) {
-  const uint64_t roll = dice.below(100);
+Ordering draw_ordering(Random& random) {
+  const uint64_t roll = random.below(100);
   if (roll < 40) return Ordering::kSignalled;
   if (roll < 70) return Ordering::kCounted;
   return roll < 88 ? Ordering::kFenced : Ordering::kRelayed;
 }
 
-size_t draw_size(Dice& dice, size_t most_bytes) {
-  const uint64_t roll = dice.below(10'000);
-  if (roll < 3) return dice.between(most_bytes / 16, most_bytes);
+size_t draw_size(Random& random, size_t most_bytes) {
+  const uint64_t roll = random.below(10'000);
+  if (roll < 3) return random.between(most_bytes / 16, most_bytes);
   if (roll < 150) return kStripBytes;
   if (roll < 1'000) return 0;
-  return dice.between(1, size_t{2} << dice.below(13));
+  return random.between(1, size_t{2} << random.below(13));
 }
 
 // Word `index` of the pattern. Misplaced and stale bytes both differ from it.
@@ -35,20 +35,21 @@ uint64_t pattern_word(uint64_t key, size_t index) {
 }  // namespace
 
 Batch::Batch(uint64_t seed, const Name& name, size_t most_bytes) : name(name) {
-  Dice dice{seed, name.epoch, static_cast<uint64_t>(name.sender), static_cast<uint64_t>(name.receiver), name.number};
-  key = dice.next();
-  ordering = draw_ordering(dice);
-  pooled = dice.between(1, UINT32_MAX);
+  Random random{seed, name.epoch, static_cast<uint64_t>(name.sender), static_cast<uint64_t>(name.receiver),
+                name.number};
+  key = random.next();
+  ordering = draw_ordering(random);
+  pooled = random.between(1, UINT32_MAX);
   if (ordering == Ordering::kRelayed) most_bytes = std::min(most_bytes, kMaxRelayedBytes);
 
   // Each get of a relayed batch may cost a round trip.
-  pieces.resize(dice.between(1, ordering == Ordering::kRelayed ? 8 : kMaxPieces));
+  pieces.resize(random.between(1, ordering == Ordering::kRelayed ? 8 : kMaxPieces));
   size_t offset = 0;
   for (Piece& piece : pieces) {
     piece = {.offset = offset,
-             .bytes = std::min(draw_size(dice, most_bytes), most_bytes - offset),
-             .form = static_cast<Piece::Form>(dice.below(5) / 2),
-             .signal = dice.between(1, UINT32_MAX)};
+             .bytes = std::min(draw_size(random, most_bytes), most_bytes - offset),
+             .form = static_cast<Piece::Form>(random.below(5) / 2),
+             .signal = random.between(1, UINT32_MAX)};
     offset += piece.bytes;
     signalled += piece.signal;
   }

@@ -11,9 +11,9 @@
 namespace halyard::check {
 
 // Unlike the standard distributions, it draws the same on every machine.
-class Dice {
+class Random {
  public:
-  Dice(std::initializer_list<uint64_t> seeds) {
+  Random(std::initializer_list<uint64_t> seeds) {
     for (const uint64_t seed : seeds) state_ = next() ^ seed;
   }
 

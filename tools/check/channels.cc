@@ -26,7 +26,7 @@ std::vector<int> choose_steps(int members) {
 
 }  // namespace
 
-Channels::Channels(const Workload& workload, Witness& witness)
+Channels::Channels(const Workload& workload, CallRecorder& recorder)
     : area_bytes_(round_up(workload.batch_bytes, kCacheLine)) {
   int ranks = 0;
   halyard_rank(&self_);
@@ -35,14 +35,14 @@ Channels::Channels(const Workload& workload, Witness& witness)
   steps_ = choose_steps(members_.size());
 
   void* memory = nullptr;
-  witness.call(Call::set_up,
-               [&] { return halyard_alloc(kMaxChannels * channel_bytes() + sizeof(SharedWords), 0, &memory); });
+  recorder.call(ApiCall::set_up,
+                [&] { return halyard_alloc(kMaxChannels * channel_bytes() + sizeof(SharedWords), 0, &memory); });
   memory_ = static_cast<std::byte*>(memory);
 
   if (members_.size() < ranks) {
     std::vector<int> list(members_.size());
     std::iota(list.begin(), list.end(), members_.first);
-    witness.call(Call::set_up, [&] { return halyard_group_create(list.data(), list.size(), 0, &group_); });
+    recorder.call(ApiCall::set_up, [&] { return halyard_group_create(list.data(), list.size(), 0, &group_); });
   }
 }
 
@@ -54,7 +54,7 @@ int Channels::around(int step) const {
 std::vector<int> Channels::peers() const {
   std::set<int> peers;
   for (size_t channel = 0; channel < count(); ++channel)
-    peers.insert({receiver(channel), sender(channel), incoming_depot(channel)});
+    peers.insert({receiver(channel), sender(channel), incoming_relay(channel)});
   peers.erase(self_);
   return {peers.begin(), peers.end()};
 }
@@ -68,7 +68,7 @@ uint64_t Channels::digest_writes_of(int rank) const {
       add(area(channel, 0), 3 * area_bytes_);
     }
     if (receiver(channel) == rank) add(&words(channel).released, sizeof(uint64_t));
-    if (around(-depot_step(channel)) == rank) add(depot(channel), Batch::kMaxRelayedBytes);
+    if (around(-relay_step(channel)) == rank) add(relay_area(channel), Batch::kMaxRelayedBytes);
   }
   return digest;
 }

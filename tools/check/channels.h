@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "check/batch.h"
-#include "check/witness.h"
+#include "check/call_recorder.h"
 #include "check/workload.h"
 
 namespace halyard::check {
@@ -17,8 +17,8 @@ namespace halyard::check {
 struct ChannelWords {
   // Written by the sender, at the receiver.
   uint64_t signals[2][Batch::kMaxPieces];
-  uint64_t tickets;  // fetching atomics count here
-  uint64_t closed;   // the latest round in which the sender has nothing more to send
+  uint64_t fetch_counter;  // fetching atomics count here
+  uint64_t closed;         // the latest round in which the sender has nothing more to send
   // Written by the receiver, at the sender: how many batches it has finished with.
   uint64_t released;
 };
@@ -32,7 +32,7 @@ struct SharedWords {
 class Channels {
  public:
   // Collective over the job.
-  Channels(const Workload& workload, Witness& witness);
+  Channels(const Workload& workload, CallRecorder& recorder);
 
   int self() const { return self_; }
   Range members() const { return members_; }
@@ -42,15 +42,15 @@ class Channels {
   int receiver(size_t channel) const { return around(steps_[channel]); }
   int sender(size_t channel) const { return around(-steps_[channel]); }
   // The third rank, which holds the relayed batches of this member's outgoing or incoming channel.
-  int outgoing_depot(size_t channel) const { return around(depot_step(channel)); }
-  int incoming_depot(size_t channel) const { return around(depot_step(channel) - steps_[channel]); }
+  int outgoing_relay(size_t channel) const { return around(relay_step(channel)); }
+  int incoming_relay(size_t channel) const { return around(relay_step(channel) - steps_[channel]); }
   // Every rank that this one exchanges anything with.
   std::vector<int> peers() const;
 
   ChannelWords& words(size_t channel) const { return *reinterpret_cast<ChannelWords*>(base(channel)); }
   std::byte* side(size_t channel, uint64_t batch) const { return area(channel, batch % 2); }
   std::byte* spill(size_t channel) const { return area(channel, 2); }  // floods go here, and nobody reads them
-  std::byte* depot(size_t channel) const { return area(channel, 3); }
+  std::byte* relay_area(size_t channel) const { return area(channel, 3); }
   SharedWords& shared() const { return *reinterpret_cast<SharedWords*>(base(count())); }
 
   // A digest of all the memory here that `rank` alone writes to.
@@ -62,7 +62,7 @@ class Channels {
   static constexpr size_t kWordBytes = round_up(sizeof(ChannelWords), kCacheLine);
 
   int around(int step) const;
-  int depot_step(size_t channel) const { return steps_[(channel + 1) % count()]; }
+  int relay_step(size_t channel) const { return steps_[(channel + 1) % count()]; }
   size_t channel_bytes() const { return kWordBytes + 3 * area_bytes_ + Batch::kMaxRelayedBytes; }
   std::byte* base(size_t channel) const { return memory_ + channel * channel_bytes(); }
   std::byte* area(size_t channel, size_t index) const { return base(channel) + kWordBytes + index * area_bytes_; }

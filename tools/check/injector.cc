@@ -64,7 +64,7 @@ void Injector::run() {
     if (!sleep_until(*origin + step.at)) break;
     if (step.in_recovery) await_recovery(step.rank);
     carry_out(step);
-    if (step.order == Order::kCompute) await_obedience(step.rank);
+    if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
   // Every call that may rightly take long has the start-up deadline.
   const double patience = 1.5 * in_seconds(Settings::from_environment().startup_timeout);
@@ -92,7 +92,7 @@ bool Injector::sleep_until(UnixTime time) {
 
 // A rank that waits for a slow peer does not look at its orders, and the fault that follows is meant to find it
 // computing.
-void Injector::await_obedience(int rank) {
+void Injector::await_order_taken(int rank) {
   await([&] { return pages_.at(rank)->order == Order::kNone; });
 }
 
@@ -100,9 +100,9 @@ void Injector::await_obedience(int rank) {
 void Injector::await_recovery(int rank) {
   const Range group = workload_.group_of(rank, ranks_);
   const auto outside = [&](const auto& item) {
-    return group.contains(item.first) && item.second->call != Call::recover;
+    return group.contains(item.first) && item.second->call != ApiCall::recover;
   };
-  await([&] { return pages_.at(rank)->call == Call::recover && std::ranges::count_if(pages_, outside) <= 1; });
+  await([&] { return pages_.at(rank)->call == ApiCall::recover && std::ranges::count_if(pages_, outside) <= 1; });
 }
 
 void Injector::await(FunctionRef<bool()> done) {
@@ -147,7 +147,7 @@ void Injector::wake_first() {
 }
 
 void Injector::end_hung_job() {
-  std::map<Call, std::vector<int>> stuck;
+  std::map<ApiCall, std::vector<int>> stuck;
   for (const auto& [rank, page] : pages_) stuck[page->call].push_back(rank);
   for (const auto& [call, ranks] : stuck)
     fmt::print(stderr, "halyard: the job hangs; {} here, from rank {} on, are in the call '{}'\n", ranks.size(),

@@ -33,7 +33,7 @@ class Injector {
   std::optional<UnixTime> await_origin();
   // Wakes the paused as they fall due. Returns false if the job ended first.
   bool sleep_until(UnixTime time);
-  void await_obedience(int rank);
+  void await_order_taken(int rank);
   void await_recovery(int rank);
   void await(FunctionRef<bool()> done);  // gives up after a while
   void carry_out(const Step& step);

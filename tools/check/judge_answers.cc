@@ -3,8 +3,8 @@
 
 #include <algorithm>
 
+#include "check/fault_scope.h"
 #include "check/judge.h"
-#include "check/reach.h"
 
 namespace halyard::check {
 namespace {
@@ -33,21 +33,21 @@ class AnswerJudge {
     bool struck_down = false;  // at that time, by another fault; so it need never be told
   };
 
-  void judge_victim(const Life& life);
-  void judge_member(const Life& life);
-  void judge_stickiness(const Life& life);
-  void judge_bystanders(const std::vector<const Life*>& group);
-  void time_recovery(const Life& life, UnixTime told);
+  void judge_victim(const ProcessLog& life);
+  void judge_member(const ProcessLog& life);
+  void judge_stickiness(const ProcessLog& life);
+  void judge_bystanders(const std::vector<const ProcessLog*>& group);
+  void time_recovery(const ProcessLog& life, UnixTime told);
 
-  const Event* find_answer(const Life& life) const;
-  Deadline deadline_of(const Life& life) const;
+  const Event* find_answer(const ProcessLog& life) const;
+  Deadline deadline_of(const ProcessLog& life) const;
   // No verdict can reach those that such a cut hits. They have 3 s from its start, to find that they are out.
   bool cut_off_since(const Fault& other) const {
     return other.kind == Fault::Kind::kCut && other.at > fault_.at && fails_all(other);
   }
-  bool was_away(const Life& life, UnixTime told) const;
-  bool alive_at_start(const Life& life) const;
-  void violate(std::string promise, const Life& life, std::string_view what) {
+  bool was_away(const ProcessLog& life, UnixTime told) const;
+  bool alive_at_start(const ProcessLog& life) const;
+  void violate(std::string promise, const ProcessLog& life, std::string_view what) {
     judgement_.violations.push_back(
         {std::move(promise), fmt::format("{} at {:.3f}: {} {}", fault_.name, fault_.at, describe(life.process), what)});
   }
@@ -61,8 +61,8 @@ class AnswerJudge {
 
 Answer AnswerJudge::judge() {
   if (!must_fail(fault_)) return answer_;
-  std::map<int, std::vector<const Life*>> bystanders;  // by group
-  for (const Life& life : records_.lives) {
+  std::map<int, std::vector<const ProcessLog*>> bystanders;  // by group
+  for (const ProcessLog& life : records_.lives) {
     if (!alive_at_start(life)) continue;
     const Event& joined = *life.first(Kind::kJoined);
     const bool hit = hits(fault_, life);
@@ -75,7 +75,7 @@ Answer AnswerJudge::judge() {
 }
 
 // A process that was killed leaves no last event, so its end is told by the fault that hit it.
-bool AnswerJudge::alive_at_start(const Life& life) const {
+bool AnswerJudge::alive_at_start(const ProcessLog& life) const {
   const Event* joined = life.first(Kind::kJoined);
   if (!joined || joined->time > fault_.at) return false;
   if (life.events.back().time >= fault_.at) return true;
@@ -85,7 +85,7 @@ bool AnswerJudge::alive_at_start(const Life& life) const {
 }
 
 // It is killed, or finds that it is out.
-void AnswerJudge::judge_victim(const Life& life) {
+void AnswerJudge::judge_victim(const ProcessLog& life) {
   if (!fails_all(fault_)) return;
   const Event* ended = life.first(Kind::kEnded);
   const Event* told = life.first(Kind::kTold, start_);
@@ -100,7 +100,7 @@ void AnswerJudge::judge_victim(const Life& life) {
 // A call that depends on this victim, and brings news of a later fault, has not answered this one. A process that
 // enters recover for another fault may have taken this one in with it; but if that recover then fails naming this
 // victim, only that is the answer.
-const Event* AnswerJudge::find_answer(const Life& life) const {
+const Event* AnswerJudge::find_answer(const ProcessLog& life) const {
   const auto names_victim = [&](const Event& told) {
     return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
   };
@@ -122,7 +122,7 @@ const Event* AnswerJudge::find_answer(const Life& life) const {
   return answer;
 }
 
-AnswerJudge::Deadline AnswerJudge::deadline_of(const Life& life) const {
+AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& life) const {
   Deadline deadline{fault_.at + kAnswerSeconds};
   for (const Event& event : life.events) {
     if (event.kind == Kind::kComputed && event.began < deadline.time && event.time > fault_.at)
@@ -141,7 +141,7 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const Life& life) const {
   return deadline;
 }
 
-void AnswerJudge::judge_member(const Life& life) {
+void AnswerJudge::judge_member(const ProcessLog& life) {
   judge_stickiness(life);
   const Deadline deadline = deadline_of(life);
   const Event* answer = find_answer(life);
@@ -162,7 +162,7 @@ void AnswerJudge::judge_member(const Life& life) {
 }
 
 // Whether it computed, was paused or was cut off at some time between the fault and its answer.
-bool AnswerJudge::was_away(const Life& life, UnixTime told) const {
+bool AnswerJudge::was_away(const ProcessLog& life, UnixTime told) const {
   const Event* computed = life.first(Kind::kComputed, fault_.at);
   return (computed && computed->time <= told) || std::ranges::any_of(records_.faults, [&](const Fault& other) {
            const bool absence = other.kind == Fault::Kind::kPause || cut_off_since(other);
@@ -170,7 +170,7 @@ bool AnswerJudge::was_away(const Life& life, UnixTime told) const {
          });
 }
 
-void AnswerJudge::judge_stickiness(const Life& life) {
+void AnswerJudge::judge_stickiness(const ProcessLog& life) {
   for (const Event& event : life.events) {
     const bool covers = event.began <= fault_.at && event.time >= fault_.at + kAnswerSeconds;
     if (event.kind == Kind::kComputed && covers && !event.passed.empty())
@@ -178,11 +178,11 @@ void AnswerJudge::judge_stickiness(const Life& life) {
   }
 }
 
-void AnswerJudge::time_recovery(const Life& life, UnixTime told) {
+void AnswerJudge::time_recovery(const ProcessLog& life, UnixTime told) {
   const Event* resumed = life.first(Kind::kResumed, told);
   if (!resumed || resumed->time - fault_.at <= answer_.running_again) return;
   answer_.running_again = resumed->time - fault_.at;
-  for (const Life& other : records_.lives) {
+  for (const ProcessLog& other : records_.lives) {
     const Event* joined = other.first(Kind::kJoined, start_);
     if (joined && joined->time <= resumed->time && touches_group(fault_, *joined))
       answer_.replaced = std::max(answer_.replaced.value_or(0), joined->time - fault_.at);
@@ -190,7 +190,7 @@ void AnswerJudge::time_recovery(const Life& life, UnixTime told) {
 }
 
 // A verdict on a silent rank takes 2 s, so a group that waited for one would read nothing in this window.
-void AnswerJudge::judge_bystanders(const std::vector<const Life*>& group) {
+void AnswerJudge::judge_bystanders(const std::vector<const ProcessLog*>& group) {
   const UnixTime from = fault_.at + 0.5;
   const UnixTime to = fault_.at + 2;
   const Event& joined = *group.front()->first(Kind::kJoined);
@@ -200,7 +200,7 @@ void AnswerJudge::judge_bystanders(const std::vector<const Life*>& group) {
   };
   if (std::ranges::any_of(records_.faults, has_its_own)) return;
 
-  for (const Life* life : group) {
+  for (const ProcessLog* life : group) {
     const auto held_up = [&](const Event& e) { return e.kind == Kind::kComputed && e.began < to && e.time > from; };
     if (!life->traffic || std::ranges::any_of(life->events, held_up)) return;
     const auto next = std::ranges::lower_bound(*life->traffic, from, {}, &Entry::time);

@@ -24,8 +24,8 @@ class DataJudge {
  public:
   DataJudge(const Records& records, Judgement& judgement);
 
-  void judge_traffic(const Life& life);
-  void judge_fencing(const Life& life);
+  void judge_traffic(const ProcessLog& life);
+  void judge_fencing(const ProcessLog& life);
   void judge_losses();
 
  private:
@@ -38,7 +38,7 @@ class DataJudge {
 
   static Channel channel_of(const Entry& entry) { return {entry.epoch, entry.sender, entry.receiver}; }
 
-  void index(const Life& life, bool host_was_lost);
+  void index(const ProcessLog& life, bool host_was_lost);
   void judge_batch(const Entry& seen);
   void judge_round(const Entry& round, uint64_t pooled);
   void violate(std::string_view promise, std::string text) {
@@ -51,7 +51,7 @@ class DataJudge {
 };
 
 DataJudge::DataJudge(const Records& records, Judgement& judgement) : judgement_(judgement) {
-  for (const Life& life : records.lives) {
+  for (const ProcessLog& life : records.lives) {
     const auto lost_its_host = [&](const Fault& fault) {
       return fault.kind == Fault::Kind::kKill && std::ranges::binary_search(fault.hosts, life.process.host);
     };
@@ -60,7 +60,7 @@ DataJudge::DataJudge(const Records& records, Judgement& judgement) : judgement_(
   }
 }
 
-void DataJudge::index(const Life& life, bool host_was_lost) {
+void DataJudge::index(const ProcessLog& life, bool host_was_lost) {
   for (const Event& event : life.events)
     if (event.kind == Event::Kind::kResumed) whole_[{event.epoch, life.process.rank}] = !host_was_lost;
 
@@ -77,9 +77,9 @@ void DataJudge::index(const Life& life, bool host_was_lost) {
   }
 }
 
-void DataJudge::judge_traffic(const Life& life) {
+void DataJudge::judge_traffic(const ProcessLog& life) {
   std::unordered_map<uint64_t, uint64_t> pooled;  // by epoch, since the last round
-  std::map<Channel, uint64_t> tickets;
+  std::map<Channel, uint64_t> fetch_counter;
   for (const Entry& entry : *life.traffic) {
     if (entry.kind == Entry::Kind::kSeen) {
       judge_batch(entry);
@@ -87,7 +87,7 @@ void DataJudge::judge_traffic(const Life& life) {
     } else if (entry.kind == Entry::Kind::kRound) {
       judge_round(entry, std::exchange(pooled[entry.epoch], 0));
     } else if (entry.kind == Entry::Kind::kFetched) {
-      uint64_t& added = tickets[channel_of(entry)];
+      uint64_t& added = fetch_counter[channel_of(entry)];
       if (entry.signalled != added)
         violate("Once", fmt::format("at {:.3f} rank {} fetched {} from rank {}, though it had added {} there",
                                     entry.time, entry.sender, entry.signalled, entry.receiver, added));
@@ -144,7 +144,7 @@ void DataJudge::judge_losses() {
   }
 }
 
-void DataJudge::judge_fencing(const Life& life) {
+void DataJudge::judge_fencing(const ProcessLog& life) {
   for (const Event& event : life.events) {
     if (event.kind != Event::Kind::kFenced) continue;
     const std::string told =
@@ -159,7 +159,7 @@ void DataJudge::judge_fencing(const Life& life) {
 
 void judge_data(const Records& records, Judgement& judgement) {
   DataJudge judge(records, judgement);
-  for (const Life& life : records.lives) {
+  for (const ProcessLog& life : records.lives) {
     if (life.traffic) judge.judge_traffic(life);
     judge.judge_fencing(life);
   }

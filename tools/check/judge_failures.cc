@@ -4,8 +4,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "check/fault_scope.h"
 #include "check/judge.h"
-#include "check/reach.h"
 
 namespace halyard::check {
 namespace {
@@ -22,9 +22,9 @@ class FailureJudge {
  public:
   FailureJudge(const Records& records, const Terms& terms, Judgement& judgement);
 
-  void judge_reports(const Life& life);
+  void judge_reports(const ProcessLog& life);
   void judge_claims();
-  void judge_end(const Life& life);
+  void judge_end(const ProcessLog& life);
 
  private:
   // The first that was heard of a process's failure.
@@ -35,21 +35,21 @@ class FailureJudge {
 
   void claim(const Process& process, UnixTime time, std::string source);
   bool explained(const Process& process, UnixTime started, UnixTime time) const;
-  bool struck(const Life& life) const;
+  bool struck(const ProcessLog& life) const;
   bool has_left(const Process& process, UnixTime time) const;
   bool group_was_hurt(const Range& group, UnixTime from, UnixTime to) const;
 
   const Records& records_;
   const Terms& terms_;
   Judgement& judgement_;
-  std::multimap<int, const Life*> lives_;  // by rank
+  std::multimap<int, const ProcessLog*> lives_;  // by rank
   std::map<Process, Claim> claims_;
   UnixTime abandoned_ = std::numeric_limits<UnixTime>::max();  // when a survivor first gave up, dooming the job
 };
 
 FailureJudge::FailureJudge(const Records& records, const Terms& terms, Judgement& judgement)
     : records_(records), terms_(terms), judgement_(judgement) {
-  for (const Life& life : records.lives) {
+  for (const ProcessLog& life : records.lives) {
     lives_.emplace(life.process.rank, &life);
     const Event* ended = life.first(Kind::kEnded);
     if (ended && ended->ending == Ending::kGaveUp && life.first(Kind::kResumed))
@@ -70,7 +70,7 @@ bool FailureJudge::explained(const Process& process, UnixTime started, UnixTime 
 }
 
 // Whether a fault may have ended it where its record stops.
-bool FailureJudge::struck(const Life& life) const {
+bool FailureJudge::struck(const ProcessLog& life) const {
   UnixTime last = life.events.back().time;
   if (life.traffic && !life.traffic->empty()) last = std::max(last, life.traffic->back().time);
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
@@ -82,7 +82,7 @@ bool FailureJudge::struck(const Life& life) const {
 bool FailureJudge::has_left(const Process& process, UnixTime time) const {
   const auto [begin, end] = lives_.equal_range(process.rank);
   return std::any_of(begin, end, [&](const auto& item) {
-    const Life& life = *item.second;
+    const ProcessLog& life = *item.second;
     const Event* ended = life.first(Kind::kEnded);
     const bool may_be_it = life.process == process || life.process.incarnation < 0;
     return may_be_it && ended && ended->time <= time + terms_.skew;
@@ -103,7 +103,7 @@ bool FailureJudge::group_was_hurt(const Range& group, UnixTime from, UnixTime to
 }
 
 // One that is out may name anyone: from where it stands, it is the others who went silent. Its being out is the claim.
-void FailureJudge::judge_reports(const Life& life) {
+void FailureJudge::judge_reports(const ProcessLog& life) {
   const Event* joined = life.first(Kind::kJoined);
   const Event* ended = life.first(Kind::kEnded);
   UnixTime epoch_start = 0;
@@ -141,7 +141,7 @@ void FailureJudge::judge_claims() {
   }
 }
 
-void FailureJudge::judge_end(const Life& life) {
+void FailureJudge::judge_end(const ProcessLog& life) {
   const Event* ended = life.first(Kind::kEnded);
   const bool doomed = abandoned_ != std::numeric_limits<UnixTime>::max();
   if (!ended && !struck(life) && !doomed) {
@@ -157,7 +157,7 @@ void FailureJudge::judge_end(const Life& life) {
 
 void judge_failures(const Records& records, const Terms& terms, Judgement& judgement) {
   FailureJudge judge(records, terms, judgement);
-  for (const Life& life : records.lives) {
+  for (const ProcessLog& life : records.lives) {
     judge.judge_reports(life);
     judge.judge_end(life);
   }

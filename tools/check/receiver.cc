@@ -22,7 +22,7 @@ size_t count_written(const std::byte* area, size_t bytes) {
 
 Receiver::Receiver(Epoch& epoch, size_t channel, ByteSpan fetched)
     : epoch_(epoch),
-      witness_(epoch.witness),
+      recorder_(epoch.recorder),
       channel_(channel),
       sender_(epoch.channels.sender(channel)),
       words_(epoch.channels.words(channel)),
@@ -59,8 +59,8 @@ void Receiver::read(size_t index) {
     awaited_[index] = awaited_.back();
     awaited_.pop_back();
     if (awaited_.empty()) return finish();
-    witness_.call(Call::test,
-                  [&] { return halyard_test_any(awaited_.data(), awaited_.size(), &options, &met, &index); });
+    recorder_.call(ApiCall::test,
+                   [&] { return halyard_test_any(awaited_.data(), awaited_.size(), &options, &met, &index); });
   }
 }
 
@@ -70,20 +70,21 @@ void Receiver::read_piece(const std::byte* area, const Piece& piece) {
 }
 
 void Receiver::fetch_relayed() {
-  int depot = epoch_.channels.incoming_depot(channel_);
+  int relay_area = epoch_.channels.incoming_relay(channel_);
   halyard_context context = HALYARD_DEFAULT_CONTEXT;
   for (const Piece& piece : batch_->pieces) {
     std::byte* destination = fetched_.data() + piece.offset;
-    const std::byte* target = epoch_.channels.depot(channel_) + piece.offset;
-    witness_.call(Call::get, [&] {
-      if (piece.form == Piece::Form::kBlocking) return halyard_get(context, destination, target, piece.bytes, depot);
+    const std::byte* target = epoch_.channels.relay_area(channel_) + piece.offset;
+    recorder_.call(ApiCall::get, [&] {
+      if (piece.form == Piece::Form::kBlocking)
+        return halyard_get(context, destination, target, piece.bytes, relay_area);
       if (piece.form == Piece::Form::kNonBlocking)
-        return halyard_get_nbi(context, destination, target, piece.bytes, depot);
+        return halyard_get_nbi(context, destination, target, piece.bytes, relay_area);
       const halyard_strides strides = strides_of(piece);
-      return halyard_get_strided(context, destination, target, &strides, depot);
+      return halyard_get_strided(context, destination, target, &strides, relay_area);
     });
   }
-  witness_.call(Call::quiet, [&] { return halyard_quiet_ranks(context, &depot, 1); });
+  recorder_.call(ApiCall::quiet, [&] { return halyard_quiet_ranks(context, &relay_area, 1); });
 }
 
 // Records the batch, wipes it, and gives the sender its buffer back.
@@ -92,13 +93,13 @@ void Receiver::finish() {
   for (uint64_t& word : words_.signals[number % 2]) seen_.signalled += take(word);
   for (uint64_t& word : words_.signals[(number + 1) % 2]) seen_.stale += take(word) == 0 ? 0 : sizeof word;
   seen_.stale += count_written(epoch_.channels.side(channel_, number + 1), wiped_bytes_);
-  witness_.note(seen_);
+  recorder_.note(seen_);
 
   wiped_bytes_ = batch_->ordering == Ordering::kRelayed ? 0 : batch_->bytes();
   std::memset(side(), 0, wiped_bytes_);
   awaited_.clear();
   expect(number + 1);
-  witness_.call(Call::put, [&] {
+  recorder_.call(ApiCall::put, [&] {
     return halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &words_.released, 1, HALYARD_SIGNAL_ADD,
                               sender_);
   });

@@ -28,7 +28,7 @@ class Receiver {
   std::byte* side() const { return epoch_.channels.side(channel_, batch_->name.number); }
 
   Epoch& epoch_;
-  Witness& witness_;
+  CallRecorder& recorder_;
   size_t channel_;
   int sender_;
   ChannelWords& words_;

@@ -94,8 +94,8 @@ std::vector<Entry> load_traffic(const fs::path& path) {
   return entries;
 }
 
-Life load_life(fs::path path) {
-  Life life;
+ProcessLog load_life(fs::path path) {
+  ProcessLog life;
   for_each_line(path, [&](const std::string& line) {
     const Event& event = life.events.emplace_back(json::parse(line).get<Event>());
     if (event.kind == Event::Kind::kStarted || event.kind == Event::Kind::kJoined) life.process = event.process;
@@ -106,7 +106,7 @@ Life load_life(fs::path path) {
 
 }  // namespace
 
-const Event* Life::first(Event::Kind kind, UnixTime from) const {
+const Event* ProcessLog::first(Event::Kind kind, UnixTime from) const {
   const auto found = std::ranges::find_if(events, [&](const Event& e) { return e.kind == kind && e.time >= from; });
   return found == events.end() ? nullptr : &*found;
 }
@@ -125,7 +125,7 @@ Records load_records(const std::vector<fs::path>& places) {
   std::set<std::string> fault_lines;  // hosts keep copies of each other's
   for (const fs::path& path : files) {
     if (path.extension() == ".events") {
-      if (Life life = load_life(path); !life.events.empty()) records.lives.push_back(std::move(life));
+      if (ProcessLog life = load_life(path); !life.events.empty()) records.lives.push_back(std::move(life));
     } else if (path.extension() == ".faults") {
       for_each_line(path, [&](const std::string& line) {
         if (fault_lines.insert(line).second) records.faults.push_back(parse_fault(json::parse(line)));

@@ -118,7 +118,7 @@ struct Fault {
 };
 
 // Everything that one process recorded.
-struct Life {
+struct ProcessLog {
   Process process;
   std::vector<Event> events;
   std::optional<std::vector<Entry>> traffic;  // unless that file was not gathered
@@ -127,7 +127,7 @@ struct Life {
 };
 
 struct Records {
-  std::vector<Life> lives;
+  std::vector<ProcessLog> lives;
   std::vector<Fault> faults;
 };
 

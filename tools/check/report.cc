@@ -110,7 +110,7 @@ std::string report_as_text(const Records& records, const Terms& terms, const Jud
 
 std::string report_as_json(const Records& records, const Terms& terms, const Judgement& judgement) {
   std::map<std::string, uint64_t> counters;
-  for (const Life& life : records.lives)
+  for (const ProcessLog& life : records.lives)
     for (const auto& [name, value] : life.events.back().counters) counters[name] += value;
 
   Json report{{"puts", judgement.puts},

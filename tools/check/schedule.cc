@@ -42,10 +42,10 @@ const std::vector<Script>& scripts() {
 
 int cast_size(const Script& script) { return std::ranges::max(script.steps, {}, &Step::rank).rank + 1; }
 
-void stage(const Script& script, double at, Range group, Dice& dice, std::vector<Step>& schedule) {
+void stage(const Script& script, double at, Range group, Random& random, std::vector<Step>& schedule) {
   const int size = group.size();
-  const auto victim = static_cast<int>(dice.below(size));
-  const int third = size < 3 ? 0 : victim + static_cast<int>(dice.between(1, size - 2));
+  const auto victim = static_cast<int>(random.below(size));
+  const int third = size < 3 ? 0 : victim + static_cast<int>(random.between(1, size - 2));
   const int cast[] = {victim, victim + size - 1, third};
   for (Step step : script.steps) {
     step.at += at;
@@ -78,17 +78,17 @@ std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<c
     if (possible) deck.insert(deck.end(), std::ranges::count(kinds, script.name), &script);
   }
 
-  Dice dice{workload.seed};
+  Random random{workload.seed};
   std::vector<Step> schedule;
   double at = kCalm;
   for (bool dealt = true; dealt;) {
     dealt = false;
     for (size_t left = deck.size(); left > 0; --left) {
-      std::swap(deck[left - 1], deck[dice.below(left)]);
+      std::swap(deck[left - 1], deck[random.below(left)]);
       const Script& script = *deck[left - 1];
-      const double start = at + 0.2 * dice.fraction();
+      const double start = at + 0.2 * random.fraction();
       if (start + script.seconds + kCalm > workload.seconds) continue;
-      stage(script, start, workload.group_of(static_cast<int>(dice.below(ranks)), ranks), dice, schedule);
+      stage(script, start, workload.group_of(static_cast<int>(random.below(ranks)), ranks), random, schedule);
       at = start + script.seconds;
       dealt = true;
     }

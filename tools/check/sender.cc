@@ -18,13 +18,13 @@ halyard_strides strides_of(const Piece& piece) {
 
 Sender::Sender(Epoch& epoch, size_t channel, SenderResources& resources)
     : epoch_(epoch),
-      witness_(epoch.witness),
+      recorder_(epoch.recorder),
       resources_(resources),
       context_(resources.context),
       channel_(channel),
       receiver_(epoch.channels.receiver(channel)),
       words_(epoch.channels.words(channel)),
-      dice_{epoch.workload.seed, epoch.id, static_cast<uint64_t>(receiver_), channel} {}
+      random_{epoch.workload.seed, epoch.id, static_cast<uint64_t>(receiver_), channel} {}
 
 void Sender::send_batch() {
   quiet(receiver_);  // takes back the buffers that the last batch lent
@@ -34,14 +34,14 @@ void Sender::send_batch() {
   Entry entry = batch.entry(Entry::Kind::kIssued);
   entry.signalled = batch.signalled;
   for (const Piece& piece : batch.pieces) entry.digest += Batch::digest(resources_.source.get(), piece);
-  witness_.note(entry);
+  recorder_.note(entry);
 
   std::byte* target = epoch_.channels.side(channel_, sent_);
   uint64_t* signals = words_.signals[sent_ % 2];
   switch (batch.ordering) {
     case Ordering::kSignalled:
       for (const Piece& piece : batch.pieces)
-        put(piece, target, receiver_, {signals++, piece.signal, static_cast<halyard_signal_op>(dice_.below(2))});
+        put(piece, target, receiver_, {signals++, piece.signal, static_cast<halyard_signal_op>(random_.below(2))});
       break;
     case Ordering::kCounted:
       for (const Piece& piece : batch.pieces)
@@ -55,7 +55,7 @@ void Sender::send_batch() {
       break;
   }
   add_to_pool(batch.pooled);
-  if (dice_.below(8) == 0) take_ticket();
+  if (random_.below(8) == 0) fetch_and_add();
   ++sent_;
   busy_ = true;
 }
@@ -63,8 +63,8 @@ void Sender::send_batch() {
 // The first fence keeps decoys from landing on the data. The second keeps the flag behind the data and an atomic.
 void Sender::send_fenced(const Batch& batch, std::byte* target, uint64_t* signals) {
   for (const Piece& piece : batch.pieces) {
-    if (dice_.below(4) != 0) continue;
-    witness_.call(Call::put, [&] {
+    if (random_.below(4) != 0) continue;
+    recorder_.call(ApiCall::put, [&] {
       return halyard_put_nbi(context_, target + piece.offset, resources_.decoy, piece.bytes, receiver_);
     });
   }
@@ -73,50 +73,50 @@ void Sender::send_fenced(const Batch& batch, std::byte* target, uint64_t* signal
   const uint64_t flag = batch.pieces.front().signal;
   add(&signals[1], batch.signalled - flag);
   fence();
-  if (dice_.below(2) == 0)
+  if (random_.below(2) == 0)
     signal({signals, flag});
   else
     add(signals, flag);
 }
 
 void Sender::send_relayed(const Batch& batch, uint64_t* signals) {
-  const int depot = epoch_.channels.outgoing_depot(channel_);
-  for (const Piece& piece : batch.pieces) put(piece, epoch_.channels.depot(channel_), depot, {});
-  if (dice_.below(2) == 0)
-    quiet(depot);
+  const int relay_area = epoch_.channels.outgoing_relay(channel_);
+  for (const Piece& piece : batch.pieces) put(piece, epoch_.channels.relay_area(channel_), relay_area, {});
+  if (random_.below(2) == 0)
+    quiet(relay_area);
   else
-    witness_.call(Call::quiet, [&] { return halyard_quiet(context_); });
+    recorder_.call(ApiCall::quiet, [&] { return halyard_quiet(context_); });
   signal({signals, batch.signalled});
 }
 
 // Signals and both forms of atomic meet on the pool, from several senders and over every kind of path.
 void Sender::add_to_pool(uint64_t amount) {
   uint64_t* pool = &epoch_.channels.shared().pools[epoch_.round % 2];
-  switch (dice_.below(3)) {
+  switch (random_.below(3)) {
     case 0:
       return signal({pool, amount, HALYARD_SIGNAL_ADD});
     case 1:
       return add(pool, amount);
     default:
-      witness_.call(Call::atomic, [&] {
+      recorder_.call(ApiCall::atomic, [&] {
         return halyard_atomic_nbi(context_, HALYARD_ATOMIC_ADD, pool, 8, amount, 0, &resources_.fetched, receiver_);
       });
   }
 }
 
-void Sender::take_ticket() {
+void Sender::fetch_and_add() {
   Entry entry{.epoch = epoch_.id,
-              .pooled = dice_.between(1, UINT32_MAX),
+              .pooled = random_.between(1, UINT32_MAX),
               .sender = static_cast<uint32_t>(epoch_.channels.self()),
               .receiver = static_cast<uint32_t>(receiver_),
               .kind = Entry::Kind::kFetched};
-  const bool swap = dice_.below(2) == 0;
-  witness_.call(Call::atomic, [&] {
-    return halyard_atomic(context_, swap ? HALYARD_ATOMIC_COMPARE_SWAP : HALYARD_ATOMIC_ADD, &words_.tickets, 8,
-                          entry.pooled + (swap ? tickets_ : 0), tickets_, &entry.signalled, receiver_);
+  const bool swap = random_.below(2) == 0;
+  recorder_.call(ApiCall::atomic, [&] {
+    return halyard_atomic(context_, swap ? HALYARD_ATOMIC_COMPARE_SWAP : HALYARD_ATOMIC_ADD, &words_.fetch_counter, 8,
+                          entry.pooled + (swap ? fetch_counter_ : 0), fetch_counter_, &entry.signalled, receiver_);
   });
-  tickets_ += entry.pooled;
-  witness_.note(entry);
+  fetch_counter_ += entry.pooled;
+  recorder_.note(entry);
 }
 
 halyard_condition Sender::released() const { return {&words_.released, sent_, HALYARD_GE, HALYARD_WORD_U64}; }
@@ -131,7 +131,7 @@ void Sender::flood(UnixTime until) {
   const size_t bytes = epoch_.workload.batch_bytes;
   const Bytes sources[2] = {Bytes(bytes, std::byte{0x55}), Bytes(bytes, std::byte{0xaa})};
   for (size_t count = 0; unix_now() < until; ++count) {
-    witness_.call(Call::put, [&] {
+    recorder_.call(ApiCall::put, [&] {
       return halyard_put(context_, epoch_.channels.spill(channel_), sources[count % 2].data(), bytes, receiver_);
     });
   }
@@ -141,7 +141,7 @@ void Sender::put(const Piece& piece, std::byte* target, int rank, const Signal& 
   std::byte* source = resources_.source.get() + piece.offset;
   target += piece.offset;
   const bool blocking = piece.form != Piece::Form::kNonBlocking;
-  witness_.call(Call::put, [&] {
+  recorder_.call(ApiCall::put, [&] {
     if (piece.form == Piece::Form::kStrided) {
       const halyard_strides strides = strides_of(piece);
       return halyard_put_strided(context_, target, source, &strides, signal.word, signal.value, signal.op, rank);
@@ -154,22 +154,22 @@ void Sender::put(const Piece& piece, std::byte* target, int rank, const Signal& 
 }
 
 void Sender::signal(const Signal& signal) {
-  witness_.call(Call::put, [&] {
+  recorder_.call(ApiCall::put, [&] {
     return halyard_put_signal(context_, nullptr, nullptr, 0, signal.word, signal.value, signal.op, receiver_);
   });
 }
 
 void Sender::add(uint64_t* word, uint64_t amount) {
-  witness_.call(Call::atomic,
-                [&] { return halyard_atomic(context_, HALYARD_ATOMIC_ADD, word, 8, amount, 0, nullptr, receiver_); });
+  recorder_.call(ApiCall::atomic,
+                 [&] { return halyard_atomic(context_, HALYARD_ATOMIC_ADD, word, 8, amount, 0, nullptr, receiver_); });
 }
 
 void Sender::fence() {
-  witness_.call(Call::fence, [&] { return halyard_fence(context_); });
+  recorder_.call(ApiCall::fence, [&] { return halyard_fence(context_); });
 }
 
 void Sender::quiet(int rank) {
-  witness_.call(Call::quiet, [&] { return halyard_quiet_ranks(context_, &rank, 1); });
+  recorder_.call(ApiCall::quiet, [&] { return halyard_quiet_ranks(context_, &rank, 1); });
 }
 
 }  // namespace halyard::check

@@ -11,7 +11,7 @@ namespace halyard::check {
 struct Epoch {
   const Workload& workload;
   Channels& channels;
-  Witness& witness;
+  CallRecorder& recorder;
   uint64_t id;
   uint64_t round = 1;
 };
@@ -49,7 +49,7 @@ class Sender {
   void send_fenced(const Batch& batch, std::byte* target, uint64_t* signals);
   void send_relayed(const Batch& batch, uint64_t* signals);
   void add_to_pool(uint64_t amount);
-  void take_ticket();
+  void fetch_and_add();
 
   void put(const Piece& piece, std::byte* target, int rank, const Signal& signal);
   void signal(const Signal& signal);
@@ -58,15 +58,15 @@ class Sender {
   void quiet(int rank);
 
   Epoch& epoch_;
-  Witness& witness_;
+  CallRecorder& recorder_;
   SenderResources& resources_;
   halyard_context context_;
   size_t channel_;
   int receiver_;
   ChannelWords& words_;
-  Dice dice_;
+  Random random_;
   uint64_t sent_ = 0;
-  uint64_t tickets_ = 0;
+  uint64_t fetch_counter_ = 0;
   bool busy_ = false;
 };
 

@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "base/time.h"
-#include "check/exchange.h"
 #include "check/injector.h"
+#include "check/traffic.h"
 
 namespace halyard::check {
 namespace {
@@ -48,12 +48,12 @@ std::vector<std::string> calls_that_pass(int rank, const Channels& channels) {
 
 class Worker {
  public:
-  Worker(const Workload& workload, Witness& witness, const Process& self)
+  Worker(const Workload& workload, CallRecorder& recorder, const Process& self)
       : workload_(workload),
-        witness_(witness),
+        recorder_(recorder),
         self_(self),
-        channels_(workload, witness),
-        resources_(workload, channels_, witness) {}
+        channels_(workload, recorder),
+        resources_(workload, channels_, recorder) {}
 
   // Returns when the run is over. Throws PeerFailed if this process cannot recover, or is not meant to.
   void run();
@@ -75,10 +75,10 @@ class Worker {
   void share_faults();
 
   const Workload& workload_;
-  Witness& witness_;
+  CallRecorder& recorder_;
   Process self_;
   Channels channels_;
-  ExchangeResources resources_;
+  TrafficResources resources_;
   UnixTime origin_ = 0;
   std::map<Process, Evidence> evidence_;
 };
@@ -89,7 +89,7 @@ void Worker::run() {
     try {
       if (!sound) recover();
       const uint64_t epoch = resume();
-      Exchange({workload_, channels_, witness_, epoch}, resources_).run(origin_ + workload_.seconds);
+      Traffic({workload_, channels_, recorder_, epoch}, resources_).run(origin_ + workload_.seconds);
       break;
     } catch (const PeerFailed& failure) {
       take_evidence(failure);
@@ -105,13 +105,14 @@ void Worker::run() {
 
 // The job's origin, from which the run's length and the faults' times count, is when the last rank was ready.
 void Worker::start() {
-  const WorkerPage& page = witness_.page();
+  const WorkerPage& page = recorder_.page();
   if (self_.incarnation == 0) {
     const std::vector<int> peers = channels_.peers();
-    witness_.call(Call::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
+    recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
     origin_ = unix_now();
-    witness_.call(Call::set_up,
-                  [&] { return halyard_allreduce(HALYARD_WORLD, &origin_, &origin_, 1, HALYARD_DOUBLE, HALYARD_MAX); });
+    recorder_.call(ApiCall::set_up, [&] {
+      return halyard_allreduce(HALYARD_WORLD, &origin_, &origin_, 1, HALYARD_DOUBLE, HALYARD_MAX);
+    });
   } else {
     origin_ = page->origin > 0 ? page->origin.load() : unix_now();  // until the survivors say better
   }
@@ -120,23 +121,23 @@ void Worker::start() {
 }
 
 void Worker::recover() {
-  witness_.note(Event{.kind = Event::Kind::kRecovering});
-  witness_.call(Call::recover, [&] { return halyard_recover(channels_.group()); });
+  recorder_.note(Event{.kind = Event::Kind::kRecovering});
+  recorder_.call(ApiCall::recover, [&] { return halyard_recover(channels_.group()); });
   compare_evidence();
   channels_.wipe();
   const std::vector<int> peers = channels_.peers();
-  witness_.call(Call::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
+  recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
 }
 
 // Agrees on a new epoch. It is named by the time, since a count would start again if a whole group were replaced.
 uint64_t Worker::resume() {
   double latest[2] = {unix_now(), -origin_};
-  witness_.call(Call::allreduce,
-                [&] { return halyard_allreduce(channels_.group(), latest, latest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
-  witness_.call(Call::barrier, [&] { return halyard_barrier(channels_.group()); });
+  recorder_.call(ApiCall::allreduce,
+                 [&] { return halyard_allreduce(channels_.group(), latest, latest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
+  recorder_.call(ApiCall::barrier, [&] { return halyard_barrier(channels_.group()); });
   const auto epoch = static_cast<uint64_t>(latest[0] * 1e6);
-  witness_.page()->origin = origin_ = -latest[1];
-  witness_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch});
+  recorder_.page()->origin = origin_ = -latest[1];
+  recorder_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch});
   return epoch;
 }
 
@@ -159,10 +160,10 @@ void Worker::take_evidence(const PeerFailed& failure) {
 // Replacements write nothing before the barrier that follows, so any change is the work of the dead.
 void Worker::compare_evidence() {
   for (const auto& [failed, evidence] : std::exchange(evidence_, {})) {
-    witness_.note(Event{.kind = Event::Kind::kFenced,
-                        .process = failed,
-                        .passed = evidence.passed,
-                        .changed = channels_.digest_writes_of(failed.rank) != evidence.digest});
+    recorder_.note(Event{.kind = Event::Kind::kFenced,
+                         .process = failed,
+                         .passed = evidence.passed,
+                         .changed = channels_.digest_writes_of(failed.rank) != evidence.digest});
   }
 }
 
@@ -176,9 +177,9 @@ void Worker::write_as_zombie() {
 
 // Calls over the whole job fail while another group's losses are unforgiven, so the job recovers as one first.
 void Worker::part() {
-  witness_.page()->pid = 0;
+  recorder_.page()->pid = 0;
   if (workload_.groups > 1 && workload_.recover)
-    witness_.call(Call::part, [&] { return halyard_recover(HALYARD_WORLD); });
+    recorder_.call(ApiCall::part, [&] { return halyard_recover(HALYARD_WORLD); });
   if (workload_.share_faults) share_faults();
 }
 
@@ -189,30 +190,30 @@ void Worker::share_faults() {
   if (speaks) text << std::ifstream(fault_file(workload_.records, self_.host)).rdbuf();
   std::string mine = text.str();
   uint64_t longest = mine.size();
-  witness_.call(Call::part,
-                [&] { return halyard_allreduce(HALYARD_WORLD, &longest, &longest, 1, HALYARD_UINT64, HALYARD_MAX); });
+  recorder_.call(ApiCall::part,
+                 [&] { return halyard_allreduce(HALYARD_WORLD, &longest, &longest, 1, HALYARD_UINT64, HALYARD_MAX); });
   int ranks = 0;
   halyard_size(&ranks);
   mine.resize(longest + 1);
   std::string all(mine.size() * ranks, '\0');
-  witness_.call(Call::part, [&] { return halyard_allgather(HALYARD_WORLD, mine.data(), all.data(), mine.size()); });
+  recorder_.call(ApiCall::part, [&] { return halyard_allgather(HALYARD_WORLD, mine.data(), all.data(), mine.size()); });
   std::erase(all, '\0');
   if (speaks) std::ofstream(workload_.records / fmt::format("heard-by-{}.faults", self_.host)) << all;
 }
 
-Process join(const Workload& workload, Witness& witness, Process self) {
-  witness.note(Event{.kind = Event::Kind::kStarted, .process = self});
-  witness.call(Call::init, [] { return halyard_init(nullptr); });
+Process join(const Workload& workload, CallRecorder& recorder, Process self) {
+  recorder.note(Event{.kind = Event::Kind::kStarted, .process = self});
+  recorder.call(ApiCall::init, [] { return halyard_init(nullptr); });
   uint32_t incarnation = 0;
   int ranks = 0;
   halyard_incarnation(&incarnation);
   halyard_size(&ranks);
   self.incarnation = incarnation;
   const Range group = workload.group_of(self.rank, ranks);
-  witness.note(Event{.kind = Event::Kind::kJoined,
-                     .process = self,
-                     .group = group,
-                     .group_hosts = {host_of(group.first), host_of(group.last)}});
+  recorder.note(Event{.kind = Event::Kind::kJoined,
+                      .process = self,
+                      .group = group,
+                      .group_hosts = {host_of(group.first), host_of(group.last)}});
   return self;
 }
 
@@ -227,16 +228,16 @@ std::vector<std::pair<std::string, uint64_t>> read_counters() {
 }  // namespace
 
 int run_worker(const Workload& workload, int rank) {
-  Witness witness(workload.records, rank);
+  CallRecorder recorder(workload.records, rank);
   Event ended{.kind = Event::Kind::kEnded};
   std::optional<Worker> worker;  // outlives the calls that may still use its buffers
   try {
-    worker.emplace(workload, witness, join(workload, witness, {.rank = rank, .host = workload.host}));
+    worker.emplace(workload, recorder, join(workload, recorder, {.rank = rank, .host = workload.host}));
     worker->run();
     ended.counters = read_counters();
-    witness.call(Call::finalize, [] { return halyard_finalize(); });
+    recorder.call(ApiCall::finalize, [] { return halyard_finalize(); });
     ended.ending = Event::Ending::kFinished;
-    witness.note(ended);
+    recorder.note(ended);
     return 0;
   } catch (const PeerFailed&) {
     ended.ending = is_out() ? Event::Ending::kOut : Event::Ending::kGaveUp;
@@ -244,9 +245,9 @@ int run_worker(const Workload& workload, int rank) {
     ended.ending = Event::Ending::kError;
     ended.message = error.what();
   }
-  const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && witness.page()->origin == 0;
+  const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;
   ended.counters = read_counters();
-  witness.note(ended);
+  recorder.note(ended);
   if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same
   _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may hold buffers that it was lent
 }

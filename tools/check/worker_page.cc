@@ -7,7 +7,7 @@
 
 namespace halyard::check {
 
-std::string_view name_of(Call call) {
+std::string_view name_of(ApiCall call) {
 #define HALYARD_NAME(name) #name,
   static constexpr std::string_view kNames[] = {HALYARD_CHECKED_CALLS(HALYARD_NAME)};
 #undef HALYARD_NAME

@@ -16,12 +16,12 @@ namespace halyard::check {
   X(set_up)                      \
   X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(barrier) X(recover) X(part) X(finalize)
 
-enum class Call {
+enum class ApiCall {
 #define HALYARD_NAME(name) name,
   HALYARD_CHECKED_CALLS(HALYARD_NAME)
 #undef HALYARD_NAME
 };
-std::string_view name_of(Call call);
+std::string_view name_of(ApiCall call);
 
 enum class Order {
   kNone,
@@ -37,7 +37,7 @@ class WorkerPage {
     std::atomic<int> pid;
     std::atomic<uint32_t> incarnation;
     std::atomic<UnixTime> origin;  // when the job began to run
-    std::atomic<Call> call;
+    std::atomic<ApiCall> call;
     // Written by the injector, `order` last.
     std::atomic<UnixTime> order_until;
     std::atomic<Order> order;

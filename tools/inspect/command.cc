@@ -36,7 +36,7 @@ void add_choice(CLI::App& command, JobChoice& choice) {
   command.add_option("--pid", choice.pid, "The same, by the process id of a rank or of its launcher")
       ->type_name("PID")
       ->check(CLI::PositiveNumber.description(""));
-  add_duration(command, "--timeout", choice.patience, "How long a host may be silent before it is reported");
+  add_duration(command, "--timeout", choice.timeout, "How long a host may be silent before it is reported");
 }
 
 // Takes surveys at a steady pace, and keeps the last two.
@@ -50,7 +50,7 @@ class Sampler {
   // Valid until the next call. Nothing once no rank is to be seen.
   std::optional<Top> next() {
     taken_at_ = now();
-    before_ = std::exchange(after_, surveyor_.take(needs_footprints() ? Detail::kFootprints : Detail::kBrief));
+    before_ = std::exchange(after_, surveyor_.take(needs_footprints() ? Detail::kRecentWrites : Detail::kBrief));
     if (std::ranges::none_of(after_.ranks, &std::optional<Snapshot>::has_value)) return std::nullopt;
     return Top(before_, after_);
   }
@@ -139,7 +139,7 @@ void run_top(const Options& options) {
 
 void run_why(const Options& options) {
   constexpr size_t kFewWaits = 8;
-  const Survey survey = Surveyor(options.choice).take(Detail::kFootprints);
+  const Survey survey = Surveyor(options.choice).take(Detail::kRecentWrites);
   const Diagnosis diagnosis = diagnose(survey, options.stuck_after);
   fmt::print("{}", options.json ? explain_in_json(diagnosis, survey).dump() + "\n"
                                 : explain(diagnosis, survey, options.all ? SIZE_MAX : kFewWaits));

@@ -26,13 +26,15 @@ bool counts_up(const WaitRecord& wait) {
 
 }  // namespace
 
-Attribution::Attribution(const Survey& survey) : survey_(survey), writers_(survey.size()), creditors_(survey.size()) {
+Attribution::Attribution(const Survey& survey)
+    : survey_(survey), writers_(survey.size()), awaiting_ack_from_(survey.size()) {
   for (const std::optional<Snapshot>& rank : survey.ranks) {
     if (!rank) continue;
-    for (const Footprint& print : rank->footprints)
+    for (const RecentWrite& print : rank->recent_writes)
       if (print.rank != rank->facts.rank)
         writers_[print.rank].push_back({print.word.bits(), rank->facts.rank, print.count});
-    for (const Arrear& arrear : rank->arrears) creditors_[arrear.rank].push_back(rank->facts.rank);
+    for (const OverdueAck& overdue_ack : rank->overdue_acks)
+      awaiting_ack_from_[overdue_ack.rank].push_back(rank->facts.rank);
   }
 }
 
@@ -40,12 +42,12 @@ Dependence Attribution::of(Rank waiter, const SeenWait& wait) const {
   const std::vector<Rank> named(wait.named().begin(), wait.named().end());
   if (needs_only_an_agent(wait.activity))
     return {.wait = &wait, .on = named, .network = !named.empty() && halted_among(named).empty()};
-  if (wait.activity == Activity::kWait || wait.activity == Activity::kPoll) return by_habit(waiter, wait);
-  if (wait.awaited.round != 0 && !named.empty()) return by_milestone(waiter, wait);
+  if (wait.activity == Activity::kWait || wait.activity == Activity::kPoll) return by_recent_writers(waiter, wait);
+  if (wait.awaited.round != 0 && !named.empty()) return by_progress_counter(waiter, wait);
   return {.wait = &wait, .on = named, .network = !unanswered_among(named, waiter).empty()};
 }
 
-Dependence Attribution::by_milestone(Rank waiter, const SeenWait& wait) const {
+Dependence Attribution::by_progress_counter(Rank waiter, const SeenWait& wait) const {
   const auto behind = [&](Rank rank) {
     return !survey_.ranks[rank] || !survey_.ranks[rank]->has_reached(wait.awaited);
   };
@@ -57,7 +59,7 @@ Dependence Attribution::by_milestone(Rank waiter, const SeenWait& wait) const {
   return {.wait = &wait, .on = std::move(senders), .network = true};
 }
 
-Dependence Attribution::by_habit(Rank waiter, const SeenWait& wait) const {
+Dependence Attribution::by_recent_writers(Rank waiter, const SeenWait& wait) const {
   std::map<Rank, uint32_t> counts;
   for (const Writer& writer : writers_[waiter]) {
     const bool allowed = wait.named().empty() || among(wait.named(), writer.rank);
@@ -67,16 +69,16 @@ Dependence Attribution::by_habit(Rank waiter, const SeenWait& wait) const {
   std::vector<Rank> writers(wait.named().begin(), wait.named().end());
   if (writers.empty())
     for (const auto& [rank, count] : counts) writers.push_back(rank);
-  const auto basis = wait.named().size() == 1 ? Dependence::Basis::kKnown : Dependence::Basis::kHabit;
+  const auto basis = wait.named().size() == 1 ? Dependence::Basis::kKnown : Dependence::Basis::kRecentWriters;
 
   // Unless it is known who writes the word, anything that is stuck on its way here may be what is missing.
-  std::vector<Rank> senders = unanswered_among(writers.empty() ? creditors_[waiter] : writers, waiter);
-  if (!senders.empty()) return {&wait, std::move(senders), Dependence::Basis::kHabit, true};
+  std::vector<Rank> senders = unanswered_among(writers.empty() ? awaiting_ack_from_[waiter] : writers, waiter);
+  if (!senders.empty()) return {&wait, std::move(senders), Dependence::Basis::kRecentWriters, true};
   if (writers.empty()) return {&wait, {}, Dependence::Basis::kElimination};
 
   // A writer that has gone has taken its footprints with it, and one that is stopped may have been about to write.
   const auto [least, most] = std::ranges::minmax(writers, {}, [&](Rank rank) { return counts[rank]; });
-  const bool in_step = counts[most] < Footprint::kPartial && counts[most] - counts[least] <= kLockStepSpread;
+  const bool in_step = counts[most] < RecentWrite::kPartial && counts[most] - counts[least] <= kLockStepSpread;
   if (!in_step || !counts_up(wait)) return {&wait, std::move(writers), basis};
   const uint32_t fewest = counts[least];
   return {&wait, those(writers, [&](Rank rank) { return counts[rank] == fewest || is_halted(rank); }), basis};
@@ -88,7 +90,7 @@ std::vector<Rank> Attribution::halted_among(std::span<const Rank> ranks) const {
 
 // Those that are running, and have sent `waiter` something that it has not acknowledged.
 std::vector<Rank> Attribution::unanswered_among(std::span<const Rank> ranks, Rank waiter) const {
-  return those(ranks, [&](Rank rank) { return among(creditors_[waiter], rank) && !is_halted(rank); });
+  return those(ranks, [&](Rank rank) { return among(awaiting_ack_from_[waiter], rank) && !is_halted(rank); });
 }
 
 }  // namespace halyard::inspect

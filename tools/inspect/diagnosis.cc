@@ -120,7 +120,7 @@ bool Diagnostician::eliminate(bool despite_habit) {
   bool any = false;
   for (const Rank rank : ranks_that([&](Rank each) { return is_unexplained(each); })) {
     for (Dependence& dependence : result_.waits[rank]) {
-      const bool habit = dependence.basis == Basis::kHabit && dependence.wait->named().empty();
+      const bool habit = dependence.basis == Basis::kRecentWriters && dependence.wait->named().empty();
       if (!dependence.on.empty() && !(despite_habit && habit)) continue;
       dependence = {dependence.wait, suspects, Basis::kElimination};
       any = true;

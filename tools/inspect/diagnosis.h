@@ -8,9 +8,9 @@ namespace halyard::inspect {
 // Whom one wait is held up by.
 struct Dependence {
   enum class Basis {
-    kKnown,        // the library made the wait, or the program named the ranks
-    kHabit,        // they are the ones who usually write the word
-    kElimination,  // it could be anyone, and they are the only ones who are not waiting themselves
+    kKnown,          // the library made the wait, or the program named the ranks
+    kRecentWriters,  // they are the ones who usually write the word
+    kElimination,    // it could be anyone, and they are the only ones who are not waiting themselves
   };
 
   const SeenWait* wait = nullptr;

@@ -10,7 +10,7 @@ namespace halyard::inspect {
 namespace {
 
 // All zeros if there is no such file.
-struct stat facts_of(const std::string& path) {
+struct stat kernel_status_of(const std::string& path) {
   struct stat facts {};
   stat(path.c_str(), &facts);
   return facts;
@@ -19,13 +19,14 @@ struct stat facts_of(const std::string& path) {
 // Every rank has, and most other processes have not, which is cheaper to learn than their descriptors.
 bool has_threads(pid_t pid) {
   constexpr nlink_t kLinksWithOneThread = 3;
-  return facts_of(fmt::format("/proc/{}/task", pid)).st_nlink > kLinksWithOneThread;
+  return kernel_status_of(fmt::format("/proc/{}/task", pid)).st_nlink > kLinksWithOneThread;
 }
 
 }  // namespace
 
 std::vector<const Reader*> Finder::find() {
-  std::erase_if(found_, [](const auto& entry) { return facts_of(entry.second.path).st_ino != entry.second.file; });
+  std::erase_if(found_,
+                [](const auto& entry) { return kernel_status_of(entry.second.path).st_ino != entry.second.file; });
   for (const pid_t pid : all_processes()) {
     if (found_.contains(pid) || !has_threads(pid)) continue;
     if (std::optional<Found> found = search(pid)) found_.emplace(pid, std::move(*found));

@@ -19,14 +19,14 @@ int64_t number_in(std::string_view text) {
 
 }  // namespace
 
-std::optional<ProcessFacts> read_process(pid_t pid) {
-  std::optional<ProcessFacts> facts = facts_of(pid);
+std::optional<KernelStatus> read_process(pid_t pid) {
+  std::optional<KernelStatus> facts = kernel_status_of(pid);
   if (facts && (facts->state == 'Z' || facts->state == 'X')) facts.reset();
   return facts;
 }
 
 bool descends_from(pid_t pid, pid_t ancestor) {
-  while (pid > 0 && pid != ancestor) pid = read_process(pid).value_or(ProcessFacts()).parent;
+  while (pid > 0 && pid != ancestor) pid = read_process(pid).value_or(KernelStatus()).parent;
   return pid == ancestor;
 }
 

@@ -11,7 +11,7 @@
 namespace halyard::inspect {
 
 // Nothing once it has exited.
-std::optional<ProcessFacts> read_process(pid_t pid);
+std::optional<KernelStatus> read_process(pid_t pid);
 // Whether `pid` is `ancestor`, or was started by it through any number of wrappers.
 bool descends_from(pid_t pid, pid_t ancestor);
 // What the process takes its own id to be, which differs if it is in a container.

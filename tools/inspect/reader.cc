@@ -34,11 +34,11 @@ std::optional<WaitRecord> read_slot(const WaitSlot& slot) {
   return std::nullopt;
 }
 
-Condition condition_of(const Snapshot& snapshot, const std::optional<ProcessFacts>& process, bool joined) {
+Condition condition_of(const Snapshot& snapshot, const std::optional<KernelStatus>& process, bool joined) {
   if (!process) return Condition::kExited;
   if (process->state == 'T') return Condition::kStopped;
   if (process->state == 't') return Condition::kDebugged;
-  if (std::ranges::any_of(snapshot.verdicts, &HeardVerdict::put_out)) return Condition::kOut;
+  if (std::ranges::any_of(snapshot.verdicts, &VerdictRecord::caused_eviction)) return Condition::kOut;
   if (snapshot.facts.ranks > 1 && snapshot.age(snapshot.last_ran()) > kFrozenAfter) return Condition::kFrozen;
   return joined ? Condition::kRunning : Condition::kJoining;
 }
@@ -51,7 +51,7 @@ std::optional<Reader> Reader::open(const Fd& file, std::optional<pid_t> pid) {
   Reader reader(Mapping(file, Mapping::Access::kRead), 0);
   // Pairs with the store in Recorder's constructor.
   if (reader.page().ready.load(std::memory_order_acquire) != StatusPage::layout()) return std::nullopt;
-  const PageFacts& facts = reader.facts();
+  const ProcessInfo& facts = reader.facts();
   if (bytes != StatusPage::bytes_for(facts.hosts) || facts.host >= facts.hosts || facts.rank < 0 ||
       facts.rank >= facts.ranks)
     return std::nullopt;
@@ -67,21 +67,22 @@ std::vector<HostRecord> Reader::hosts() const {
 
 Snapshot Reader::read(Detail detail) const {
   Snapshot snapshot;
-  const auto timed = [](const HeardVerdict& heard) { return heard.time != Time(); };
-  const auto owed = [](const Arrear& arrear) { return arrear.since != Time(); };
+  const auto timed = [](const VerdictRecord& heard) { return heard.time != Time(); };
+  const auto owed = [](const OverdueAck& overdue_ack) { return overdue_ack.since != Time(); };
   copy_used(page().verdicts, timed, snapshot.verdicts);
-  copy_used(page().arrears, owed, snapshot.arrears);
-  read_vitals(snapshot);
+  copy_used(page().overdue_acks, owed, snapshot.overdue_acks);
+  read_summary(snapshot);
   read_waits(snapshot);
-  copy_used(page().milestones, std::mem_fn(&Milestone::topic), snapshot.milestones);
-  if (detail == Detail::kFootprints)
-    for (const auto& set : page().footprints) copy_used(set, std::mem_fn(&Footprint::count), snapshot.footprints);
+  copy_used(page().progress_counters, std::mem_fn(&ProgressCounter::topic), snapshot.progress_counters);
+  if (detail == Detail::kRecentWrites)
+    for (const auto& set : page().recent_writes)
+      copy_used(set, std::mem_fn(&RecentWrite::count), snapshot.recent_writes);
   if (detail == Detail::kEvents) snapshot.events = read_events(kEventsInTrace / facts().ranks);
   return snapshot;
 }
 
-void Reader::read_vitals(Snapshot& snapshot) const {
-  const std::optional<ProcessFacts> process = read_process(pid_);
+void Reader::read_summary(Snapshot& snapshot) const {
+  const std::optional<KernelStatus> process = read_process(pid_);
   snapshot.facts = facts();
   snapshot.incarnation = page().incarnation;
   snapshot.pid = pid_;
@@ -102,7 +103,7 @@ void Reader::read_waits(Snapshot& snapshot) const {
   const Time present = snapshot.halted() ? snapshot.last_ran() : snapshot.taken_at;
   for (const WaitSlot& slot : page().waits) {
     const std::optional<WaitRecord> record = read_slot(slot);
-    if (!record || record->lapsed_at < present - WaitRecord::kLongestLapse) continue;
+    if (!record || record->try_ended_at < present - WaitRecord::kLongestRetryGap) continue;
     SeenWait wait{*record};
     if (const std::optional<uint64_t> word = read_word(wait)) {
       wait.seen = *word;

@@ -13,7 +13,7 @@ class Reader {
   static std::optional<Reader> open(const Fd& file, std::optional<pid_t> pid = {});
 
   pid_t pid() const { return pid_; }
-  const PageFacts& facts() const { return page().facts; }
+  const ProcessInfo& facts() const { return page().facts; }
   const Secret& secret() const { return page().secret; }
   std::vector<HostRecord> hosts() const;
 
@@ -23,7 +23,7 @@ class Reader {
   Reader(Mapping mapping, pid_t pid) : mapping_(std::move(mapping)), pid_(pid) {}
 
   const StatusPage& page() const { return *reinterpret_cast<const StatusPage*>(mapping_.data()); }
-  void read_vitals(Snapshot& snapshot) const;
+  void read_summary(Snapshot& snapshot) const;
   void read_waits(Snapshot& snapshot) const;
   std::optional<uint64_t> read_word(const WaitRecord& wait) const;
   std::vector<Event> read_events(size_t most) const;

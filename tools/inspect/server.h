@@ -5,8 +5,8 @@
 #include <list>
 
 #include "base/threads.h"
-#include "inspect/exchange.h"
 #include "inspect/finder.h"
+#include "inspect/query.h"
 #include "path/interfaces.h"
 
 namespace halyard::inspect {
@@ -19,22 +19,22 @@ class Server {
   uint16_t port() const { return listener_.port; }
 
  private:
-  struct Caller {
-    Exchange exchange;
+  struct Client {
+    Query exchange;
     bool answered = false;
   };
 
-  void turn();
+  void poll_once();
   void accept_one();
-  void serve(Caller& caller);
+  void serve(Client& client);
 
   const Secret secret_;
   const HostIndex host_;
   BoundSocket listener_;
-  Fd bell_;
+  Fd wake_event_;
   std::atomic<bool> stopping_{false};
   Finder finder_;
-  std::list<Caller> callers_;  // the oldest first
+  std::list<Client> clients_;  // the oldest first
   std::jthread thread_;
 };
 

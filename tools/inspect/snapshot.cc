@@ -11,10 +11,10 @@ namespace {
 template <typename AnySnapshot, typename Visit>
 void for_each_list(AnySnapshot& snapshot, const Visit& visit) {
   visit(snapshot.waits);
-  visit(snapshot.milestones);
-  visit(snapshot.arrears);
+  visit(snapshot.progress_counters);
+  visit(snapshot.overdue_acks);
   visit(snapshot.verdicts);
-  visit(snapshot.footprints);
+  visit(snapshot.recent_writes);
   visit(snapshot.events);
 }
 
@@ -35,8 +35,8 @@ bool is_sound(const Snapshot& snapshot, Rank ranks) {
   return in_job(snapshot.facts.rank) && snapshot.condition <= Condition::kExited && snapshot.program.back() == 0 &&
          snapshot.machine.back() == 0 && sound_event(snapshot.last_event) &&
          std::ranges::all_of(snapshot.waits, sound_wait) && std::ranges::all_of(snapshot.events, sound_event) &&
-         std::ranges::all_of(snapshot.arrears, in_job, &Arrear::rank) &&
-         std::ranges::all_of(snapshot.footprints, in_job, &Footprint::rank) &&
+         std::ranges::all_of(snapshot.overdue_acks, in_job, &OverdueAck::rank) &&
+         std::ranges::all_of(snapshot.recent_writes, in_job, &RecentWrite::rank) &&
          std::ranges::all_of(snapshot.verdicts, [](const auto& heard) { return is_cause(heard.verdict.cause); });
 }
 
@@ -46,14 +46,14 @@ uint64_t Snapshot::count(Counter Counters::*field) const {
   return counters[std::ranges::find(kCounterTable, field, &CounterInfo::field) - kCounterTable.begin()];
 }
 
-bool Snapshot::has_reached(Milestone milestone) const {
-  const auto own = std::ranges::find(milestones, milestone.topic, &Milestone::topic);
-  return own != milestones.end() && own->round >= milestone.round;
+bool Snapshot::has_reached(ProgressCounter progress) const {
+  const auto own = std::ranges::find(progress_counters, progress.topic, &ProgressCounter::topic);
+  return own != progress_counters.end() && own->round >= progress.round;
 }
 
-const Arrear* Snapshot::arrear_of(Rank rank) const {
-  const auto found = std::ranges::find(arrears, rank, &Arrear::rank);
-  return found == arrears.end() ? nullptr : &*found;
+const OverdueAck* Snapshot::overdue_ack_of(Rank rank) const {
+  const auto found = std::ranges::find(overdue_acks, rank, &OverdueAck::rank);
+  return found == overdue_acks.end() ? nullptr : &*found;
 }
 
 // The page's layout, the number of snapshots, and for each its vitals and then its lists, each with a count.
@@ -62,7 +62,7 @@ Bytes encode(std::span<const Snapshot> snapshots) {
   Bytes bytes(bytes_of(head).begin(), bytes_of(head).end());
   const auto append = [&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); };
   for (const Snapshot& snapshot : snapshots) {
-    append(bytes_of<Vitals>(snapshot));
+    append(bytes_of<Summary>(snapshot));
     for_each_list(snapshot, [&](const auto& list) {
       append(bytes_of(uint64_t{list.size()}));
       append(std::as_bytes(std::span(list)));
@@ -89,7 +89,7 @@ std::optional<std::vector<Snapshot>> decode(ByteView bytes, Rank ranks) {
   std::vector<Snapshot> snapshots;
   for (const uint64_t count = take_word(); whole && snapshots.size() < count;) {
     Snapshot& snapshot = snapshots.emplace_back();
-    take(writable_bytes_of<Vitals>(snapshot));
+    take(writable_bytes_of<Summary>(snapshot));
     for_each_list(snapshot, [&](auto& list) {
       const uint64_t length = take_word();
       whole = whole && length <= bytes.size() / sizeof list[0];

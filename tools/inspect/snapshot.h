@@ -9,7 +9,7 @@
 namespace halyard::inspect {
 
 // How much to copy. Each adds one large part to the rest.
-enum class Detail : uint16_t { kBrief, kFootprints, kEvents };
+enum class Detail : uint16_t { kBrief, kRecentWrites, kEvents };
 
 enum class Condition : uint32_t {
   kRunning,
@@ -21,8 +21,8 @@ enum class Condition : uint32_t {
   kExited,
 };
 
-struct Vitals {
-  PageFacts facts;
+struct Summary {
+  ProcessInfo facts;
   Incarnation incarnation = 0;
   Condition condition{};
   int32_t pid = 0;      // as the reader sees it
@@ -40,12 +40,12 @@ struct SeenWait : WaitRecord {
   uint64_t seen_now = 0;  // whether `seen` was read with the snapshot, and not when the wait began
 };
 
-struct Snapshot : Vitals {
+struct Snapshot : Summary {
   std::vector<SeenWait> waits;  // the longest first
-  std::vector<Milestone> milestones;
-  std::vector<Arrear> arrears;
-  std::vector<HeardVerdict> verdicts;
-  std::vector<Footprint> footprints;
+  std::vector<ProgressCounter> progress_counters;
+  std::vector<OverdueAck> overdue_acks;
+  std::vector<VerdictRecord> verdicts;
+  std::vector<RecentWrite> recent_writes;
   std::vector<Event> events;  // the oldest first
 
   uint64_t count(Counter Counters::*field) const;
@@ -53,8 +53,8 @@ struct Snapshot : Vitals {
   Duration age(Time time) const { return std::max(taken_at - time, Duration::zero()); }
   // Whether it can no longer do its part, for now or for good.
   bool halted() const { return condition > Condition::kJoining; }
-  bool has_reached(Milestone milestone) const;
-  const Arrear* arrear_of(Rank rank) const;
+  bool has_reached(ProgressCounter progress) const;
+  const OverdueAck* overdue_ack_of(Rank rank) const;
 };
 
 Bytes encode(std::span<const Snapshot> snapshots);

@@ -6,8 +6,8 @@
 #include <cstring>
 #include <list>
 
-#include "inspect/exchange.h"
 #include "inspect/proc.h"
+#include "inspect/query.h"
 #include "inspect/wording.h"
 #include "path/sockets.h"
 
@@ -67,7 +67,7 @@ size_t room_for_calls() {
 std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
 
 // Adds the answer to the survey, or says what is wrong with it.
-std::optional<std::string> accept_answer(const Exchange& call, Survey& survey) {
+std::optional<std::string> accept_answer(const Query& call, Survey& survey) {
   if (!call.closed()) return "did not answer in time";
   if (call.error() != 0) return unreachable(call.error());
   if (!call.proven()) return "did not prove the job's secret";
@@ -95,7 +95,7 @@ void Survey::add(Snapshot snapshot) {
   if (!place || snapshot.age(snapshot.facts.started) < place->age(place->facts.started)) place = std::move(snapshot);
 }
 
-Surveyor::Surveyor(const JobChoice& choice) : patience_(choice.patience) {
+Surveyor::Surveyor(const JobChoice& choice) : timeout_(choice.timeout) {
   const Reader& reader = choose(finder_.find(), choice);
   facts_ = reader.facts();
   secret_ = reader.secret();
@@ -110,7 +110,7 @@ Survey Surveyor::take(Detail detail) {
   const Reader* best_informed = nullptr;  // of which machines have been replaced
   Time latest{};
   for (const Reader* reader : finder_.find()) {
-    const PageFacts& facts = reader->facts();
+    const ProcessInfo& facts = reader->facts();
     if (facts.job != facts_.job || facts.host != only_host_.value_or(facts.host)) continue;
     here[facts.host] = true;
     Snapshot snapshot = reader->read(detail);
@@ -135,15 +135,15 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
   const auto give_up = [&](HostIndex host, std::string trouble) {
     survey.unseen.push_back({host, hosts_[host], std::move(trouble)});
   };
-  std::list<std::pair<HostIndex, Exchange>> calls;
+  std::list<std::pair<HostIndex, Query>> calls;
   for (const size_t most = room_for_calls(); !hosts.empty() || !calls.empty();) {
     for (; !hosts.empty() && calls.size() < most; hosts.pop_back()) {
       const HostRecord& host = hosts_[hosts.back()];
       if (host.port == 0) {
         give_up(hosts.back(), "has no launcher to ask, so it can be seen only from there");
-      } else if (Fd socket = dial_tcp(host.address, host.port)) {
+      } else if (Fd socket = connect_tcp(host.address, host.port)) {
         const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
-        calls.emplace_back(hosts.back(), Exchange(std::move(socket), Handshake(secret_.value(), question), longest));
+        calls.emplace_back(hosts.back(), Query(std::move(socket), Handshake(secret_.value(), question), longest));
       } else {
         give_up(hosts.back(), unreachable(errno));
       }
@@ -153,7 +153,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
     Time deadline = kNever;
     for (const auto& [host, call] : calls) {
       interests.push_back(call.interest());
-      deadline = std::min(deadline, call.last_progress() + patience_);
+      deadline = std::min(deadline, call.last_progress() + timeout_);
     }
     if (!calls.empty()) await_any(interests, deadline);
 
@@ -162,7 +162,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
     calls.remove_if([&](auto& entry) {
       auto& [host, call] = entry;
       if (interest++->revents != 0) call.pump();
-      if (!call.closed() && looked - call.last_progress() < patience_) return false;
+      if (!call.closed() && looked - call.last_progress() < timeout_) return false;
       if (std::optional<std::string> trouble = accept_answer(call, survey)) give_up(host, std::move(*trouble));
       return true;
     });

@@ -25,9 +25,9 @@ struct Survey {
 };
 
 struct JobChoice {
-  std::string job;  // the start of its id
-  pid_t pid = 0;    // a rank or an ancestor of some; the job is then seen as it would be from that process's host
-  Duration patience = 1s;  // with a host that says nothing
+  std::string job;        // the start of its id
+  pid_t pid = 0;          // a rank or an ancestor of some; the job is then seen as it would be from that process's host
+  Duration timeout = 1s;  // with a host that says nothing
 };
 
 class Surveyor {
@@ -41,8 +41,8 @@ class Surveyor {
   void ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) const;
 
   Finder finder_;
-  Duration patience_;
-  PageFacts facts_;
+  Duration timeout_;
+  ProcessInfo facts_;
   std::optional<Secret> secret_;
   std::optional<HostIndex> only_host_;
   std::vector<HostRecord> hosts_;

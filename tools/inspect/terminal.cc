@@ -7,7 +7,7 @@
 #include <cstdio>
 
 #include "base/error.h"
-#include "inspect/exchange.h"
+#include "inspect/query.h"
 
 namespace halyard::inspect {
 namespace {

@@ -25,7 +25,7 @@ double seconds_waited(const Snapshot& rank) {
   Duration waited(rank.count(&Counters::waited_ns));
   const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
   for (const SeenWait& wait : rank.waits)
-    if (wait.lapsed_at == kNever) waited += end - wait.began;
+    if (wait.try_ended_at == kNever) waited += end - wait.began;
   return in_seconds(waited);
 }
 

@@ -49,9 +49,10 @@ void TraceWriter::write(const Snapshot& rank) {
 
   const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
   for (const SeenWait& wait : rank.waits)
-    write_wait(wait.activity, wait.since, std::max(wait.since, std::min(end, wait.lapsed_at)), R"("unfinished":true)");
+    write_wait(wait.activity, wait.since, std::max(wait.since, std::min(end, wait.try_ended_at)),
+               R"("unfinished":true)");
   last_instant_ = {};
-  for (const HeardVerdict& heard : rank.verdicts)
+  for (const VerdictRecord& heard : rank.verdicts)
     write_instant(fmt::format("rank {} {}", heard.verdict.process.rank, describe(heard.verdict.cause)), heard.time, "");
   if (rank.halted()) write_instant("last seen to run", end, "");
 }

@@ -26,7 +26,7 @@ std::string judgement(Rank rank, const Survey& survey) {
   const Incarnation present = survey.ranks[rank] ? survey.ranks[rank]->incarnation : 0;
   for (const std::optional<Snapshot>& witness : survey.ranks) {
     if (!witness || witness->halted()) continue;
-    for (const HeardVerdict& heard : witness->verdicts)
+    for (const VerdictRecord& heard : witness->verdicts)
       if (heard.verdict.process.rank == rank && heard.verdict.process.incarnation >= present)
         return fmt::format("  {} ago the job was told that rank {} {}\n", duration_text(witness->age(heard.time)), rank,
                            describe(heard.verdict.cause));

@@ -89,8 +89,8 @@ std::string network_clause(const Finding& finding, const Diagnosis& diagnosis, c
   std::string text = ranks_text(finding.ranks) + by_number(finding, " waits", " wait") + " on the network";
   std::tuple<Duration, Rank, Rank> worst{};
   const auto consider = [&](Rank from, Rank to) {
-    if (const Arrear* arrear = survey.ranks[from] ? survey.ranks[from]->arrear_of(to) : nullptr)
-      worst = std::max(worst, {survey.ranks[from]->age(arrear->since), from, to});
+    if (const OverdueAck* overdue_ack = survey.ranks[from] ? survey.ranks[from]->overdue_ack_of(to) : nullptr)
+      worst = std::max(worst, {survey.ranks[from]->age(overdue_ack->since), from, to});
   };
   for (const Rank rank : finding.ranks)
     for (const Dependence& dependence : diagnosis.waits[rank])

@@ -17,7 +17,7 @@ class Input {
   void relay(Fd& pipe);
 
   std::optional<Pipe> relay_;
-  std::optional<Interest> interest_;
+  std::optional<FdWatch> interest_;
   Timer pause_;
   Loop& loop_;
 };

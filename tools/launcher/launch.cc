@@ -40,7 +40,7 @@ void fill_standard_descriptors() {
 
 }  // namespace
 
-Block JobOptions::block_of(HostIndex host) const {
+RankRange JobOptions::block_of(HostIndex host) const {
   const auto index = static_cast<Rank>(host);
   const Rank each = ranks / static_cast<Rank>(hosts);
   const Rank larger = ranks % static_cast<Rank>(hosts);

@@ -14,7 +14,7 @@
 namespace halyard {
 
 // Consecutive ranks.
-struct Block {
+struct RankRange {
   Rank first = 0;
   Rank count = 0;
 
@@ -35,7 +35,7 @@ struct JobOptions {
   std::string work;
 
   // Where the ranks do not divide evenly, the first hosts take one more each.
-  Block block_of(HostIndex host) const;
+  RankRange block_of(HostIndex host) const;
   HostIndex host_of(Rank rank) const;
 };
 

@@ -18,7 +18,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       hooks_(hooks),
       block_(options.block_of(options.host_index)),
       spawner_(options, settings, command),
-      guard_(block_.count),
+      orphan_killer_(block_.count),
       output_(loop_, hooks,
               [this] {
                 end({.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
@@ -33,14 +33,14 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
 
 int Launcher::run() {
   const std::optional<Ending>& ending = outcome_.first();
-  while (!processes_.empty() || !(all_started_ || ending)) loop_.turn();
-  while (!ending && !output_.flushed()) loop_.turn(now() + 1ms);
+  while (!processes_.empty() || !(all_started_ || ending)) loop_.run_once();
+  while (!ending && !output_.flushed()) loop_.run_once(now() + 1ms);
   if (const int error = output_.error(); error != 0 && error != EPIPE)
     end({.text = "some output was lost: " + std::generic_category().message(error)}, Tell::kEveryHost);
   // Waiting for the other hosts gives them all one exit status, and keeps a hub here until it is no longer needed.
   if (!ending) rendezvous_.report_done();
-  while (!ending && !rendezvous_.finished()) loop_.turn();
-  while (ending && !ending->firsthand && account_due_ && now() < *account_due_) loop_.turn(*account_due_);
+  while (!ending && !rendezvous_.finished()) loop_.run_once();
+  while (ending && !ending->firsthand && account_due_ && now() < *account_due_) loop_.run_once(*account_due_);
   rendezvous_.leave();
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   if (!ending) return 0;
@@ -54,7 +54,7 @@ void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
   serve_status(address);
   if (running) {
     output_.say(fmt::format("joining the running job in place of host {}", options_.host_index));
-    admissions_.take_over(running->job, std::move(running->cards));
+    admissions_.take_over(running->job, std::move(running->endpoints));
     review_vacancies();
   }
   start_some(block_.first);
@@ -79,13 +79,13 @@ void Launcher::serve_status(Ipv4 address) {
 // A few at a time, so that output and signals are seen while thousands start.
 void Launcher::start_some(Rank first) {
   if (outcome_.first()) return;
-  const Block batch{first, std::min(Spawner::kBatch, block_.end() - first)};
+  const RankRange batch{first, std::min(Spawner::kBatch, block_.end() - first)};
   start(batch);
   all_started_ = batch.end() == block_.end();
   if (!all_started_) starter_.set(0s, [this, batch] { start_some(batch.end()); });
 }
 
-void Launcher::start(Block ranks) {
+void Launcher::start(RankRange ranks) {
   try {
     for (Spawned& spawned : spawner_.spawn(ranks, input_ ? input_->descriptor() : -1)) adopt(spawned);
   } catch (const Error& error) {
@@ -98,7 +98,7 @@ void Launcher::adopt(Spawned& spawned) {
   if (!spawned.failure.empty())
     return end({.kind = Ending::Kind::kAbort, .rank = rank, .text = fmt::format("rank {}: {}", rank, spawned.failure)},
                Tell::kEveryHost);
-  guard_.set(rank - block_.first, spawned.pid);
+  orphan_killer_.set(rank - block_.first, spawned.pid);
   children_[spawned.pid] = rank;
   processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control),
                          static_cast<RankProcess::Listener&>(*this));
@@ -109,18 +109,18 @@ void Launcher::adopt(Spawned& spawned) {
 }
 
 void Launcher::on_report(RankProcess& process, const Report& report, const Fd& attachment) {
-  const Block job{0, options_.ranks};
+  const RankRange job{0, options_.ranks};
   switch (report.kind) {
-    case Report::Kind::kCard:
-      if (std::optional<Bytes> cards = admissions_.request(process.rank(), report.card, process.control()))
-        rendezvous_.contribute(Topic::kCards, std::move(*cards));
-      if (const std::optional<Card> card = process.rank() == 0 ? admissions_.successor(0) : std::nullopt)
-        rendezvous_.announce(rendezvous::Founder{admissions_.roster()->job(), *card});
+    case Report::Kind::kEndpoint:
+      if (std::optional<Bytes> endpoints = admissions_.request(process.rank(), report.endpoint, process.control()))
+        rendezvous_.contribute(Topic::kEndpoints, std::move(*endpoints));
+      if (const std::optional<Endpoint> endpoint = process.rank() == 0 ? admissions_.successor(0) : std::nullopt)
+        rendezvous_.announce(rendezvous::Founder{admissions_.rank_table()->job(), *endpoint});
       return review_waits();
     case Report::Kind::kOverdue:
       return admissions_.refuse_as_overdue(process.rank());
     case Report::Kind::kJoined:
-      if (job.holds(report.rank)) admissions_.note_joined(report.rank, report.card);
+      if (job.holds(report.rank)) admissions_.note_joined(report.rank, report.endpoint);
       return review_vacancies();
     case Report::Kind::kVerdict:
       if (!job.holds(report.verdict.process.rank)) return;
@@ -155,7 +155,7 @@ void Launcher::on_gathered(Topic topic, ByteView bytes) {
 // Nobody is left to wait for a rank that will never come.
 void Launcher::review_waits() {
   for (const auto& [topic, waits] :
-       {std::pair(Topic::kCards, admissions_.anyone_waits()), std::pair(Topic::kPmi, pmi_.barrier_in_progress())}) {
+       {std::pair(Topic::kEndpoints, admissions_.anyone_waits()), std::pair(Topic::kPmi, pmi_.barrier_in_progress())}) {
     const std::optional<Rank> absent = rendezvous_.absent(topic);
     if (!waits || !absent || outcome_.first()) continue;
     end({.firsthand = false,
@@ -170,10 +170,10 @@ void Launcher::review_waits() {
 }
 
 std::optional<Offer> Launcher::offer_for(HostIndex host) {
-  const Roster* roster = admissions_.roster();
+  const RankTable* rank_table = admissions_.rank_table();
   if (!admissions_.replaces_ranks() || outcome_.first() || admissions_.over() || !has_vacancy(host))
     return std::nullopt;
-  return Offer{.job = roster->job(), .cards = {roster->cards().begin(), roster->cards().end()}};
+  return Offer{.job = rank_table->job(), .endpoints = {rank_table->endpoints().begin(), rank_table->endpoints().end()}};
 }
 
 void Launcher::on_signal(int signal) {

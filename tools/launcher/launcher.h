@@ -6,8 +6,8 @@
 #include "inspect/server.h"
 #include "launcher/admissions.h"
 #include "launcher/failure_trace.h"
-#include "launcher/guard.h"
 #include "launcher/input.h"
+#include "launcher/orphan_killer.h"
 #include "launcher/output.h"
 #include "launcher/pmi_server.h"
 #include "launcher/rank_process.h"
@@ -31,7 +31,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   void on_begin(Ipv4 address, std::optional<rendezvous::Offer> running) override;
   void serve_status(Ipv4 address);
   void start_some(Rank first);
-  void start(Block ranks);
+  void start(RankRange ranks);
   void adopt(Spawned& spawned);
   void on_report(RankProcess& process, const Report& report, const Fd& attachment) override;
   void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
@@ -49,7 +49,9 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   void on_verdict(const Verdict& verdict, Rank witness);
   void on_eviction(Rank witness, const Eviction& eviction);
   void on_relayed(JobId job, const Verdict& verdict, Identity witness) override;
-  void on_founder(const rendezvous::Founder& founder) override { admissions_.note_founder(founder.job, founder.card); }
+  void on_founder(const rendezvous::Founder& founder) override {
+    admissions_.note_founder(founder.job, founder.endpoint);
+  }
   void on_long_stop(RankProcess& process) override;
   void on_out(RankProcess& process, const Verdict& reason);
   void review_vacancies();
@@ -67,9 +69,9 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   const JobOptions& options_;
   const Settings& settings_;
   const LaunchHooks& hooks_;
-  Block block_;
+  RankRange block_;
   Spawner spawner_;
-  Guard guard_;  // forked before there is any thread
+  OrphanKiller orphan_killer_;  // forked before there is any thread
   Loop loop_;
   Output output_;
   Signals signals_;  // gone before the output, so that Ctrl-C can end a wait for a reader

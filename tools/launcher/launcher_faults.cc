@@ -20,11 +20,11 @@ Ending hearsay(const Verdict& verdict, int exit_status = 1) {
 }  // namespace
 
 void Launcher::on_verdict(const Verdict& verdict, Rank witness) {
-  const Roster* roster = admissions_.roster();
-  if (!roster || roster->failed(verdict.process)) return;
+  const RankTable* rank_table = admissions_.rank_table();
+  if (!rank_table || rank_table->failed(verdict.process)) return;
   const Rank rank = verdict.process.rank;
   admissions_.note_verdict(verdict.process);
-  rendezvous_.note_verdict(roster->job(), verdict, {witness, roster->cards()[witness].incarnation});
+  rendezvous_.note_verdict(rank_table->job(), verdict, {witness, rank_table->endpoints()[witness].incarnation});
   trace_.on_failure();
 
   // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
@@ -40,28 +40,29 @@ void Launcher::on_verdict(const Verdict& verdict, Rank witness) {
 
 // Everyone hears who was evicted, but only here is it known which two hosts the network has failed.
 void Launcher::on_eviction(Rank witness, const Eviction& eviction) {
-  if (!Block{0, options_.ranks}.holds(eviction.peer)) return;
+  if (!RankRange{0, options_.ranks}.holds(eviction.peer)) return;
   output_.say(fmt::format("{} between rank {} on host {} and rank {} on host {}, so rank {} is evicted",
-                          eviction.beats_passed ? "heartbeats pass but data does not" : "heartbeats do not pass",
+                          eviction.heartbeats_passed ? "heartbeats pass but data does not" : "heartbeats do not pass",
                           witness, options_.host_index, eviction.peer, options_.host_of(eviction.peer),
                           eviction.loser));
 }
 
 // A relay can wait behind a cut until it heals. If the ranks here have outlived its witness, the job never heard it.
 void Launcher::on_relayed(JobId job, const Verdict& verdict, Identity witness) {
-  const Roster* roster = admissions_.roster();
-  if (roster && roster->job() == job && Block{0, options_.ranks}.holds(witness.rank) && !roster->failed(witness))
+  const RankTable* rank_table = admissions_.rank_table();
+  if (rank_table && rank_table->job() == job && RankRange{0, options_.ranks}.holds(witness.rank) &&
+      !rank_table->failed(witness))
     on_verdict(verdict, witness.rank);
 }
 
 // A member would find itself out on waking, but its verdict may never get here: this host may have no other rank and no
 // hub, or all who could judge it may have exited. On a replacement that has not joined there is no verdict at all.
 void Launcher::on_long_stop(RankProcess& process) {
-  const Roster* roster = admissions_.roster();
+  const RankTable* rank_table = admissions_.rank_table();
   const Rank rank = process.rank();
-  if (!roster || !admissions_.in_job(rank)) return;
+  if (!rank_table || !admissions_.in_job(rank)) return;
   const bool joined = admissions_.joined(rank);
-  if (admissions_.replaces_ranks() ? joined || roster->vacant(rank) : joined && options_.hosts > 1)
+  if (admissions_.replaces_ranks() ? joined || rank_table->vacant(rank) : joined && options_.hosts > 1)
     on_out(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
 }
 
@@ -78,9 +79,9 @@ void Launcher::on_out(RankProcess& process, const Verdict& reason) {
 
 // Every launcher keeps this deadline for itself, so it holds whichever hosts are lost or cut off.
 void Launcher::review_vacancies() {
-  const Roster* roster = admissions_.roster();
+  const RankTable* rank_table = admissions_.rank_table();
   const auto oldest =
-      roster && admissions_.replaces_ranks() && !admissions_.over() ? roster->oldest_vacancy() : std::nullopt;
+      rank_table && admissions_.replaces_ranks() && !admissions_.over() ? rank_table->oldest_vacancy() : std::nullopt;
   if (!oldest) return vacancy_timer_.cancel();
   vacancy_timer_.set(oldest->since + settings_.startup_timeout - now(), [this, rank = oldest->rank] {
     end({.rank = rank,
@@ -92,7 +93,7 @@ void Launcher::review_vacancies() {
 
 // Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
 void Launcher::on_hosts_lost() {
-  const bool watched = admissions_.roster() != nullptr;
+  const bool watched = admissions_.rank_table() != nullptr;
   if (outcome_.first() || (watched && admissions_.replaces_ranks())) return;
   std::vector<HostIndex> lost = rendezvous_.hosts_lost();
   std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_vacancy(host); });
@@ -102,10 +103,10 @@ void Launcher::on_hosts_lost() {
 }
 
 bool Launcher::has_vacancy(HostIndex host) const {
-  const Roster* roster = admissions_.roster();
-  const Block block = options_.block_of(host);
-  for (Rank rank = block.first; roster && rank < block.end(); ++rank)
-    if (roster->vacant(rank)) return true;
+  const RankTable* rank_table = admissions_.rank_table();
+  const RankRange block = options_.block_of(host);
+  for (Rank rank = block.first; rank_table && rank < block.end(); ++rank)
+    if (rank_table->vacant(rank)) return true;
   return false;
 }
 
@@ -118,7 +119,7 @@ void Launcher::on_member_exit(RankProcess& process) {
 void Launcher::on_exit(RankProcess& process, int wait_status) {
   const Rank rank = process.rank();
   const auto owner = processes_.extract(rank);
-  guard_.set(rank - block_.first, 0);
+  orphan_killer_.set(rank - block_.first, 0);
   output_.close(rank);
   const PmiServer::Use pmi = pmi_.close(rank);
   if (hooks_.on_exit) hooks_.on_exit(rank, process.pid(), wait_status);

@@ -8,7 +8,7 @@ namespace halyard::launcher {
 
 Loop::Loop() : epoll_(Fd::checked(epoll_create1(EPOLL_CLOEXEC), "make an event loop")) {}
 
-void Loop::turn(Time limit) {
+void Loop::run_once(Time limit) {
   if (!timers_.empty()) limit = std::min(limit, timers_.begin()->first.first);
   const Duration wait = std::clamp<Duration>(limit - now(), 0s, 1min);
   std::array<epoll_event, 1024> events;
@@ -23,19 +23,19 @@ void Loop::turn(Time limit) {
   while (!timers_.empty() && timers_.begin()->first.first <= woken) timers_.extract(timers_.begin()).mapped()();
 }
 
-Interest::Interest(Loop& loop, int descriptor, Loop::Handler handler)
+FdWatch::FdWatch(Loop& loop, int descriptor, Loop::Handler handler)
     : loop_(loop), descriptor_(descriptor), id_(loop.next_id_++) {
   epoll_event event{.events = events_, .data = {.u64 = id_}};
   if (epoll_ctl(loop_.descriptor(), EPOLL_CTL_ADD, descriptor_, &event) != 0) fail_errno("watch a descriptor");
   loop_.handlers_.emplace(id_, std::move(handler));
 }
 
-Interest::~Interest() {
+FdWatch::~FdWatch() {
   epoll_ctl(loop_.descriptor(), EPOLL_CTL_DEL, descriptor_, nullptr);
   loop_.handlers_.erase(id_);
 }
 
-void Interest::await(uint32_t events) {
+void FdWatch::await(uint32_t events) {
   if (std::exchange(events_, events) == events) return;
   epoll_event event{.events = events, .data = {.u64 = id_}};
   epoll_ctl(loop_.descriptor(), EPOLL_CTL_MOD, descriptor_, &event);

@@ -19,12 +19,12 @@ class Loop {
 
   Loop();
   // Waits until something is ready or due, or until `limit`, and runs the handlers.
-  void turn(Time limit = kNever);
+  void run_once(Time limit = kNever);
   // Readable while any descriptor is ready, so that one loop can sit inside another.
   int descriptor() const { return epoll_.get(); }
 
  private:
-  friend class Interest;
+  friend class FdWatch;
   friend class Timer;
 
   Fd epoll_;
@@ -34,11 +34,11 @@ class Loop {
 };
 
 // Calls a handler whenever a descriptor is ready. It must be destroyed before the descriptor is closed.
-class Interest {
+class FdWatch {
  public:
-  Interest(Loop& loop, int descriptor, Loop::Handler handler);
-  Interest(const Interest&) = delete;
-  ~Interest();
+  FdWatch(Loop& loop, int descriptor, Loop::Handler handler);
+  FdWatch(const FdWatch&) = delete;
+  ~FdWatch();
 
   // At first, EPOLLIN.
   void await(uint32_t events);

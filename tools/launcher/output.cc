@@ -44,7 +44,7 @@ void Output::say(std::string_view text) { write({kNoRank, Stream::kError}, fmt::
 bool Output::full() { return writer_.backlog() > kMostQueued; }
 
 void Output::pump() {
-  pipes_.turn(now());
+  pipes_.run_once(now());
   if (error() == EPIPE) on_reader_left_();
   if (!full()) return;
   interest_.await(0);

@@ -26,7 +26,7 @@ class Output {
  private:
   struct Source {
     Fd pipe;
-    std::optional<Interest> interest;
+    std::optional<FdWatch> interest;
     std::string unfinished;
   };
   using Key = std::pair<Rank, Stream>;
@@ -42,7 +42,7 @@ class Output {
   Loop::Handler on_reader_left_;
   Writer writer_;
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
-  Interest interest_;
+  FdWatch interest_;
   Timer pause_;
   std::map<Key, Source> sources_;
   std::map<Stream, Rank> mid_line_;  // whose line each stream has been left in the middle of

@@ -39,7 +39,7 @@ class PmiServer {
  private:
   struct Client {
     Fd socket;
-    std::optional<Interest> interest;
+    std::optional<FdWatch> interest;
     std::string received;
     Use use = Use::kNone;
   };

@@ -12,7 +12,7 @@
 namespace halyard::launcher {
 namespace {
 
-constexpr Duration kLastWords = 500ms;
+constexpr Duration kTimeToReportError = 500ms;
 constexpr Duration kVerdictsHeadStart = 1500ms;
 
 }  // namespace
@@ -33,7 +33,7 @@ void RankProcess::hear() {
       if (errno != EAGAIN) reports_.reset();
       return;
     }
-    if (report.kind == Report::Kind::kCard) adopt(attachment);
+    if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
     listener_.on_report(*this, report, attachment);
   }
 }
@@ -81,7 +81,7 @@ void RankProcess::kill() {
 }
 
 void RankProcess::kill_soon() {
-  if (!execution_.pending()) execution_.set(kLastWords, [this] { kill(); });
+  if (!execution_.pending()) execution_.set(kTimeToReportError, [this] { kill(); });
 }
 
 }  // namespace halyard::launcher

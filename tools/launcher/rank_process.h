@@ -58,9 +58,9 @@ class RankProcess {
   pid_t pid_;
   Listener& listener_;
   Fd control_;
-  std::optional<Interest> reports_;
+  std::optional<FdWatch> reports_;
   Fd member_;  // a pidfd, if the member is not the child
-  std::optional<Interest> member_exit_;
+  std::optional<FdWatch> member_exit_;
   Timer execution_{loop_};
   Timer stop_{loop_};
   bool killed_ = false;

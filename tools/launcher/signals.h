@@ -22,7 +22,7 @@ class Signals {
 
   std::function<void(int)> handler_;
   Pipe bell_{O_NONBLOCK};
-  Interest interest_;
+  FdWatch interest_;
   std::array<struct sigaction, kCaught.size()> before_{};
 };
 

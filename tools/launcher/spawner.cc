@@ -9,8 +9,8 @@
 
 #include "base/text.h"
 #include "launcher/binding.h"
-#include "launcher/birth.h"
 #include "launcher/descriptors.h"
+#include "launcher/exec.h"
 #include "launcher/pipes.h"
 
 namespace halyard::launcher {
@@ -35,7 +35,7 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 // What one rank is handed, which the launcher holds only until the rank has execed.
-struct Endowment {
+struct ChildResources {
   SocketPair control{SOCK_SEQPACKET};
   SocketPair pmi{SOCK_STREAM};
   Pipe out;
@@ -43,7 +43,7 @@ struct Endowment {
   std::vector<std::string> variables;
   std::vector<char*> environment;
 
-  Endowment(Rank rank, bool terminal, std::vector<std::string>& common)
+  ChildResources(Rank rank, bool terminal, std::vector<std::string>& common)
       : out(terminal ? Pipe::terminal() : Pipe()),
         variables{fmt::format("HALYARD_RANK={}", rank), fmt::format("HALYARD_LAUNCHER_FD={}", control.theirs.get()),
                   fmt::format("PMI_RANK={}", rank), fmt::format("PMI_FD={}", pmi.theirs.get())},
@@ -106,30 +106,32 @@ void Spawner::set_variable(std::string_view name, std::string_view value) {
   environment_.push_back(prefix + std::string(value));
 }
 
-std::vector<Spawned> Spawner::spawn(Block ranks, int input) {
+std::vector<Spawned> Spawner::spawn(RankRange ranks, int input) {
   const std::vector<char*> arguments = pointers_to(command_);
-  std::deque<Endowment> endowments;
-  std::vector<Birth> births;
+  std::deque<ChildResources> resources;
+  std::vector<ExecRequest> requests;
   std::vector<Spawned> spawned;
   for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
-    const Endowment& its = endowments.emplace_back(rank, terminals_, environment_);
+    const ChildResources& its = resources.emplace_back(rank, terminals_, environment_);
     spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
-    Birth& birth = births.emplace_back(
-        Birth{.program = program_.c_str(),
-              .arguments = arguments.data(),
-              .environment = its.environment.data(),
-              .standard = {rank == 0 ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
-              .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
-              .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
-              .descriptor_limit = &ranks_limit_});
-    birth.first_unwanted =
-        std::max({kFirstKeptDescriptor - 1, std::ranges::max(birth.standard), std::ranges::max(birth.inherited)}) + 1;
+    ExecRequest& request = requests.emplace_back(
+        ExecRequest{.program = program_.c_str(),
+                    .arguments = arguments.data(),
+                    .environment = its.environment.data(),
+                    .standard = {rank == 0 ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
+                    .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
+                    .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
+                    .descriptor_limit = &ranks_limit_});
+    request.first_unwanted =
+        std::max({kFirstKeptDescriptor - 1, std::ranges::max(request.standard), std::ranges::max(request.inherited)}) +
+        1;
   }
-  give_birth(births);
-  for (size_t i = 0; i < births.size(); ++i) {
-    spawned[i].pid = births[i].pid;
-    if (births[i].error == 0) continue;
-    spawned[i].failure = fmt::format("cannot start {}: {}", program_, std::generic_category().message(births[i].error));
+  exec_all(requests);
+  for (size_t i = 0; i < requests.size(); ++i) {
+    spawned[i].pid = requests[i].pid;
+    if (requests[i].error == 0) continue;
+    spawned[i].failure =
+        fmt::format("cannot start {}: {}", program_, std::generic_category().message(requests[i].error));
   }
   return spawned;
 }

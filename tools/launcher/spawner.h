@@ -33,10 +33,10 @@ class Spawner {
 
   void set_variable(std::string_view name, std::string_view value);
   // No more than `kBatch` ranks, which start in parallel. `input` is for rank 0.
-  std::vector<Spawned> spawn(Block ranks, int input);
+  std::vector<Spawned> spawn(RankRange ranks, int input);
 
  private:
-  Block block_;
+  RankRange block_;
   std::vector<std::string> command_;
   std::string program_;
   std::vector<std::string> environment_;

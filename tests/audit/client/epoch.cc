@@ -9,7 +9,7 @@
 namespace audit {
 namespace {
 
-constexpr double kLongestNap = 3, kComputeSeconds = 4.5;
+constexpr double kLongestTimedSleep = 3, kComputeSeconds = 4.5;
 constexpr int kTicketsEach = 2;
 
 uint64_t swaps_in(uint64_t step) {
@@ -93,7 +93,7 @@ void Epoch::nap(uint64_t key, int waker) {
   team_.signal(waker, team_.my_desk().napping, chapter_ + 1);
   const Desk& desk = team_.desks[waker];
   const double began = now();
-  for (bool noted = false; peek(desk.alarm) <= chapter_ && now() < began + kLongestNap; sleep_for(0.0002))
+  for (bool noted = false; peek(desk.alarm) <= chapter_ && now() < began + kLongestTimedSleep; sleep_for(0.0002))
     if (now() > began + 0.1 && !std::exchange(noted, true))  // in case it does not live to the end of it
       ledger_.note("napping", R"("began":%.4f)", began);
   const bool woken = peek(desk.alarm) > chapter_;

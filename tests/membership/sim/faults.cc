@@ -42,7 +42,7 @@ void kill_ranks(Trial& trial) {
   trial.fault(killed);
   for (Process* process : killed) {
     trial.world.kill(*process);
-    trial.world.announce_exit(*process, trial.world.first_cards());
+    trial.world.announce_exit(*process, trial.world.first_endpoints());
   }
   trial.await_answers();
   trial.expect_told(trial.everyone(), killed);
@@ -56,7 +56,7 @@ void dwindle(Trial& trial) {
   for (Process* process : doomed) {
     trial.fault({process});
     trial.world.kill(*process);
-    trial.world.announce_exit(*process, trial.world.first_cards());
+    trial.world.announce_exit(*process, trial.world.first_endpoints());
     trial.world.run_for(trial.dice.up_to(200ms));
   }
   trial.await_answers();
@@ -68,7 +68,7 @@ void dwindle(Trial& trial) {
   if (trial.world.weather.cold_hold == 0s || last.out->verdict.cause != HALYARD_CAUSE_NO_MAJORITY) return;
   const Process& blamed = trial.world.processes[last.out->verdict.process.rank];
   const bool unheard = last.verdicts.count(blamed.rank) == 0;
-  if (blamed.dead && unheard && blamed.card.host != last.card.host) trial.fault({&last});
+  if (blamed.dead && unheard && blamed.endpoint.host != last.endpoint.host) trial.fault({&last});
 }
 
 void pause_for_long(Trial& trial, const Processes& paused, bool keeps_mail) {
@@ -207,7 +207,7 @@ void even_split(Trial& trial) {
   trial.expect_out(trial.everyone());
   for (const Process* process : trial.everyone()) {
     const Rank named = process->out ? process->out->verdict.process.rank : process->rank;
-    trial.expect(side.contains(trial.world.processes[named].card.host) != side.contains(process->card.host),
+    trial.expect(side.contains(trial.world.processes[named].endpoint.host) != side.contains(process->endpoint.host),
                  "rank {} blames rank {}, on its own side", process->rank, named);
   }
 }
@@ -217,7 +217,7 @@ void exit_during_start_up(Trial& trial) {
   trial.world.weather.loss = 0;  // a rank that is alone on its host has only its launcher to speak for it
   trial.fault({&doomed});
   trial.world.kill(doomed);
-  trial.world.announce_exit(doomed, trial.world.first_cards());
+  trial.world.announce_exit(doomed, trial.world.first_endpoints());
   for (Process* process : trial.everyone())
     trial.world.after(trial.dice.up_to(5s), [&trial, process] { trial.world.start(*process); });
   trial.world.run_for(5s);

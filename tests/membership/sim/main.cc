@@ -4,8 +4,8 @@
 #include <cmath>
 #include <string>
 
+#include "membership/observer_graph.h"
 #include "membership/sim/trial.h"
-#include "membership/watch_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -63,11 +63,11 @@ std::optional<Cost> measure(Rank ranks, int hosts) {
   world.traffic = {};
   world.run_for(1s);
   const Cost cost{per_process(&Traffic::datagrams, 1), per_process(&Traffic::bytes, 1),
-                  farthest_hops(View(world.first_cards(), 0), 0)};
+                  farthest_hops(View(world.first_endpoints(), 0), 0)};
 
   const auto is_lost = [&](HostIndex host) { return host <= HostIndex(hosts / 10); };
   Processes lost = trial.everyone();
-  std::erase_if(lost, [&](const Process* process) { return !is_lost(process->card.host); });
+  std::erase_if(lost, [&](const Process* process) { return !is_lost(process->endpoint.host); });
   world.traffic = {};
   trial.fault(lost);
   world.is_cut = [&](HostIndex from, HostIndex to) { return is_lost(from) != is_lost(to); };

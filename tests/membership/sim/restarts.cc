@@ -9,23 +9,23 @@ namespace {
 constexpr Duration kJoinLimit = 25s;
 
 // What a launcher that has kept up would hand to a replacement.
-std::vector<Card> newest_cards(Trial& trial) {
-  std::vector<Card> cards = trial.world.first_cards();
+std::vector<Endpoint> newest_endpoints(Trial& trial) {
+  std::vector<Endpoint> endpoints = trial.world.first_endpoints();
   for (const Process& process : trial.world.processes) {
     if (process.dead || process.out || process.refused) continue;
-    if (!process.incarnation && !trial.world.processes[cards[process.rank].pid].dead) continue;
-    cards[process.rank] = process.card;
-    cards[process.rank].incarnation = process.incarnation.value_or(0);
+    if (!process.incarnation && !trial.world.processes[endpoints[process.rank].pid].dead) continue;
+    endpoints[process.rank] = process.endpoint;
+    endpoints[process.rank].incarnation = process.incarnation.value_or(0);
   }
-  return cards;
+  return endpoints;
 }
 
-Process& crash_and_restart(Trial& trial, Process& process, const std::vector<Card>& cards) {
+Process& crash_and_restart(Trial& trial, Process& process, const std::vector<Endpoint>& endpoints) {
   trial.fault({&process});
   trial.world.kill(process);
-  trial.world.announce_exit(process, cards);
+  trial.world.announce_exit(process, endpoints);
   trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({1ms, 300ms})));
-  return trial.world.start_replacement(process.rank, process.identity().incarnation, cards);
+  return trial.world.start_replacement(process.rank, process.identity().incarnation, endpoints);
 }
 
 void await_joins(Trial& trial, const Processes& claimants) {
@@ -48,14 +48,14 @@ void restart_in_waves(Trial& trial) {
   const bool stale = trial.dice.chance(0.5);
   Process& keeper = *trial.some_ranks(1).front();
   for (uint64_t wave = 1; wave <= 3; ++wave) {
-    trial.world.proclaim(keeper, {.topic = wave % 2, .round = wave, .author = keeper.identity()});
+    trial.world.broadcast_epoch(keeper, {.topic = wave % 2, .round = wave, .author = keeper.identity()});
     trial.world.run_for(1s);
     Processes victims = trial.all_but({&keeper});
     Processes claimants;
     for (const int index : trial.dice.some(trial.dice.between(1, 1 + trial.size() / 4), trial.size() - 1)) {
       if (index >= std::ssize(victims)) continue;
       claimants.push_back(
-          &crash_and_restart(trial, *victims[index], stale ? trial.world.first_cards() : newest_cards(trial)));
+          &crash_and_restart(trial, *victims[index], stale ? trial.world.first_endpoints() : newest_endpoints(trial)));
     }
     const auto check_fencing = trial.world.on_ready;
     trial.world.on_ready = [&](Process& process) {
@@ -77,15 +77,15 @@ void replace_host(Trial& trial) {
   trial.world.run_for(trial.dice.up_to(4s));
   Processes claimants;
   for (const Process* process : lost)
-    claimants.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_cards()));
+    claimants.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_endpoints()));
   expect_joined(trial, claimants);
 }
 
 void two_claimants(Trial& trial) {
   trial.start_job();
-  Process& first = crash_and_restart(trial, *trial.some_ranks(1).front(), trial.world.first_cards());
+  Process& first = crash_and_restart(trial, *trial.some_ranks(1).front(), trial.world.first_endpoints());
   trial.world.run_for(trial.dice.one_of<Duration>({0ms, 1ms, 500ms}));
-  Process& second = trial.world.start_replacement(first.rank, 0, trial.world.first_cards());
+  Process& second = trial.world.start_replacement(first.rank, 0, trial.world.first_endpoints());
   await_joins(trial, {&first, &second});
   trial.expect(first.in_job() != second.in_job(), "two claimants did not end as one");
   trial.expect(first.refused != second.refused, "the claimant that lost was not told so");
@@ -93,7 +93,8 @@ void two_claimants(Trial& trial) {
 
 void claim_a_living_rank(Trial& trial) {
   trial.start_job();
-  Process& claimant = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_cards(trial));
+  Process& claimant =
+      trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_endpoints(trial));
   await_joins(trial, {&claimant});
   trial.expect(claimant.refused, "a claimant to a living rank was not refused");
 }
@@ -101,19 +102,19 @@ void claim_a_living_rank(Trial& trial) {
 void failure_during_a_join(Trial& trial) {
   trial.start_job();
   const Processes victims = trial.some_ranks(2);
-  Process* claimant = &crash_and_restart(trial, *victims[0], newest_cards(trial));
+  Process* claimant = &crash_and_restart(trial, *victims[0], newest_endpoints(trial));
   trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({5ms, 500ms})));
   Processes claimants{claimant};
   const int fault = trial.dice.between(0, 2);
   if (fault == 0) {
-    claimants.push_back(&crash_and_restart(trial, *victims[1], newest_cards(trial)));
+    claimants.push_back(&crash_and_restart(trial, *victims[1], newest_endpoints(trial)));
   } else if (fault == 1) {
     trial.fault({victims[1]});
     trial.world.pause(*victims[1], trial.scaled(6s));
   } else {  // the claimant itself, perhaps before its launcher knows its incarnation
     trial.world.kill(*claimant);
     claimants = {
-        &trial.world.start_replacement(claimant->rank, claimant->incarnation.value_or(0), newest_cards(trial))};
+        &trial.world.start_replacement(claimant->rank, claimant->incarnation.value_or(0), newest_endpoints(trial))};
   }
   expect_joined(trial, claimants);
 }
@@ -126,7 +127,7 @@ void restart_everyone(Trial& trial) {
   Processes claimants;
   for (const int rank : trial.dice.some(trial.size(), trial.size())) {
     trial.world.run_for(trial.dice.up_to(20ms));
-    claimants.push_back(&trial.world.start_replacement(rank, 0, newest_cards(trial)));
+    claimants.push_back(&trial.world.start_replacement(rank, 0, newest_endpoints(trial)));
   }
   expect_joined(trial, claimants);
 }
@@ -140,7 +141,7 @@ void replace_half(Trial& trial) {
   const Processes survivors = trial.all_but(lost);
   trial.fault(trial.everyone());
   for (Process* process : lost) trial.world.kill(*process);
-  const Process& claimant = trial.world.start_replacement(lost.front()->rank, {}, trial.world.first_cards());
+  const Process& claimant = trial.world.start_replacement(lost.front()->rank, {}, trial.world.first_endpoints());
   trial.await_answers();
   trial.expect_out(survivors);
   trial.world.run_for(3s);

@@ -73,7 +73,7 @@ Processes Trial::some_ranks(int count) {
 
 Processes Trial::on_hosts(const std::set<HostIndex>& hosts) {
   Processes chosen = everyone();
-  std::erase_if(chosen, [&](const Process* process) { return !hosts.contains(process->card.host); });
+  std::erase_if(chosen, [&](const Process* process) { return !hosts.contains(process->endpoint.host); });
   return chosen;
 }
 
@@ -172,7 +172,7 @@ void Trial::expect_agreement() {
       } else if (other.in_job()) {
         expect(listener.told_of(other.identity()) == kNever, "rank {} has a verdict, and carries on", other.rank);
         const auto joined = listener.joined.find(other.rank);
-        expect(other.incarnation == 0U || (joined != listener.joined.end() && joined->second.pid == other.card.pid),
+        expect(other.incarnation == 0U || (joined != listener.joined.end() && joined->second.pid == other.endpoint.pid),
                "rank {} has the wrong card for rank {}", listener.rank, other.rank);
       } else if (other.incarnation) {
         expect(listener.told_of(other.identity()) != kNever, "rank {} never heard that rank {} had gone", listener.rank,

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "membership/watch_graph.h"
+#include "membership/observer_graph.h"
 
 namespace halyard::sim {
 namespace {
@@ -34,8 +34,8 @@ Time Process::told_of(Identity process) const {
 World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
     : dice_(dice), failure_timeout_(failure_timeout) {
   for (const HostIndex host : placement) {
-    cards_.push_back({.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word()});
-    processes.push_back({.rank = static_cast<Rank>(processes.size()), .card = cards_.back()});
+    endpoints_.push_back({.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word()});
+    processes.push_back({.rank = static_cast<Rank>(processes.size()), .endpoint = endpoints_.back()});
   }
   report_conversations();
 }
@@ -71,15 +71,18 @@ void World::run_until(Time end) {
 void World::start(Process& process) {
   if (process.dead) return;
   process.membership = std::make_unique<Membership>(
-      Membership::Setup{cards_, process.rank, process.card, false, {}, failure_timeout_, kStartupTimeout}, now_);
+      Membership::Setup{endpoints_, process.rank, process.endpoint, false, {}, failure_timeout_, kStartupTimeout},
+      now_);
   wake(process, now_);
 }
 
-Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Card> cards) {
-  const Card card{.host = cards_[rank].host, .pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
-  Process& process = processes.emplace_back(Process{.rank = rank, .card = card, .cards = std::move(cards)});
+Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints) {
+  const Endpoint endpoint{
+      .host = endpoints_[rank].host, .pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
+  Process& process =
+      processes.emplace_back(Process{.rank = rank, .endpoint = endpoint, .endpoints = std::move(endpoints)});
   process.membership = std::make_unique<Membership>(
-      Membership::Setup{process.cards, rank, card, true, seen_exit, failure_timeout_, kStartupTimeout}, now_);
+      Membership::Setup{process.endpoints, rank, endpoint, true, seen_exit, failure_timeout_, kStartupTimeout}, now_);
   wake(process, now_);
   return process;
 }
@@ -87,17 +90,18 @@ Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exi
 void World::kill(Process& process) {
   process.dead = true;
   for (Process& other : processes)
-    if (other.card.host == process.card.host && std::ranges::count(other.exits_watched, process.rank, &Identity::rank))
+    if (other.endpoint.host == process.endpoint.host &&
+        std::ranges::count(other.exits_watched, process.rank, &Identity::rank))
       wake(other, now_);
 }
 
-void World::announce_exit(const Process& process, const std::vector<Card>& cards) {
-  const Datagram obituary{.header = {.kind = Datagram::Kind::kObituary, .to = {0, 0}},
+void World::announce_exit(const Process& process, const std::vector<Endpoint>& endpoints) {
+  const Datagram obituary{.header = {.kind = Datagram::Kind::kFailureNotice, .to = {0, 0}},
                           .verdicts = {{process.identity(), HALYARD_CAUSE_EXITED}}};
   // The process has told its launcher of those that it heard of.
-  const auto failed = [&](Rank rank) { return process.told_of({rank, cards[rank].incarnation}) != kNever; };
-  for (const Rank watcher : watchers_to_tell(cards, process.rank, failed))
-    for (int copy = 0; copy < 3; ++copy) transmit(process.card, {cards[watcher], obituary.encode(), true});
+  const auto failed = [&](Rank rank) { return process.told_of({rank, endpoints[rank].incarnation}) != kNever; };
+  for (const Rank watcher : watchers_to_tell(endpoints, process.rank, failed))
+    for (int copy = 0; copy < 3; ++copy) transmit(process.endpoint, {endpoints[watcher], obituary.encode(), true});
 }
 
 void World::pause(Process& process, Duration span, bool keeps_mail) {
@@ -110,8 +114,8 @@ void World::leave(Process& process) {
   wake(process, now_);
 }
 
-void World::proclaim(Process& process, const Notice& notice) {
-  process.membership->proclaim(notice);
+void World::broadcast_epoch(Process& process, const EpochBroadcast& notice) {
+  process.membership->broadcast_epoch(notice);
   wake(process, now_);
 }
 
@@ -121,7 +125,7 @@ void World::wake(Process& process, Time when) {
   schedule(process.runs_at, {.process = &process});
 }
 
-// One turn of the loop in agent/watch.cc.
+// One turn of the loop in detector/failure_detector.cc.
 void World::run(Process& process) {
   process.runs_at = kNever;
   if (process.dead) return;
@@ -134,15 +138,15 @@ void World::run(Process& process) {
     if (!membership.handle_datagram(datagram, *source, now_)) violations.emplace_back("a datagram did not parse");
   for (bool busy = true; busy;) {
     for (const Identity peer : membership.exits_to_watch())
-      if (has_exited(membership.view().card(peer.rank))) membership.handle_exit(peer);
-    for (const Identity peer : membership.pulses_to_take(now_))
-      membership.handle_pulse(peer, processes[membership.view().card(peer.rank).pid].last_ran, now_);
+      if (has_exited(membership.view().endpoint(peer.rank))) membership.handle_exit(peer);
+    for (const Identity peer : membership.liveness_stamps_to_read(now_))
+      membership.handle_liveness_stamp(peer, processes[membership.view().endpoint(peer.rank).pid].last_ran, now_);
     membership.advance(now_);
-    for (const auto& outgoing : membership.take_outgoing()) transmit(process.card, outgoing);
+    for (const auto& outgoing : membership.take_outgoing()) transmit(process.endpoint, outgoing);
 
     process.exits_watched = membership.exits_to_watch();
     busy = std::ranges::any_of(process.exits_watched,
-                               [&](Identity peer) { return has_exited(membership.view().card(peer.rank)); });
+                               [&](Identity peer) { return has_exited(membership.view().endpoint(peer.rank)); });
     Time done = now_;
     while (const auto event = membership.take_event()) {
       busy = true;
@@ -157,7 +161,7 @@ void World::run(Process& process) {
   wake(process, std::max(membership.next_wake(), now_ + 10us));
 }
 
-void World::transmit(const Card& source, const Membership::Outgoing& outgoing) {
+void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoing) {
   const auto& [to, datagram, urgent] = outgoing;
   const HostIndex from = source.host;
   ++traffic.datagrams;
@@ -165,7 +169,7 @@ void World::transmit(const Card& source, const Membership::Outgoing& outgoing) {
   Time leaves = now_;
   if (from != to.host) {
     const auto kind = static_cast<Datagram::Kind>(datagram[offsetof(Datagram::Header, kind)]);
-    if (is_cut(from, to.host) || (kind == Datagram::Kind::kBeat && loses_beats(from, to.host))) return;
+    if (is_cut(from, to.host) || (kind == Datagram::Kind::kHeartbeat && loses_beats(from, to.host))) return;
     const auto [warm, is_new] = warm_from_.try_emplace(pair_of(from, to.host));
     if (is_new) warm->second = now_ + dice_.up_to(weather.cold_hold);
     leaves = std::max(now_, warm->second) + queueing(from, to.host);
@@ -186,7 +190,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
   const auto trace = [&](const std::string& what) {
     if (tracing)
       fmt::print("{:8.3f} rank {} (process {}, host {}): {}\n", in_seconds(when - Time(1h)), process.rank,
-                 process.card.pid, process.card.host, what);
+                 process.endpoint.pid, process.endpoint.host, what);
   };
   if (process.out && !std::holds_alternative<Membership::Gone>(event))
     violations.push_back(fmt::format("rank {} was told something after it was out", process.rank));
@@ -198,12 +202,12 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
                    process.verdicts[verdict.process.rank].push_back({verdict, when});
                  },
                  [&](const Admission& admission) {
-                   trace(fmt::format("rank {} joined as {}", admission.rank, admission.card.incarnation));
-                   process.joined[admission.rank] = admission.card;
-                   if (process.told_of({admission.rank, admission.card.incarnation - 1}) == kNever)
+                   trace(fmt::format("rank {} joined as {}", admission.rank, admission.endpoint.incarnation));
+                   process.joined[admission.rank] = admission.endpoint;
+                   if (process.told_of({admission.rank, admission.endpoint.incarnation - 1}) == kNever)
                      violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
                  },
-                 [&](const Notice& notice) { process.rounds[notice.topic] = notice.round; },
+                 [&](const EpochBroadcast& notice) { process.rounds[notice.topic] = notice.round; },
                  [&](const Eviction& eviction) { trace(fmt::format("ends its dispute with rank {}", eviction.peer)); },
                  [&](const Membership::Ready& ready) {
                    trace(fmt::format("ready as {}", ready.incarnation));
@@ -227,14 +231,14 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
 // The way between the two is warm, as it is after a set-up call.
 void World::converse(Process& one, Process& other) {
   conversations_.push_back({&one, &other, now_});
-  if (one.card.host != other.card.host) warm_from_[pair_of(one.card.host, other.card.host)] = now_;
+  if (one.endpoint.host != other.endpoint.host) warm_from_[pair_of(one.endpoint.host, other.endpoint.host)] = now_;
 }
 
-// Fewer than agent/stalls.cc sends.
+// Fewer than agent/stall_detector.cc sends.
 void World::ping(size_t conversation) {
   const Conversation& talk = conversations_[conversation];
-  const HostIndex here = talk.one->card.host;
-  const HostIndex there = talk.other->card.host;
+  const HostIndex here = talk.one->endpoint.host;
+  const HostIndex there = talk.other->endpoint.host;
   const Duration silence = now_ - std::max(talk.flowed_at, talk.answered_at);
   const int pings = silence < failure_timeout_ / 4 ? 0 : silence < failure_timeout_ * 3 / 4 ? 1 : 10;
   for (int ping = 0; ping < pings; ++ping) {
@@ -251,8 +255,8 @@ void World::report_conversations() {
   for (Conversation& talk : conversations_) {
     Process& one = *talk.one;
     Process& other = *talk.other;
-    const HostIndex here = one.card.host;
-    const HostIndex there = other.card.host;
+    const HostIndex here = one.endpoint.host;
+    const HostIndex there = other.endpoint.host;
     const bool open = !black_holes.contains(std::minmax(one.rank, other.rank)) &&
                       (here == there || (!is_cut(here, there) && !is_cut(there, here)));
     const bool backs_off = backed_off.contains(std::minmax(one.rank, other.rank));
@@ -269,7 +273,7 @@ void World::report_conversations() {
       const bool proven = std::max(since + failure_timeout_ / 2, end->paused_until) <= half_ago;
       if (since <= half_ago && !flows)
         end->membership->stalled(peer->identity(), {since, proven ? half_ago : kNever}, now_);
-      if (finds_link_full(end->card.host)) end->membership->found_full_link(now_ + 5 * failure_timeout_);
+      if (finds_link_full(end->endpoint.host)) end->membership->found_congestion(now_ + 5 * failure_timeout_);
     }
     talk.engaged = true;
   }

@@ -25,7 +25,7 @@ struct Weather {
 };
 
 struct Letter {
-  const Card* source;
+  const Endpoint* source;
   Bytes datagram;
   bool urgent;
 };
@@ -37,8 +37,8 @@ struct Process {
   };
 
   Rank rank = kNoRank;
-  Card card;
-  std::vector<Card> cards;  // a replacement's own
+  Endpoint endpoint;
+  std::vector<Endpoint> endpoints;  // a replacement's own
   std::unique_ptr<Membership> membership;
 
   bool dead = false;
@@ -53,7 +53,7 @@ struct Process {
   Time ready_at = kNever;
   std::map<Rank, std::vector<Told>> verdicts;
   Rank first_blamed = kNoRank;
-  std::map<Rank, Card> joined;
+  std::map<Rank, Endpoint> joined;
   std::map<uint64_t, uint64_t> rounds;  // by topic
   std::optional<Told> out;
   bool refused = false;
@@ -90,15 +90,15 @@ class World {
   // The first processes are the job's original ranks, in order.
   std::deque<Process> processes;
   void start(Process& process);
-  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Card> cards);
-  const std::vector<Card>& first_cards() const { return cards_; }
+  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints);
+  const std::vector<Endpoint>& first_endpoints() const { return endpoints_; }
 
   void kill(Process& process);
   // What a launcher does on seeing an exit.
-  void announce_exit(const Process& process, const std::vector<Card>& cards);
+  void announce_exit(const Process& process, const std::vector<Endpoint>& endpoints);
   void pause(Process& process, Duration span, bool keeps_mail = true);
   void leave(Process& process);
-  void proclaim(Process& process, const Notice& notice);
+  void broadcast_epoch(Process& process, const EpochBroadcast& notice);
   // Keeps data flowing between two processes, as their agents would report it.
   void converse(Process& one, Process& other);
 
@@ -134,16 +134,16 @@ class World {
   void schedule(Time when, Happening happening);
   void wake(Process& process, Time when);
   void run(Process& process);
-  void transmit(const Card& source, const Membership::Outgoing& outgoing);
+  void transmit(const Endpoint& source, const Membership::Outgoing& outgoing);
   void deliver(Process& process, Letter letter);
   void record(Process& process, const Membership::Event& event, Time when);
   void ping(size_t conversation);
   void report_conversations();
-  bool has_exited(const Card& card) const { return processes[card.pid].dead; }
+  bool has_exited(const Endpoint& endpoint) const { return processes[endpoint.pid].dead; }
 
   Dice& dice_;
   Duration failure_timeout_;
-  std::vector<Card> cards_;
+  std::vector<Endpoint> endpoints_;
   Time now_{1h};
   std::priority_queue<Appointment, std::vector<Appointment>, std::greater<>> agenda_;
   std::vector<Happening> happenings_;

@@ -42,7 +42,7 @@ class Connection {
   void flush();
 
   Fd socket_;
-  Interest interest_;
+  FdWatch interest_;
   Handshake handshake_;
   Bytes inbox_;
   std::deque<Encoded> outbox_;

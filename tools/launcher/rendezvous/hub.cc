@@ -28,71 +28,71 @@ std::string misfit(const JobOptions& options, const Join& join) {
 
 Hub::Hub(JobOptions options, Token token) : options_(std::move(options)), token_(token) { reset(0); }
 
-void Hub::reset(MeetingId id) {
-  meeting_ = {.id = id, .seats = std::vector<Seat>(options_.hosts, {.patience = kTicksToFindNewHub})};
+void Hub::reset(SessionId id) {
+  session_ = {.id = id, .slots = std::vector<Slot>(options_.hosts, {.patience = kTicksToFindNewHub})};
 }
 
-bool Hub::seated(CallerId id) const {
+bool Hub::seated(ConnectionId id) const {
   const auto caller = callers_.find(id);
-  return caller != callers_.end() && meeting_.seats[caller->second.join.host].caller == id;
+  return caller != callers_.end() && session_.slots[caller->second.join.host].caller == id;
 }
 
-void Hub::handle(CallerId id, Message message, Time time) {
+void Hub::handle(ConnectionId id, Message message, Time time) {
   if (const Join* join = std::get_if<Join>(&message))
     admit(id, {*join, time - std::chrono::milliseconds(join->age_ms)});
   else if (std::holds_alternative<Ping>(message))
-    send(id, roll());
+    send(id, hub_status());
   else if (seated(id))
     std::visit([&](auto& body) { on(id, body); }, message);
 }
 
-void Hub::hang_up(CallerId id) {
+void Hub::hang_up(ConnectionId id) {
   unseat(id);
   callers_.erase(id);
   check_heard();
-  if (meeting_.id == 0 || meeting_.taken > 0) return;
+  if (session_.id == 0 || session_.taken > 0) return;
   // Nothing is left of the running job, so the candidates are the beginnings of a new one.
   reset(0);
   for (const auto& [other, caller] : std::exchange(callers_, {})) admit(other, caller);
 }
 
-void Hub::admit(CallerId id, const Caller& caller) {
+void Hub::admit(ConnectionId id, const Caller& caller) {
   const Join& join = caller.join;
   unseat(id);
   if (std::string reason = misfit(options_, join); !reason.empty())
-    return refuse(id, meeting_.id == 0 && join.meeting == 0, std::move(reason));
-  if (join.meeting != 0 && meeting_.id == 0) reset(join.meeting);  // whoever had a seat is now a candidate
-  if (join.meeting != 0 && join.meeting != meeting_.id) return refuse(id, false, "another job is meeting there");
+    return refuse(id, session_.id == 0 && join.session == 0, std::move(reason));
+  if (join.session != 0 && session_.id == 0) reset(join.session);  // whoever had a seat is now a candidate
+  if (join.session != 0 && join.session != session_.id) return refuse(id, false, "another job is meeting there");
 
   callers_[id] = caller;
-  send(id, roll());
-  if (meeting_.id == 0) return call_roll(id, join);
-  if (join.meeting != 0) return contest(id, caller);
-  if (join.token != meeting_.seats[join.host].founder) return ask_about(join.host);
-  send(id, Begin{meeting_.id});
+  send(id, hub_status());
+  if (session_.id == 0) return call_roll(id, join);
+  if (join.session != 0) return contest(id, caller);
+  if (join.token != session_.slots[join.host].founder) return ask_about(join.host);
+  send(id, Begin{session_.id});
 }
 
-void Hub::call_roll(CallerId id, const Join& join) {
-  Seat& place = meeting_.seats[join.host];
+void Hub::call_roll(ConnectionId id, const Join& join) {
+  Slot& place = session_.slots[join.host];
   if (place.caller && place.founder != join.token)
     return refuse(id, true, fmt::format("another launcher was also started with --host-index {}", join.host));
   seat(id, join.host);
   place.founder = join.token;
   catch_up(id);
-  if (meeting_.taken < options_.hosts) return;
+  if (session_.taken < options_.hosts) return;
 
   // Every hub of a list comes to the same id.
-  for (const Seat& each : meeting_.seats)
-    meeting_.id = XXH3_64bits_withSeed(&each.founder, sizeof(Token), meeting_.id) | 1;
-  broadcast(roll());
-  broadcast(Begin{meeting_.id});
+  for (const Slot& each : session_.slots)
+    session_.id = XXH3_64bits_withSeed(&each.founder, sizeof(Token), session_.id) | 1;
+  broadcast(hub_status());
+  broadcast(Begin{session_.id});
 }
 
-void Hub::contest(CallerId id, const Caller& caller) {
+void Hub::contest(ConnectionId id, const Caller& caller) {
   const HostIndex host = caller.join.host;
-  const std::optional<CallerId> holder = meeting_.seats[host].caller;
+  const std::optional<ConnectionId> holder = session_.slots[host].caller;
   if (holder && callers_.at(*holder).join.token != caller.join.token) {
-    const CallerId older = callers_.at(*holder).born < caller.born ? *holder : id;
+    const ConnectionId older = callers_.at(*holder).born < caller.born ? *holder : id;
     refuse(older, true, fmt::format("another launcher has taken over as host {}", host));
     if (older == id) return;
   }
@@ -100,45 +100,45 @@ void Hub::contest(CallerId id, const Caller& caller) {
   catch_up(id);
 }
 
-void Hub::seat(CallerId id, HostIndex host) {
-  Seat& place = meeting_.seats[host];
+void Hub::seat(ConnectionId id, HostIndex host) {
+  Slot& place = session_.slots[host];
   if (place.caller)
     callers_.erase(*place.caller);  // the same launcher, on a connection that it has given up
   else
-    ++meeting_.taken;
+    ++session_.taken;
   place = {.caller = id, .founder = place.founder, .patience = kTicksToRedial};
 }
 
-void Hub::unseat(CallerId id) {
+void Hub::unseat(ConnectionId id) {
   if (!seated(id)) return;
-  meeting_.seats[callers_.at(id).join.host].caller.reset();
-  --meeting_.taken;
+  session_.slots[callers_.at(id).join.host].caller.reset();
+  --session_.taken;
 }
 
-void Hub::refuse(CallerId id, bool final, std::string reason) {
+void Hub::refuse(ConnectionId id, bool final, std::string reason) {
   unseat(id);
   callers_.erase(id);
   send(id, Refusal{final, std::move(reason)});
 }
 
-void Hub::catch_up(CallerId id) {
-  for (const Gathering& gathering : meeting_.gatherings)
+void Hub::catch_up(ConnectionId id) {
+  for (const Gathering& gathering : session_.gatherings)
     if (gathering.absence) send(id, *gathering.absence);
-  if (const auto& ending = meeting_.outcome.first()) send(id, End{*ending});
-  if (!meeting_.lost.empty()) send(id, Lost{meeting_.lost});
-  if (meeting_.finished) send(id, Done{});
+  if (const auto& ending = session_.outcome.first()) send(id, End{*ending});
+  if (!session_.lost.empty()) send(id, Lost{session_.lost});
+  if (session_.finished) send(id, Done{});
 }
 
 void Hub::tick() {
-  if (meeting_.id == 0 || meeting_.finished || meeting_.outcome.first()) return;
+  if (session_.id == 0 || session_.finished || session_.outcome.first()) return;
   std::vector<HostIndex> lost;
   for (HostIndex host = 0; host < options_.hosts; ++host) {
-    Seat& place = meeting_.seats[host];
+    Slot& place = session_.slots[host];
     if (place.caller || place.done) continue;
     place.patience = std::max(place.patience - 1, -1);
     if (place.patience < 0) lost.push_back(host);
   }
-  if (std::exchange(meeting_.lost, lost) != lost) broadcast(Lost{lost});
+  if (std::exchange(session_.lost, lost) != lost) broadcast(Lost{lost});
   check_finished();
   for (const auto& [id, caller] : callers_)
     if (!seated(id)) ask_about(caller.join.host);
@@ -148,26 +148,26 @@ void Hub::tick() {
 void Hub::ask_about(HostIndex host) {
   for (HostIndex tries = 0; tries < options_.hosts; ++tries) {
     next_asked_ = (next_asked_ + 1) % options_.hosts;
-    const std::optional<CallerId> asked = meeting_.seats[next_asked_].caller;
+    const std::optional<ConnectionId> asked = session_.slots[next_asked_].caller;
     if (asked && next_asked_ != host) return send(*asked, Vacancy{host});
   }
 }
 
 void Hub::check_finished() {
-  for (const Seat& place : meeting_.seats)
+  for (const Slot& place : session_.slots)
     if (!place.done && place.patience >= 0) return;
-  if (!std::exchange(meeting_.finished, true)) broadcast(Done{});
+  if (!std::exchange(session_.finished, true)) broadcast(Done{});
 }
 
 void Hub::check_heard() {
-  if (!meeting_.outcome.first()) return;
-  for (const Seat& place : meeting_.seats)
+  if (!session_.outcome.first()) return;
+  for (const Slot& place : session_.slots)
     if (place.caller && !place.heard) return;
-  if (!std::exchange(meeting_.all_heard, true)) broadcast(Heard{});
+  if (!std::exchange(session_.all_heard, true)) broadcast(Heard{});
 }
 
-void Hub::on(CallerId id, Gather& part) {
-  Gathering& gathering = meeting_.gatherings[static_cast<size_t>(part.topic)];
+void Hub::on(ConnectionId id, Gather& part) {
+  Gathering& gathering = session_.gatherings[static_cast<size_t>(part.topic)];
   if (gathering.last && gathering.last->round == part.round) return send(id, *gathering.last);
   if (part.round < gathering.round) return;
   if (part.round > gathering.round) gathering.parts.clear();  // another hub completed it
@@ -182,55 +182,55 @@ void Hub::on(CallerId id, Gather& part) {
   broadcast(std::move(whole));
 }
 
-void Hub::on(CallerId /*id*/, Offer& offer) {
+void Hub::on(ConnectionId /*id*/, Offer& offer) {
   for (const auto& [id, caller] : callers_) {
     if (caller.join.host != offer.host || seated(id)) continue;
-    send(id, roll());
+    send(id, hub_status());
     return send(id, std::move(offer));
   }
 }
 
 // Every host has the same news to give, so only the first of its kind is passed on.
-void Hub::on(CallerId /*id*/, Absence& absence) {
-  std::optional<Absence>& known = meeting_.gatherings[static_cast<size_t>(absence.topic)].absence;
+void Hub::on(ConnectionId /*id*/, Absence& absence) {
+  std::optional<Absence>& known = session_.gatherings[static_cast<size_t>(absence.topic)].absence;
   if (known && known->round <= absence.round) return;
   known = absence;
   broadcast(absence);
 }
 
-void Hub::on(CallerId /*id*/, Relay& relay) {
+void Hub::on(ConnectionId /*id*/, Relay& relay) {
   if (relay.host >= options_.hosts) return;
-  if (const std::optional<CallerId> caller = meeting_.seats[relay.host].caller) send(*caller, relay);
+  if (const std::optional<ConnectionId> caller = session_.slots[relay.host].caller) send(*caller, relay);
 }
 
-void Hub::on(CallerId /*id*/, Founder& founder) { broadcast(founder); }
+void Hub::on(ConnectionId /*id*/, Founder& founder) { broadcast(founder); }
 
-void Hub::on(CallerId /*id*/, End& end) {
-  if (meeting_.outcome.consider(end.ending)) broadcast(std::move(end));
+void Hub::on(ConnectionId /*id*/, End& end) {
+  if (session_.outcome.consider(end.ending)) broadcast(std::move(end));
 }
 
-void Hub::on(CallerId id, Heard& /*heard*/) {
-  meeting_.seats[callers_.at(id).join.host].heard = true;
+void Hub::on(ConnectionId id, Heard& /*heard*/) {
+  session_.slots[callers_.at(id).join.host].heard = true;
   check_heard();
 }
 
-void Hub::on(CallerId id, Done& /*done*/) {
-  meeting_.seats[callers_.at(id).join.host].done = true;
+void Hub::on(ConnectionId id, Done& /*done*/) {
+  session_.slots[callers_.at(id).join.host].done = true;
   check_finished();
 }
 
-Roll Hub::roll() const {
-  Roll roll{token_, options_.host_index, address_, meeting_.id};
-  if (meeting_.id != 0) return roll;
-  roll.missing = options_.hosts - meeting_.taken;
-  for (HostIndex host = 0; host < options_.hosts && roll.first_missing.size() < kMostNamed; ++host)
-    if (!meeting_.seats[host].caller) roll.first_missing.push_back(host);
-  return roll;
+HubStatus Hub::hub_status() const {
+  HubStatus hub_status{token_, options_.host_index, address_, session_.id};
+  if (session_.id != 0) return hub_status;
+  hub_status.missing = options_.hosts - session_.taken;
+  for (HostIndex host = 0; host < options_.hosts && hub_status.first_missing.size() < kMostNamed; ++host)
+    if (!session_.slots[host].caller) hub_status.first_missing.push_back(host);
+  return hub_status;
 }
 
 void Hub::broadcast(Message message) {
   Delivery& delivery = deliveries_.emplace_back(Delivery{.message = std::move(message)});
-  for (const Seat& place : meeting_.seats)
+  for (const Slot& place : session_.slots)
     if (place.caller) delivery.to.push_back(*place.caller);
 }
 

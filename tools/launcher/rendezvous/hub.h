@@ -12,10 +12,10 @@
 
 namespace halyard::launcher::rendezvous {
 
-using CallerId = uint64_t;  // names one connection
+using ConnectionId = uint64_t;  // names one connection
 
 struct Delivery {
-  std::vector<CallerId> to;
+  std::vector<ConnectionId> to;
   Message message;
 };
 
@@ -28,21 +28,21 @@ class Hub {
 
   // A caller from another machine came to `address`.
   void reached_at(Ipv4 address) { address_ = address; }
-  void handle(CallerId id, Message message, Time time);
-  void hang_up(CallerId id);
+  void handle(ConnectionId id, Message message, Time time);
+  void hang_up(ConnectionId id);
   void tick();
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
   // Whether the caller speaks for a host. One that has joined a running job and has no seat is a candidate for one.
-  bool seated(CallerId id) const;
+  bool seated(ConnectionId id) const;
 
  private:
   struct Caller {
     Join join;
     Time born;
   };
-  struct Seat {
-    std::optional<CallerId> caller;
+  struct Slot {
+    std::optional<ConnectionId> caller;
     Token founder = 0;  // who answered the roll call
     int patience = 0;   // ticks left before an empty seat is lost
     bool done = false;
@@ -54,9 +54,9 @@ class Hub {
     std::optional<Gather> last;  // for a launcher whose connection broke at the wrong moment
     std::optional<Absence> absence;
   };
-  struct Meeting {
-    MeetingId id = 0;
-    std::vector<Seat> seats;
+  struct Session {
+    SessionId id = 0;
+    std::vector<Slot> slots;
     HostIndex taken = 0;
     std::array<Gathering, kTopics> gatherings;
     Outcome outcome;
@@ -65,37 +65,37 @@ class Hub {
     bool finished = false;
   };
 
-  void reset(MeetingId id);
-  void admit(CallerId id, const Caller& caller);
-  void call_roll(CallerId id, const Join& join);
-  void contest(CallerId id, const Caller& caller);
-  void seat(CallerId id, HostIndex host);
-  void unseat(CallerId id);
-  void refuse(CallerId id, bool final, std::string reason);
-  void catch_up(CallerId id);
+  void reset(SessionId id);
+  void admit(ConnectionId id, const Caller& caller);
+  void call_roll(ConnectionId id, const Join& join);
+  void contest(ConnectionId id, const Caller& caller);
+  void seat(ConnectionId id, HostIndex host);
+  void unseat(ConnectionId id);
+  void refuse(ConnectionId id, bool final, std::string reason);
+  void catch_up(ConnectionId id);
   void ask_about(HostIndex host);
   void check_finished();
   void check_heard();
 
-  void on(CallerId id, Gather& part);
-  void on(CallerId id, Offer& offer);
-  void on(CallerId id, Absence& absence);
-  void on(CallerId id, Relay& relay);
-  void on(CallerId id, Founder& founder);
-  void on(CallerId id, End& end);
-  void on(CallerId id, Heard& heard);
-  void on(CallerId id, Done& done);
-  void on(CallerId /*id*/, auto& /*only_from_a_hub*/) {}
+  void on(ConnectionId id, Gather& part);
+  void on(ConnectionId id, Offer& offer);
+  void on(ConnectionId id, Absence& absence);
+  void on(ConnectionId id, Relay& relay);
+  void on(ConnectionId id, Founder& founder);
+  void on(ConnectionId id, End& end);
+  void on(ConnectionId id, Heard& heard);
+  void on(ConnectionId id, Done& done);
+  void on(ConnectionId /*id*/, auto& /*only_from_a_hub*/) {}
 
-  Roll roll() const;
-  void send(CallerId id, Message message) { deliveries_.push_back({{id}, std::move(message)}); }
+  HubStatus hub_status() const;
+  void send(ConnectionId id, Message message) { deliveries_.push_back({{id}, std::move(message)}); }
   void broadcast(Message message);
 
   JobOptions options_;
   Token token_;
   Ipv4 address_ = 0;
-  std::map<CallerId, Caller> callers_;
-  Meeting meeting_;
+  std::map<ConnectionId, Caller> callers_;
+  Session session_;
   HostIndex next_asked_ = 0;
   std::vector<Delivery> deliveries_;
 };

@@ -9,16 +9,16 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "base/card.h"
+#include "base/endpoint.h"
 #include "launcher/outcome.h"
 
 namespace halyard::launcher::rendezvous {
 
 using Token = uint64_t;      // random; names one launcher
-using MeetingId = uint64_t;  // names one set of launchers that began together; zero before they have
+using SessionId = uint64_t;  // names one set of launchers that began together; zero before they have
 
 // What the hosts gather. Each topic counts its own rounds from zero.
-enum class Topic : uint8_t { kCards, kPmi };
+enum class Topic : uint8_t { kEndpoints, kPmi };
 constexpr size_t kTopics = 2;
 using Round = uint32_t;
 
@@ -31,10 +31,10 @@ struct Join {
   HostIndex hosts = 0;
   HostIndex host = 0;
   Token token = 0;
-  MeetingId meeting = 0;
+  SessionId session = 0;
   uint32_t age_ms = 0;  // of two launchers for one host of a running job, the younger is the replacement
   uint64_t work = 0;
-  HALYARD_FIELDS(ranks, hosts, host, token, meeting, age_ms, work)
+  HALYARD_FIELDS(ranks, hosts, host, token, session, age_ms, work)
 };
 
 // To the hub, which answers with the Roll.
@@ -43,14 +43,14 @@ struct Ping {
 };
 
 // From the hub: who it is, and whom it waits for.
-struct Roll {
+struct HubStatus {
   Token hub = 0;
   HostIndex hub_host = 0;
   Ipv4 address = 0;  // at which other machines reach it, if any has
-  MeetingId meeting = 0;
+  SessionId session = 0;
   uint32_t missing = 0;
   std::vector<HostIndex> first_missing;
-  HALYARD_FIELDS(hub, hub_host, address, meeting, missing, first_missing)
+  HALYARD_FIELDS(hub, hub_host, address, session, missing, first_missing)
 };
 
 // From the hub: it will not seat this launcher.
@@ -62,8 +62,8 @@ struct Refusal {
 
 // From the hub: every host is here.
 struct Begin {
-  MeetingId meeting = 0;
-  HALYARD_FIELDS(meeting)
+  SessionId session = 0;
+  HALYARD_FIELDS(session)
 };
 
 // From the hub: a new launcher would like to take over `host`.
@@ -75,11 +75,11 @@ struct Vacancy {
 // The answer, if that host's ranks have failed, which the hub passes on: the running job.
 struct Offer {
   HostIndex host = 0;
-  MeetingId meeting = 0;
+  SessionId session = 0;
   JobId job = 0;
   Round next_round = 0;  // of cards
-  std::vector<Card> cards;
-  HALYARD_FIELDS(host, meeting, job, next_round, cards)
+  std::vector<Endpoint> endpoints;
+  HALYARD_FIELDS(host, session, job, next_round, endpoints)
 };
 
 // To the hub, one host's part. From the hub, every host's, joined in order.
@@ -111,8 +111,8 @@ struct Relay {
 // Both ways: rank 0 was seen to exit, and this is its replacement, which leads the rest back if they all have too.
 struct Founder {
   JobId job = 0;
-  Card card;
-  HALYARD_FIELDS(job, card)
+  Endpoint endpoint;
+  HALYARD_FIELDS(job, endpoint)
 };
 
 // Both ways: the job is to end.
@@ -139,8 +139,8 @@ struct Done {
 
 #undef HALYARD_FIELDS
 
-using Message = std::variant<Join, Ping, Roll, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost, Done,
-                             Founder, Heard>;
+using Message = std::variant<Join, Ping, HubStatus, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost,
+                             Done, Founder, Heard>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 

@@ -21,8 +21,8 @@ Rendezvous::Rendezvous(Loop& loop, const JobOptions& options, const Settings& se
     alone_.set(0s, [this] { listener_.on_begin(loopback_address(), std::nullopt); });
     return;
   }
-  for (Endpoint& endpoint : parse_endpoints(options.rendezvous))
-    diallers_.emplace_back(loop, std::move(endpoint), secret_, options, token_, static_cast<Owner&>(*this));
+  for (HubAddress& hub_address : parse_hub_addresses(options.rendezvous))
+    clients_.emplace_back(loop, std::move(hub_address), secret_, options, token_, static_cast<Owner&>(*this));
   reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + hold_up()); });
   deadline_.set(settings.startup_timeout, [this, timeout = in_seconds(settings.startup_timeout)] {
     const std::string reason = fmt::format("gave up after {:g}s (HALYARD_STARTUP_TIMEOUT): {}", timeout, hold_up());
@@ -32,13 +32,14 @@ Rendezvous::Rendezvous(Loop& loop, const JobOptions& options, const Settings& se
 }
 
 std::string Rendezvous::hold_up() const {
-  for (const Dialler& dialler : diallers_) {
-    const std::optional<Roll>& roll = dialler.roll();
-    if (!dialler.attached() || !roll) continue;
-    if (roll->meeting == 0) return name_some("host", roll->first_missing, roll->missing) + " did not turn up";
+  for (const HubClient& client : clients_) {
+    const std::optional<HubStatus>& hub_status = client.hub_status();
+    if (!client.attached() || !hub_status) continue;
+    if (hub_status->session == 0)
+      return name_some("host", hub_status->first_missing, hub_status->missing) + " did not turn up";
     return fmt::format("a job is already running there, and is not waiting for a new host {}", options_.host_index);
   }
-  return diallers_.front().trouble();
+  return clients_.front().trouble();
 }
 
 void Rendezvous::abandon(std::string reason) {
@@ -51,30 +52,30 @@ Join Rendezvous::join() const {
           options_.hosts,
           options_.host_index,
           token_,
-          meeting_,
+          session_,
           static_cast<uint32_t>(age),
           digest_of_work(options_.work)};
 }
 
-void Rendezvous::on_connected(Dialler& dialler) {
-  dialler.send(join());
+void Rendezvous::on_connected(HubClient& client) {
+  client.send(join());
   for (const Progress& each : progress_) {
-    if (each.part) dialler.send(*each.part);
-    if (each.absence) dialler.send(*each.absence);
+    if (each.part) client.send(*each.part);
+    if (each.absence) client.send(*each.absence);
   }
-  if (done_) dialler.send(Done{});
+  if (done_) client.send(Done{});
 }
 
-void Rendezvous::on_message(Dialler& dialler, Message& message) {
+void Rendezvous::on_message(HubClient& client, Message& message) {
   if (const Refusal* refusal = std::get_if<Refusal>(&message)) {
     if (refusal->final) abandon(refusal->reason);
   } else if (const Begin* start = std::get_if<Begin>(&message)) {
-    begin(dialler, start->meeting, std::nullopt);
+    begin(client, start->session, std::nullopt);
   } else if (Offer* running = std::get_if<Offer>(&message)) {
-    const MeetingId meeting = running->meeting;
-    if (std::ssize(running->cards) == options_.ranks) begin(dialler, meeting, std::move(*running));
+    const SessionId session = running->session;
+    if (std::ssize(running->endpoints) == options_.ranks) begin(client, session, std::move(*running));
   } else if (const Vacancy* vacancy = std::get_if<Vacancy>(&message)) {
-    if (vacancy->host < options_.hosts) offer(dialler, vacancy->host);
+    if (vacancy->host < options_.hosts) offer(client, vacancy->host);
   } else if (const Gather* whole = std::get_if<Gather>(&message)) {
     complete(*whole);
   } else if (const Absence* absence = std::get_if<Absence>(&message)) {
@@ -86,7 +87,7 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
     listener_.on_founder(*founder);
   } else if (const End* end = std::get_if<End>(&message)) {
     listener_.on_ending(end->ending);
-    dialler.send(Heard{});
+    client.send(Heard{});
   } else if (std::holds_alternative<Heard>(message)) {
     all_heard_ = true;
     listener_.on_all_heard();
@@ -94,30 +95,30 @@ void Rendezvous::on_message(Dialler& dialler, Message& message) {
 }
 
 void Rendezvous::on_changed() {
-  if (meeting_ != 0) return listener_.on_hosts_lost();
-  if (std::ranges::all_of(diallers_, &Dialler::wrong_secret)) abandon(diallers_.front().trouble());
+  if (session_ != 0) return listener_.on_hosts_lost();
+  if (std::ranges::all_of(clients_, &HubClient::wrong_secret)) abandon(clients_.front().trouble());
 }
 
-void Rendezvous::begin(const Dialler& dialler, MeetingId meeting, std::optional<Offer> running) {
-  if (meeting_ != 0) return;
-  meeting_ = meeting;
+void Rendezvous::begin(const HubClient& client, SessionId session, std::optional<Offer> running) {
+  if (session_ != 0) return;
+  session_ = session;
   deadline_.cancel();
   reminder_.cancel();
-  if (running) progress(Topic::kCards).round = running->next_round;
+  if (running) progress(Topic::kEndpoints).round = running->next_round;
   send(join());
   // A launcher on the hub's own machine may have come by loopback while the others could not.
-  const Ipv4 outside = dialler.roll().value_or(Roll{}).address;
-  const Ipv4 local = dialler.local_address();
+  const Ipv4 outside = client.hub_status().value_or(HubStatus{}).address;
+  const Ipv4 local = client.local_address();
   listener_.on_begin(is_loopback(local) && outside != 0 ? outside : local, std::move(running));
 }
 
-void Rendezvous::offer(Dialler& dialler, HostIndex host) {
+void Rendezvous::offer(HubClient& client, HostIndex host) {
   std::optional<Offer> offer = listener_.offer_for(host);
   if (!offer) return;
   offer->host = host;
-  offer->meeting = meeting_;
-  offer->next_round = progress(Topic::kCards).round;
-  dialler.send(*offer);
+  offer->session = session_;
+  offer->next_round = progress(Topic::kEndpoints).round;
+  client.send(*offer);
 }
 
 void Rendezvous::contribute(Topic topic, Bytes part) {
@@ -139,7 +140,7 @@ void Rendezvous::complete(const Gather& whole) {
 }
 
 void Rendezvous::excuse(Rank rank) {
-  for (const Topic topic : {Topic::kCards, Topic::kPmi}) {
+  for (const Topic topic : {Topic::kEndpoints, Topic::kPmi}) {
     const Progress& state = progress(topic);
     const Absence absence{topic, state.round + state.part.has_value(), rank};
     if (note(absence)) send(absence);
@@ -161,11 +162,11 @@ std::optional<Rank> Rendezvous::absent(Topic topic) const {
 
 std::vector<HostIndex> Rendezvous::hosts_lost() const {
   std::map<HostIndex, ptrdiff_t> votes;  // of the hubs that are there
-  for (const Dialler& dialler : diallers_) {
-    std::vector<HostIndex> hosts = dialler.hosts_lost();
-    for (const HostIndex host : std::set(hosts.begin(), hosts.end())) votes[host] += dialler.attached();
+  for (const HubClient& client : clients_) {
+    std::vector<HostIndex> hosts = client.hosts_lost();
+    for (const HostIndex host : std::set(hosts.begin(), hosts.end())) votes[host] += client.attached();
   }
-  const ptrdiff_t hubs = std::ranges::count_if(diallers_, &Dialler::attached);
+  const ptrdiff_t hubs = std::ranges::count_if(clients_, &HubClient::attached);
   std::vector<HostIndex> lost;
   for (const auto& [host, count] : votes)
     if (count == hubs && host < options_.hosts && host != options_.host_index) lost.push_back(host);
@@ -178,19 +179,20 @@ void Rendezvous::note_verdict(JobId job, const Verdict& verdict, Identity witnes
   const HostIndex host = options_.host_of(verdict.process.rank);
   const HostIndex distance = (options_.host_index + options_.hosts - host) % options_.hosts;
   const bool needs_telling = distance != 0 && verdict.cause != HALYARD_CAUSE_EXITED;
-  for (Dialler& dialler : diallers_) {
-    if (needs_telling && (dialler.server() || std::has_single_bit(distance)))
-      dialler.send(Relay{host, job, verdict.process, verdict.cause, witness});
-    if (const std::optional<Roll>& roll = dialler.roll(); roll && roll->hub_host == host) dialler.doubt();
+  for (HubClient& client : clients_) {
+    if (needs_telling && (client.server() || std::has_single_bit(distance)))
+      client.send(Relay{host, job, verdict.process, verdict.cause, witness});
+    if (const std::optional<HubStatus>& hub_status = client.hub_status(); hub_status && hub_status->hub_host == host)
+      client.doubt();
   }
 }
 
 void Rendezvous::announce(const Ending& ending) { send(End{ending}); }
 
-bool Rendezvous::all_heard() const { return all_heard_ || std::ranges::none_of(diallers_, &Dialler::connected); }
+bool Rendezvous::all_heard() const { return all_heard_ || std::ranges::none_of(clients_, &HubClient::connected); }
 
 void Rendezvous::stop_redialling() {
-  for (Dialler& dialler : diallers_) dialler.stop_redialling();
+  for (HubClient& client : clients_) client.stop_redialling();
 }
 
 void Rendezvous::report_done() {
@@ -200,28 +202,28 @@ void Rendezvous::report_done() {
 
 // A host that one hub has lost may still be at work through another. One that is done may never call the other.
 bool Rendezvous::finished() const {
-  return std::ranges::any_of(diallers_, &Dialler::all_done) ||
-         std::ranges::all_of(diallers_, [](const Dialler& each) { return each.finished() || !each.attached(); });
+  return std::ranges::any_of(clients_, &HubClient::all_done) ||
+         std::ranges::all_of(clients_, [](const HubClient& each) { return each.finished() || !each.attached(); });
 }
 
 // The diallers go first, since what they say may have to pass through this launcher's own hub.
 void Rendezvous::leave() {
   const auto linger = [&](auto&& gone) {
     const Time limit = now() + kLinger;
-    while (!std::ranges::all_of(diallers_, gone) && now() < limit) loop_.turn(limit);
+    while (!std::ranges::all_of(clients_, gone) && now() < limit) loop_.run_once(limit);
   };
-  for (Dialler& dialler : diallers_) {
-    dialler.hang_up();
-    if (Server* server = dialler.server()) server->stop_listening();
+  for (HubClient& client : clients_) {
+    client.hang_up();
+    if (Server* server = client.server()) server->stop_listening();
   }
-  linger([](Dialler& dialler) { return !dialler.connected(); });
-  for (Dialler& dialler : diallers_)
-    if (Server* server = dialler.server()) server->finish();
-  linger([](Dialler& dialler) { return !dialler.server() || dialler.server()->idle(); });
+  linger([](HubClient& client) { return !client.connected(); });
+  for (HubClient& client : clients_)
+    if (Server* server = client.server()) server->finish();
+  linger([](HubClient& client) { return !client.server() || client.server()->idle(); });
 }
 
 void Rendezvous::send(const Message& message) {
-  for (Dialler& dialler : diallers_) dialler.send(message);
+  for (HubClient& client : clients_) client.send(message);
 }
 
 }  // namespace halyard::launcher::rendezvous

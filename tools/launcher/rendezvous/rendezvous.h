@@ -6,11 +6,11 @@
 
 #include "base/error.h"
 #include "base/settings.h"
-#include "launcher/rendezvous/dialler.h"
+#include "launcher/rendezvous/hub_client.h"
 
 namespace halyard::launcher::rendezvous {
 
-class Rendezvous final : Dialler::Owner {
+class Rendezvous final : HubClient::Owner {
  public:
   // Called from the loop, never from inside one of the calls below.
   class Listener {
@@ -68,14 +68,14 @@ class Rendezvous final : Dialler::Owner {
     std::optional<Absence> absence;
   };
 
-  void on_connected(Dialler& dialler) override;
-  void on_message(Dialler& dialler, Message& message) override;
+  void on_connected(HubClient& client) override;
+  void on_message(HubClient& client, Message& message) override;
   void on_changed() override;
 
-  void begin(const Dialler& dialler, MeetingId meeting, std::optional<Offer> running);
+  void begin(const HubClient& client, SessionId session, std::optional<Offer> running);
   void complete(const Gather& whole);
   bool note(const Absence& absence);
-  void offer(Dialler& dialler, HostIndex host);
+  void offer(HubClient& client, HostIndex host);
   void abandon(std::string reason);
   std::string hold_up() const;
   Join join() const;
@@ -88,11 +88,11 @@ class Rendezvous final : Dialler::Owner {
   Secret secret_;
   Token token_ = random_word();
   Time born_ = now();
-  MeetingId meeting_ = 0;
+  SessionId session_ = 0;
   bool done_ = false;
   bool all_heard_ = false;
   std::array<Progress, kTopics> progress_;
-  std::list<Dialler> diallers_;
+  std::list<HubClient> clients_;
   Timer deadline_{loop_};
   Timer reminder_{loop_};
   Timer alone_{loop_};  // stands in for the hub on one host

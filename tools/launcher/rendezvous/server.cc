@@ -6,7 +6,7 @@
 
 #include "base/error.h"
 #include "launcher/descriptors.h"
-#include "launcher/rendezvous/endpoint.h"
+#include "launcher/rendezvous/hub_address.h"
 
 namespace halyard::launcher::rendezvous {
 namespace {
@@ -48,7 +48,7 @@ void Server::accept_some() {
       return;
     }
     if (mute_.size() + unproven_.size() >= most_strangers_) evict_stranger();
-    const CallerId id = next_id_++;
+    const ConnectionId id = next_id_++;
     connections_.try_emplace(id, loop_, std::move(socket), Handshake(secret_), [this, id] { serve(id); });
     mute_.insert(id);
   }
@@ -56,13 +56,13 @@ void Server::accept_some() {
 
 // From the longer queue, so that a flood of one kind does not push out a launcher that is passing through the other.
 bool Server::evict_stranger() {
-  const std::set<CallerId>& longer = mute_.size() > unproven_.size() ? mute_ : unproven_;
+  const std::set<ConnectionId>& longer = mute_.size() > unproven_.size() ? mute_ : unproven_;
   if (longer.empty()) return false;
   drop(*longer.begin());
   return true;
 }
 
-void Server::serve(CallerId id) {
+void Server::serve(ConnectionId id) {
   Connection& connection = connections_.at(id);
   std::vector<Message> messages = connection.pump();
   if (connection.state() != Handshake::State::kWantsHello && mute_.erase(id)) unproven_.insert(id);
@@ -73,7 +73,7 @@ void Server::serve(CallerId id) {
   deliver();
 }
 
-void Server::drop(CallerId id) {
+void Server::drop(ConnectionId id) {
   mute_.erase(id);
   unproven_.erase(id);
   connections_.erase(id);
@@ -81,10 +81,10 @@ void Server::drop(CallerId id) {
 }
 
 void Server::tick() {
-  std::vector<CallerId> silent;
+  std::vector<ConnectionId> silent;
   for (auto& [id, connection] : connections_)
     if (connection.count_silence() > (connection.proven() ? kTicksOfSilence : kTicksToProve)) silent.push_back(id);
-  for (const CallerId id : silent) drop(id);
+  for (const ConnectionId id : silent) drop(id);
   if (listening_) listening_->await(EPOLLIN);
   hub_.tick();
   deliver();
@@ -94,7 +94,7 @@ void Server::tick() {
 void Server::deliver() {
   for (Delivery& delivery : hub_.take_deliveries()) {
     const Encoded bytes = std::make_shared<Bytes>(encode(std::move(delivery.message)));
-    for (const CallerId id : delivery.to) queue_.push_back({id, bytes});
+    for (const ConnectionId id : delivery.to) queue_.push_back({id, bytes});
   }
   for (size_t sent = 0; !queue_.empty() && !pacer_.pending(); queue_.pop_front()) {
     const auto& [id, bytes] = queue_.front();
@@ -113,10 +113,10 @@ void Server::deliver() {
 void Server::stop_listening() {
   listening_.reset();
   listener_ = {};
-  std::vector<CallerId> unseated;
+  std::vector<ConnectionId> unseated;
   for (const auto& [id, connection] : connections_)
     if (!hub_.seated(id)) unseated.push_back(id);
-  for (const CallerId id : unseated) drop(id);
+  for (const ConnectionId id : unseated) drop(id);
 }
 
 void Server::finish() {

@@ -20,14 +20,14 @@ class Server {
 
  private:
   struct Queued {
-    CallerId to;
+    ConnectionId to;
     Encoded bytes;  // null to finish the connection
   };
 
   void accept_some();
   bool evict_stranger();
-  void serve(CallerId id);
-  void drop(CallerId id);
+  void serve(ConnectionId id);
+  void drop(ConnectionId id);
   void tick();
   void deliver();
 
@@ -36,11 +36,11 @@ class Server {
   size_t most_strangers_;
   Hub hub_;
   Fd listener_;
-  std::optional<Interest> listening_;
-  std::map<CallerId, Connection> connections_;
-  CallerId next_id_ = 0;
-  std::set<CallerId> mute_;      // strangers that have not sent a whole hello, oldest first
-  std::set<CallerId> unproven_;  // those that have
+  std::optional<FdWatch> listening_;
+  std::map<ConnectionId, Connection> connections_;
+  ConnectionId next_id_ = 0;
+  std::set<ConnectionId> mute_;      // strangers that have not sent a whole hello, oldest first
+  std::set<ConnectionId> unproven_;  // those that have
   std::deque<Queued> queue_;
   Timer ticker_{loop_};
   Timer pacer_{loop_};

@@ -1,0 +1,74 @@
+#include "collective/control_exchange.h"
+
+#include <algorithm>
+
+#include "base/digest.h"
+#include "collective/grace_period.h"
+
+namespace halyard {
+
+ControlExchange::ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations,
+                                 uint64_t subject, AbortCheck abort_check, Activity activity)
+    : agent_(agent),
+      incarnations_(incarnations),
+      abort_check_(abort_check),
+      activity_(activity),
+      tag_(mix(subject, incarnations.digest())),
+      parent_(members.parent()),
+      children_(members.children()) {
+  abort_check_();
+  std::vector<Rank> partners = children_;
+  if (parent_) partners.push_back(*parent_);
+  connect(partners);
+}
+
+ControlExchange::~ControlExchange() {
+  // When all end it at the same point, even with an error, nothing is left over and the tag may be in use again.
+  if (receiving_) agent_.discard_messages([&](Identity, uint64_t tag) { return tag == tag_; });
+}
+
+void ControlExchange::sync() { sum({}); }
+
+void ControlExchange::sum(std::span<uint64_t> values) {
+  fold(values, kNever, [](uint64_t a, uint64_t b) { return a + b; });
+}
+
+void ControlExchange::maximum(std::span<uint64_t> values, Time deadline) {
+  fold(values, deadline, [](uint64_t a, uint64_t b) { return std::max(a, b); });
+}
+
+void ControlExchange::fold(std::span<uint64_t> values, Time deadline, uint64_t (*combine)(uint64_t, uint64_t)) {
+  const ByteSpan body = std::as_writable_bytes(values);
+  std::vector<uint64_t> theirs(values.size());
+  for (const Rank child : children_) {
+    receive(child, std::as_writable_bytes(std::span(theirs)), abort_check_, deadline);
+    std::ranges::transform(values, theirs, values.begin(), combine);
+  }
+  if (parent_) {
+    const Rank parent = *parent_;
+    send(parent, body);
+    wait_with_grace(
+        [&](AbortCheck abort_check, Time end) { receive(parent, body, abort_check, std::min(end, deadline)); },
+        abort_check_);
+  }
+  for (const Rank child : children_) completes_without_failure([&] { send(child, body); });
+}
+
+void ControlExchange::send(Rank rank, ByteView body) { agent_.send_message(incarnations_.identity(rank), tag_, body); }
+
+void ControlExchange::receive(Rank rank, ByteSpan body, AbortCheck abort_check, Time deadline) {
+  const Identity from = awaited_ = incarnations_.identity(rank);
+  const auto arrived = [&] {
+    const std::optional<Bytes> message = agent_.take_message(from, tag_);
+    if (!message) return false;
+    if (message->size() != body.size())
+      fail(HALYARD_MISMATCH, "rank {} is out of step: a group's members must make its calls in the same order", rank);
+    std::ranges::copy(*message, body.begin());
+    return true;
+  };
+  receiving_ = true;
+  if (!arrived()) agent_.wait_for(arrived, abort_check, {activity_, {&rank, 1}, {.topic = tag_}}, deadline);
+  receiving_ = false;
+}
+
+}  // namespace halyard

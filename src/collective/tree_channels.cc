@@ -1,0 +1,110 @@
+#include "collective/tree_channels.h"
+
+#include <algorithm>
+
+#include "collective/grace_period.h"
+
+namespace halyard {
+namespace {
+
+Activity activity_of(const CollectiveCall& call) {
+  switch (call.kind) {
+    case CollectiveCall::kSync:
+      return Activity::kBarrier;
+    case CollectiveCall::kAlloc:
+    case CollectiveCall::kFree:
+    case CollectiveCall::kRegister:
+      return Activity::kAllocation;
+    case CollectiveCall::kInit:
+    case CollectiveCall::kHaloCreate:
+    case CollectiveCall::kHaloDestroy:
+      return Activity::kSetUp;
+    case CollectiveCall::kFinalize:
+      return Activity::kFinalize;
+    default:
+      return Activity::kCollective;
+  }
+}
+
+}  // namespace
+
+TreeChannels::TreeChannels(Agent& agent, Arena& arena, const Members& members)
+    : agent_(agent),
+      arena_(arena),
+      block_(arena.allocate(sizeof(MessageCounters) +
+                            (members.tree().children().size() + 1) * sizeof(Channel::ReceiveRing))),
+      context_(agent.create_context()),
+      child_ranks_(members.children()) {
+  auto* ring = reinterpret_cast<Channel::ReceiveRing*>(block_.get() + sizeof(MessageCounters));
+  if (const std::optional<Rank> parent = members.parent()) parent_.emplace(agent, context_, *parent, *ring++);
+  for (const Rank child : child_ranks_) children_.emplace_back(agent, context_, child, *ring++);
+}
+
+void TreeChannels::open(ControlExchange& control) {
+  rounds_ = 0;
+  addresses_sent_ = true;
+  agent_.recorder().note_progress(posted_down());
+  counters().from_children.reset();
+  counters().from_parent.reset();
+  if (parent_) parent_->send_addresses(control, arena_, counters().from_parent);
+  for (Channel& child : children_) child.send_addresses(control, arena_, counters().from_children);
+  for (Channel& child : children_) child.receive_addresses(control);
+  if (parent_) parent_->receive_addresses(control);
+}
+
+void TreeChannels::agree(const CollectiveCall& call, AbortCheck abort_check) {
+  const auto nothing = [](ByteSpan, ByteView) {};
+  agree(call, {}, {}, nothing, abort_check);
+}
+
+void TreeChannels::agree(const CollectiveCall& call, ByteView payload, ByteSpan result, Fold fold,
+                         AbortCheck abort_check) {
+  EagerMessage mine;
+  mine.argument_check = ArgumentCheck(agent_.self().rank, call);
+  const ByteSpan folded = std::span(mine.payload).first(payload.size());
+  std::ranges::copy(payload, folded.begin());
+  ++rounds_;
+
+  if (!children_.empty()) {
+    const halyard_condition arrived = counters().from_children.at_least(rounds_ * children_.size());
+    agent_.wait_any({&arrived, 1}, abort_check, {activity_of(call), child_ranks_, posted_up()});
+  }
+  for (const Channel& child : children_) {
+    mine.argument_check.add(child.eager_message().argument_check);
+    if (mine.argument_check.all_match() && !payload.empty())
+      fold(folded, std::span(child.eager_message().payload).first(folded.size()));
+  }
+
+  const EagerMessage* decision = &mine;
+  if (parent_) {
+    parent_->post(mine, payload.size());
+    agent_.recorder().note_progress(posted_up());
+    const WaitReason reason{activity_of(call), {&parent_->partner(), 1}, posted_down()};
+    const halyard_condition answered = counters().from_parent.at_least(rounds_);
+    wait_with_grace(
+        [&](AbortCheck about, Time deadline) {
+          agent_.wait_any({&answered, 1}, about, reason, deadline);
+        },
+        abort_check);
+    decision = &parent_->eager_message();
+  }
+  // Those on other hosts first, since their letters have the furthest to go.
+  for (auto child = children_.rbegin(); child != children_.rend(); ++child)
+    completes_without_failure([&] { child->post(*decision, payload.size()); });
+  agent_.recorder().note_progress(posted_down());
+
+  decision->argument_check.require_match();
+  std::copy_n(decision->payload.begin(), result.size(), result.begin());
+}
+
+void TreeChannels::flush(AbortCheck abort_check) {
+  if (parent_) parent_->flush(abort_check);
+  for (Channel& child : children_) child.flush(abort_check);
+}
+
+void TreeChannels::close(bool flushed, AbortCheck abort_check) {
+  completes_without_failure([&] { agent_.destroy_context(context_, abort_check); });
+  if (addresses_sent_ && !flushed) arena_.quarantine(std::move(block_));
+}
+
+}  // namespace halyard

@@ -1,0 +1,152 @@
+#include "detector/datagram_socket.h"
+
+#include <arpa/inet.h>
+#include <linux/filter.h>
+#include <netinet/ip.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+#include "base/digest.h"
+#include "path/interfaces.h"
+#include "path/sockets.h"
+
+namespace halyard {
+namespace {
+
+constexpr std::string_view kProofPurpose = "datagram";
+constexpr std::string_view kMarkPurpose = "datagram mark";
+constexpr size_t kBatch = 16;
+constexpr size_t kMostBatches = 256;  // more than a full buffer holds of real beats
+constexpr int kBufferBytes = 2 * kMiB;
+
+bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
+  const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
+  return setsockopt(socket.get(), SOL_SOCKET, name, &whole, sizeof whole) == 0;
+}
+
+}  // namespace
+
+DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host,
+                               const Impairment& impairment)
+    : socket_(std::move(socket)), secret_(secret), job_(job), own_host_(own_host), impairment_(impairment) {
+  std::memcpy(&mark_, secret_.prove(kMarkPurpose, {bytes_of(job_)}).data(), sizeof mark_);
+  sockaddr_in local{};
+  socklen_t size = sizeof local;
+  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
+  luck_.seed(mix(impairment.seed, own_host, local.sin_port));
+
+  prepare(socket_);
+  if (local.sin_port != 0) open_quiet_socket(local);
+}
+
+// All of this only helps, so it is no error if the system refuses some of it.
+void DatagramSocket::prepare(const Fd& socket) {
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, kBufferBytes);  // datagrams for a lost host wait here for ARP to give up
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
+
+  // A stranger's flood would crowd the beats out of the buffer.
+  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(mark_);
+  std::array<sock_filter, 6> program{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[0]), 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr) + 4),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[1]), 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),
+      BPF_STMT(BPF_RET | BPF_K, 0),
+  }};
+  attach(socket, SO_ATTACH_FILTER, program);
+}
+
+// The port was bound without SO_REUSEPORT, so no other process has it, and other ranks, which bind the same way,
+// cannot.
+void DatagramSocket::open_quiet_socket(const sockaddr_in& local) {
+  Fd quiet(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  prepare(quiet);
+  set_option(quiet, SOL_SOCKET, SO_REUSEPORT, 1);
+  set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
+  std::array<sock_filter, 2> steering{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Seal, can_wait)),
+      BPF_STMT(BPF_RET | BPF_A, 0),
+  }};
+  if (bind(quiet.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0 &&
+      attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
+    quiet_ = std::move(quiet);
+}
+
+void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time now) {
+  const Seal seal{mark_, !urgent, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
+  Packet packet{.bytes = Bytes(sizeof seal + body.size())};
+  std::memcpy(packet.bytes.data(), &seal, sizeof seal);
+  std::memcpy(packet.bytes.data() + sizeof seal, body.data(), body.size());
+
+  const size_t addresses = std::min(to.address_count(), to.host == own_host_ ? 1 : Endpoint::kMaxAddresses);
+  for (size_t index = 0; index < addresses; ++index) {
+    packet.address = socket_address(to.addresses[index], to.datagram_port);
+    impairment_.any() ? impair(packet, now) : transmit(packet);
+  }
+}
+
+void DatagramSocket::impair(const Packet& packet, Time now) {
+  const auto chance = [&] { return std::uniform_real_distribution<>()(luck_); };
+  if (chance() < impairment_.drop) return;
+  for (int copies = chance() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
+    const Duration delay = impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * chance());
+    if (delay > Duration::zero())
+      delayed_.emplace(now + delay, packet);
+    else
+      transmit(packet);
+  }
+}
+
+void DatagramSocket::send_delayed(Time now) {
+  for (; !delayed_.empty() && delayed_.begin()->first <= now; delayed_.erase(delayed_.begin()))
+    transmit(delayed_.begin()->second);
+}
+
+// A datagram that cannot be sent is one more that was lost. Unless the kernel is told that a host answers, it asks
+// again for that host's hardware address now and then, and sends nothing for seconds if a full link loses the question.
+void DatagramSocket::transmit(const Packet& packet) {
+  const int confirm = heard_from_.erase(packet.address.sin_addr.s_addr) ? MSG_CONFIRM : 0;
+  sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm,
+         reinterpret_cast<const sockaddr*>(&packet.address), sizeof packet.address);
+}
+
+size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
+  struct Buffer {
+    Seal seal;
+    std::array<std::byte, Datagram::kMaxBytes> body;
+  };
+  std::array<Buffer, kBatch> buffers;
+  std::array<sockaddr_in, kBatch> sources{};
+  std::array<iovec, kBatch> vectors{};
+  std::array<mmsghdr, kBatch> messages{};
+  for (size_t index = 0; index < kBatch; ++index) {
+    vectors[index] = {&buffers[index], sizeof(Buffer)};
+    messages[index].msg_hdr = {
+        .msg_name = &sources[index], .msg_namelen = sizeof(sockaddr_in), .msg_iov = &vectors[index], .msg_iovlen = 1};
+  }
+
+  size_t unproven = 0;
+  for (size_t batch = 0; batch < kMostBatches; ++batch) {
+    const int count = recvmmsg(socket.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+    for (int index = 0; index < count; ++index) {
+      const Buffer& buffer = buffers[index];
+      const size_t size = messages[index].msg_len;
+      const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Seal)));
+      if (!body.empty() && buffer.seal.mark == mark_ &&
+          secret_.verify(buffer.seal.proof, kProofPurpose, {bytes_of(job_), body})) {
+        heard_from_.insert(sources[index].sin_addr.s_addr);
+        handle(body, {.datagram_port = ntohs(sources[index].sin_port), .addresses = {sources[index].sin_addr.s_addr}});
+      } else {
+        ++unproven;
+      }
+    }
+    if (count < static_cast<int>(kBatch)) break;
+  }
+  return unproven;
+}
+
+}  // namespace halyard

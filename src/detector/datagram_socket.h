@@ -1,0 +1,69 @@
+// The datagram socket under the watch: it proves what it sends, and lets in only what is proven.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <map>
+#include <random>
+#include <set>
+#include <span>
+
+#include "base/endpoint.h"
+#include "base/function_ref.h"
+#include "base/handles.h"
+#include "base/settings.h"
+#include "path/secret.h"
+#include "wire/datagram.h"
+
+namespace halyard {
+
+class DatagramSocket {
+ public:
+  DatagramSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host, const Impairment& impairment);
+
+  // Readable when something urgent has come. The rest can wait for the next `receive`, which saves most wake-ups.
+  int descriptor() const { return socket_.get(); }
+
+  // Sends to every address of another host, so that one dead interface loses nothing. Never waits.
+  void send(const Endpoint& to, ByteView body, bool urgent, Time now);
+  // When `send_delayed` next has something to send. Only HALYARD_IMPAIR delays anything.
+  Time next_delayed() const { return delayed_.empty() ? kNever : delayed_.begin()->first; }
+  Time last_delayed() const { return delayed_.empty() ? Time() : delayed_.rbegin()->first; }
+  void send_delayed(Time now);
+
+  // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.
+  using Handler = FunctionRef<void(ByteView body, const Endpoint& source)>;
+  size_t receive(Handler handle) { return drain(quiet_, handle) + drain(socket_, handle); }
+
+ private:
+  using Mark = std::array<uint8_t, 8>;
+  // Leads every datagram.
+  struct Seal {
+    Mark mark;         // the same for the whole job, and unknown to strangers, whom the kernel can therefore turn away
+    uint8_t can_wait;  // 0 or 1: the socket that the kernel should put it in
+    Proof proof;       // of the job's id and the body, which names both ends and the time
+  };
+  struct Packet {
+    sockaddr_in address;
+    Bytes bytes;
+  };
+
+  void prepare(const Fd& socket);
+  void open_quiet_socket(const sockaddr_in& local);
+  size_t drain(const Fd& socket, Handler handle);
+  void impair(const Packet& packet, Time now);
+  void transmit(const Packet& packet);
+
+  Fd socket_;
+  Fd quiet_;  // on the same port, if the system allows
+  Secret secret_;
+  JobId job_;
+  HostIndex own_host_;
+  Mark mark_{};
+  Impairment impairment_;
+  std::minstd_rand luck_;
+  std::multimap<Time, Packet> delayed_;
+  std::set<Ipv4> heard_from_;  // since a datagram last went there
+};
+
+}  // namespace halyard

@@ -1,0 +1,246 @@
+#include "detector/failure_detector.h"
+
+#include <fmt/format.h>
+#include <sys/eventfd.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+
+#include "detector/datagram_socket.h"
+#include "detector/local_monitor.h"
+#include "membership/membership.h"
+
+namespace halyard {
+namespace {
+
+constexpr Duration kListenerShare = 20ms;  // then the socket has its turn, however many events are left
+constexpr int kNiceness = -10;
+
+// What other threads have told the watch since it last looked. Repeats fold together, so it stays small.
+struct Inbox {
+  struct Engagement {
+    bool lasting = false;
+    Time patient_until = kLongAgo;
+  };
+  struct Report {
+    Stall stall;
+    Time reported;
+  };
+
+  std::map<Identity, Engagement> engaged;
+  std::map<Identity, Time> heard;
+  std::map<Identity, Report> stalled;
+  std::optional<Time> congested_until;
+  std::vector<EpochBroadcast> notices;
+  bool leave = false;
+  bool resign = false;
+  bool stop = false;
+  bool rung = false;
+};
+
+}  // namespace
+
+class FailureDetector::Running {
+ public:
+  Running(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket, Counters& counters,
+          Listener& listener)
+      : setup_{job.endpoints,           job.rank, mine, job.replacement, job.seen_exit, settings.failure_timeout,
+               settings.startup_timeout},
+        counters_(counters),
+        listener_(listener),
+        socket_(std::move(socket), job.secret, job.id, job.endpoints[job.rank].host, settings.impairment),
+        pulses_(job.id),
+        bell_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
+
+  ~Running() {
+    ring([](Inbox& inbox) { inbox.stop = true; });
+  }
+
+  Incarnation join(Time deadline) {
+    thread_ = start_thread("halyard-watch", [this] { run(); });
+    std::unique_lock lock(mutex_);
+    if (!changed_.wait_until(lock, deadline, [&] { return incarnation_ || failure_; }))
+      fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
+           setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its watchers");
+    if (!incarnation_) std::rethrow_exception(failure_);
+    return *incarnation_;
+  }
+
+  void leave() {
+    if (!thread_.joinable()) return;
+    ring([](Inbox& inbox) { inbox.leave = true; });
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return gone_; });
+  }
+
+  // The thread looks at least once a beat. What cannot wait that long rings instead.
+  void post(FunctionRef<void(Inbox&)> write) {
+    const std::lock_guard lock(mutex_);
+    write(inbox_);
+  }
+  void ring(FunctionRef<void(Inbox&)> write) {
+    const std::lock_guard lock(mutex_);
+    write(inbox_);
+    inbox_.rung = true;
+    eventfd_write(bell_.get(), 1);
+  }
+
+ private:
+  void run() {
+    setpriority(PRIO_PROCESS, gettid(), kNiceness);  // where that is allowed, busy programs cannot make a beat late
+    Membership membership(setup_, now());
+    ExitMonitor exits;
+    for (bool stop = false, busy = true; !stop;) {
+      std::vector<Identity> exited = exits.follow(membership.exits_to_watch(), membership.view());
+      const Time deadline = std::min(membership.next_wake(), socket_.next_delayed());
+      if (exited.empty()) exited = exits.sleep({socket_.descriptor(), bell_.get()}, busy ? kLongAgo : deadline);
+
+      // A process that leaves says so before it exits, so the socket is read first.
+      receive(membership);
+      for (const Identity process : exited) membership.handle_exit(process);
+      pulses_.take(membership);
+      stop = read_inbox(membership);
+      const Time time = now();
+      counters_.clock_ns.set(time.time_since_epoch().count());
+      membership.advance(time);
+      for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
+      socket_.send_delayed(stop ? kNever : time);
+      busy = !stop && !holds_news_back(membership, time) && tell_events(membership);
+    }
+  }
+
+  // The program may exit on hearing news, and the datagrams that HALYARD_IMPAIR is delaying would end with it. So it
+  // hears when the last of those has gone, which wakes this thread.
+  bool holds_news_back(const Membership& membership, Time time) {
+    if (!news_due_ && membership.view().has_news()) news_due_ = socket_.last_delayed();
+    if (news_due_ > time) return true;
+    news_due_.reset();
+    return false;
+  }
+
+  void receive(Membership& membership) {
+    size_t malformed = 0;
+    const size_t unproven = socket_.receive(
+        [&](ByteView body, const Endpoint& source) { malformed += !membership.handle_datagram(body, source, now()); });
+    if (unproven + malformed > 0) counters_.rejected.add(unproven + malformed);
+  }
+
+  // Returns whether to stop.
+  bool read_inbox(Membership& membership) {
+    Inbox inbox;
+    post([&](Inbox& shared) {
+      std::swap(inbox, shared);
+      eventfd_t rings = 0;
+      if (inbox.rung) eventfd_read(bell_.get(), &rings);
+    });
+
+    const Time time = now();
+    for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
+    for (const auto& [peer, report] : inbox.stalled) membership.stalled(peer, report.stall, report.reported);
+    if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
+    for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
+    for (const EpochBroadcast& notice : inbox.notices) membership.broadcast_epoch(notice);
+    if (inbox.leave) membership.leave(time);
+    if (inbox.resign || inbox.stop) membership.resign(time);
+    return inbox.stop;
+  }
+
+  // Returns whether there were any, in which case membership has more to do.
+  bool tell_events(Membership& membership) {
+    const Time until = now() + kListenerShare;
+    bool any = false;
+    while (const auto event = membership.take_event()) {
+      any = true;
+      std::visit([this](const auto& generation) { tell(generation); }, *event);
+      if (now() >= until) break;
+    }
+    return any;
+  }
+
+  void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
+  void tell(const Admission& admission) { listener_.on_joined(admission.rank, admission.endpoint); }
+  void tell(const EpochBroadcast& notice) { listener_.on_epoch_broadcast(notice); }
+  void tell(const Eviction& eviction) { listener_.on_eviction(eviction); }
+  void tell(const Membership::Ready& ready) {
+    announce([&] { incarnation_ = ready.incarnation; });
+  }
+  void tell(const Membership::Gone&) {
+    announce([&] { gone_ = true; });
+  }
+  void tell(const Membership::Out& out) {
+    listener_.on_excluded(out.reason);
+    announce([&] { failure_ = std::make_exception_ptr(Error(out.reason)); });
+  }
+  void tell(const Membership::Refused& refused) {
+    const Error error(HALYARD_LAUNCH_FAILED,
+                      fmt::format("rank {} needs no replacement: its incarnation {} is alive and in the job",
+                                  refused.holder.rank, refused.holder.incarnation));
+    announce([&] { failure_ = std::make_exception_ptr(error); });
+  }
+
+  void announce(FunctionRef<void()> change) {
+    const std::lock_guard lock(mutex_);
+    change();
+    changed_.notify_all();
+  }
+
+  const Membership::Setup setup_;
+  Counters& counters_;
+  Listener& listener_;
+  DatagramSocket socket_;
+  LivenessMonitor pulses_;
+  Fd bell_;
+  std::optional<Time> news_due_;
+
+  std::mutex mutex_;  // guards the rest
+  std::condition_variable changed_;
+  Inbox inbox_;
+  std::optional<Incarnation> incarnation_;
+  std::exception_ptr failure_;
+  bool gone_ = false;
+
+  std::jthread thread_;  // last, so that it ends before anything that it uses
+};
+
+FailureDetector::FailureDetector(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,
+                                 Counters& counters, Listener& listener)
+    : running_(std::make_unique<Running>(settings, job, mine, std::move(socket), counters, listener)) {}
+
+FailureDetector::~FailureDetector() = default;
+
+Incarnation FailureDetector::join(Time deadline) { return running_->join(deadline); }
+
+void FailureDetector::engage(Identity peer, bool lasting, Time patient_until) {
+  running_->post([&](Inbox& inbox) {
+    Inbox::Engagement& engagement = inbox.engaged[peer];
+    engagement = {engagement.lasting || lasting, std::max(engagement.patient_until, patient_until)};
+  });
+}
+
+void FailureDetector::heard(Identity peer, Time when) {
+  running_->post([&](Inbox& inbox) { inbox.heard[peer] = std::max(inbox.heard[peer], when); });
+}
+
+void FailureDetector::stalled(Identity peer, Stall stall) {
+  running_->ring([&](Inbox& inbox) { inbox.stalled[peer] = {stall, now()}; });
+}
+
+void FailureDetector::found_congestion(Time until) {
+  running_->post([&](Inbox& inbox) { inbox.congested_until = until; });
+}
+
+void FailureDetector::broadcast_epoch(const EpochBroadcast& notice) {
+  running_->ring([&](Inbox& inbox) { inbox.notices.push_back(notice); });
+}
+
+void FailureDetector::resign() {
+  running_->ring([](Inbox& inbox) { inbox.resign = true; });
+}
+
+void FailureDetector::leave() { running_->leave(); }
+
+}  // namespace halyard

@@ -1,0 +1,74 @@
+// Runs membership for this process, on a thread and a datagram socket of its own, so that a heartbeat never queues
+// behind data or waits for the agent's lock.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+
+#include "base/counters.h"
+#include "base/endpoint.h"
+#include "base/error.h"
+#include "base/handles.h"
+#include "base/settings.h"
+#include "base/threads.h"
+#include "bootstrap/bootstrap.h"
+#include "membership/stall.h"
+#include "wire/datagram.h"
+
+namespace halyard {
+
+class FailureDetector {
+ public:
+  // Called on the watch's thread, one at a time, with no lock held.
+  class Listener {
+   public:
+    // Another process has failed or left. Returns once nothing more from it, or from an earlier incarnation of its
+    // rank, can land here, which takes a fraction of a second at worst.
+    virtual void on_verdict(const Verdict& verdict) = 0;
+    // `rank` has a living replacement. Its predecessor's verdict always comes first.
+    virtual void on_joined(Rank rank, const Endpoint& endpoint) = 0;
+    // This process is out. `reason` is what its calls report from now on. Nothing follows it.
+    virtual void on_excluded(const Verdict& reason) = 0;
+    virtual void on_epoch_broadcast(const EpochBroadcast& notice) = 0;
+    // This process has ended a dispute. The verdict follows.
+    virtual void on_eviction(const Eviction& eviction) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  // `socket` is bound to `mine.datagram_port`. The references outlive the watch.
+  FailureDetector(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket, Counters& counters,
+                  Listener& listener);
+  ~FailureDetector();
+
+  // Returns this process's incarnation, once its fixed watchers answer (in a large job, half will do after 10 s). A
+  // replacement first learns the membership, which the listener hears as verdicts and joins, and returns when every
+  // living process has fenced its predecessor.
+  Incarnation join(Time deadline);
+
+  // The rest never block for long, and may be called with the agent's lock held.
+
+  // Watches a peer that there is traffic with: for a few seconds, or for good if `lasting`. If it has never been heard
+  // from, its silence does not count before `patient_until`.
+  void engage(Identity peer, bool lasting, Time patient_until);
+  // A frame came from `peer` at `when`, which is a sign of life.
+  void heard(Identity peer, Time when);
+  // Repeated about ten times a second while it lasts, from half the failure timeout on. It counts even if heartbeats
+  // get through.
+  void stalled(Identity peer, Stall stall);
+  // Pings have found a link to be full, which is to be believed until then.
+  void found_congestion(Time until);
+  void broadcast_epoch(const EpochBroadcast& notice);
+  // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.
+  void resign();
+
+  // Tells the job that this process has passed the final barrier, and lingers briefly until that has been heard.
+  void leave();
+
+ private:
+  class Running;
+  std::unique_ptr<Running> running_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,65 @@
+#include "detector/local_monitor.h"
+
+#include <poll.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace halyard {
+namespace {
+
+// ppoll is exact, but it does not count the time for which the process is stopped. A watch that slept on after one
+// pause, and into the next, would take the two for one.
+void poll_until(std::span<pollfd> polled, Time deadline) {
+  const Duration left = deadline - now();
+  if (left > 10ms) {
+    poll(polled.data(), polled.size(), static_cast<int>(std::min<Duration>(left, 1h) / 1ms + 1));
+  } else {
+    const timespec timeout = to_timespec(left);
+    ppoll(polled.data(), polled.size(), &timeout, nullptr);
+  }
+}
+
+}  // namespace
+
+std::vector<Identity> ExitMonitor::follow(const std::vector<Identity>& processes, const View& view) {
+  std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+  std::vector<Identity> gone;
+  for (const Identity process : processes) {
+    if (pidfds_.contains(process)) continue;
+    // If the system will not give a pidfd, silence tells instead.
+    const long pidfd = syscall(SYS_pidfd_open, view.endpoint(process.rank).pid, 0);
+    if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
+    pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));
+  }
+  return gone;
+}
+
+std::vector<Identity> ExitMonitor::sleep(std::initializer_list<int> others, Time deadline) const {
+  std::vector<pollfd> polled;
+  polled.reserve(pidfds_.size() + others.size());
+  for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
+  for (const int other : others) polled.push_back({other, POLLIN, 0});
+  poll_until(polled, deadline);
+
+  std::vector<Identity> exited;
+  auto result = polled.begin();
+  for (const auto& [process, pidfd] : pidfds_)
+    if (result++->revents & POLLIN) exited.push_back(process);
+  return exited;
+}
+
+void LivenessMonitor::take(Membership& membership) {
+  const Time before = now();
+  const std::vector<Identity> processes = membership.liveness_stamps_to_read(before);
+  std::erase_if(pulses_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+  for (const Identity process : processes) {
+    const uint32_t pid = membership.view().endpoint(process.rank).pid;
+    const LivenessStamp& pulse = pulses_.try_emplace(process, pid, job_, process.rank).first->second;
+    membership.handle_liveness_stamp(process, pulse.last_ran(), before);
+  }
+}
+
+}  // namespace halyard

@@ -1,0 +1,96 @@
+#include "detector/reachability_probe.h"
+
+#include "base/error.h"
+#include "path/secret.h"
+#include "path/sockets.h"
+#include "path/tcp_info.h"
+
+namespace halyard {
+namespace {
+
+constexpr int kLeastLost = 3;
+constexpr int kChokedRun = 40;
+
+// The peer takes it for a stranger's noise.
+bool send_noise(const Fd& socket, size_t bytes) {
+  const Bytes noise(bytes);
+  return send(socket.get(), noise.data(), noise.size(), MSG_NOSIGNAL) > 0;
+}
+
+bool has_carried(const Fd& socket) { return TcpInfo(socket).tcpi_bytes_acked > 1; }  // connecting counts as one
+
+}  // namespace
+
+void ReachabilityProbe::go_on(bool laden, Time now) {
+  laden_ = laden;
+  if (due_ != kNever) return;
+  keep_newest(0);
+  findings_.began = due_ = now;
+  sent_ = in_a_row_ = connected_ = laden_tried_ = laden_sent_ = 0;
+}
+
+const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
+  int lost = 0;
+  for (auto ping = pings_.begin(); ping != pings_.end();) {
+    if (!ping->laden || !has_carried(ping->socket)) {
+      lost += ping++->laden;
+      continue;
+    }
+    findings_.carried = now;
+    if (lost >= kLeastLost) findings_.congested = now;  // a queue that is counted in bytes loses only large packets
+    ping = pings_.erase(ping);
+  }
+  return findings_;
+}
+
+Time ReachabilityProbe::start_of_run(int length) const {
+  return lost() < length || sent_at_.empty() ? kNever : sent_at_[std::max(length - 1, 0)];
+}
+
+// The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
+void ReachabilityProbe::ping(Duration least_gap, Time now) {
+  const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
+  due_ = now + jittered(gap, random_word());
+  const int number = sent_++;
+  ++in_a_row_;
+  sent_at_.push_front(now);
+  if (sent_at_.size() > kRemembered) sent_at_.pop_back();
+  laden_tried_ += laden_;
+  try {
+    Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.address_count()], endpoint_.stream_port);
+    if (!socket) return;
+    abort_on_close(socket);
+    poller_.watch(socket, EPOLLOUT, *this);
+    pings_.push_back({std::move(socket), number});
+  } catch (const Error&) {
+    findings_.answered = findings_.congested = now;  // the shortage is ours, so the peer is not to blame
+  }
+}
+
+void ReachabilityProbe::keep_newest(size_t count) {
+  for (; pings_.size() > count; pings_.pop_front())
+    if (pings_.front().ringing) poller_.forget(pings_.front().socket);
+}
+
+void ReachabilityProbe::on_ready(int descriptor, uint32_t /*events*/) {
+  const auto ping = std::ranges::find_if(pings_, [&](const Ping& each) { return each.socket.get() == descriptor; });
+  const TcpInfo facts(ping->socket);
+  if (facts.connecting()) return;
+  poller_.forget(ping->socket);
+  ping->ringing = false;
+  if (facts.established()) on_connected(*ping, facts, now());
+  if (!ping->laden) pings_.erase(ping);
+}
+
+void ReachabilityProbe::on_connected(Ping& ping, const TcpInfo& facts, Time now) {
+  findings_.answered = now;
+  if (std::exchange(in_a_row_, 0) >= kChokedRun) findings_.choked = now;
+  ++connected_;
+  const int lost = ping.number + 1 - connected_;
+  const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;
+  if (slow || (lost >= kLeastLost && 2 * lost > connected_)) findings_.congested = now;
+  ping.laden = laden_ && send_noise(ping.socket, facts.tcpi_snd_mss);
+  laden_sent_ += ping.laden;
+}
+
+}  // namespace halyard

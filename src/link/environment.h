@@ -1,0 +1,58 @@
+// What a link needs from outside. The agent supplies sockets and a heap; the simulator supplies its own.
+#pragma once
+
+#include <cstdint>
+
+#include "base/counters.h"
+#include "base/path_stats.h"
+#include "link/block_pool.h"
+#include "link/path_mask.h"
+#include "wire/frame.h"
+
+namespace halyard {
+
+// The paths to one peer. None of these calls back into the link.
+class Transport {
+ public:
+  // False while the path has a backlog, and so should be given nothing large.
+  virtual bool ready(PathId path) const = 0;
+  // Takes the whole frame, and keeps no reference to the payload: its source may be freed at any time after this.
+  virtual void send(PathId path, const Header& header, ByteView payload) = 0;
+  // A block that costs less to send from than other memory does, or null. It is the one exception to the above: a path
+  // may read it late, and so it must be kept until the peer has the fragment.
+  virtual PooledBuffer stage(size_t bytes) = 0;
+  virtual PathStats stats(PathId path) = 0;
+
+ protected:
+  ~Transport() = default;
+};
+
+// Where one peer's fragments land.
+class Target {
+ public:
+  // Null unless the whole range may be addressed by a peer.
+  virtual std::byte* locate(uint64_t address, uint64_t bytes) = 0;
+  virtual void store(std::byte* to, ByteView from) = 0;
+  // Applies the header's update to `word`, after all earlier stores, and returns the old value.
+  virtual uint64_t update(std::byte* word, const Header& header) = 0;
+  virtual bool has_room_for_message() const = 0;
+  virtual void deliver(uint64_t tag, ByteView body) = 0;
+
+ protected:
+  ~Target() = default;
+};
+
+// What all of a process's links share.
+struct LinkShared {
+  explicit LinkShared(Counters& process_counters) : counters(process_counters) {}
+
+  Counters& counters;
+  BlockPool blocks;
+  bool urgent = false;          // a peer has been waiting on this process; whoever cares resets it
+  int64_t retransmissions = 0;  // over all paths; it falls again when a retransmit proves needless
+  int64_t most_repairs = 0;
+  Time lossy_until{};       // some path has lost something lately, so lateness on any of them probably means loss
+  Time reordering_until{};  // a copy has been needless lately, so a frame that a later one passed may yet arrive
+};
+
+}  // namespace halyard

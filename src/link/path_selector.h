@@ -1,0 +1,67 @@
+// Which of a link's paths are up, which are doing badly, and so which to use.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "link/environment.h"
+
+namespace halyard {
+
+class PathSelector {
+ public:
+  // Both ends give a path the same `order` and prefer the lowest. Traffic both ways then shares one connection, and
+  // TCP's own acknowledgements ride on it too.
+  void add(PathId path, uint32_t order) {
+    up_.add(path);
+    paths_[path] = {order, kNever};
+  }
+  void remove(PathId path) {
+    up_.remove(path);
+    paths_[path] = {};
+  }
+  PathMask up() const { return up_; }
+
+  // A suspect path is late while another is not. It is used only when all are suspect.
+  void suspect(PathId path, Time now) { paths_[path].suspect_since = std::min(paths_[path].suspect_since, now); }
+  void clear(PathId path) { paths_[path].suspect_since = kNever; }
+  Time suspect_since(PathId path) const { return paths_[path].suspect_since; }
+  bool is_suspect(PathId path) const { return suspect_since(path) != kNever; }
+
+  // The best path with no backlog. If `must`, one with a backlog will do.
+  std::optional<PathId> pick(const Transport& transport, bool must) const {
+    const auto first = best([](PathId) { return true; });
+    if (!first || transport.ready(*first)) return first;
+    const auto other =
+        best([&](PathId path) { return is_suspect(path) == is_suspect(*first) && transport.ready(path); });
+    return other || !must ? other : first;
+  }
+
+  // The next best, if there is one that is in good order.
+  std::optional<PathId> beside(const Transport& transport, PathId first) const {
+    return best([&](PathId path) { return path != first && !is_suspect(path) && transport.ready(path); });
+  }
+
+ private:
+  struct Entry {
+    uint32_t order = 0;
+    Time suspect_since = kNever;
+  };
+
+  template <typename Allowed>
+  std::optional<PathId> best(const Allowed& allowed) const {
+    std::optional<PathId> found;
+    for (const PathId path : up_) {
+      if (!allowed(path)) continue;
+      if (!found ||
+          std::pair(is_suspect(path), paths_[path].order) < std::pair(is_suspect(*found), paths_[*found].order))
+        found = path;
+    }
+    return found;
+  }
+
+  PathMask up_;
+  std::array<Entry, kMaxPaths> paths_;
+};
+
+}  // namespace halyard

@@ -1,0 +1,41 @@
+// Copies of the sources of queued operations, for a caller that needs its memory back before they have been sent.
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace halyard {
+
+// Operations with the same source share one copy, whichever links they are on, so sending a buffer to many peers does
+// not multiply it. The sources must not change while this object lives. The copies outlive it.
+class SourceCopies {
+ public:
+  // A long source is copied in slices, so that the caller can let other work in between them.
+  static constexpr size_t kSlice = 1 * kMiB;
+
+  // Copies one more slice. Only the `unsent` end of `source` is needed, and it shrinks from the front, so the copy
+  // grows from the back. Returns the copy of `unsent` once that is whole, and null until then.
+  std::shared_ptr<const std::byte> advance(ByteView source, size_t unsent) {
+    auto& [memory, copied] = copies_[{source.data(), source.size()}];
+    if (!memory) memory = std::make_unique_for_overwrite<std::byte[]>(source.size());
+    const size_t slice = std::min(kSlice, unsent - std::min(unsent, copied));
+    copied += slice;
+    std::memcpy(memory.get() + source.size() - copied, source.last(copied).data(), slice);
+    if (copied < unsent) return nullptr;
+    return {memory, memory.get() + source.size() - unsent};
+  }
+
+ private:
+  struct Copy {
+    std::shared_ptr<std::byte[]> memory;
+    size_t copied = 0;
+  };
+
+  std::map<std::pair<const std::byte*, size_t>, Copy> copies_;
+};
+
+}  // namespace halyard

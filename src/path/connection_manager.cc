@@ -1,0 +1,167 @@
+#include "path/connection_manager.h"
+
+#include <cerrno>
+
+#include "path/tcp_info.h"
+
+namespace halyard {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 10s;
+constexpr Duration kFairChance = 250ms;  // before a caller that knows the job's id loses its place to a newer one
+constexpr Duration kListeningPause = 2ms;
+constexpr int kAcceptsAtOnce = 16;
+
+// A new socket always has room for the few bytes of a handshake.
+bool send_all(const Fd& socket, ByteView bytes) {
+  return bytes.empty() ||
+         send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == static_cast<ssize_t>(bytes.size());
+}
+
+}  // namespace
+
+ConnectionManager::ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters,
+                                     Client& client)
+    : setup_(setup), listeners_(listeners), poller_(poller), counters_(counters), client_(client) {
+  listen(true);
+}
+
+void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal) {
+  const Hello hello{.purpose = purpose, .ordinal = ordinal, .job = setup_.job, .from = setup_.self, .to = to};
+  add({std::move(socket), tcp, true, now(), Handshake(setup_.secret, hello)});
+}
+
+void ConnectionManager::hang_up(Rank rank) {
+  for (auto at = pending_.begin(); at != pending_.end();)
+    at = at->second.outgoing && at->second.handshake.hello().to.rank == rank ? end(at, Outcome::kDone) : std::next(at);
+}
+
+void ConnectionManager::for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const {
+  for (const auto& [descriptor, pending] : pending_)
+    if (pending.outgoing && pending.tcp && pending.began < before && TcpInfo(pending.socket).timing_out())
+      visit(pending.handshake.hello().to.rank);
+}
+
+void ConnectionManager::on_timer(Time now) {
+  due_ = kNever;
+  listen(true);
+  for (auto at = pending_.begin(); at != pending_.end();) {
+    const Time expiry = at->second.began + kHandshakeTimeout;
+    if (expiry > now) due_ = std::min(due_, expiry);
+    at = expiry > now ? std::next(at) : end(at, Outcome::kFailed);
+  }
+}
+
+void ConnectionManager::on_ready(int descriptor, uint32_t /*events*/) {
+  if (descriptor == listeners_.tcp.get())
+    accept_from(listeners_.tcp);
+  else if (descriptor == listeners_.local.get())
+    accept_from(listeners_.local);
+  else
+    advance(pending_.find(descriptor));
+}
+
+void ConnectionManager::accept_from(const Fd& listener) {
+  for (int count = 0; count < kAcceptsAtOnce; ++count) {
+    if (!make_room_for_incoming()) return listen(false);
+    Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!socket && (errno == EMFILE || errno == ENFILE)) {
+      listen(false);  // first, since the client may throw
+      return client_.on_out_of_descriptors();
+    }
+    if (!socket) return;
+    const int descriptor = socket.get();
+    add({std::move(socket), &listener == &listeners_.tcp, false, now(), Handshake(setup_.secret)});
+    advance(pending_.find(descriptor));
+  }
+}
+
+// One of ours says hello at once, so a crowd of silent strangers only ever pushes out its own members.
+bool ConnectionManager::make_room_for_incoming() {
+  if (pending_.size() - outgoing_ < setup_.max_pending) return true;
+  const auto merit = [](const PendingConnection& pending) {
+    return std::tuple(pending.outgoing, pending.handshake.state() != Handshake::State::kWantsHello, pending.began);
+  };
+  const auto least = std::min_element(pending_.begin(), pending_.end(),
+                                      [&](const auto& a, const auto& b) { return merit(a.second) < merit(b.second); });
+  const PendingConnection& pending = least->second;
+  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kFairChance) return false;
+  end(least, Outcome::kFailed);
+  return true;
+}
+
+void ConnectionManager::listen(bool on) {
+  if (!on) due_ = std::min(due_, now() + kListeningPause);
+  if (std::exchange(listening_, on) == on) return;
+  for (const Fd* listener : {&listeners_.tcp, &listeners_.local})
+    poller_.watch(*listener, on ? uint32_t{EPOLLIN} : 0, *this);
+}
+
+void ConnectionManager::add(PendingConnection pending) {
+  poller_.watch(pending.socket, pending.outgoing ? EPOLLOUT : EPOLLIN, *this);
+  outgoing_ += pending.outgoing;
+  due_ = std::min(due_, pending.began + kHandshakeTimeout);
+  pending_.emplace(pending.socket.get(), std::move(pending));
+}
+
+void ConnectionManager::advance(PendingConnections::iterator at) {
+  Outcome outcome = shake_hands(at->second);
+  if (outcome == Outcome::kDone) outcome = conclude(at->second);
+  if (outcome != Outcome::kPending) end(at, outcome);
+}
+
+ConnectionManager::Outcome ConnectionManager::shake_hands(PendingConnection& pending) {
+  Handshake& handshake = pending.handshake;
+  if (pending.outgoing && !pending.hello_sent) {
+    if (!send_all(pending.socket, bytes_of(handshake.hello())))
+      return would_block() ? Outcome::kPending : Outcome::kFailed;
+    pending.hello_sent = true;
+    poller_.watch(pending.socket, EPOLLIN, *this);
+    return Outcome::kPending;
+  }
+  for (ByteSpan space; !(space = handshake.space()).empty();) {
+    const ssize_t count = recv(pending.socket.get(), space.data(), space.size(), 0);
+    if (count <= 0) return count < 0 && would_block() ? Outcome::kPending : Outcome::kFailed;
+    const ByteView answer = handshake.received(count);
+    const bool misdirected = handshake.state() == Handshake::State::kWantsProof &&
+                             (handshake.hello().job != setup_.job || handshake.hello().to != setup_.self);
+    if (misdirected || !send_all(pending.socket, answer)) return Outcome::kFailed;
+  }
+  return handshake.state() == Handshake::State::kProven ? Outcome::kDone : Outcome::kFailed;
+}
+
+ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pending) {
+  const Hello& hello = pending.handshake.hello();
+  if (hello.purpose == Purpose::kFrames) {
+    client_.on_path(hello, pending.socket, pending.tcp);
+    return Outcome::kDone;
+  }
+  if (hello.purpose != Purpose::kAttach || pending.tcp) return Outcome::kFailed;
+
+  if (!pending.outgoing) {
+    const auto writer_guard = client_.on_attach(hello.from, peer_pid(pending.socket));
+    return writer_guard && send_with_descriptor(pending.socket, bytes_of(*writer_guard), setup_.heap)
+               ? Outcome::kDone
+               : Outcome::kFailed;
+  }
+  uint32_t writer_guard = 0;
+  Fd heap;
+  const ssize_t count = receive_with_descriptor(pending.socket, writable_bytes_of(writer_guard), heap);
+  if (count < 0 && would_block()) return Outcome::kPending;
+  if (count == sizeof writer_guard && !heap) client_.on_out_of_descriptors();
+  if (count != sizeof writer_guard || !heap) return Outcome::kFailed;
+  client_.on_granted(hello.to, heap, writer_guard);
+  return Outcome::kDone;
+}
+
+ConnectionManager::PendingConnections::iterator ConnectionManager::end(PendingConnections::iterator at,
+                                                                       Outcome outcome) {
+  const PendingConnection& pending = at->second;
+  if (pending.socket) poller_.forget(pending.socket);
+  outgoing_ -= pending.outgoing;
+  if (outcome == Outcome::kFailed)
+    pending.outgoing ? client_.on_connect_failed(pending.handshake.hello()) : counters_.rejected.add();
+  return pending_.erase(at);
+}
+
+}  // namespace halyard

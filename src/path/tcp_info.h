@@ -1,0 +1,31 @@
+// What the kernel knows of a TCP socket.
+#pragma once
+
+#include <linux/tcp.h>
+#include <netinet/in.h>
+
+#include "base/handles.h"
+
+namespace halyard {
+
+struct TcpInfo : tcp_info {
+  explicit TcpInfo(const Fd& socket) : tcp_info{} {
+    socklen_t size = sizeof(tcp_info);
+    getsockopt(socket.get(), IPPROTO_TCP, TCP_INFO, static_cast<tcp_info*>(this), &size);
+  }
+
+  // The kernel's header has no names for the states, and the C library's lacks the newer fields.
+  bool established() const { return tcpi_state == 1; }
+  bool connecting() const { return tcpi_state == 2; }
+  // Its oldest bytes have timed out, and have still not been acknowledged.
+  bool timing_out() const { return established() && tcpi_retransmits != 0; }
+  // Its packets wait in a long queue, and some are dropped. Random loss gives only the second sign, and a machine that
+  // stalls or is slow to read only the first.
+  bool overflowing() const {
+    constexpr uint64_t kLongQueueUs = 20'000;
+    const bool dropped_here = tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss;
+    return tcpi_rtt > 2 * uint64_t{tcpi_min_rtt} + kLongQueueUs && (tcpi_sacked != 0 || dropped_here);
+  }
+};
+
+}  // namespace halyard

@@ -1,0 +1,37 @@
+// Blocks that a pipe reads late, as the kernel does the depot's. What is read after one has come back is rubbish.
+#pragma once
+
+#include <map>
+
+#include "base/pooled_buffer.h"
+
+namespace halyard::sim {
+
+class Staging final : private BufferPoolOwner {
+ public:
+  using Reused = std::shared_ptr<bool>;
+
+  // Like the depot, it is sometimes full.
+  PooledBuffer take(size_t bytes) {
+    if (blocks_.size() == 6) return {};
+    PooledBuffer block(new std::byte[bytes], {this, bytes});
+    blocks_.emplace(block.get(), std::make_shared<bool>(false));
+    return block;
+  }
+
+  // Null for any other memory.
+  Reused fate_of(const std::byte* payload) const {
+    const auto found = blocks_.find(payload);
+    return found == blocks_.end() ? nullptr : found->second;
+  }
+
+ private:
+  void give_back(std::byte* block, size_t /*bytes*/) override {
+    *blocks_.extract(block).mapped() = true;
+    delete[] block;
+  }
+
+  std::map<const std::byte*, Reused> blocks_;
+};
+
+}  // namespace halyard::sim

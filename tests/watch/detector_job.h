@@ -1,0 +1,132 @@
+// Real watches on loopback, all in this process, with a record of what each listener was told.
+#pragma once
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <future>
+#include <mutex>
+#include <vector>
+
+#include "detector/failure_detector.h"
+#include "path/interfaces.h"
+
+namespace halyard {
+
+constexpr Duration kTestPatience = 30s;
+
+class Told : public FailureDetector::Listener {
+ public:
+  struct Record {
+    std::vector<Verdict> verdicts;
+    std::vector<Identity> joined;
+    std::vector<EpochBroadcast> notices;
+    std::optional<Verdict> out;
+  };
+
+  virtual ~Told() = default;
+
+  Record record() {
+    const std::lock_guard lock(mutex_);
+    return record_;
+  }
+  template <typename Condition>
+  Record once(Condition condition) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, kTestPatience, [&] { return condition(record_); });
+    return record_;
+  }
+  std::vector<Verdict> verdicts(size_t count) {
+    return once([&](const Record& record) { return record.verdicts.size() >= count; }).verdicts;
+  }
+
+  std::atomic<Duration> fencing_takes{};
+
+ private:
+  void on_verdict(const Verdict& verdict) override {
+    std::this_thread::sleep_for(fencing_takes.load());
+    note([&] { record_.verdicts.push_back(verdict); });
+  }
+  void on_joined(Rank rank, const Endpoint& endpoint) override {
+    note([&] { record_.joined.push_back({rank, endpoint.incarnation}); });
+  }
+  void on_excluded(const Verdict& reason) override {
+    note([&] { record_.out = reason; });
+  }
+  void on_epoch_broadcast(const EpochBroadcast& notice) override {
+    note([&] { record_.notices.push_back(notice); });
+  }
+  void on_eviction(const Eviction&) override {}
+  void note(FunctionRef<void()> change) {
+    const std::lock_guard lock(mutex_);
+    change();
+    changed_.notify_all();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Record record_;
+};
+
+class DetectorJob {
+ public:
+  struct Process {
+    Endpoint endpoint;
+    Fd socket;
+    Job job;
+    Counters counters;
+    Told told;
+    std::unique_ptr<FailureDetector> watch;
+
+    Process(const Endpoint& endpoint, Fd socket, Job job) : endpoint(endpoint), socket(std::move(socket)), job(job) {}
+  };
+
+  static constexpr JobId kId = 42;
+
+  DetectorJob(Rank ranks, Rank per_host, std::vector<std::string_view> variables = {})
+      : settings(Settings::parse(variables)), endpoints(ranks) {
+    for (Rank rank = 0; rank < ranks; ++rank) {
+      endpoints[rank].host = rank / per_host;
+      processes_.push_back(make(rank));
+      endpoints[rank] = processes_.back()->endpoint;
+    }
+  }
+
+  Process& operator[](Rank rank) { return *processes_[rank]; }
+
+  // A process that has its card, and no watch yet.
+  std::unique_ptr<Process> make(Rank rank) {
+    const std::array addresses{loopback_address()};
+    BoundSocket bound = bind_socket(SOCK_DGRAM, addresses, {});
+    const Endpoint endpoint{.host = endpoints[rank].host,
+                            .pid = static_cast<uint32_t>(getpid()),
+                            .datagram_port = bound.port,
+                            .token = random_word(),
+                            .addresses = {loopback_address()}};
+    return std::make_unique<Process>(endpoint, std::move(bound.socket), Job{kId, rank, secret, endpoints});
+  }
+
+  std::future<Incarnation> start(Process& process, Duration patience = kTestPatience) {
+    process.watch = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
+                                                      std::move(process.socket), process.counters, process.told);
+    return std::async(std::launch::async, [&process, patience] { return process.watch->join(now() + patience); });
+  }
+
+  void start_all(Rank except = kNoRank) {
+    std::vector<std::future<Incarnation>> joins;
+    for (const auto& process : processes_)
+      if (process->job.rank != except) joins.push_back(start(*process));
+    for (auto& join : joins) join.get();
+  }
+
+  const Secret secret{"the tests' secret"};
+  Settings settings;
+  std::vector<Endpoint> endpoints;
+
+ private:
+  std::vector<std::unique_ptr<Process>> processes_;
+};
+
+}  // namespace halyard

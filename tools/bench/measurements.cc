@@ -1,0 +1,51 @@
+#include "bench/measurements.h"
+
+#include <filesystem>
+#include <fstream>
+
+#include "bench/worker.h"
+
+namespace halyard::bench {
+namespace {
+
+// The heap is shared memory, so it is not among the anonymous pages.
+uint64_t anonymous_bytes() {
+  std::ifstream status("/proc/self/status");
+  uint64_t kibibytes = 0;
+  for (std::string word; status >> word;)
+    if (word == "RssAnon:") status >> kibibytes;
+  return kibibytes << 10;
+}
+
+uint64_t open_descriptors() {
+  std::error_code ignored;
+  const std::filesystem::directory_iterator listing("/proc/self/fd", ignored);
+  return std::max<int64_t>(std::distance(listing, {}) - 1, 0);  // less the listing's own
+}
+
+}  // namespace
+
+void Measurements::read_process() {
+  bytes_sent = counter("bytes_sent");
+  retransmits = counter("retransmits");
+  retransmitted_bytes = counter("retransmitted_bytes");
+  hedges = counter("hedges");
+  probes = counter("probes");
+  private_bytes = anonymous_bytes();
+  descriptors = open_descriptors();
+}
+
+Measurements& Measurements::operator+=(const Measurements& other) {
+  exchange += other.exchange;
+  cpu += other.cpu;
+  for (const auto sum :
+       {&Measurements::wrong_bytes, &Measurements::edges_between_hosts, &Measurements::bytes_sent,
+        &Measurements::retransmits, &Measurements::retransmitted_bytes, &Measurements::hedges, &Measurements::probes})
+    this->*sum += other.*sum;
+  kMax(elapsed, other.elapsed);
+  kMax(private_bytes, other.private_bytes);
+  kMax(descriptors, other.descriptors);
+  return *this;
+}
+
+}  // namespace halyard::bench

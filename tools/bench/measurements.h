@@ -1,0 +1,32 @@
+// What a rank measures in the halo benchmark, in a form that adds up over the job.
+#pragma once
+
+#include <cstdint>
+
+#include "bench/histogram.h"
+
+namespace halyard::bench {
+
+struct Measurements {
+  Histogram exchange;  // the time in the library, for each timed step
+  Duration cpu{};
+  uint64_t wrong_bytes = 0;
+  uint64_t edges_between_hosts = 0;
+
+  uint64_t bytes_sent = 0;
+  uint64_t retransmits = 0;
+  uint64_t retransmitted_bytes = 0;
+  uint64_t hedges = 0;
+  uint64_t probes = 0;
+
+  // Of these, the job's is the largest of any rank's.
+  Duration elapsed{};
+  uint64_t private_bytes = 0;
+  uint64_t descriptors = 0;
+
+  // Fills in the library's counters, and what the process holds.
+  void read_process();
+  Measurements& operator+=(const Measurements& other);
+};
+
+}  // namespace halyard::bench

@@ -1,0 +1,50 @@
+// One question from a tool to a launcher, on a TCP connection of its own. The handshake's hello is the whole question:
+// the job, and the detail as its ordinal. Once both ends have proved the secret, the launcher answers and hangs up.
+#pragma once
+
+#include <poll.h>
+
+#include "base/handles.h"
+#include "base/time.h"
+#include "path/handshake.h"
+
+namespace halyard::inspect {
+
+class Query {
+ public:
+  // The socket does not block, and a tool's may still be connecting. It hangs up on an answer that is longer.
+  Query(Fd socket, const Handshake& handshake, size_t longest_answer = 0);
+
+  pollfd interest() const;
+  // Moves what bytes it can.
+  void pump();
+  void send(ByteView bytes) { send_buffer_.insert(send_buffer_.end(), bytes.begin(), bytes.end()); }
+
+  const Handshake& handshake() const { return handshake_; }
+  bool proven() const { return handshake_.state() == Handshake::State::kProven; }
+  bool sending() const { return sent_ < send_buffer_.size(); }
+  bool closed() const { return closed_; }
+  int error() const { return error_; }  // the errno that closed it, if one did
+  Time last_progress() const { return last_progress_; }
+  ByteView answer() const { return answer_; }
+
+ private:
+  void flush();
+  size_t receive(ByteSpan space);
+  size_t account(ssize_t result);
+
+  Fd socket_;
+  Handshake handshake_;
+  size_t longest_answer_;
+  Bytes send_buffer_;
+  size_t sent_ = 0;
+  Bytes answer_;
+  Time last_progress_ = now();
+  bool closed_ = false;
+  int error_ = 0;
+};
+
+// Sleeps until one of them is ready, or until the deadline.
+void await_any(std::span<pollfd> interests, Time deadline);
+
+}  // namespace halyard::inspect

@@ -1,0 +1,177 @@
+#include "launcher/rendezvous/hub_client.h"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <system_error>
+
+#include "base/error.h"
+#include "path/interfaces.h"
+#include "path/sockets.h"
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+constexpr Duration kTick = 1s;
+constexpr int kTicksToConnect = 8;  // on a large virtual network the first packet can take seconds
+constexpr int kTicksOfSilence = 20;
+constexpr int kTicksInDoubt = 3;
+
+constexpr Duration kShortestBackoff = 20ms;
+constexpr Duration kLongestBackoff = 1s;
+constexpr Duration kTimeToRedial = 1500ms;
+constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
+constexpr Duration kHeadStart = 1s;            // for host 0, where launchers share a machine
+
+}  // namespace
+
+bool is_time_to_ping(unsigned tick, const JobOptions& options) {
+  return (tick + options.host_index) % std::clamp<unsigned>(options.hosts / 64, 5, 12) == 0;
+}
+
+HubClient::HubClient(Loop& loop, HubAddress hub_address, const Secret& secret, const JobOptions& options, Token token,
+                     Owner& owner)
+    : loop_(loop),
+      hub_address_(std::move(hub_address)),
+      secret_(secret),
+      options_(options),
+      token_(token),
+      owner_(owner),
+      serves_from_(now() + (options.host_index == 0 ? 0s : kHeadStart)),
+      trouble_(fmt::format("nothing answers at {}", hub_address_.text())) {
+  timer_.set(0s, [this] { dial(); });
+}
+
+// The name is looked up afresh each time, since a replacement machine may have a new address.
+void HubClient::dial() {
+  if (!redialling_) return;
+  address_ = hub_address_.resolve();
+  await_address();
+}
+
+void HubClient::await_address() {
+  if (address_.wait_for(0s) != std::future_status::ready) return timer_.set(5ms, [this] { await_address(); });
+  const std::optional<Ipv4> address = address_.get();
+  if (!address) return give_up(fmt::format("the name {} does not resolve", hub_address_.name));
+  if (!server_ && now() >= serves_from_)
+    if (Fd listener = hub_address_.try_listen(*address))
+      server_.emplace(loop_, std::move(listener), secret_, options_, token_);
+  connect_to(*address);
+}
+
+void HubClient::connect_to(Ipv4 address) {
+  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // In case the kernel gives this socket the very port that a hub is about to want.
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  const sockaddr_in hub = socket_address(address, hub_address_.port);
+  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&hub), sizeof hub) != 0 && errno != EINPROGRESS)
+    return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(errno)));
+  connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
+                      [this] { pump(); });
+  timer_.set(kTick, [this] { tick(); });
+}
+
+void HubClient::pump() {
+  const bool was_connected = connected();
+  std::vector<Message> messages = connection_->pump();
+  if (connected() && !was_connected) {
+    local_address_ = connection_->local_address();
+    wrong_secret_since_.reset();
+    lost_.clear();
+    owner_.on_connected(*this);
+  }
+  for (Message& message : messages) {
+    note(message);
+    owner_.on_message(*this, message);
+    if (const Refusal* refusal = std::get_if<Refusal>(&message))
+      return give_up(fmt::format("the rendezvous at {} refuses this host: {}", hub_address_.text(), refusal->reason));
+  }
+  if (!connection_->closed()) return;
+  if (connection_->state() == Handshake::State::kRefused) {
+    wrong_secret_since_ = wrong_secret_since_.value_or(now());
+    return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", hub_address_.text()));
+  }
+  wrong_secret_since_.reset();
+  const int error = connection_->error();
+  give_up(fmt::format("no launcher answers at {} ({}); it must be an address of one of the hosts", hub_address_.text(),
+                      error ? std::generic_category().message(error) : "Connection closed"));
+}
+
+void HubClient::note(Message& message) {
+  doubted_for_.reset();
+  if (const HubStatus* hub_status = std::get_if<HubStatus>(&message)) {
+    if (hub_status_ && hub_status_->hub != hub_status->hub) detach();
+    if (hub_status_ && hub_status_->hub == hub_status->hub && !attached_) lost_hub_.reset();
+    hub_status_ = *hub_status;
+    attached_ = true;
+    detachment_.cancel();
+    backoff_ = 0s;
+  } else if (Lost* lost = std::get_if<Lost>(&message)) {
+    lost_ = std::move(lost->hosts);
+    lost_hub_.reset();
+    owner_.on_changed();
+  } else if (std::holds_alternative<Done>(message)) {
+    finished_ = true;
+    all_done_ = lost_.empty();
+  }
+}
+
+// Silence is counted in ticks and not by the clock, so that a launcher that was stopped does not blame the hub.
+void HubClient::tick() {
+  const int silence = connection_->count_silence();
+  if (silence > (connected() ? kTicksOfSilence : kTicksToConnect) || (doubted_for_ && ++*doubted_for_ > kTicksInDoubt))
+    return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", hub_address_.text()));
+  const bool calling_roll = hub_status_ && hub_status_->session == 0;
+  // However much the hub says, it must hear something in return.
+  if (calling_roll || is_time_to_ping(++ticks_, options_)) send(Ping{});
+  timer_.set(kTick, [this] { tick(); });
+}
+
+void HubClient::give_up(std::string trouble) {
+  connection_.reset();
+  doubted_for_.reset();
+  trouble_ = std::move(trouble);
+  if (attached_ && !detachment_.pending()) detachment_.set(kTimeToRedial, [this] { detach(); });
+  backoff_ = std::clamp(backoff_ * 3 / 2, kShortestBackoff, kLongestBackoff);
+  const Duration jitter(random_word() % (backoff_.count() / 2));
+  timer_.set(backoff_ / 2 + jitter, [this] { dial(); });
+  owner_.on_changed();
+}
+
+void HubClient::detach() {
+  attached_ = false;
+  lost_.clear();
+  if (hub_status_ && hub_status_->session != 0 && !finished_) lost_hub_ = hub_status_->hub_host;
+  owner_.on_changed();
+}
+
+void HubClient::send(const Message& message) {
+  if (connected()) connection_->send(message);
+}
+
+void HubClient::doubt() {
+  if (!connected() || doubted_for_) return;
+  doubted_for_ = 0;
+  send(Ping{});
+}
+
+void HubClient::hang_up() {
+  stop_redialling();
+  timer_.cancel();
+  if (connected())
+    connection_->finish();
+  else
+    connection_.reset();
+}
+
+std::vector<HostIndex> HubClient::hosts_lost() const {
+  std::vector<HostIndex> hosts = lost_;
+  if (lost_hub_) hosts.push_back(*lost_hub_);
+  return hosts;
+}
+
+bool HubClient::wrong_secret() const {
+  return wrong_secret_since_ && now() - *wrong_secret_since_ > kWrongSecretPatience;
+}
+
+}  // namespace halyard::launcher::rendezvous

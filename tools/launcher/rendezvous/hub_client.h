@@ -1,0 +1,96 @@
+// Keeps a launcher connected to the hub at one endpoint, and serves that endpoint if it is this machine's and nobody
+// else does.
+#pragma once
+
+#include "launcher/rendezvous/hub_address.h"
+#include "launcher/rendezvous/server.h"
+
+namespace halyard::launcher::rendezvous {
+
+// The hub shares its machine with ranks that the whole job waits for, so many hosts ping it seldom, and in turn. A tick
+// is a second.
+bool is_time_to_ping(unsigned tick, const JobOptions& options);
+
+class HubClient {
+ public:
+  class Owner {
+   public:
+    // The connection is proven. The hub may be a new one, which knows nothing.
+    virtual void on_connected(HubClient& client) = 0;
+    virtual void on_message(HubClient& client, Message& message) = 0;
+    // The answers of `hosts_lost`, `finished` or `wrong_secret` may have changed.
+    virtual void on_changed() = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  HubClient(Loop& loop, HubAddress hub_address, const Secret& secret, const JobOptions& options, Token token,
+            Owner& owner);
+
+  // Dropped if there is no connection.
+  void send(const Message& message);
+  // There is reason to think that the hub's host has failed, so it gets only a few seconds to answer.
+  void doubt();
+  void stop_redialling() { redialling_ = false; }
+  // Stops for good, and closes the connection once everything is sent.
+  void hang_up();
+
+  bool connected() const { return connection_ && connection_->proven(); }
+  // It has a hub, or had one a moment ago.
+  bool attached() const { return attached_; }
+  const std::optional<HubStatus>& hub_status() const { return hub_status_; }
+  // Those that the hub has lost, and the hub's own if that has gone.
+  std::vector<HostIndex> hosts_lost() const;
+  // The hub has said that every host is done or lost; and that none of them was lost.
+  bool finished() const { return finished_; }
+  bool all_done() const { return all_done_; }
+  // For some seconds, whatever answers there has not known the secret.
+  bool wrong_secret() const;
+  // Why there is no hub, as a sentence.
+  const std::string& trouble() const { return trouble_; }
+  // The address from which this host reaches the hub.
+  Ipv4 local_address() const { return local_address_; }
+  Server* server() { return server_ ? &*server_ : nullptr; }
+
+ private:
+  void dial();
+  void await_address();
+  void connect_to(Ipv4 address);
+  void pump();
+  void note(Message& message);
+  void tick();
+  void give_up(std::string trouble);
+  void detach();
+
+  Loop& loop_;
+  HubAddress hub_address_;
+  const Secret& secret_;
+  const JobOptions& options_;
+  Token token_;
+  Owner& owner_;
+  Time serves_from_;
+  std::optional<Server> server_;
+
+  std::future<std::optional<Ipv4>> address_;
+  std::optional<Connection> connection_;
+  Duration backoff_{};
+  unsigned ticks_ = 0;
+  bool redialling_ = true;
+  std::optional<int> doubted_for_;  // ticks
+  std::optional<Time> wrong_secret_since_;
+  std::string trouble_;
+  Ipv4 local_address_ = 0;
+
+  bool attached_ = false;
+  std::optional<HubStatus> hub_status_;
+  std::vector<HostIndex> lost_;
+  std::optional<HostIndex> lost_hub_;
+  bool finished_ = false;
+  bool all_done_ = false;
+
+  Timer timer_{loop_};  // the next step of dialling, or the next tick
+  Timer detachment_{loop_};
+};
+
+}  // namespace halyard::launcher::rendezvous
