@@ -17,26 +17,26 @@ class StallDetector {
 
   // For each review of a connection whose peer has `owed` an acknowledgement since then, or kNever.
   Stall examine(const Connection& connection, Time owed, bool call_timing_out, Time now);
-  void forget(Rank rank) { pingers_.erase(rank); }
+  void forget(Rank rank) { probes_.erase(rank); }
   Time congested_until() const { return congested_ + memory(); }
 
   Time due() const { return due_; }
   void on_timer(Time now);
 
  private:
-  Time proven_from(const ReachabilityProbe& pinger, Time now) const;
+  Time proven_from(const ReachabilityProbe& probe, Time now) const;
   Duration least_gap(Time now) const;
   Duration memory() const { return 5 * settings_.failure_timeout; }
-  bool is_full(Time now) const { return now < congested_until(); }
+  bool is_congested(Time now) const { return now < congested_until(); }
 
   const Settings& settings_;
   HostIndex own_host_;
   Poller& poller_;
   size_t max_sockets_;
-  std::map<Rank, ReachabilityProbe> pingers_;  // each lasts as long as its peer's oldest fragment is stuck
-  Time congested_{};                           // the latest that any has found
-  Time choked_{};                              // the same
-  int lost_ = 0;                               // the sum of their runs of lost pings
+  std::map<Rank, ReachabilityProbe> probes_;  // each lasts as long as its peer's oldest fragment is stuck
+  Time congested_{};                          // the latest that any has found
+  Time severely_congested_{};                 // the same
+  int lost_ = 0;                              // the sum of their runs of lost pings
   Time due_ = kNever;
 };
 

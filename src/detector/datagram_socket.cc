@@ -16,7 +16,7 @@ namespace halyard {
 namespace {
 
 constexpr std::string_view kProofPurpose = "datagram";
-constexpr std::string_view kMarkPurpose = "datagram mark";
+constexpr std::string_view kJobTagPurpose = "datagram mark";
 constexpr size_t kBatch = 16;
 constexpr size_t kMostBatches = 256;  // more than a full buffer holds of real beats
 constexpr int kBufferBytes = 2 * kMiB;
@@ -31,14 +31,14 @@ bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
 DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host,
                                const Impairment& impairment)
     : socket_(std::move(socket)), secret_(secret), job_(job), own_host_(own_host), impairment_(impairment) {
-  std::memcpy(&mark_, secret_.prove(kMarkPurpose, {bytes_of(job_)}).data(), sizeof mark_);
+  std::memcpy(&job_tag_, secret_.prove(kJobTagPurpose, {bytes_of(job_)}).data(), sizeof job_tag_);
   sockaddr_in local{};
   socklen_t size = sizeof local;
   getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
-  luck_.seed(mix(impairment.seed, own_host, local.sin_port));
+  random_.seed(mix(impairment.seed, own_host, local.sin_port));
 
   prepare(socket_);
-  if (local.sin_port != 0) open_quiet_socket(local);
+  if (local.sin_port != 0) open_deferred_socket(local);
 }
 
 // All of this only helps, so it is no error if the system refuses some of it.
@@ -48,7 +48,7 @@ void DatagramSocket::prepare(const Fd& socket) {
   set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
 
   // A stranger's flood would crowd the beats out of the buffer.
-  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(mark_);
+  const auto halves = std::bit_cast<std::array<uint32_t, 2>>(job_tag_);
   std::array<sock_filter, 6> program{{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(halves[0]), 0, 3),
@@ -62,25 +62,25 @@ void DatagramSocket::prepare(const Fd& socket) {
 
 // The port was bound without SO_REUSEPORT, so no other process has it, and other ranks, which bind the same way,
 // cannot.
-void DatagramSocket::open_quiet_socket(const sockaddr_in& local) {
+void DatagramSocket::open_deferred_socket(const sockaddr_in& local) {
   Fd quiet(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   prepare(quiet);
   set_option(quiet, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   std::array<sock_filter, 2> steering{{
-      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Seal, can_wait)),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Preamble, can_wait)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
   if (bind(quiet.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0 &&
       attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
-    quiet_ = std::move(quiet);
+    deferred_ = std::move(quiet);
 }
 
 void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time now) {
-  const Seal seal{mark_, !urgent, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
-  Packet packet{.bytes = Bytes(sizeof seal + body.size())};
-  std::memcpy(packet.bytes.data(), &seal, sizeof seal);
-  std::memcpy(packet.bytes.data() + sizeof seal, body.data(), body.size());
+  const Preamble preamble{job_tag_, !urgent, secret_.prove(kProofPurpose, {bytes_of(job_), body})};
+  Packet packet{.bytes = Bytes(sizeof preamble + body.size())};
+  std::memcpy(packet.bytes.data(), &preamble, sizeof preamble);
+  std::memcpy(packet.bytes.data() + sizeof preamble, body.data(), body.size());
 
   const size_t addresses = std::min(to.address_count(), to.host == own_host_ ? 1 : Endpoint::kMaxAddresses);
   for (size_t index = 0; index < addresses; ++index) {
@@ -90,7 +90,7 @@ void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time n
 }
 
 void DatagramSocket::impair(const Packet& packet, Time now) {
-  const auto chance = [&] { return std::uniform_real_distribution<>()(luck_); };
+  const auto chance = [&] { return std::uniform_real_distribution<>()(random_); };
   if (chance() < impairment_.drop) return;
   for (int copies = chance() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
     const Duration delay = impairment_.delay + std::chrono::duration_cast<Duration>(impairment_.jitter * chance());
@@ -116,7 +116,7 @@ void DatagramSocket::transmit(const Packet& packet) {
 
 size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
   struct Buffer {
-    Seal seal;
+    Preamble preamble;
     std::array<std::byte, Datagram::kMaxBytes> body;
   };
   std::array<Buffer, kBatch> buffers;
@@ -135,9 +135,9 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
     for (int index = 0; index < count; ++index) {
       const Buffer& buffer = buffers[index];
       const size_t size = messages[index].msg_len;
-      const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Seal)));
-      if (!body.empty() && buffer.seal.mark == mark_ &&
-          secret_.verify(buffer.seal.proof, kProofPurpose, {bytes_of(job_), body})) {
+      const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Preamble)));
+      if (!body.empty() && buffer.preamble.job_tag == job_tag_ &&
+          secret_.verify(buffer.preamble.proof, kProofPurpose, {bytes_of(job_), body})) {
         heard_from_.insert(sources[index].sin_addr.s_addr);
         handle(body, {.datagram_port = ntohs(sources[index].sin_port), .addresses = {sources[index].sin_addr.s_addr}});
       } else {

@@ -33,13 +33,13 @@ class DatagramSocket {
 
   // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.
   using Handler = FunctionRef<void(ByteView body, const Endpoint& source)>;
-  size_t receive(Handler handle) { return drain(quiet_, handle) + drain(socket_, handle); }
+  size_t receive(Handler handle) { return drain(deferred_, handle) + drain(socket_, handle); }
 
  private:
-  using Mark = std::array<uint8_t, 8>;
+  using JobTag = std::array<uint8_t, 8>;
   // Leads every datagram.
-  struct Seal {
-    Mark mark;         // the same for the whole job, and unknown to strangers, whom the kernel can therefore turn away
+  struct Preamble {
+    JobTag job_tag;    // the same for the whole job, and unknown to strangers, whom the kernel can therefore turn away
     uint8_t can_wait;  // 0 or 1: the socket that the kernel should put it in
     Proof proof;       // of the job's id and the body, which names both ends and the time
   };
@@ -49,19 +49,19 @@ class DatagramSocket {
   };
 
   void prepare(const Fd& socket);
-  void open_quiet_socket(const sockaddr_in& local);
+  void open_deferred_socket(const sockaddr_in& local);
   size_t drain(const Fd& socket, Handler handle);
   void impair(const Packet& packet, Time now);
   void transmit(const Packet& packet);
 
   Fd socket_;
-  Fd quiet_;  // on the same port, if the system allows
+  Fd deferred_;  // on the same port, if the system allows
   Secret secret_;
   JobId job_;
   HostIndex own_host_;
-  Mark mark_{};
+  JobTag job_tag_{};
   Impairment impairment_;
-  std::minstd_rand luck_;
+  std::minstd_rand random_;
   std::multimap<Time, Packet> delayed_;
   std::set<Ipv4> heard_from_;  // since a datagram last went there
 };

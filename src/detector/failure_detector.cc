@@ -24,7 +24,7 @@ constexpr int kNiceness = -10;
 struct Inbox {
   struct Engagement {
     bool lasting = false;
-    Time patient_until = kLongAgo;
+    Time grace_until = kLongAgo;
   };
   struct Report {
     Stall stall;
@@ -35,11 +35,11 @@ struct Inbox {
   std::map<Identity, Time> heard;
   std::map<Identity, Report> stalled;
   std::optional<Time> congested_until;
-  std::vector<EpochBroadcast> notices;
+  std::vector<EpochBroadcast> broadcasts;
   bool leave = false;
   bool resign = false;
   bool stop = false;
-  bool rung = false;
+  bool woken = false;
 };
 
 }  // namespace
@@ -53,11 +53,11 @@ class FailureDetector::Running {
         counters_(counters),
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, job.endpoints[job.rank].host, settings.impairment),
-        pulses_(job.id),
-        bell_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
+        liveness_(job.id),
+        wake_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 
   ~Running() {
-    ring([](Inbox& inbox) { inbox.stop = true; });
+    post_and_wake([](Inbox& inbox) { inbox.stop = true; });
   }
 
   Incarnation join(Time deadline) {
@@ -72,7 +72,7 @@ class FailureDetector::Running {
 
   void leave() {
     if (!thread_.joinable()) return;
-    ring([](Inbox& inbox) { inbox.leave = true; });
+    post_and_wake([](Inbox& inbox) { inbox.leave = true; });
     std::unique_lock lock(mutex_);
     changed_.wait(lock, [&] { return gone_; });
   }
@@ -82,11 +82,11 @@ class FailureDetector::Running {
     const std::lock_guard lock(mutex_);
     write(inbox_);
   }
-  void ring(FunctionRef<void(Inbox&)> write) {
+  void post_and_wake(FunctionRef<void(Inbox&)> write) {
     const std::lock_guard lock(mutex_);
     write(inbox_);
-    inbox_.rung = true;
-    eventfd_write(bell_.get(), 1);
+    inbox_.woken = true;
+    eventfd_write(wake_.get(), 1);
   }
 
  private:
@@ -95,30 +95,30 @@ class FailureDetector::Running {
     Membership membership(setup_, now());
     ExitMonitor exits;
     for (bool stop = false, busy = true; !stop;) {
-      std::vector<Identity> exited = exits.follow(membership.exits_to_watch(), membership.view());
+      std::vector<Identity> exited = exits.follow(membership.exits_to_monitor(), membership.view());
       const Time deadline = std::min(membership.next_wake(), socket_.next_delayed());
-      if (exited.empty()) exited = exits.sleep({socket_.descriptor(), bell_.get()}, busy ? kLongAgo : deadline);
+      if (exited.empty()) exited = exits.sleep({socket_.descriptor(), wake_.get()}, busy ? kLongAgo : deadline);
 
       // A process that leaves says so before it exits, so the socket is read first.
       receive(membership);
       for (const Identity process : exited) membership.handle_exit(process);
-      pulses_.take(membership);
+      liveness_.take(membership);
       stop = read_inbox(membership);
       const Time time = now();
       counters_.clock_ns.set(time.time_since_epoch().count());
       membership.advance(time);
       for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
       socket_.send_delayed(stop ? kNever : time);
-      busy = !stop && !holds_news_back(membership, time) && tell_events(membership);
+      busy = !stop && !holds_changes_back(membership, time) && tell_events(membership);
     }
   }
 
   // The program may exit on hearing news, and the datagrams that HALYARD_IMPAIR is delaying would end with it. So it
   // hears when the last of those has gone, which wakes this thread.
-  bool holds_news_back(const Membership& membership, Time time) {
-    if (!news_due_ && membership.view().has_news()) news_due_ = socket_.last_delayed();
-    if (news_due_ > time) return true;
-    news_due_.reset();
+  bool holds_changes_back(const Membership& membership, Time time) {
+    if (!changes_due_ && membership.view().has_changes()) changes_due_ = socket_.last_delayed();
+    if (changes_due_ > time) return true;
+    changes_due_.reset();
     return false;
   }
 
@@ -135,15 +135,15 @@ class FailureDetector::Running {
     post([&](Inbox& shared) {
       std::swap(inbox, shared);
       eventfd_t rings = 0;
-      if (inbox.rung) eventfd_read(bell_.get(), &rings);
+      if (inbox.woken) eventfd_read(wake_.get(), &rings);
     });
 
     const Time time = now();
-    for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.patient_until, time);
+    for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.grace_until, time);
     for (const auto& [peer, report] : inbox.stalled) membership.stalled(peer, report.stall, report.reported);
     if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
     for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
-    for (const EpochBroadcast& notice : inbox.notices) membership.broadcast_epoch(notice);
+    for (const EpochBroadcast& broadcast : inbox.broadcasts) membership.broadcast_epoch(broadcast);
     if (inbox.leave) membership.leave(time);
     if (inbox.resign || inbox.stop) membership.resign(time);
     return inbox.stop;
@@ -163,7 +163,7 @@ class FailureDetector::Running {
 
   void tell(const Verdict& verdict) { listener_.on_verdict(verdict); }
   void tell(const Admission& admission) { listener_.on_joined(admission.rank, admission.endpoint); }
-  void tell(const EpochBroadcast& notice) { listener_.on_epoch_broadcast(notice); }
+  void tell(const EpochBroadcast& broadcast) { listener_.on_epoch_broadcast(broadcast); }
   void tell(const Eviction& eviction) { listener_.on_eviction(eviction); }
   void tell(const Membership::Ready& ready) {
     announce([&] { incarnation_ = ready.incarnation; });
@@ -171,7 +171,7 @@ class FailureDetector::Running {
   void tell(const Membership::Gone&) {
     announce([&] { gone_ = true; });
   }
-  void tell(const Membership::Out& out) {
+  void tell(const Membership::Excluded& out) {
     listener_.on_excluded(out.reason);
     announce([&] { failure_ = std::make_exception_ptr(Error(out.reason)); });
   }
@@ -192,9 +192,9 @@ class FailureDetector::Running {
   Counters& counters_;
   Listener& listener_;
   DatagramSocket socket_;
-  LivenessMonitor pulses_;
-  Fd bell_;
-  std::optional<Time> news_due_;
+  LivenessMonitor liveness_;
+  Fd wake_;
+  std::optional<Time> changes_due_;
 
   std::mutex mutex_;  // guards the rest
   std::condition_variable changed_;
@@ -214,10 +214,10 @@ FailureDetector::~FailureDetector() = default;
 
 Incarnation FailureDetector::join(Time deadline) { return running_->join(deadline); }
 
-void FailureDetector::engage(Identity peer, bool lasting, Time patient_until) {
+void FailureDetector::engage(Identity peer, bool lasting, Time grace_until) {
   running_->post([&](Inbox& inbox) {
     Inbox::Engagement& engagement = inbox.engaged[peer];
-    engagement = {engagement.lasting || lasting, std::max(engagement.patient_until, patient_until)};
+    engagement = {engagement.lasting || lasting, std::max(engagement.grace_until, grace_until)};
   });
 }
 
@@ -226,19 +226,19 @@ void FailureDetector::heard(Identity peer, Time when) {
 }
 
 void FailureDetector::stalled(Identity peer, Stall stall) {
-  running_->ring([&](Inbox& inbox) { inbox.stalled[peer] = {stall, now()}; });
+  running_->post_and_wake([&](Inbox& inbox) { inbox.stalled[peer] = {stall, now()}; });
 }
 
 void FailureDetector::found_congestion(Time until) {
   running_->post([&](Inbox& inbox) { inbox.congested_until = until; });
 }
 
-void FailureDetector::broadcast_epoch(const EpochBroadcast& notice) {
-  running_->ring([&](Inbox& inbox) { inbox.notices.push_back(notice); });
+void FailureDetector::broadcast_epoch(const EpochBroadcast& broadcast) {
+  running_->post_and_wake([&](Inbox& inbox) { inbox.broadcasts.push_back(broadcast); });
 }
 
 void FailureDetector::resign() {
-  running_->ring([](Inbox& inbox) { inbox.resign = true; });
+  running_->post_and_wake([](Inbox& inbox) { inbox.resign = true; });
 }
 
 void FailureDetector::leave() { running_->leave(); }

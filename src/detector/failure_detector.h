@@ -29,7 +29,7 @@ class FailureDetector {
     virtual void on_joined(Rank rank, const Endpoint& endpoint) = 0;
     // This process is out. `reason` is what its calls report from now on. Nothing follows it.
     virtual void on_excluded(const Verdict& reason) = 0;
-    virtual void on_epoch_broadcast(const EpochBroadcast& notice) = 0;
+    virtual void on_epoch_broadcast(const EpochBroadcast& broadcast) = 0;
     // This process has ended a dispute. The verdict follows.
     virtual void on_eviction(const Eviction& eviction) = 0;
 
@@ -50,8 +50,8 @@ class FailureDetector {
   // The rest never block for long, and may be called with the agent's lock held.
 
   // Watches a peer that there is traffic with: for a few seconds, or for good if `lasting`. If it has never been heard
-  // from, its silence does not count before `patient_until`.
-  void engage(Identity peer, bool lasting, Time patient_until);
+  // from, its silence does not count before `grace_until`.
+  void engage(Identity peer, bool lasting, Time grace_until);
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
   // Repeated about ten times a second while it lasts, from half the failure timeout on. It counts even if heartbeats
@@ -59,7 +59,7 @@ class FailureDetector {
   void stalled(Identity peer, Stall stall);
   // Pings have found a link to be full, which is to be believed until then.
   void found_congestion(Time until);
-  void broadcast_epoch(const EpochBroadcast& notice);
+  void broadcast_epoch(const EpochBroadcast& broadcast);
   // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.
   void resign();
 

@@ -17,24 +17,25 @@ void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> en
                    FunctionRef<bool(Rank)> failed) noexcept {
   try {
     DatagramSocket socket(open_datagram_socket(), secret, job, endpoints[exited.rank].host, {});
-    Datagram obituary{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
-    for (const Rank watcher : watchers_to_tell(endpoints, exited.rank, failed)) {
-      obituary.header.to = {watcher, endpoints[watcher].incarnation};
+    Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
+    for (const Rank observer : observers_to_tell(endpoints, exited.rank, failed)) {
+      notice.header.to = {observer, endpoints[observer].incarnation};
       for (int copy = 0; copy < Membership::kFinalMessageCopies; ++copy)
-        socket.send(endpoints[watcher], obituary.encode(), true, {});
+        socket.send(endpoints[observer], notice.encode(), true, {});
     }
   } catch (const std::exception&) {
     // The watchers will notice the silence instead.
   }
 }
 
-void introduce_joiner(const Secret& secret, JobId job, const Admission& claimant, Rank rank,
-                      const Endpoint& door) noexcept {
+void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
+                      const Endpoint& seed) noexcept {
   try {
-    DatagramSocket socket(open_datagram_socket(), secret, job, door.host, {});
-    const Datagram knock{.header = {.kind = Datagram::Kind::kJoinRequest, .from = {claimant.rank, 0}, .to = {rank, 0}},
-                         .admissions = {claimant}};
-    socket.send(door, knock.encode(), true, {});
+    DatagramSocket socket(open_datagram_socket(), secret, job, seed.host, {});
+    const Datagram join_request{
+        .header = {.kind = Datagram::Kind::kJoinRequest, .from = {joiner.rank, 0}, .to = {rank, 0}},
+        .admissions = {joiner}};
+    socket.send(seed, join_request.encode(), true, {});
   } catch (const std::exception&) {
     // It matters only if nobody is left to sponsor them, and then the start-up deadline ends the job.
   }

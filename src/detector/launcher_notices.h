@@ -14,8 +14,8 @@ namespace halyard {
 // Who those watchers are depends on which ranks have `failed`, as far as the launcher knows.
 void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, Identity exited,
                    FunctionRef<bool(Rank)> failed) noexcept;
-// Knocks at `door` in a claimant's name, asking for nothing, so that the two find each other.
-void introduce_joiner(const Secret& secret, JobId job, const Admission& claimant, Rank rank,
-                      const Endpoint& door) noexcept;
+// Knocks at `seed` in a claimant's name, asking for nothing, so that the two find each other.
+void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
+                      const Endpoint& seed) noexcept;
 
 }  // namespace halyard

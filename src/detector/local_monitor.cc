@@ -54,10 +54,10 @@ std::vector<Identity> ExitMonitor::sleep(std::initializer_list<int> others, Time
 void LivenessMonitor::take(Membership& membership) {
   const Time before = now();
   const std::vector<Identity> processes = membership.liveness_stamps_to_read(before);
-  std::erase_if(pulses_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
+  std::erase_if(liveness_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
   for (const Identity process : processes) {
     const uint32_t pid = membership.view().endpoint(process.rank).pid;
-    const LivenessStamp& pulse = pulses_.try_emplace(process, pid, job_, process.rank).first->second;
+    const LivenessStamp& pulse = liveness_.try_emplace(process, pid, job_, process.rank).first->second;
     membership.handle_liveness_stamp(process, pulse.last_ran(), before);
   }
 }

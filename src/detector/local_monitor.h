@@ -31,7 +31,7 @@ class LivenessMonitor {
 
  private:
   JobId job_;
-  std::map<Identity, LivenessStamp> pulses_;
+  std::map<Identity, LivenessStamp> liveness_;
 };
 
 }  // namespace halyard

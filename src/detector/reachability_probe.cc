@@ -9,7 +9,7 @@ namespace halyard {
 namespace {
 
 constexpr int kLeastLost = 3;
-constexpr int kChokedRun = 40;
+constexpr int kSevereRun = 40;
 
 // The peer takes it for a stranger's noise.
 bool send_noise(const Fd& socket, size_t bytes) {
@@ -21,19 +21,19 @@ bool has_carried(const Fd& socket) { return TcpInfo(socket).tcpi_bytes_acked > 1
 
 }  // namespace
 
-void ReachabilityProbe::go_on(bool laden, Time now) {
-  laden_ = laden;
+void ReachabilityProbe::proceed(bool full_size, Time now) {
+  full_size_ = full_size;
   if (due_ != kNever) return;
   keep_newest(0);
   findings_.began = due_ = now;
-  sent_ = in_a_row_ = connected_ = laden_tried_ = laden_sent_ = 0;
+  sent_ = in_a_row_ = connected_ = full_size_tried_ = full_size_sent_ = 0;
 }
 
 const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
   int lost = 0;
   for (auto ping = pings_.begin(); ping != pings_.end();) {
-    if (!ping->laden || !has_carried(ping->socket)) {
-      lost += ping++->laden;
+    if (!ping->full_size || !has_carried(ping->socket)) {
+      lost += ping++->full_size;
       continue;
     }
     findings_.carried = now;
@@ -55,7 +55,7 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
   ++in_a_row_;
   sent_at_.push_front(now);
   if (sent_at_.size() > kRemembered) sent_at_.pop_back();
-  laden_tried_ += laden_;
+  full_size_tried_ += full_size_;
   try {
     Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.address_count()], endpoint_.stream_port);
     if (!socket) return;
@@ -69,7 +69,7 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
 
 void ReachabilityProbe::keep_newest(size_t count) {
   for (; pings_.size() > count; pings_.pop_front())
-    if (pings_.front().ringing) poller_.forget(pings_.front().socket);
+    if (pings_.front().connecting) poller_.forget(pings_.front().socket);
 }
 
 void ReachabilityProbe::on_ready(int descriptor, uint32_t /*events*/) {
@@ -77,20 +77,20 @@ void ReachabilityProbe::on_ready(int descriptor, uint32_t /*events*/) {
   const TcpInfo facts(ping->socket);
   if (facts.connecting()) return;
   poller_.forget(ping->socket);
-  ping->ringing = false;
+  ping->connecting = false;
   if (facts.established()) on_connected(*ping, facts, now());
-  if (!ping->laden) pings_.erase(ping);
+  if (!ping->full_size) pings_.erase(ping);
 }
 
 void ReachabilityProbe::on_connected(Ping& ping, const TcpInfo& facts, Time now) {
   findings_.answered = now;
-  if (std::exchange(in_a_row_, 0) >= kChokedRun) findings_.choked = now;
+  if (std::exchange(in_a_row_, 0) >= kSevereRun) findings_.severely_congested = now;
   ++connected_;
   const int lost = ping.number + 1 - connected_;
   const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;
   if (slow || (lost >= kLeastLost && 2 * lost > connected_)) findings_.congested = now;
-  ping.laden = laden_ && send_noise(ping.socket, facts.tcpi_snd_mss);
-  laden_sent_ += ping.laden;
+  ping.full_size = full_size_ && send_noise(ping.socket, facts.tcpi_snd_mss);
+  full_size_sent_ += ping.full_size;
 }
 
 }  // namespace halyard

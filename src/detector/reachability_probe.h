@@ -17,11 +17,11 @@ class ReachabilityProbe final : private Poller::Handler {
 
   // The latest time of each.
   struct Findings {
-    Time began{};      // a series
-    Time answered{};   // a ping connected, or the like
-    Time congested{};  // pings were slow, or many were lost before one that was not
-    Time choked{};     // dozens were lost in a row, and yet the next connected
-    Time carried{};    // the far machine took a packet of the largest size
+    Time began{};               // a series
+    Time answered{};            // a ping connected, or the like
+    Time congested{};           // pings were slow, or many were lost before one that was not
+    Time severely_congested{};  // dozens were lost in a row, and yet the next connected
+    Time carried{};             // the far machine took a packet of the largest size
   };
 
   ReachabilityProbe(const Endpoint& endpoint, Duration failure_timeout, Poller& poller)
@@ -29,17 +29,18 @@ class ReachabilityProbe final : private Poller::Handler {
   ReachabilityProbe(const ReachabilityProbe&) = delete;
   ~ReachabilityProbe() { keep_newest(0); }
 
-  // Begins a series, unless one is under way. If `laden`, a ping that connects then sends a packet of the largest size.
-  void go_on(bool laden, Time now);
+  // Begins a series, unless one is under way. If `full_size`, a ping that connects then sends a packet of the largest
+  // size.
+  void proceed(bool full_size, Time now);
   // Sends no more. Those that have gone may still be answered.
-  void cease() { due_ = kNever; }
+  void pause() { due_ = kNever; }
   // The far machine has answered in some other way.
   void note_answer(Time when) { findings_.answered = std::max(findings_.answered, when); }
   const Findings& look(Time now);
   // How many laden pings of the latest series have connected.
-  int laden_sent() const { return laden_sent_; }
+  int full_size_sent() const { return full_size_sent_; }
   // The series under way has sent many that were to be laden, and not one of its pings has connected.
-  bool many_lost() const { return lost() != 0 && connected_ == 0 && laden_tried_ >= kManyLost; }
+  bool many_lost() const { return lost() != 0 && connected_ == 0 && full_size_tried_ >= kManyLost; }
 
   Time due() const { return due_; }
   // How many the series under way has sent since one connected, or zero.
@@ -57,8 +58,8 @@ class ReachabilityProbe final : private Poller::Handler {
   struct Ping {
     Fd socket;
     int number;
-    bool ringing = true;
-    bool laden = false;
+    bool connecting = true;
+    bool full_size = false;
   };
 
   void on_ready(int descriptor, uint32_t events) override;
@@ -71,14 +72,14 @@ class ReachabilityProbe final : private Poller::Handler {
   Findings findings_;
 
   // Of the present series.
-  bool laden_ = false;
+  bool full_size_ = false;
   Time due_ = kNever;
   int sent_ = 0;
   int in_a_row_ = 0;
   std::deque<Time> sent_at_;  // of the latest
   int connected_ = 0;
-  int laden_tried_ = 0;
-  int laden_sent_ = 0;
+  int full_size_tried_ = 0;
+  int full_size_sent_ = 0;
 };
 
 }  // namespace halyard

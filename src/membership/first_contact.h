@@ -16,7 +16,7 @@ class FirstContact {
   }
 
   void hear(Time when, const Timing& timing) {
-    if (timing.large_network && when - waiting_since_ > timing.held_up) settles_at_ = when + timing.settling;
+    if (timing.large_network && when - waiting_since_ > timing.slow_contact) settles_at_ = when + timing.settling;
     waiting_since_ = std::max(waiting_since_, when);
     if (when >= settles_at_) deadline_ = kLongAgo;
   }

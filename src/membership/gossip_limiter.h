@@ -11,7 +11,8 @@ namespace halyard {
 class GossipLimiter {
  public:
   GossipLimiter(const Timing& timing, size_t ranks_on_host)
-      : timing_(timing), steady_(std::clamp<Duration>(timing.flush / 4 * ranks_on_host, timing.flush, timing.beat)) {}
+      : timing_(timing),
+        steady_(std::clamp<Duration>(timing.flush / 4 * ranks_on_host, timing.flush, timing.heartbeat)) {}
 
   // Returns when the next may be.
   Time after_flush(Time now) {

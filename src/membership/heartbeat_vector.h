@@ -16,27 +16,27 @@ class HeartbeatVector {
  public:
   HeartbeatVector(const Timing& timing, const View& view, const JobClock& clock, Rank own_rank);
 
-  bool alarmed(Time now) const { return clock_.stamp(now) < alarm_until_; }
-  Duration alarm_until() const { return alarm_until_; }
-  void raise_alarm(Duration until, Time now);
+  bool alerted(Time now) const { return clock_.stamp(now) < alert_until_; }
+  Duration alert_until() const { return alert_until_; }
+  void raise_alert(Duration until, Time now);
   // For how long this process has been listening to the present alarm.
-  Duration listened(Time now) const { return alarmed(now) ? now - listening_since_ : Duration::zero(); }
+  Duration listened(Time now) const { return alerted(now) ? now - listening_since_ : Duration::zero(); }
   // This process was not listening for a while, or its clock has jumped.
   void discount(Duration gap, Time now) { listening_since_ = std::min(listening_since_ + gap, now); }
 
   // Some link of the job's is full, so what it loses and what a pause loses may add up to look like a cut.
-  bool wary(Time now) const { return clock_.stamp(now) < wary_until_; }
-  Duration wary_until() const { return wary_until_; }
-  void beware(Duration until) { wary_until_ = std::max(wary_until_, until); }
+  bool congested(Time now) const { return clock_.stamp(now) < congested_until_; }
+  Duration congested_until() const { return congested_until_; }
+  void note_congestion(Duration until) { congested_until_ = std::max(congested_until_, until); }
 
   // `rank` was alive at `stamp`.
-  void witness(Rank rank, Duration stamp);
-  void inquire(Rank rank, Time now);
+  void note_alive(Rank rank, Duration stamp);
+  void probe_indirectly(Rank rank, Time now);
 
   Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
   Time rank_alive(Rank rank) const;  // known only for a rank that is inquired after
   // Whether the hosts heard from since then hold more than half of the living ranks. A host cannot be split.
-  bool majority_since(Time since) const;
+  bool quorum_since(Time since) const;
 
   void merge(const Datagram& datagram);
   void forget_old(Time now);
@@ -44,20 +44,20 @@ class HeartbeatVector {
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
 
  private:
-  struct Missed {
-    Tick asked = kNoWord;
-    Tick alive = kNoWord;
+  struct ProbedRank {
+    Tick asked = kNeverHeard;
+    Tick alive = kNeverHeard;
   };
 
   const Timing& timing_;
   const View& view_;
   const JobClock& clock_;
   Rank own_rank_;
-  Duration alarm_until_{};
-  Duration wary_until_{};
+  Duration alert_until_{};
+  Duration congested_until_{};
   Time listening_since_;
   std::vector<Tick> hosts_;
-  std::map<Rank, Missed> missed_;
+  std::map<Rank, ProbedRank> probed_;
 };
 
 // The last of `datagrams` if it has `bytes` of room, or else a new copy of `blank`.

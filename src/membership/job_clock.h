@@ -10,13 +10,13 @@ namespace halyard {
 
 using Tick = int64_t;
 
-constexpr Tick kNoWord = -kOldest;  // as old as can be said, even when the job has only just begun
+constexpr Tick kNeverHeard = -kOldest;  // as old as can be said, even when the job has only just begun
 
 inline Age age_at(Tick reference, Tick then) { return std::clamp<Tick>(reference - then, 0, kOldest); }
 
 class JobClock {
  public:
-  JobClock(Time now, Duration grain) : origin_(now), grain_(grain) {}
+  JobClock(Time now, Duration tick) : origin_(now), tick_(tick) {}
 
   Duration stamp(Time local) const { return local - origin_; }
   Time local(Duration stamp) const { return origin_ + stamp; }
@@ -29,13 +29,13 @@ class JobClock {
   }
 
   // Hearsay is rounded down on a grid that everyone shares, so that rounding does not add up as it is retold.
-  Tick grain_of(Duration stamp) const { return stamp / grain_; }
-  Tick grain_of(Time local) const { return grain_of(stamp(local)); }
-  Time start_of(Tick grain) const { return local(grain * grain_); }
+  Tick tick_of(Duration stamp) const { return stamp / tick_; }
+  Tick tick_of(Time local) const { return tick_of(stamp(local)); }
+  Time start_of(Tick tick) const { return local(tick * tick_); }
 
  private:
   Time origin_;
-  Duration grain_;
+  Duration tick_;
 };
 
 }  // namespace halyard

@@ -9,7 +9,7 @@
 namespace halyard {
 namespace {
 
-constexpr size_t kDoorsAtOnce = 8;
+constexpr size_t kSeedsAtOnce = 8;
 constexpr size_t kExitsAtOnce = 8;
 
 }  // namespace
@@ -20,43 +20,44 @@ Joiner::Joiner(const Timing& timing, const View& view, Rank rank, const Endpoint
       view_(view),
       rank_(rank),
       endpoint_(endpoint),
-      untried_(fixed_watchers(view, rank)),
-      sweep_(rank),
-      next_stranger_at_(now + timing.farewell),
+      untried_(fixed_observers(view, rank)),
+      next_seed_(rank),
+      next_distant_seed_at_(now + timing.leave_period),
       quiet_until_(now) {}
 
-std::vector<Joiner::Door> Joiner::take_doors(Time now) {
+std::vector<Joiner::Seed> Joiner::take_seeds(Time now) {
   if (now < quiet_until_) return {};
-  if (now - answered_at_ < timing_.farewell) return {{sponsor_, view_.endpoint(sponsor_)}};
+  if (now - answered_at_ < timing_.leave_period) return {{introducer_, view_.endpoint(introducer_)}};
 
-  std::vector<Door> doors;
+  std::vector<Seed> seeds;
   const auto add = [&](Rank rank) {
-    doors.push_back({rank, view_.endpoint(rank)});
+    seeds.push_back({rank, view_.endpoint(rank)});
     // The launcher may have known of a later claimant than the last sponsor did.
     if (view_.first_endpoint(rank).token != view_.endpoint(rank).token)
-      doors.push_back({rank, view_.first_endpoint(rank)});
+      seeds.push_back({rank, view_.first_endpoint(rank)});
   };
   const bool few = !timing_.large_network;
-  if (!few && untried_.empty()) untried_ = doors_in_large_job(now);
-  for (; !untried_.empty() && doors.size() < kDoorsAtOnce; untried_.pop_back()) add(untried_.back());
-  for (Rank tried = 0; few && tried < view_.size() && doors.size() < kDoorsAtOnce && now > quiet_until_; ++tried) {
-    sweep_ = (sweep_ + 1) % view_.size();
-    if (sweep_ != rank_) add(sweep_);
+  if (!few && untried_.empty()) untried_ = seeds_in_large_job(now);
+  for (; !untried_.empty() && seeds.size() < kSeedsAtOnce; untried_.pop_back()) add(untried_.back());
+  for (Rank tried = 0; few && tried < view_.size() && seeds.size() < kSeedsAtOnce && now > quiet_until_; ++tried) {
+    next_seed_ = (next_seed_ + 1) % view_.size();
+    if (next_seed_ != rank_) add(next_seed_);
   }
-  auto fellow = fellows_.begin();
-  for (size_t count = 0; fellow != fellows_.end() && count < kDoorsAtOnce; ++fellow, ++count)
-    doors.push_back({fellow->first, fellow->second});
-  return doors;
+  auto other_joiner = other_joiners_.begin();
+  for (size_t count = 0; other_joiner != other_joiners_.end() && count < kSeedsAtOnce; ++other_joiner, ++count)
+    seeds.push_back({other_joiner->first, other_joiner->second});
+  return seeds;
 }
 
 // A large network pays dearly for each new pair of hosts, and a host that was cut off must not swamp it when the cut
 // heals. So the claimants of a host keep to their watchers, and try one strange host a second, all the same one.
-std::vector<Rank> Joiner::doors_in_large_job(Time now) {
-  std::vector<Rank> ranks = fixed_watchers(view_, rank_);
-  if (now < next_stranger_at_) return ranks;
-  next_stranger_at_ = now + timing_.farewell;
-  const std::span<const Rank> strangers = view_.ranks_on(mix(endpoint_.host, strangers_tried_++) % view_.host_count());
-  std::ranges::remove_copy(strangers, std::back_inserter(ranks), rank_);
+std::vector<Rank> Joiner::seeds_in_large_job(Time now) {
+  std::vector<Rank> ranks = fixed_observers(view_, rank_);
+  if (now < next_distant_seed_at_) return ranks;
+  next_distant_seed_at_ = now + timing_.leave_period;
+  const std::span<const Rank> distant =
+      view_.ranks_on(mix(endpoint_.host, distant_hosts_tried_++) % view_.host_count());
+  std::ranges::remove_copy(distant, std::back_inserter(ranks), rank_);
   return ranks;
 }
 
@@ -70,8 +71,8 @@ Admission Joiner::request() const {
   return request;
 }
 
-void Joiner::answered_by(Rank sponsor, Time now) {
-  sponsor_ = sponsor;
+void Joiner::answered_by(Rank introducer, Time now) {
+  introducer_ = introducer;
   answered_at_ = now;
   const Identity rival = view_.living(rank_) && !granted() ? view_.holder(rank_) : Identity{};
   if (std::exchange(rival_, rival) != rival) rival_since_ = rival.rank == kNoRank ? kNever : now;
@@ -80,40 +81,42 @@ void Joiner::answered_by(Rank sponsor, Time now) {
 void Joiner::start_over(Time now) {
   answered_at_ = kLongAgo;
   if (granted()) return;  // only the sponsor was lost
-  const uint64_t luck = mix(endpoint_.token, view_.holder(rank_).incarnation);
-  quiet_until_ = now + Duration(luck % (timing_.farewell.count() + 1));
+  const uint64_t random = mix(endpoint_.token, view_.holder(rank_).incarnation);
+  quiet_until_ = now + Duration(random % (timing_.leave_period.count() + 1));
 }
 
 bool Joiner::refused(Time now) const {
   return timing_.enforced && rival_since_ <= std::min(now, answered_at_) - 2 * timing_.linger;
 }
 
-bool Joiner::holder_knocks(Rank rank) const {
+bool Joiner::holder_is_rejoining(Rank rank) const {
   if (rank == rank_) return granted();
-  const auto fellow = fellows_.find(rank);
-  return fellow != fellows_.end() && view_.living(rank) && view_.holder(rank).incarnation > 0 &&
-         view_.endpoint(rank).token == fellow->second.token;
+  const auto other_joiner = other_joiners_.find(rank);
+  return other_joiner != other_joiners_.end() && view_.living(rank) && view_.holder(rank).incarnation > 0 &&
+         view_.endpoint(rank).token == other_joiner->second.token;
 }
 
-std::vector<Identity> Joiner::exits_to_watch() const {
-  std::vector<Identity> watched;
+std::vector<Identity> Joiner::exits_to_monitor() const {
+  std::vector<Identity> monitored;
   for (const Rank rank : view_.ranks_on(endpoint_.host)) {
-    if (watched.size() == kExitsAtOnce) break;
-    if (view_.living(rank) && view_.holder(rank).incarnation > 0 && !holder_knocks(rank))
-      watched.push_back(view_.holder(rank));
+    if (monitored.size() == kExitsAtOnce) break;
+    if (view_.living(rank) && view_.holder(rank).incarnation > 0 && !holder_is_rejoining(rank))
+      monitored.push_back(view_.holder(rank));
   }
-  return watched;
+  return monitored;
 }
 
-bool Joiner::must_found(Time now) {
-  const auto knocking =
-      std::ranges::count_if(fellows_, [&](const auto& fellow) { return holder_knocks(fellow.first); });
-  const bool deserted = view_.living_count() == int{granted()} + knocking && now - answered_at_ > timing_.farewell &&
-                        (fellows_.empty() || fellows_.begin()->first >= rank_);
-  deserted_since_ = deserted ? std::min(deserted_since_, now) : kNever;
+bool Joiner::must_admit_itself(Time now) {
+  const auto rejoining = std::ranges::count_if(
+      other_joiners_, [&](const auto& other_joiner) { return holder_is_rejoining(other_joiner.first); });
+  const bool no_member_left = view_.living_count() == int{granted()} + rejoining &&
+                              now - answered_at_ > timing_.leave_period &&
+                              (other_joiners_.empty() || other_joiners_.begin()->first >= rank_);
+  no_member_since_ = no_member_left ? std::min(no_member_since_, now) : kNever;
   // One of the others may have been admitted just before the last sponsor went. By now it would have answered, or have
   // knocked again and told the rest which incarnations are used.
-  return deserted && (view_.size() == 1 || now - deserted_since_ >= timing_.farewell + 2 * timing_.beat);
+  return no_member_left &&
+         (view_.size() == 1 || now - no_member_since_ >= timing_.leave_period + 2 * timing_.heartbeat);
 }
 
 }  // namespace halyard

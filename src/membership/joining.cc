@@ -11,44 +11,45 @@ constexpr int kMostAdmissions = 5;  // each that comes to nothing is one more fa
 
 }  // namespace
 
-void Membership::pursue_claim(Time now) {
+void Membership::pursue_join(Time now) {
   if (!joiner_) return;
   if (phase_ == Phase::kCatchingUp) {
-    const auto lively = [&](const auto& entry) { return now - entry.second.quiet_since() < timing_.farewell; };
-    if (std::ranges::none_of(edges_, lively)) knock_again(now);
+    const auto lively = [&](const auto& entry) { return now - entry.second.quiet_since() < timing_.leave_period; };
+    if (std::ranges::none_of(peers_, lively)) restart_join(now);
   }
   if (phase_ != Phase::kRequesting) return;
 
   if (joiner_->refused(now)) {
-    phase_ = Phase::kOut;
+    phase_ = Phase::kExcluded;
     events_.emplace_back(Refused{view_.holder(self_.rank)});
-  } else if (joiner_->must_found(now)) {
+  } else if (joiner_->must_admit_itself(now)) {
     view_.add(joiner_->request());
     self_ = view_.holder(self_.rank);
     phase_ = Phase::kStarting;
     follow_view(now);
-  } else if (now >= next_beat_) {
-    for (const Joiner::Door& door : joiner_->take_doors(now)) knock_at(door, joiner_->request(), now);
+  } else if (now >= next_heartbeat_) {
+    for (const Joiner::Seed& seed : joiner_->take_seeds(now)) send_join_request(seed, joiner_->request(), now);
   }
 }
 
 // Behind the door may be another claimant, with nobody else left to tell it which incarnations have gone.
-void Membership::knock_at(const Joiner::Door& door, const Admission& request, Time now) {
-  Datagram knock = draft(Datagram::Kind::kJoinRequest, now);
-  knock.admissions = {request};
-  for (const Rank rank : {self_.rank, door.rank})
-    if (const auto verdict = view_.latest_verdict(rank)) knock.verdicts.push_back(*verdict);
-  send(knock, {door.rank, 0}, door.endpoint);
+void Membership::send_join_request(const Joiner::Seed& seed, const Admission& request, Time now) {
+  Datagram join_request = draft(Datagram::Kind::kJoinRequest, now);
+  join_request.admissions = {request};
+  for (const Rank rank : {self_.rank, seed.rank})
+    if (const auto verdict = view_.latest_verdict(rank)) join_request.verdicts.push_back(*verdict);
+  send(join_request, {seed.rank, 0}, seed.endpoint);
 }
 
-void Membership::handle_knock(const Datagram& knock, Time now) {
-  if (knock.admissions.size() != 1) return;
-  const Admission& request = knock.admissions.front();
-  for (const Verdict& verdict : knock.verdicts) view_.add(verdict);
+void Membership::handle_join_request(const Datagram& join_request, Time now) {
+  if (join_request.admissions.size() != 1) return;
+  const Admission& request = join_request.admissions.front();
+  for (const Verdict& verdict : join_request.verdicts) view_.add(verdict);
   if (joiner_ && request.rank != self_.rank) {
     joiner_->met(request);  // even with a sponsor, which may yet be lost: a launcher's introduction comes only once
     const bool used = view_.verdict_on({request.rank, request.endpoint.incarnation}).has_value();
-    if (used && phase_ == Phase::kRequesting) knock_at({request.rank, request.endpoint}, joiner_->request(), now);
+    if (used && phase_ == Phase::kRequesting)
+      send_join_request({request.rank, request.endpoint}, joiner_->request(), now);
   }
   follow_view(now);
   if (!is_member()) return;
@@ -58,17 +59,17 @@ void Membership::handle_knock(const Datagram& knock, Time now) {
   if (!view_.living(holder) && request.endpoint.incarnation == holder.incarnation + 1) view_.add(request);
 
   Datagram answer = draft(Datagram::Kind::kJoinReply, now);
-  view_.copy_fact_about(request.rank, answer);
-  view_.copy_fact_about(self_.rank, answer);
-  send(answer, knock.header.from, request.endpoint);
+  view_.copy_update_about(request.rank, answer);
+  view_.copy_update_about(self_.rank, answer);
+  send(answer, join_request.header.from, request.endpoint);
 }
 
-void Membership::handle_answer(const Datagram& answer, Time now) {
+void Membership::handle_join_reply(const Datagram& answer, Time now) {
   if (phase_ != Phase::kRequesting || !joiner_ || answer.header.to.rank != self_.rank) return;
-  const Identity sponsor = answer.header.from;
-  view_.add_facts_of(answer);
-  if (!view_.living(sponsor) || sponsor.rank == self_.rank) return;
-  joiner_->answered_by(sponsor.rank, now);
+  const Identity introducer = answer.header.from;
+  view_.add_updates_of(answer);
+  if (!view_.living(introducer) || introducer.rank == self_.rank) return;
+  joiner_->answered_by(introducer.rank, now);
   clock_.catch_up(answer.header.stamp, now);
 
   // This process may remember an admission that only a sponsor that has since failed ever knew of.
@@ -76,43 +77,43 @@ void Membership::handle_answer(const Datagram& answer, Time now) {
   if (!joiner_->granted() || !confirmed) return;
   admissions_ += std::exchange(self_, view_.holder(self_.rank)) != self_;
   phase_ = Phase::kCatchingUp;
-  edges_.to(sponsor.rank, now).gossip_until = kNever;
-  next_beat_ = now;
+  peers_.to(introducer.rank, now).gossip_until = kNever;
+  next_heartbeat_ = now;
 }
 
-void Membership::knock_again(Time now) {
+void Membership::restart_join(Time now) {
   const auto verdict = view_.verdict_on(self_);
-  if (verdict && admissions_ >= kMostAdmissions) return go_out(*verdict, verdict->cause, now);
+  if (verdict && admissions_ >= kMostAdmissions) return exclude_self(*verdict, verdict->cause, now);
   phase_ = Phase::kRequesting;
-  edges_.clear();
-  wired_digest_.reset();
+  peers_.clear();
+  graph_digest_.reset();
   depth_ = 0;
   if (joiner_) joiner_->start_over(now);
 }
 
 // Of the thousands of ways that a large job opens at once, a few may take very long, and the whole job would wait for
 // them. But it gives them time first, since a job that runs before it has formed is slow to miss a host.
-bool Membership::watchers_have_answered() const {
-  int abroad = 0;
+bool Membership::observers_have_answered() const {
+  int remote = 0;
   int unheard = 0;
-  for (const auto& [rank, edge] : edges_) {
-    abroad += edge.fixed && view_.host_of(rank) != mine_.host;
-    unheard += edge.fixed && !edge.ever_heard();
+  for (const auto& [rank, peer] : peers_) {
+    remote += peer.fixed && view_.host_of(rank) != mine_.host;
+    unheard += peer.fixed && !peer.ever_heard();
   }
-  return unheard <= (timing_.large_network && awake_at_ >= started_at_ + timing_.stragglers ? abroad / 2 : 0);
+  return unheard <= (timing_.large_network && awake_at_ >= started_at_ + timing_.stragglers ? remote / 2 : 0);
 }
 
 void Membership::finish_starting() {
-  if (view_.has_news()) return;
+  if (view_.has_changes()) return;
   if (replacement_) {
     if (depth_ < std::min(view_.living_count(), 2)) return;  // too soon to be worth walking the graph
     if (!farthest_) farthest_ = farthest_hops(view_, self_.rank);
     if (depth_ <= *farthest_) return;
-    for (auto& [rank, edge] : edges_) edge.gossip_until = std::min(edge.gossip_until, awake_at_ + timing_.linger);
+    for (auto& [rank, peer] : peers_) peer.gossip_until = std::min(peer.gossip_until, awake_at_ + timing_.linger);
   } else {
     // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.
-    if (watchers_have_answered())
-      patient_until_ = std::min(patient_until_, awake_at_ + timing_.linger);
+    if (observers_have_answered())
+      grace_until_ = std::min(grace_until_, awake_at_ + timing_.linger);
     else if (view_.digest() == 0)
       return;
   }

@@ -26,7 +26,7 @@ Time LogSync::due(const View& view) const { return may_send(view) ? kLongAgo : r
 void LogSync::fill(Datagram& datagram, const View& view, const Timing& timing, Duration resend, Time now) {
   if (now >= resend_at_) {
     sent_ = acked_;
-    backoff_ = std::min(backoff_ * 2, timing.beat);
+    backoff_ = std::min(backoff_ * 2, timing.heartbeat);
     resend_at_ = kNever;
   }
   if (!may_send(view)) return;

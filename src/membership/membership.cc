@@ -29,19 +29,19 @@ Membership::Membership(const Setup& setup, Time now)
       mine_(with_host(setup.mine, setup.endpoints[setup.rank].host)),
       replacement_(setup.replacement),
       started_at_(now),
-      patient_until_(now + setup.startup_timeout),
+      grace_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
       phase_(setup.replacement ? Phase::kRequesting : Phase::kStarting),
-      clock_(now, timing_.grain),
-      edges_(timing_, view_, setup.rank),
-      pace_(timing_, view_.ranks_on(mine_.host).size()),
-      roll_(timing_, view_, clock_, setup.rank),
-      disputes_(timing_, view_, clock_, roll_),
-      judge_(timing_, view_, clock_, edges_, roll_, disputes_, setup.rank),
+      clock_(now, timing_.tick),
+      peers_(timing_, view_, setup.rank),
+      limiter_(timing_, view_.ranks_on(mine_.host).size()),
+      vector_(timing_, view_, clock_, setup.rank),
+      reports_(timing_, view_, clock_, vector_),
+      evaluator_(timing_, view_, clock_, peers_, vector_, reports_, setup.rank),
       formed_(setup.replacement),
       awake_at_(now),
       advanced_at_(now),
-      next_beat_(now),
+      next_heartbeat_(now),
       next_flush_(now) {
   if (setup.seen_exit) view_.add(Verdict{{setup.rank, *setup.seen_exit}, HALYARD_CAUSE_EXITED});
   if (replacement_) joiner_.emplace(timing_, view_, setup.rank, mine_, now);
@@ -57,54 +57,56 @@ void Membership::handle_exit(Identity process) {
 
 // It needs no second opinion, since a process that wakes after so long finds by itself that it is out.
 void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
-  if (when <= now - timing_.suspect_after) disputes_.complain(self_.rank, process.rank, now);
+  if (when <= now - timing_.suspect_after) reports_.report_unreachable(self_.rank, process.rank, now);
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }
 
-void Membership::engage(Identity peer, bool lasting, Time patient_until, Time now) {
-  if (is_member()) edges_.engage(peer, lasting, patient_until, now);
+void Membership::engage(Identity process, bool lasting, Time grace_until, Time now) {
+  if (is_member()) peers_.engage(process, lasting, grace_until, now);
 }
 
 void Membership::leave(Time now) {
   if (is_member()) end_job({self_, HALYARD_CAUSE_LEFT}, now);
   leaving_ = true;
-  next_beat_ = now;
+  next_heartbeat_ = now;
 }
 
 void Membership::resign(Time now) {
-  if (is_member() || phase_ == Phase::kCatchingUp) go_out({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
+  if (is_member() || phase_ == Phase::kCatchingUp)
+    exclude_self({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
 }
 
 void Membership::advance(Time now) {
   wake(now);
   advanced_at_ = now;
   follow_view(now);
-  if (!is_member()) pursue_claim(now);
-  if (is_member()) hold_court(now);
+  if (!is_member()) pursue_join(now);
+  if (is_member()) evaluate_suspicions(now);
   const bool forming = is_member() && measure_depth();
   if (phase_ == Phase::kStarting) finish_starting();
 
-  if (phase_ == Phase::kOver || phase_ == Phase::kOut) return say_farewell(now);
-  const bool alarmed = roll_.alarmed(now);
-  const bool new_alarm = !std::exchange(alarm_passed_on_, alarmed) && alarmed;
-  const bool beat = now >= next_beat_ || new_alarm || forming;
-  if (beat) next_beat_ = now + (alarmed || joiner_ || !condemned_.empty() ? timing_.hurried_beat : timing_.beat);
+  if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return send_leave_messages(now);
+  const bool alerted = vector_.alerted(now);
+  const bool new_alert = !std::exchange(alert_passed_on_, alerted) && alerted;
+  const bool heartbeat = now >= next_heartbeat_ || new_alert || forming;
+  if (heartbeat)
+    next_heartbeat_ = now + (alerted || joiner_ || !failed_peers_.empty() ? timing_.fast_heartbeat : timing_.heartbeat);
   // A program may exit on the first news that it hears, and must not then be taken for the first to fail.
-  const bool first_news = view_.has_news() && std::exchange(latest_news_, now) < now - timing_.farewell;
-  if (beat || first_news || now >= next_flush_) send_due(beat, new_alarm || forming, now);
-  if (first_news) repeat_outgoing();
-  if (next_press_ == kNever || now >= next_press_) press(now);
-  if (next_nudge_ == kNever || now >= next_nudge_) nudge(now);
+  const bool first_change = view_.has_changes() && std::exchange(latest_change_, now) < now - timing_.leave_period;
+  if (heartbeat || first_change || now >= next_flush_) send_due(heartbeat, new_alert || forming, now);
+  if (first_change) repeat_outgoing();
+  if (next_fast_probe_ == kNever || now >= next_fast_probe_) send_fast_probes(now);
+  if (next_makeup_probe_ == kNever || now >= next_makeup_probe_) send_makeup_probes(now);
 }
 
 Time Membership::next_wake() const {
-  if (phase_ == Phase::kOver || phase_ == Phase::kOut) return next_beat_;
+  if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return next_heartbeat_;
   Time due = kNever;
-  for (const auto& [rank, edge] : edges_) {
-    if (edge.owed_answer) due = kLongAgo;
-    if (edge.gossips(awake_at_)) due = std::min(due, edge.feed.due(view_));
+  for (const auto& [rank, peer] : peers_) {
+    if (peer.owed_answer) due = kLongAgo;
+    if (peer.gossips(awake_at_)) due = std::min(due, peer.log_sync.due(view_));
   }
-  return std::min({next_beat_, next_press_, next_nudge_, std::max(due, next_flush_)});
+  return std::min({next_heartbeat_, next_fast_probe_, next_makeup_probe_, std::max(due, next_flush_)});
 }
 
 std::optional<Membership::Event> Membership::take_event() {
@@ -114,28 +116,28 @@ std::optional<Membership::Event> Membership::take_event() {
     return event;
   }
   if (!is_member()) return std::nullopt;
-  const std::optional<Update> fact = view_.take_news();
-  if (!fact) return std::nullopt;
-  return std::visit([](const auto& news) { return Event(news); }, *fact);
+  const std::optional<Update> update = view_.take_change();
+  if (!update) return std::nullopt;
+  return std::visit([](const auto& change) { return Event(change); }, *update);
 }
 
-std::vector<Identity> Membership::exits_to_watch() const {
-  std::vector<Identity> watched;
-  if (is_member()) watched = exit_neighbours_;
-  if (phase_ == Phase::kRequesting && joiner_) watched = joiner_->exits_to_watch();
+std::vector<Identity> Membership::exits_to_monitor() const {
+  std::vector<Identity> monitored;
+  if (is_member()) monitored = exit_observers_;
+  if (phase_ == Phase::kRequesting && joiner_) monitored = joiner_->exits_to_monitor();
   // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
-  std::erase_if(watched, [&](Identity peer) { return view_.endpoint(peer.rank).addresses != mine_.addresses; });
-  return watched;
+  std::erase_if(monitored, [&](Identity process) { return view_.endpoint(process.rank).addresses != mine_.addresses; });
+  return monitored;
 }
 
 std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
   std::vector<Identity> unheard;
-  if (!is_member() || !roll_.alarmed(now)) return unheard;
-  for (const auto& [rank, edge] : edges_) {
+  if (!is_member() || !vector_.alerted(now)) return unheard;
+  for (const auto& [rank, peer] : peers_) {
     const Endpoint& endpoint = view_.endpoint(rank);
-    if (edge.fixed && edge.counts_from > edge.heard_at && endpoint.host == mine_.host &&
+    if (peer.fixed && peer.counts_from > peer.heard_at && endpoint.host == mine_.host &&
         endpoint.addresses == mine_.addresses)
-      unheard.push_back(edge.peer);
+      unheard.push_back(peer.id);
   }
   return unheard;
 }
@@ -143,79 +145,80 @@ std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
 // Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.
 void Membership::wake(Time now) {
   const Duration gap = now - std::exchange(awake_at_, now);
-  if (gap > 2 * timing_.beat) roll_.discount(gap, now);
-  if (gap > timing_.absence && roll_.wary(now)) edges_.excuse(gap - timing_.beat);
+  if (gap > 2 * timing_.heartbeat) vector_.discount(gap, now);
+  if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
-    go_out({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
+    exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
 }
 
 void Membership::follow_view(Time now) {
   if (!is_member() && phase_ != Phase::kCatchingUp) return;
   if (const auto verdict = view_.verdict_on(self_)) {
-    if (joiner_) return knock_again(now);
-    return go_out(*verdict, verdict->cause, now);
+    if (joiner_) return restart_join(now);
+    return exclude_self(*verdict, verdict->cause, now);
   }
-  for (const Identity failed : edges_.prune(now))
-    if (may_still_run(view_.verdict_on(failed))) condemned_.push_back({failed, now + timing_.farewell});
-  if (!is_member() || wired_digest_ == view_.digest()) return;
-  wired_digest_ = view_.digest();
+  for (const Identity failed : peers_.prune(now))
+    if (may_still_run(view_.verdict_on(failed))) failed_peers_.push_back({failed, now + timing_.leave_period});
+  if (!is_member() || graph_digest_ == view_.digest()) return;
+  graph_digest_ = view_.digest();
   farthest_.reset();
   depth_ = 0;
-  edges_.rewire(now, formed_ ? now : std::max(now, patient_until_));
-  exit_neighbours_.clear();
-  for (const Rank rank : exit_watchers(view_, self_.rank)) exit_neighbours_.push_back(view_.holder(rank));
+  peers_.follow_graph(now, formed_ ? now : std::max(now, grace_until_));
+  exit_observers_.clear();
+  for (const Rank rank : exit_observers(view_, self_.rank)) exit_observers_.push_back(view_.holder(rank));
 }
 
-void Membership::hold_court(Time now) {
+void Membership::evaluate_suspicions(Time now) {
   if (!timing_.enforced) return;
-  roll_.witness(self_.rank, clock_.stamp(now));
+  vector_.note_alive(self_.rank, clock_.stamp(now));
   for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
-    judge_.suspect(now);
-    const auto [verdicts, evictions] = judge_.rule(now);
+    evaluator_.suspect(now);
+    const auto [verdicts, evictions] = evaluator_.decide(now);
     events_.insert(events_.end(), evictions.begin(), evictions.end());
     for (const Verdict& verdict : verdicts) view_.add(verdict);
     more = !verdicts.empty();
     if (more) follow_view(now);
   }
   // While the job is still starting, a majority may simply not be there yet.
-  if (!is_member() || !(formed_ || judge_.troubled_for(timing_.strand_after, now))) return;
-  if (const auto silent = judge_.stranded(timing_.strand_after, now))
-    go_out({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  if (!is_member() || !(formed_ || evaluator_.troubled_for(timing_.no_quorum_after, now))) return;
+  if (const auto silent = evaluator_.missing_from_quorum(timing_.no_quorum_after, now))
+    exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
 }
 
 // Returns whether the neighbours are waiting to hear of the change, as they are while the job is forming.
 bool Membership::measure_depth() {
-  if (view_.has_news()) return false;
+  if (view_.has_changes()) return false;
   int nearest = kMostDepth - 1;
-  for (const auto& [rank, edge] : edges_)
-    if (edge.fixed) nearest = std::min<int>(nearest, edge.digest == view_.digest() ? edge.depth : 0);
+  for (const auto& [rank, peer] : peers_)
+    if (peer.fixed) nearest = std::min<int>(nearest, peer.digest == view_.digest() ? peer.depth : 0);
   const bool awaited = !formed_ && nearest >= depth_ && depth_ > 0;
   depth_ = std::max<int>(depth_, nearest + 1);
   formed_ = formed_ || depth_ >= std::min(view_.size(), kFormedDepth) ||
-            (depth_ > 1 && fixed_watchers(view_, self_.rank).size() + 1 == size_t(view_.living_count()));
+            (depth_ > 1 && fixed_observers(view_, self_.rank).size() + 1 == size_t(view_.living_count()));
   return awaited;
 }
 
-void Membership::go_out(const Verdict& reason, halyard_cause told, Time now) {
-  last_words_ = verdicts_on_host({self_, told});
-  last_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoMajority : 0;
+void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time now) {
+  leave_verdicts_ = verdicts_on_host({self_, told});
+  leave_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoQuorum : 0;
   // A claimant with no sponsor has no incarnation of its own to give up.
-  if (phase_ == Phase::kRequesting) edges_.clear();
-  phase_ = Phase::kOut;
-  events_.emplace_back(Out{reason});
-  next_beat_ = now;
-  farewell_until_ = now + timing_.farewell;
+  if (phase_ == Phase::kRequesting) peers_.clear();
+  phase_ = Phase::kExcluded;
+  events_.emplace_back(Excluded{reason});
+  next_heartbeat_ = now;
+  leave_until_ = now + timing_.leave_period;
 }
 
 // One verdict stands for all who leave: it shows that every rank has reached the final barrier.
 void Membership::end_job(const Verdict& left, Time now) {
-  while (const auto fact = view_.take_news()) std::visit([&](const auto& news) { events_.emplace_back(news); }, *fact);
+  while (const auto update = view_.take_change())
+    std::visit([&](const auto& change) { events_.emplace_back(change); }, *update);
   if (left.process != self_) events_.emplace_back(left);
   if (phase_ == Phase::kStarting) events_.emplace_back(Ready{self_.incarnation});
   phase_ = Phase::kOver;
-  last_words_ = {left};
-  next_beat_ = now;
-  farewell_until_ = now + timing_.farewell;
+  leave_verdicts_ = {left};
+  next_heartbeat_ = now;
+  leave_until_ = now + timing_.leave_period;
 }
 
 }  // namespace halyard

@@ -44,11 +44,11 @@ class Membership {
   struct Refused {
     Identity holder;
   };
-  struct Out {
+  struct Excluded {
     Verdict reason;
   };
   struct Gone {};  // after `leave`: the watchers have been told, or have had long enough to listen
-  using Event = std::variant<Verdict, Admission, EpochBroadcast, Eviction, Ready, Refused, Out, Gone>;
+  using Event = std::variant<Verdict, Admission, EpochBroadcast, Eviction, Ready, Refused, Excluded, Gone>;
 
   Membership(const Setup& setup, Time now);
   Membership(const Membership&) = delete;
@@ -61,11 +61,11 @@ class Membership {
   void handle_liveness_stamp(Identity process, Time when, Time now);
 
   // As in detector/failure_detector.h.
-  void engage(Identity peer, bool lasting, Time patient_until, Time now);
-  void heard(Identity peer, Time when) { edges_.heard(peer, when); }
-  void stalled(Identity peer, Stall stall, Time now) { edges_.stalled(peer, stall, now); }
-  void found_congestion(Time until) { roll_.beware(clock_.stamp(until)); }
-  void broadcast_epoch(const EpochBroadcast& notice) { view_.add(notice); }
+  void engage(Identity process, bool lasting, Time grace_until, Time now);
+  void heard(Identity process, Time when) { peers_.heard(process, when); }
+  void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
+  void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }
+  void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }
   void leave(Time now);
   // This process is giving up without having passed the final barrier.
   void resign(Time now);
@@ -76,7 +76,7 @@ class Membership {
   std::optional<Event> take_event();
 
   // The processes on this host whose exits `handle_exit` should hear of.
-  std::vector<Identity> exits_to_watch() const;
+  std::vector<Identity> exits_to_monitor() const;
   // Those on this host that it has only just come to watch, and that may have stopped along with their last watchers.
   std::vector<Identity> liveness_stamps_to_read(Time now) const;
   const View& view() const { return view_; }
@@ -88,91 +88,92 @@ class Membership {
     kStarting,    // a full member, waiting for its watchers or for its predecessor to be fenced
     kRunning,
     kOver,  // somebody has passed the final barrier
-    kOut,
+    kExcluded,
   };
   bool is_member() const { return phase_ == Phase::kStarting || phase_ == Phase::kRunning; }
 
   // membership.cc
   void wake(Time now);
   void follow_view(Time now);
-  void hold_court(Time now);
+  void evaluate_suspicions(Time now);
   bool measure_depth();
-  void go_out(const Verdict& reason, halyard_cause told, Time now);
+  void exclude_self(const Verdict& reason, halyard_cause told, Time now);
   void end_job(const Verdict& left, Time now);
 
   // joining.cc
-  void pursue_claim(Time now);
-  void knock_at(const Joiner::Door& door, const Admission& request, Time now);
-  void handle_knock(const Datagram& knock, Time now);
-  void handle_answer(const Datagram& answer, Time now);
-  void knock_again(Time now);
-  bool watchers_have_answered() const;
+  void pursue_join(Time now);
+  void send_join_request(const Joiner::Seed& seed, const Admission& request, Time now);
+  void handle_join_request(const Datagram& join_request, Time now);
+  void handle_join_reply(const Datagram& answer, Time now);
+  void restart_join(Time now);
+  bool observers_have_answered() const;
   void finish_starting();
 
   // receiving.cc
   void handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now);
-  void handle_beat(const Datagram& beat, PeerState& edge, bool newest, Time now);
-  void handle_obituary(const Datagram& obituary, Time now);
+  void handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bool newest, Time now);
+  void handle_failure_notice(const Datagram& notice, Time now);
   void handle_after_the_end(const Datagram& datagram, Time now);
 
   // sending.cc
   Datagram draft(Datagram::Kind kind, Time now) const;
   void send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent = true);
-  void send_obituary(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags, Time now);
+  void send_failure_notice(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags,
+                           Time now);
   void send_probe(Identity to, uint8_t flags, Time now);
-  void send_along(PeerState& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now);
+  void send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std::span<const Datagram> alert_data, Time now);
   void repeat_outgoing();
-  void press(Time now);
-  void nudge(Time now);
-  void send_due(bool beat, bool urgent, Time now);
-  void send_beat(PeerState& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now);
-  std::vector<Datagram> write_notes(Time now);
+  void send_fast_probes(Time now);
+  void send_makeup_probes(Time now);
+  void send_due(bool heartbeat, bool urgent, Time now);
+  void send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data, Time now);
+  std::vector<Datagram> draft_alert_data(Time now);
   std::vector<Verdict> verdicts_on_host(const Verdict& first) const;
-  void tell_condemned(Time now);
-  void say_farewell(Time now);
+  void notify_failed_peers(Time now);
+  void send_leave_messages(Time now);
 
   View view_;
   const Timing timing_;
   const Endpoint mine_;
   const bool replacement_;
   const Time started_at_;
-  Time patient_until_;  // with a new watcher, which may not have started yet
+  Time grace_until_;  // with a new watcher, which may not have started yet
   Identity self_;
   Phase phase_;
 
   JobClock clock_;
-  PeerTable edges_;
-  GossipLimiter pace_;
-  HeartbeatVector roll_;
-  PartitionReports disputes_;
-  Evaluator judge_;
+  PeerTable peers_;
+  GossipLimiter limiter_;
+  HeartbeatVector vector_;
+  PartitionReports reports_;
+  Evaluator evaluator_;
 
   std::optional<Joiner> joiner_;
   int admissions_ = 0;
   std::optional<int> farthest_;  // hops, in the wired view
 
-  std::optional<uint64_t> wired_digest_;
-  std::vector<Identity> exit_neighbours_;
+  std::optional<uint64_t> graph_digest_;
+  std::vector<Identity> exit_observers_;
   uint8_t depth_ = 0;    // see Datagram::Header
   bool formed_ = false;  // everyone nearby has started, so that a new edge's silence means something
 
   Time awake_at_;
   Time advanced_at_;  // whatever is read now came after this
-  Time next_beat_;
+  Time next_heartbeat_;
   Time next_flush_;
-  Time next_press_ = kNever;
-  Time next_nudge_ = kNever;
-  Time latest_news_ = kLongAgo;
-  bool alarm_passed_on_ = false;
+  Time next_fast_probe_ = kNever;
+  Time next_makeup_probe_ = kNever;
+  Time latest_change_ = kLongAgo;
+  bool alert_passed_on_ = false;
 
-  struct Condemned {
+  struct FailedPeer {
     Identity process;
     Time until;
   };
-  std::vector<Condemned> condemned_;  // former peers that may hear and not be heard, and so would never ask
-  std::vector<Verdict> last_words_;   // why the job is over, or who on this host is out
-  uint8_t last_flags_ = 0;
-  Time farewell_until_ = kLongAgo;
+  std::vector<FailedPeer> failed_peers_;  // former peers that may hear and not be heard, and so would never ask
+  std::vector<Verdict> leave_verdicts_;   // why the job is over, or who on this host is out
+  uint8_t leave_flags_ = 0;
+  Time leave_until_ = kLongAgo;
   bool leaving_ = false;
 
   std::vector<Outgoing> outgoing_;

@@ -71,15 +71,15 @@ std::vector<uint32_t> neighbours(uint32_t size, uint32_t member, Presence presen
   return all;
 }
 
-std::vector<Rank> watchers_on_own_host(const View& view, Rank rank, bool one_ring) {
+std::vector<Rank> observers_on_own_host(const View& view, Rank rank, bool one_ring) {
   const std::span<const Rank> ranks = view.ranks_on(view.host_of(rank));
   const uint32_t own = std::ranges::lower_bound(ranks, rank) - ranks.begin();
   const auto living = [&](uint32_t index) { return view.living(ranks[index]); };
-  std::vector<Rank> watchers;
+  std::vector<Rank> observers;
   for (const uint32_t index : one_ring ? ring_neighbours(ranks.size(), std::span(kRings).first(1), own, living)
                                        : neighbours(ranks.size(), own, living))
-    watchers.push_back(ranks[index]);
-  return watchers;
+    observers.push_back(ranks[index]);
+  return observers;
 }
 
 Rank place_among_living(const View& view, Rank rank) {
@@ -93,39 +93,39 @@ Rank living_rank_at(const View& view, HostIndex host, Rank place) {
 
 }  // namespace
 
-std::vector<Rank> fixed_watchers(const View& view, Rank rank) {
+std::vector<Rank> fixed_observers(const View& view, Rank rank) {
   const HostIndex host = view.host_of(rank);
   const bool one_ring = view.host_count() > kFew && view.ranks_on(host).size() <= kFew;  // the other hosts add enough
-  std::vector<Rank> watchers = watchers_on_own_host(view, rank, one_ring);
-  if (view.host_count() == 1) return watchers;
+  std::vector<Rank> observers = observers_on_own_host(view, rank, one_ring);
+  if (view.host_count() == 1) return observers;
 
   const Rank place = place_among_living(view, rank);
   const Rank here = std::max(view.living_on(host), place + 1);
   for (const HostIndex other :
        neighbours(view.host_count(), host, [&](HostIndex h) { return view.living_on(h) > 0; })) {
     const Rank there = view.living_on(other);
-    if (place < kMostLaps * there) watchers.push_back(living_rank_at(view, other, place % there));
+    if (place < kMostLaps * there) observers.push_back(living_rank_at(view, other, place % there));
     for (Rank far = place + here; far < std::min(there, kMostLaps * here); far += here)
-      watchers.push_back(living_rank_at(view, other, far));
+      observers.push_back(living_rank_at(view, other, far));
   }
-  return sorted_once_each(std::move(watchers));
+  return sorted_once_each(std::move(observers));
 }
 
-std::vector<Rank> watchers_to_tell(std::span<const Endpoint> endpoints, Rank rank, FunctionRef<bool(Rank)> failed) {
+std::vector<Rank> observers_to_tell(std::span<const Endpoint> endpoints, Rank rank, FunctionRef<bool(Rank)> failed) {
   View view(endpoints, rank);
-  std::vector<Rank> watchers = fixed_watchers(view, rank);
-  if (view.host_count() == 1) return watchers;  // whoever is left there sees the exit too
+  std::vector<Rank> observers = fixed_observers(view, rank);
+  if (view.host_count() == 1) return observers;  // whoever is left there sees the exit too
 
   for (Rank other = 0; other < view.size(); ++other)
     if (other != rank && failed(other)) view.add(Verdict{{other, 0}, HALYARD_CAUSE_EXITED});
-  for (const Rank watcher : fixed_watchers(view, rank)) watchers.push_back(watcher);
+  for (const Rank observer : fixed_observers(view, rank)) observers.push_back(observer);
   // Where few are left, one exit that goes unheard can cost them their majority.
   for (Rank other = 0; other < view.size() && view.living_count() <= kFewToTell; ++other)
-    if (other != rank && view.living(other)) watchers.push_back(other);
-  return sorted_once_each(std::move(watchers));
+    if (other != rank && view.living(other)) observers.push_back(other);
+  return sorted_once_each(std::move(observers));
 }
 
-std::vector<Rank> exit_watchers(const View& view, Rank rank) { return watchers_on_own_host(view, rank, true); }
+std::vector<Rank> exit_observers(const View& view, Rank rank) { return observers_on_own_host(view, rank, true); }
 
 std::vector<HostIndex> first_neighbours(const View& view, HostIndex host) {
   return neighbours(view.host_count(), host, [](HostIndex) { return true; });
@@ -138,7 +138,7 @@ int farthest_hops(const View& view, Rank rank) {
   for (int hops = 0;; ++hops) {
     std::vector<Rank> next;
     for (const Rank near : frontier) {
-      for (const Rank far : fixed_watchers(view, near)) {
+      for (const Rank far : fixed_observers(view, near)) {
         if (!reached[far]) next.push_back(far);
         reached[far] = true;
       }

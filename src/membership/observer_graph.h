@@ -14,13 +14,13 @@
 namespace halyard {
 
 // Ascending. `rank` itself need not be alive.
-std::vector<Rank> fixed_watchers(const View& view, Rank rank);
+std::vector<Rank> fixed_observers(const View& view, Rank rank);
 
 // For someone outside the job, who has only the cards and an idea of who has failed that may be out of date.
-std::vector<Rank> watchers_to_tell(std::span<const Endpoint> endpoints, Rank rank, FunctionRef<bool(Rank)> failed);
+std::vector<Rank> observers_to_tell(std::span<const Endpoint> endpoints, Rank rank, FunctionRef<bool(Rank)> failed);
 
 // The watchers on the same host that look out for `rank`'s exit, and whose exits it looks out for: two at most.
-std::vector<Rank> exit_watchers(const View& view, Rank rank);
+std::vector<Rank> exit_observers(const View& view, Rank rank);
 
 // The neighbours that `host` had before any host failed.
 std::vector<HostIndex> first_neighbours(const View& view, HostIndex host);

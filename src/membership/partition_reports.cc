@@ -5,36 +5,36 @@
 namespace halyard {
 namespace {
 
-constexpr size_t kMostDisputes = 1024;    // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
+constexpr size_t kMostReports = 1024;     // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
 constexpr size_t kMoreWithinHosts = 512;  // a host whose own complaints were crowded out would vouch for the dead
 
 }  // namespace
 
-void PartitionReports::note(Rank complainant, Rank respondent, Tick made) {
-  const bool are_hosts = complainant == respondent || view_.host_of(complainant) != view_.host_of(respondent);
-  const uint32_t one = are_hosts ? view_.host_of(complainant) : complainant;
-  const uint32_t other = are_hosts ? view_.host_of(respondent) : respondent;
+void PartitionReports::note(Rank reporter, Rank target, Tick made) {
+  const bool are_hosts = reporter == target || view_.host_of(reporter) != view_.host_of(target);
+  const uint32_t one = are_hosts ? view_.host_of(reporter) : reporter;
+  const uint32_t other = are_hosts ? view_.host_of(target) : target;
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
-  if (const auto found = disputes_.find(parties); found != disputes_.end())
+  if (const auto found = reports_.find(parties); found != reports_.end())
     found->second.made = std::max(found->second.made, made);
-  else if (disputes_.size() < kMostDisputes + (are_hosts ? 0 : kMoreWithinHosts))
-    disputes_.emplace(parties, Dispute{complainant, respondent, made});
+  else if (reports_.size() < kMostReports + (are_hosts ? 0 : kMoreWithinHosts))
+    reports_.emplace(parties, Report{reporter, target, made});
 }
 
 bool PartitionReports::both_alive(Rank one, Rank other, Time since) const {
-  return std::min(roll_.host_alive(view_.host_of(one)), roll_.host_alive(view_.host_of(other))) >= since;
+  return std::min(vector_.host_alive(view_.host_of(one)), vector_.host_alive(view_.host_of(other))) >= since;
 }
 
-bool PartitionReports::lacks_majority(HostIndex host, Time now) const {
-  const auto found = disputes_.find({true, host, host});
-  return found != disputes_.end() && clock_.start_of(found->second.made) >= now - timing_.suspect_after;
+bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
+  const auto found = reports_.find({true, host, host});
+  return found != reports_.end() && clock_.start_of(found->second.made) >= now - timing_.suspect_after;
 }
 
 int PartitionReports::count(bool among_hosts, uint32_t party, Time now) const {
-  return std::ranges::count_if(disputes_, [&](const auto& entry) {
-    const auto& [parties, dispute] = entry;
+  return std::ranges::count_if(reports_, [&](const auto& entry) {
+    const auto& [parties, report] = entry;
     return parties.are_hosts == among_hosts && (parties.lower == party) != (parties.higher == party) &&
-           both_alive(dispute.complainant, dispute.respondent, now - timing_.recent);
+           both_alive(report.reporter, report.target, now - timing_.recent);
   });
 }
 
@@ -42,36 +42,35 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const auto blame = [&](Rank rank) {
     const HostIndex host = view_.host_of(rank);
     const bool among_hosts = view_.host_of(one) != view_.host_of(other);
-    return std::tuple(lacks_majority(host, now), count(among_hosts, among_hosts ? host : rank, now),
+    return std::tuple(lacks_quorum(host, now), count(among_hosts, among_hosts ? host : rank, now),
                       -view_.living_on(host), host, rank);
   };
   return blame(one) > blame(other) ? one : other;
 }
 
 bool PartitionReports::any_within(HostIndex host) const {
-  return std::ranges::any_of(disputes_, [&](const auto& entry) {
-    return !entry.first.are_hosts && view_.host_of(entry.second.respondent) == host;
+  return std::ranges::any_of(reports_, [&](const auto& entry) {
+    return !entry.first.are_hosts && view_.host_of(entry.second.target) == host;
   });
 }
 
 // A deaf host cannot tell that the others are alive, so it complains of every silence, and those who can tell sift
 // them.
 void PartitionReports::merge(const Datagram& datagram, Time now) {
-  for (const PartitionReport& complaint : datagram.complaints)
-    if (both_alive(complaint.complainant, complaint.respondent, now - timing_.suspect_after))
-      note(complaint.complainant, complaint.respondent, clock_.grain_of(datagram.header.stamp) - complaint.made);
+  for (const PartitionReport& report : datagram.reports)
+    if (both_alive(report.reporter, report.target, now - timing_.suspect_after))
+      note(report.reporter, report.target, clock_.tick_of(datagram.header.stamp) - report.made);
 }
 
 void PartitionReports::forget_old(Time now) {
-  std::erase_if(disputes_,
-                [&](const auto& entry) { return now - clock_.start_of(entry.second.made) > timing_.recent; });
+  std::erase_if(reports_, [&](const auto& entry) { return now - clock_.start_of(entry.second.made) > timing_.recent; });
 }
 
 void PartitionReports::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
-  const Tick reference = clock_.grain_of(blank.header.stamp);
-  for (const auto& [parties, dispute] : disputes_)
+  const Tick reference = clock_.tick_of(blank.header.stamp);
+  for (const auto& [parties, report] : reports_)
     with_room(datagrams, blank, sizeof(PartitionReport))
-        .complaints.push_back({dispute.complainant, dispute.respondent, age_at(reference, dispute.made)});
+        .reports.push_back({report.reporter, report.target, age_at(reference, report.made)});
 }
 
 }  // namespace halyard

@@ -10,11 +10,11 @@ namespace halyard {
 
 class PartitionReports {
  public:
-  PartitionReports(const Timing& timing, const View& view, const JobClock& clock, const HeartbeatVector& roll)
-      : timing_(timing), view_(view), clock_(clock), roll_(roll) {}
+  PartitionReports(const Timing& timing, const View& view, const JobClock& clock, const HeartbeatVector& vector)
+      : timing_(timing), view_(view), clock_(clock), vector_(vector) {}
 
-  void complain(Rank complainant, Rank respondent, Time now) { note(complainant, respondent, clock_.grain_of(now)); }
-  void admit_no_majority(Rank rank, Time now) { complain(rank, rank, now); }
+  void report_unreachable(Rank reporter, Rank target, Time now) { note(reporter, target, clock_.tick_of(now)); }
+  void report_no_quorum(Rank rank, Time now) { report_unreachable(rank, rank, now); }
 
   // The one whose host hears no majority, then the one whose host is in dispute with more hosts, then the one whose
   // host has fewer living ranks, then the one on the later host. On one host, the one in dispute with more ranks there,
@@ -23,7 +23,7 @@ class PartitionReports {
 
   // Whether either of two hosts has lately missed the other.
   bool any_between(HostIndex one, HostIndex other) const {
-    return disputes_.contains({true, std::min(one, other), std::max(one, other)});
+    return reports_.contains({true, std::min(one, other), std::max(one, other)});
   }
   // Whether a rank of this host has lately missed another there.
   bool any_within(HostIndex host) const;
@@ -41,22 +41,22 @@ class PartitionReports {
 
     auto operator<=>(const Parties&) const = default;
   };
-  struct Dispute {
-    Rank complainant;
-    Rank respondent;
+  struct Report {
+    Rank reporter;
+    Rank target;
     Tick made;
   };
 
-  void note(Rank complainant, Rank respondent, Tick made);
+  void note(Rank reporter, Rank target, Tick made);
   bool both_alive(Rank one, Rank other, Time since) const;
-  bool lacks_majority(HostIndex host, Time now) const;
+  bool lacks_quorum(HostIndex host, Time now) const;
   int count(bool among_hosts, uint32_t party, Time now) const;
 
   const Timing& timing_;
   const View& view_;
   const JobClock& clock_;
-  const HeartbeatVector& roll_;
-  std::map<Parties, Dispute> disputes_;
+  const HeartbeatVector& vector_;
+  std::map<Parties, Report> reports_;
 };
 
 }  // namespace halyard

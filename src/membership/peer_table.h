@@ -15,10 +15,11 @@ namespace halyard {
 // How far a spell of trouble on an edge has come.
 struct Suspicion {
   Time began;
-  Time inquired = kNever;   // when it turned out that the peer's host is alive, so that the rank itself is in question
-  Time contested = kNever;  // when it turned out that the peer is alive
-  Time sighted = began;     // the latest that it is known to have been
-  Time back = kLongAgo;     // when its last absence ended
+  Time probed_indirectly =
+      kNever;  // when it turned out that the peer's host is alive, so that the rank itself is in question
+  Time partitioned = kNever;   // when it turned out that the peer is alive
+  Time last_seen = began;      // the latest that it is known to have been
+  Time reappeared = kLongAgo;  // when its last absence ended
 
   // A spell in which enough pings were lost. It stands still, for word of the peer to catch up with it.
   struct Run {
@@ -28,14 +29,14 @@ struct Suspicion {
 };
 
 struct PeerState {
-  Identity peer;
+  Identity id;
 
   // The reasons for the edge. It goes when all have run out.
   bool fixed = false;
-  Time watched_until = kLongAgo;   // its silence counts
-  Time gossip_until = kLongAgo;    // this process wants beats to flow both ways
-  Time courtesy_until = kLongAgo;  // the peer does
-  Time engaged_until = kLongAgo;   // there is traffic
+  Time observed_until = kLongAgo;      // its silence counts
+  Time gossip_until = kLongAgo;        // this process wants beats to flow both ways
+  Time peer_gossips_until = kLongAgo;  // the peer does
+  Time engaged_until = kLongAgo;       // there is traffic
 
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this is nobody's fault
@@ -52,17 +53,17 @@ struct PeerState {
   uint8_t depth = 0;
   bool owed_answer = false;
   bool knows_job_is_over = false;
-  LogSync feed;
+  LogSync log_sync;
 
   bool ever_heard() const { return heard_at != kLongAgo; }
   bool wants_gossip(Time now) const { return fixed || now < gossip_until; }
-  bool gossips(Time now) const { return wants_gossip(now) || now < courtesy_until; }
+  bool gossips(Time now) const { return wants_gossip(now) || now < peer_gossips_until; }
   // Whether this process is one of those that must say so if the peer goes silent.
-  bool guards(Time now) const { return fixed || now < watched_until; }
-  bool watched(Time now) const { return guards(now) || now < engaged_until || suspicion; }
+  bool observes(Time now) const { return fixed || now < observed_until; }
+  bool monitored(Time now) const { return observes(now) || now < engaged_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
-  Time disputably_quiet_since() const { return std::max(quiet_since(), first_contact.deadline()); }
-  bool contested() const { return suspicion && suspicion->contested != kNever; }
+  Time evictably_quiet_since() const { return std::max(quiet_since(), first_contact.deadline()); }
+  bool partitioned() const { return suspicion && suspicion->partitioned != kNever; }
 
   void hear(Time when, const Timing& timing) {
     heard_at = std::max(heard_at, when);
@@ -76,31 +77,31 @@ class PeerTable {
  public:
   PeerTable(const Timing& timing, const View& view, Rank own_rank);
 
-  auto begin() { return edges_.begin(); }
-  auto end() { return edges_.end(); }
-  auto begin() const { return edges_.begin(); }
-  auto end() const { return edges_.end(); }
-  PeerState* find(Identity peer);
+  auto begin() { return peers_.begin(); }
+  auto end() { return peers_.end(); }
+  auto begin() const { return peers_.begin(); }
+  auto end() const { return peers_.end(); }
+  PeerState* find(Identity process);
   // Finds or makes the edge to a living rank.
   PeerState& to(Rank rank, Time now);
-  void clear() { edges_.clear(); }
+  void clear() { peers_.clear(); }
 
-  // Makes the fixed edges match the view. Those that are new count silence from `patient_until`, until first heard.
-  void rewire(Time now, Time patient_until);
+  // Makes the fixed edges match the view. Those that are new count silence from `grace_until`, until first heard.
+  void follow_graph(Time now, Time grace_until);
   // Drops the edges that have no reason left, and those to the failed, whom it returns.
   std::vector<Identity> prune(Time now);
   // Asks a few more hosts to gossip, engaged ones first, because the fixed watchers no longer lead to a majority.
-  void reach_out(Time now);
+  void add_gossip_partners(Time now);
 
   // As in detector/failure_detector.h.
-  void engage(Identity peer, bool lasting, Time patient_until, Time now);
-  void heard(Identity peer, Time when);
-  void stalled(Identity peer, Stall stall, Time now);
+  void engage(Identity process, bool lasting, Time grace_until, Time now);
+  void heard(Identity process, Time when);
+  void stalled(Identity process, Stall stall, Time now);
   // This process was away for so long, and what other hosts sent it may have been lost.
-  void excuse(Duration absence);
+  void discount_own_pause(Duration pause_gap);
 
   // The peers that are due a datagram only so that the network does not forget the way to their hosts.
-  std::vector<Rank> take_cooling(Time now);
+  std::vector<Rank> take_keep_warm_due(Time now);
 
  private:
   bool is_peer(Identity process) const { return process.rank != own_rank_ && view_.living(process); }
@@ -109,8 +110,8 @@ class PeerTable {
   const Timing& timing_;
   const View& view_;
   Rank own_rank_;
-  std::map<Rank, PeerState> edges_;
-  std::vector<bool> framed_;                             // by rank: a frame has come from it since it last failed
+  std::map<Rank, PeerState> peers_;
+  std::vector<bool> frame_seen_;                         // by rank: a frame has come from it since it last failed
   std::unordered_map<Rank, FirstContact> first_frames_;  // of engaged peers
   std::map<HostIndex, Rank> kept_warm_;
   Time next_warming_ = kLongAgo;

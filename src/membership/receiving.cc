@@ -20,14 +20,14 @@ bool Membership::handle_datagram(ByteView bytes, const Endpoint& source, Time no
   if (!datagram) return false;
   wake(now);
   const Datagram::Header& header = datagram->header;
-  if (phase_ == Phase::kOver || phase_ == Phase::kOut)
+  if (phase_ == Phase::kOver || phase_ == Phase::kExcluded)
     handle_after_the_end(*datagram, now);
   else if (header.kind == Kind::kJoinRequest)
-    handle_knock(*datagram, now);
+    handle_join_request(*datagram, now);
   else if (header.kind == Kind::kJoinReply)
-    handle_answer(*datagram, now);
+    handle_join_reply(*datagram, now);
   else if (header.kind == Kind::kFailureNotice)
-    handle_obituary(*datagram, now);
+    handle_failure_notice(*datagram, now);
   else if (phase_ != Phase::kRequesting && header.to == self_ && header.from.rank != self_.rank)
     handle_sign_of_life(*datagram, source, now);
   return true;
@@ -38,92 +38,92 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   const Identity from = header.from;
   if (view_.living(from) && from.incarnation > 0 && view_.endpoint(from.rank).token != header.token)
     view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // a rival claimant was admitted too
-  if (const auto verdict = view_.verdict_on(from)) return send_obituary(from, source, {*verdict}, 0, now);
-  view_.add_facts_of(datagram);  // which may be the first word of the sender's own admission
+  if (const auto verdict = view_.verdict_on(from)) return send_failure_notice(from, source, {*verdict}, 0, now);
+  view_.add_updates_of(datagram);  // which may be the first word of the sender's own admission
   if (!view_.living(from)) return;
 
-  if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.beat) roll_.discount(jump, now);
-  roll_.witness(from.rank, header.stamp);
-  roll_.beware(header.wary_until);
+  if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) vector_.discount(jump, now);
+  vector_.note_alive(from.rank, header.stamp);
+  vector_.note_congestion(header.congested_until);
 
-  PeerState* edge = datagram.has(Datagram::kKeepEdge) ? &edges_.to(from.rank, now) : edges_.find(from);
-  if (!edge) {
+  PeerState* peer = datagram.has(Datagram::kKeepInTouch) ? &peers_.to(from.rank, now) : peers_.find(from);
+  if (!peer) {
     if (datagram.has(Datagram::kAnswerMe)) send_probe(from, 0, now);
     return;
   }
-  const bool newest = header.stamp >= edge->stamp;
-  if (header.stamp > edge->stamp) {  // not a copy, nor a replay
-    edge->stamp = header.stamp;
-    edge->read_at = now;
-    edge->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
+  const bool newest = header.stamp >= peer->stamp;
+  if (header.stamp > peer->stamp) {  // not a copy, nor a replay
+    peer->stamp = header.stamp;
+    peer->read_at = now;
+    peer->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
     if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
       send_probe(from, 0, now);
     else if (datagram.has(Datagram::kAnswerMe))
-      edge->owed_answer = true;
-    if (datagram.has(Datagram::kKeepEdge)) edge->courtesy_until = now + timing_.timeout;
+      peer->owed_answer = true;
+    if (datagram.has(Datagram::kKeepInTouch)) peer->peer_gossips_until = now + timing_.timeout;
   }
-  if (header.kind == Kind::kHeartbeat) handle_beat(datagram, *edge, newest, now);
+  if (header.kind == Kind::kHeartbeat) handle_heartbeat(datagram, *peer, newest, now);
 }
 
-void Membership::handle_beat(const Datagram& beat, PeerState& edge, bool newest, Time now) {
-  const Datagram::Header& header = beat.header;
-  edge.feed.receive(beat, newest, view_, pace_.resend(now), now);
+void Membership::handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bool newest, Time now) {
+  const Datagram::Header& header = heartbeat.header;
+  peer.log_sync.receive(heartbeat, newest, view_, limiter_.resend(now), now);
   if (newest) {
-    edge.digest = header.digest;
-    edge.depth = header.depth;
-    edge.owed_answer = edge.owed_answer || header.log_next > header.log_first;
+    peer.digest = header.digest;
+    peer.depth = header.depth;
+    peer.owed_answer = peer.owed_answer || header.log_next > header.log_first;
   }
-  if (header.alarm_until > clock_.stamp(now)) roll_.raise_alarm(header.alarm_until, now);
-  roll_.merge(beat);
-  disputes_.merge(beat, now);
+  if (header.alert_until > clock_.stamp(now)) vector_.raise_alert(header.alert_until, now);
+  vector_.merge(heartbeat);
+  reports_.merge(heartbeat, now);
 
-  if (phase_ == Phase::kCatchingUp && header.depth > 0 && edge.feed.received() >= header.log_size)
+  if (phase_ == Phase::kCatchingUp && header.depth > 0 && peer.log_sync.received() >= header.log_size)
     phase_ = Phase::kStarting;
 }
 
-void Membership::handle_obituary(const Datagram& obituary, Time now) {
-  if (const Verdict* left = find_left(obituary)) {
-    if (!is_member()) return go_out(*left, HALYARD_CAUSE_EXITED, now);
+void Membership::handle_failure_notice(const Datagram& notice, Time now) {
+  if (const Verdict* left = find_left(notice)) {
+    if (!is_member()) return exclude_self(*left, HALYARD_CAUSE_EXITED, now);
     end_job(*left, now);
-    return handle_after_the_end(obituary, now);
+    return handle_after_the_end(notice, now);
   }
-  const Identity from = obituary.header.from;
-  const bool are_last_words = !obituary.verdicts.empty() && obituary.verdicts.front().process == from;
-  if (from.rank != kNoRank && view_.verdict_on(from) && !are_last_words) return;
+  const Identity from = notice.header.from;
+  const bool is_leave_message = !notice.verdicts.empty() && notice.verdicts.front().process == from;
+  if (from.rank != kNoRank && view_.verdict_on(from) && !is_leave_message) return;
 
   // The sender may be on this side of a partition. If so, the ranks to blame are those on the other.
-  if (obituary.has(Datagram::kNoMajority) && (phase_ == Phase::kRunning || (is_member() && formed_))) {
-    if (const auto silent = judge_.stranded(timing_.timeout, now)) {
-      go_out({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
-      return handle_after_the_end(obituary, now);
+  if (notice.has(Datagram::kNoQuorum) && (phase_ == Phase::kRunning || (is_member() && formed_))) {
+    if (const auto silent = evaluator_.missing_from_quorum(timing_.timeout, now)) {
+      exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+      return handle_after_the_end(notice, now);
     }
   }
-  for (const Verdict& verdict : obituary.verdicts) view_.add(verdict);
+  for (const Verdict& verdict : notice.verdicts) view_.add(verdict);
 }
 
 void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
   const Datagram::Header& header = datagram.header;
-  if (phase_ == Phase::kOut) {
+  if (phase_ == Phase::kExcluded) {
     // When a whole host goes out, those of its ranks that watch no other host have only their neighbours to speak for
     // them.
-    if (header.kind != Kind::kFailureNotice || now >= farewell_until_) return;
+    if (header.kind != Kind::kFailureNotice || now >= leave_until_) return;
     for (const Verdict& verdict : datagram.verdicts) {
       if (view_.host_of(verdict.process.rank) != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||
-          last_words_.size() >= Datagram::kMostVerdicts ||
-          std::ranges::count(last_words_, verdict.process, &Verdict::process))
+          leave_verdicts_.size() >= Datagram::kMostVerdicts ||
+          std::ranges::count(leave_verdicts_, verdict.process, &Verdict::process))
         continue;
-      last_words_.push_back(verdict);
-      next_beat_ = std::min(next_beat_, now + timing_.flush);
+      leave_verdicts_.push_back(verdict);
+      next_heartbeat_ = std::min(next_heartbeat_, now + timing_.flush);
     }
     return;
   }
 
   const bool knows = find_left(datagram) != nullptr;
-  if (PeerState* edge = edges_.find(header.from); edge && knows) edge->knows_job_is_over = true;
+  if (PeerState* peer = peers_.find(header.from); peer && knows) peer->knows_job_is_over = true;
   if (header.from.rank == kNoRank || (knows && !datagram.has(Datagram::kAnswerMe))) return;
-  const bool claimant = header.kind == Kind::kJoinRequest && !datagram.admissions.empty();
-  send_obituary(header.from, claimant ? datagram.admissions.front().endpoint : view_.endpoint(header.from.rank),
-                last_words_, 0, now);
+  const bool joiner = header.kind == Kind::kJoinRequest && !datagram.admissions.empty();
+  send_failure_notice(header.from, joiner ? datagram.admissions.front().endpoint : view_.endpoint(header.from.rank),
+                      leave_verdicts_, 0, now);
 }
 
 }  // namespace halyard

@@ -10,12 +10,12 @@ using Kind = Datagram::Kind;
 
 Datagram Membership::draft(Kind kind, Time now) const {
   return {.header = {.kind = kind,
-                     .depth = wired_digest_ == view_.digest() ? depth_ : uint8_t{0},
+                     .depth = graph_digest_ == view_.digest() ? depth_ : uint8_t{0},
                      .from = self_,
                      .token = mine_.token,
                      .stamp = clock_.stamp(now),
-                     .alarm_until = roll_.alarm_until(),
-                     .wary_until = roll_.wary_until(),
+                     .alert_until = vector_.alert_until(),
+                     .congested_until = vector_.congested_until(),
                      .digest = view_.digest(),
                      .log_size = view_.log_size()}};
 }
@@ -25,12 +25,12 @@ void Membership::send(Datagram& datagram, Identity to, const Endpoint& endpoint,
   outgoing_.push_back({endpoint, datagram.encode(), urgent});
 }
 
-void Membership::send_obituary(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts, uint8_t flags,
-                               Time now) {
-  Datagram obituary = draft(Kind::kFailureNotice, now);
-  obituary.header.flags = flags;
-  obituary.verdicts = std::move(verdicts);
-  send(obituary, to, endpoint);
+void Membership::send_failure_notice(Identity to, const Endpoint& endpoint, std::vector<Verdict> verdicts,
+                                     uint8_t flags, Time now) {
+  Datagram notice = draft(Kind::kFailureNotice, now);
+  notice.header.flags = flags;
+  notice.verdicts = std::move(verdicts);
+  send(notice, to, endpoint);
 }
 
 void Membership::send_probe(Identity to, uint8_t flags, Time now) {
@@ -47,79 +47,82 @@ void Membership::repeat_outgoing() {
 
 // A cut loses every datagram, and a full queue only a share, but beats are too few to show which. So before a silence
 // costs a living rank its place, it is put to many more. They go one at a time, since a queue loses a burst as one.
-void Membership::press(Time now) {
-  next_press_ = kNever;
-  for (const auto& [rank, edge] : edges_) {
-    if (!edge.contested() || edge.disputably_quiet_since() > now - timing_.suspect_after) continue;
-    send_probe(edge.peer, Datagram::kAnswerMe, now);
-    next_press_ = now + jittered(timing_.press, mix(self_.rank, rank, now.time_since_epoch().count()));
+void Membership::send_fast_probes(Time now) {
+  next_fast_probe_ = kNever;
+  for (const auto& [rank, peer] : peers_) {
+    if (!peer.partitioned() || peer.evictably_quiet_since() > now - timing_.suspect_after) continue;
+    send_probe(peer.id, Datagram::kAnswerMe, now);
+    next_fast_probe_ = now + jittered(timing_.fast_probe, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 
 // A pause adds to whatever silence came before it. So while a link is full, a lost beat is made up for at once.
-void Membership::nudge(Time now) {
-  next_nudge_ = kNever;
-  if (!roll_.wary(now)) return;
-  for (const auto& [rank, edge] : edges_) {
-    if (!edge.fixed || view_.host_of(rank) == mine_.host) continue;
-    const Duration quiet = now - edge.read_at;  // frames will not do, since the roll does not tell of them
-    if (quiet < timing_.nudge_after || quiet >= timing_.suspect_after) continue;
-    send_probe(edge.peer, Datagram::kAnswerMe, now);
-    next_nudge_ = now + jittered(timing_.nudge, mix(self_.rank, rank, now.time_since_epoch().count()));
+void Membership::send_makeup_probes(Time now) {
+  next_makeup_probe_ = kNever;
+  if (!vector_.congested(now)) return;
+  for (const auto& [rank, peer] : peers_) {
+    if (!peer.fixed || view_.host_of(rank) == mine_.host) continue;
+    const Duration quiet = now - peer.read_at;  // frames will not do, since the roll does not tell of them
+    if (quiet < timing_.makeup_probe_after || quiet >= timing_.suspect_after) continue;
+    send_probe(peer.id, Datagram::kAnswerMe, now);
+    next_makeup_probe_ = now + jittered(timing_.makeup_probe, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
 }
 
-void Membership::send_due(bool beat, bool urgent, Time now) {
+void Membership::send_due(bool heartbeat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
-  const std::vector<Datagram> notes = beat ? write_notes(now) : std::vector<Datagram>();
-  for (auto& [rank, edge] : edges_) send_along(edge, beat, urgent, notes, now);
-  for (const Rank rank : edges_.take_cooling(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
-  if (beat) tell_condemned(now);
-  if (!beat && outgoing_.size() > sent_before) next_flush_ = pace_.after_flush(now);
+  const std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
+  for (auto& [rank, peer] : peers_) send_to_peer(peer, heartbeat, urgent, alert_data, now);
+  for (const Rank rank : peers_.take_keep_warm_due(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  if (heartbeat) notify_failed_peers(now);
+  if (!heartbeat && outgoing_.size() > sent_before) next_flush_ = limiter_.after_flush(now);
 }
 
-void Membership::send_along(PeerState& edge, bool beat, bool urgent, std::span<const Datagram> notes, Time now) {
-  const bool owed = std::exchange(edge.owed_answer, false);
-  const bool missed = beat && (!edge.ever_heard() || now - edge.heard_at >= timing_.probe_after);
+void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std::span<const Datagram> alert_data,
+                              Time now) {
+  const bool owed = std::exchange(peer.owed_answer, false);
+  const bool missed = heartbeat && (!peer.ever_heard() || now - peer.heard_at >= timing_.probe_after);
   const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
-  edge.unanswered += missed && edge.suspicion;
-  const bool gossips = edge.gossips(now);
-  const bool due = gossips ? beat || edge.feed.due(view_) <= now : missed && timing_.enforced;
+  peer.unanswered += missed && peer.suspicion;
+  const bool gossips = peer.gossips(now);
+  const bool due = gossips ? heartbeat || peer.log_sync.due(view_) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
-  gossips ? send_beat(edge, ask, urgent || owed || missed, notes, now) : send_probe(edge.peer, ask, now);
+  gossips ? send_heartbeat(peer, ask, urgent || owed || missed, alert_data, now) : send_probe(peer.id, ask, now);
 }
 
 // The roll and the disputes, which are the same for every edge.
-std::vector<Datagram> Membership::write_notes(Time now) {
-  roll_.forget_old(now);
-  disputes_.forget_old(now);
-  std::vector<Datagram> notes;
-  if (!roll_.alarmed(now)) return notes;
+std::vector<Datagram> Membership::draft_alert_data(Time now) {
+  vector_.forget_old(now);
+  reports_.forget_old(now);
+  std::vector<Datagram> alert_data;
+  if (!vector_.alerted(now)) return alert_data;
 
-  roll_.witness(self_.rank, clock_.stamp(now));
-  for (const auto& [rank, edge] : edges_)
-    if (edge.stamp >= Duration::zero()) roll_.witness(rank, edge.stamp);
+  vector_.note_alive(self_.rank, clock_.stamp(now));
+  for (const auto& [rank, peer] : peers_)
+    if (peer.stamp >= Duration::zero()) vector_.note_alive(rank, peer.stamp);
   const Datagram blank = draft(Kind::kHeartbeat, now);
-  roll_.copy_to(notes, blank);
-  disputes_.copy_to(notes, blank);
-  return notes;
+  vector_.copy_to(alert_data, blank);
+  reports_.copy_to(alert_data, blank);
+  return alert_data;
 }
 
-void Membership::send_beat(PeerState& edge, uint8_t flags, bool urgent, std::span<const Datagram> notes, Time now) {
-  if (edge.wants_gossip(now)) flags |= Datagram::kKeepEdge;
+void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data,
+                                Time now) {
+  if (peer.wants_gossip(now)) flags |= Datagram::kKeepInTouch;
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
-    datagram.header.log_acked = edge.feed.received();
-    send(datagram, edge.peer, view_.endpoint(edge.peer.rank), urgent || datagram.header.log_next > 0);
+    datagram.header.log_acked = peer.log_sync.received();
+    send(datagram, peer.id, view_.endpoint(peer.id.rank), urgent || datagram.header.log_next > 0);
   };
   // A new edge starts from the first fact. Several such at once must not fill the peer's socket, and push out beats.
   constexpr int kMostAtOnce = 4;
-  for (int sent = 0; sent < kMostAtOnce && ((sent == 0 && notes.empty()) || edge.feed.due(view_) <= now); ++sent) {
-    Datagram beat = draft(Kind::kHeartbeat, now);
-    edge.feed.fill(beat, view_, timing_, pace_.resend(now), now);
-    post(beat);
+  for (int sent = 0; sent < kMostAtOnce && ((sent == 0 && alert_data.empty()) || peer.log_sync.due(view_) <= now);
+       ++sent) {
+    Datagram heartbeat = draft(Kind::kHeartbeat, now);
+    peer.log_sync.fill(heartbeat, view_, timing_, limiter_.resend(now), now);
+    post(heartbeat);
   }
-  for (Datagram note : notes) post(note);
+  for (Datagram note : alert_data) post(note);
 }
 
 // Some ranks watch no other host, so when their whole host is condemned only their neighbours can tell them.
@@ -132,29 +135,29 @@ std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
   return verdicts;
 }
 
-void Membership::tell_condemned(Time now) {
-  std::erase_if(condemned_, [&](const Condemned& condemned) {
+void Membership::notify_failed_peers(Time now) {
+  std::erase_if(failed_peers_, [&](const FailedPeer& condemned) {
     return now >= condemned.until || view_.holder(condemned.process.rank) != condemned.process;
   });
-  for (const auto& [process, until] : condemned_)
+  for (const auto& [process, until] : failed_peers_)
     if (const auto verdict = view_.verdict_on(process))
-      send_obituary(process, view_.endpoint(process.rank), verdicts_on_host(*verdict), 0, now);
+      send_failure_notice(process, view_.endpoint(process.rank), verdicts_on_host(*verdict), 0, now);
 }
 
-void Membership::say_farewell(Time now) {
-  const auto untold = [&](const PeerState& edge) {
-    return edge.gossips(farewell_until_ - timing_.farewell) && !edge.knows_job_is_over;
+void Membership::send_leave_messages(Time now) {
+  const auto untold = [&](const PeerState& peer) {
+    return peer.gossips(leave_until_ - timing_.leave_period) && !peer.knows_job_is_over;
   };
   const bool done =
-      now >= farewell_until_ || std::ranges::none_of(edges_, [&](const auto& entry) { return untold(entry.second); });
+      now >= leave_until_ || std::ranges::none_of(peers_, [&](const auto& entry) { return untold(entry.second); });
   if (done) {
-    next_beat_ = kNever;
+    next_heartbeat_ = kNever;
     if (std::exchange(leaving_, false)) events_.emplace_back(Gone{});
-  } else if (now >= next_beat_) {
-    next_beat_ = now + (phase_ == Phase::kOver ? timing_.hurried_beat : timing_.resend);
-    const uint8_t flags = phase_ == Phase::kOver ? uint8_t{Datagram::kAnswerMe} : last_flags_;
-    for (const auto& [rank, edge] : edges_)
-      if (untold(edge)) send_obituary(edge.peer, view_.endpoint(rank), last_words_, flags, now);
+  } else if (now >= next_heartbeat_) {
+    next_heartbeat_ = now + (phase_ == Phase::kOver ? timing_.fast_heartbeat : timing_.resend);
+    const uint8_t flags = phase_ == Phase::kOver ? uint8_t{Datagram::kAnswerMe} : leave_flags_;
+    for (const auto& [rank, peer] : peers_)
+      if (untold(peer)) send_failure_notice(peer.id, view_.endpoint(rank), leave_verdicts_, flags, now);
   }
 }
 

@@ -53,7 +53,7 @@ void View::add(const Verdict& verdict) {
   Endpoint last = endpoint(rank);
   last.incarnation = verdict.process.incarnation;
   record(rank, last, verdict.cause, false);
-  if (rank != own_rank_) news_.emplace_back(verdict);
+  if (rank != own_rank_) changes_.emplace_back(verdict);
 }
 
 void View::add(const Admission& admission) {
@@ -66,21 +66,21 @@ void View::add(const Admission& admission) {
   }
   add(Verdict{{newcomer.rank, newcomer.incarnation - 1}, admission.cause});
   record(newcomer.rank, admission.endpoint, admission.cause, true);
-  if (newcomer.rank != own_rank_) news_.emplace_back(admission);
+  if (newcomer.rank != own_rank_) changes_.emplace_back(admission);
 }
 
-void View::add(const EpochBroadcast& notice) {
-  const auto found = topics_.find(notice.topic);
-  if (found != topics_.end() && found->second.notice.round >= notice.round) return;
-  topics_[notice.topic] = {notice, log_size()};
-  log_.push_back({true, notice.topic});
-  news_.emplace_back(notice);
+void View::add(const EpochBroadcast& broadcast) {
+  const auto found = topics_.find(broadcast.topic);
+  if (found != topics_.end() && found->second.broadcast.round >= broadcast.round) return;
+  topics_[broadcast.topic] = {broadcast, log_size()};
+  log_.push_back({true, broadcast.topic});
+  changes_.emplace_back(broadcast);
 }
 
-void View::add_facts_of(const Datagram& datagram) {
+void View::add_updates_of(const Datagram& datagram) {
   for (const Verdict& verdict : datagram.verdicts) add(verdict);
   for (const Admission& admission : datagram.admissions) add(admission);
-  for (const EpochBroadcast& notice : datagram.notices) add(notice);
+  for (const EpochBroadcast& broadcast : datagram.broadcasts) add(broadcast);
 }
 
 void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living) {
@@ -105,15 +105,15 @@ uint32_t View::copy_log(uint32_t first, Datagram& datagram) const {
   for (; next < log_size() && datagram.room() >= sizeof(Admission); ++next) {
     const auto [is_topic, key] = log_[next];
     if (is_topic) {
-      if (const Topic& topic = topics_.at(key); topic.entry == next) datagram.notices.push_back(topic.notice);
+      if (const Topic& topic = topics_.at(key); topic.entry == next) datagram.broadcasts.push_back(topic.broadcast);
     } else if (const auto rank = static_cast<Rank>(key); records_.at(rank).entry == next) {
-      copy_fact_about(rank, datagram);
+      copy_update_about(rank, datagram);
     }
   }
   return next;
 }
 
-void View::copy_fact_about(Rank rank, Datagram& datagram) const {
+void View::copy_update_about(Rank rank, Datagram& datagram) const {
   const auto found = records_.find(rank);
   if (found == records_.end()) return;
   const Record& record = found->second;
@@ -123,11 +123,11 @@ void View::copy_fact_about(Rank rank, Datagram& datagram) const {
     datagram.verdicts.push_back({holder(rank), record.cause});
 }
 
-std::optional<Update> View::take_news() {
-  if (news_.empty()) return std::nullopt;
-  const Update fact = news_.front();
-  news_.pop_front();
-  return fact;
+std::optional<Update> View::take_change() {
+  if (changes_.empty()) return std::nullopt;
+  const Update update = changes_.front();
+  changes_.pop_front();
+  return update;
 }
 
 }  // namespace halyard

@@ -43,18 +43,18 @@ class View {
 
   void add(const Verdict& verdict);
   void add(const Admission& admission);
-  void add(const EpochBroadcast& notice);
-  void add_facts_of(const Datagram& datagram);
+  void add(const EpochBroadcast& broadcast);
+  void add_updates_of(const Datagram& datagram);
 
   // The log lists the facts in the order in which they came here.
   uint32_t log_size() const { return log_.size(); }
   // Copies as many entries from `first` on as fit, skipping the superseded, and returns the next entry's index.
   uint32_t copy_log(uint32_t first, Datagram& datagram) const;
-  void copy_fact_about(Rank rank, Datagram& datagram) const;
+  void copy_update_about(Rank rank, Datagram& datagram) const;
 
   // What has changed, oldest first, but for this process's own rank. A verdict precedes its replacement's admission.
-  std::optional<Update> take_news();
-  bool has_news() const { return !news_.empty(); }
+  std::optional<Update> take_change();
+  bool has_changes() const { return !changes_.empty(); }
 
  private:
   struct Record {
@@ -63,7 +63,7 @@ class View {
     uint32_t entry;       // in the log
   };
   struct Topic {
-    EpochBroadcast notice;
+    EpochBroadcast broadcast;
     uint32_t entry;
   };
   struct Entry {
@@ -86,7 +86,7 @@ class View {
   std::unordered_map<uint64_t, Topic> topics_;
   uint64_t digest_ = 0;
   std::vector<Entry> log_;
-  std::deque<Update> news_;
+  std::deque<Update> changes_;
 };
 
 }  // namespace halyard

@@ -16,10 +16,10 @@ template <typename AnyDatagram, typename Visit>
 void for_each_list(AnyDatagram& datagram, Visit visit) {
   visit(0, datagram.verdicts);
   visit(1, datagram.admissions);
-  visit(2, datagram.notices);
+  visit(2, datagram.broadcasts);
   visit(3, datagram.hosts);
-  visit(4, datagram.inquiries);
-  visit(5, datagram.complaints);
+  visit(4, datagram.indirect_probes);
+  visit(5, datagram.reports);
 }
 
 size_t encoded_size(const Datagram& datagram) {
@@ -44,11 +44,9 @@ struct Limits {
   bool allow(Duration stamp) const { return stamp >= Duration::zero() && stamp <= kLatestStamp; }
   bool allow(Age) const { return true; }
   bool allow(const Verdict& verdict) const { return allow(verdict.process) && is_cause(verdict.cause); }
-  bool allow(const EpochBroadcast& notice) const { return allow(notice.author); }
-  bool allow(const IndirectProbe& inquiry) const { return allow(inquiry.rank); }
-  bool allow(const PartitionReport& complaint) const {
-    return allow(complaint.complainant) && allow(complaint.respondent);
-  }
+  bool allow(const EpochBroadcast& broadcast) const { return allow(broadcast.author); }
+  bool allow(const IndirectProbe& probe) const { return allow(probe.rank); }
+  bool allow(const PartitionReport& report) const { return allow(report.reporter) && allow(report.target); }
   bool allow(const Admission& admission) const {
     return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
            admission.endpoint.host < hosts;
@@ -57,7 +55,7 @@ struct Limits {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
     return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
-           allow(header.alarm_until) && allow(header.wary_until) && header.log_first <= header.log_next &&
+           allow(header.alert_until) && allow(header.congested_until) && header.log_first <= header.log_next &&
            header.log_next <= header.log_size;
   }
 };

@@ -38,10 +38,10 @@ struct IndirectProbe {
   uint16_t unused = 0;
 };
 
-// "`complainant` cannot reach `respondent`." If the two are the same, it is a majority that it cannot reach.
+// "`reporter` cannot reach `target`." If the two are the same, it is a majority that it cannot reach.
 struct PartitionReport {
-  Rank complainant = kNoRank;
-  Rank respondent = kNoRank;
+  Rank reporter = kNoRank;
+  Rank target = kNoRank;
   Age made = 0;
   std::array<uint8_t, 3> unused{};
 };
@@ -59,9 +59,9 @@ struct Datagram {
     kJoinReply,      // what the sender knows of the claimed rank
   };
   enum Flag : uint8_t {
-    kAnswerMe = 1,    // the sender wants a sign of life at once
-    kKeepEdge = 2,    // the sender has its own reason for this edge, so the receiver should beat along it too
-    kNoMajority = 4,  // the sender is out because it cannot reach a majority
+    kAnswerMe = 1,     // the sender wants a sign of life at once
+    kKeepInTouch = 2,  // the sender has its own reason for this edge, so the receiver should beat along it too
+    kNoQuorum = 4,     // the sender is out because it cannot reach a majority
   };
 
   struct Header {
@@ -72,24 +72,24 @@ struct Datagram {
     uint32_t first_host = 0;  // whom `hosts` starts with
     Identity from;            // a launcher has no rank
     Identity to;
-    uint64_t token = 0;      // from the sender's card
-    Duration stamp{};        // the job's clock when this was sent; it only rises, so it exposes a replay
-    Duration alarm_until{};  // on the job's clock
-    Duration wary_until{};   // the same: somebody's pings have found a full link
-    uint64_t digest = 0;     // of the sender's view
-    uint32_t log_first = 0;  // the facts here are the entries of the sender's log from this one...
-    uint32_t log_next = 0;   // ...up to but not including this one
-    uint32_t log_size = 0;   // of the sender's log
-    uint32_t log_acked = 0;  // how much of the receiver's log the sender has, with no gap
+    uint64_t token = 0;          // from the sender's card
+    Duration stamp{};            // the job's clock when this was sent; it only rises, so it exposes a replay
+    Duration alert_until{};      // on the job's clock
+    Duration congested_until{};  // the same: somebody's pings have found a full link
+    uint64_t digest = 0;         // of the sender's view
+    uint32_t log_first = 0;      // the facts here are the entries of the sender's log from this one...
+    uint32_t log_next = 0;       // ...up to but not including this one
+    uint32_t log_size = 0;       // of the sender's log
+    uint32_t log_acked = 0;      // how much of the receiver's log the sender has, with no gap
   };
 
   Header header;
   std::vector<Verdict> verdicts;
   std::vector<Admission> admissions;
-  std::vector<EpochBroadcast> notices;
+  std::vector<EpochBroadcast> broadcasts;
   std::vector<Age> hosts;  // since anybody last heard from each host
-  std::vector<IndirectProbe> inquiries;
-  std::vector<PartitionReport> complaints;
+  std::vector<IndirectProbe> indirect_probes;
+  std::vector<PartitionReport> reports;
 
   bool has(Flag flag) const { return header.flags & flag; }
   // How many more bytes of entries fit.

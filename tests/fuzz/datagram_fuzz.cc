@@ -10,7 +10,7 @@ namespace {
 constexpr Rank kRanks = 24;
 constexpr HostIndex kHosts = 12;
 
-void feed(ByteView input, bool replacement) {
+void log_sync(ByteView input, bool replacement) {
   std::array<Endpoint, kRanks> endpoints{};
   for (Rank rank = 0; rank < kRanks; ++rank) endpoints[rank].host = rank % kHosts;
   Time time{1h};
@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView input = std::as_bytes(std::span(data, size));
   if (const auto datagram = Datagram::parse(input, kRanks, kHosts))
     HALYARD_ASSERT(std::ranges::equal(datagram->encode(), input));
-  feed(input, false);
-  feed(input, true);
+  log_sync(input, false);
+  log_sync(input, true);
   return 0;
 }

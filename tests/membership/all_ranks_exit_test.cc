@@ -40,7 +40,8 @@ class Restarter {
 
 std::vector<std::string> storm(uint64_t seed) {
   Trial trial(seed, std::vector<HostIndex>(2 + seed % 11));
-  trial.world.weather = {.loss = trial.dice.one_of<double>({0, 0.01}), .lag = trial.dice.one_of<Duration>({0ms, 20ms})};
+  trial.world.conditions = {.loss = trial.dice.one_of<double>({0, 0.01}),
+                            .lag = trial.dice.one_of<Duration>({0ms, 20ms})};
   trial.start_job();
   trial.fault(trial.everyone());
 

@@ -31,7 +31,7 @@ class ColdStart : public testing::Test {
 
   Dice dice_{1};
   World world_{even_placement(kHosts, 1), 2s, dice_};
-  const std::vector<Rank> watchers_ = fixed_watchers(View(world_.first_endpoints(), 0), 0);
+  const std::vector<Rank> watchers_ = fixed_observers(View(world_.first_endpoints(), 0), 0);
 };
 
 TEST_F(ColdStart, WaitsOnlyTenSecondsForOneWatcherThatCannotBeHeard) {
@@ -58,7 +58,7 @@ TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgain) {
 
 TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgainUnderData) {
   world_.run_for(2s);
-  world_.converse(world_.processes[0], world_.processes[stranger()]);
+  world_.start_flow(world_.processes[0], world_.processes[stranger()]);
   shut_way_from(stranger(), 7s);
   open_all_ways(500ms);
   shut_way_from(stranger(), 7s);

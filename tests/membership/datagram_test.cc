@@ -12,10 +12,10 @@ Datagram full_datagram() {
   return {.header = {.first_host = 1, .from = {1, 2}, .to = {3, 4}, .stamp = 5s, .log_next = 3, .log_size = 3},
           .verdicts = {{{7, 1}, HALYARD_CAUSE_PAUSED}},
           .admissions = {{.rank = 2, .endpoint = {.incarnation = 1, .host = 3}}},
-          .notices = {{.topic = 9, .round = 2, .author = {0, 0}}},
+          .broadcasts = {{.topic = 9, .round = 2, .author = {0, 0}}},
           .hosts = {1, 2, kOldest},
-          .inquiries = {{.rank = 5}},
-          .complaints = {{.complainant = 1, .respondent = 6}}};
+          .indirect_probes = {{.rank = 5}},
+          .reports = {{.reporter = 1, .target = 6}}};
 }
 
 bool parses(ByteView bytes) { return Datagram::parse(bytes, kRanks, kHosts).has_value(); }
@@ -46,9 +46,9 @@ TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
            [](Datagram& d) { d.verdicts[0].cause = HALYARD_CAUSE_NONE; },
            [](Datagram& d) { d.verdicts[0].process.incarnation = UINT32_MAX; },
            [](Datagram& d) { d.admissions[0].endpoint.host = kHosts; },
-           [](Datagram& d) { d.notices[0].author.rank = -2; },
-           [](Datagram& d) { d.inquiries[0].rank = kRanks; },
-           [](Datagram& d) { d.complaints[0].respondent = kRanks; },
+           [](Datagram& d) { d.broadcasts[0].author.rank = -2; },
+           [](Datagram& d) { d.indirect_probes[0].rank = kRanks; },
+           [](Datagram& d) { d.reports[0].target = kRanks; },
        }) {
     Datagram datagram = full_datagram();
     damage(datagram);

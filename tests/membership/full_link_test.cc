@@ -16,7 +16,7 @@ struct Crowded : Trial {
       : Trial(seed, even_placement(kHosts, 1 + seed % 3)), host(dice.between(0, kHosts - 1)) {
     start_job();
     for (Process* near : on_hosts({host}))
-      for (Process* far : all_but(on_hosts({host}))) world.converse(*near, *far);
+      for (Process* far : all_but(on_hosts({host}))) world.start_flow(*near, *far);
     world.run_for(500ms);
   }
 
@@ -24,7 +24,7 @@ struct Crowded : Trial {
   Process& far() { return *on_hosts({(host + 1) % kHosts}).front(); }
 
   void lose(double inward, double outward) {
-    world.finds_link_full = [=, this](HostIndex finder) { return finder == host && inward + outward > 0; };
+    world.finds_congestion = [=, this](HostIndex finder) { return finder == host && inward + outward > 0; };
     world.queueing = [=, this](HostIndex from, HostIndex to) -> Duration {
       if (from != host && to != host) return {};
       return dice.chance(to == host ? inward : outward) ? kDropped : 50ms;
@@ -38,7 +38,7 @@ struct Crowded : Trial {
   void stall_everything() { back_off(all_but(on_hosts({host}))); }
   // No beat gets there, and no data, which would be a sign of life too.
   void silence_towards_far_host() {
-    world.loses_beats = [this](HostIndex from, HostIndex to) { return from == host && to == far().endpoint.host; };
+    world.loses_heartbeats = [this](HostIndex from, HostIndex to) { return from == host && to == far().endpoint.host; };
     back_off(on_hosts({far().endpoint.host}));
   }
   // Kernel and all, so that whatever is sent to it is lost.
@@ -88,7 +88,7 @@ TEST(FullLink, IsNoFailureThoughTheyAlsoHearNothingAtAllOfEachOtherForAsLongAsAP
     const Time until = job.world.now() + 1500ms;
     job.silence_towards_far_host();
     job.world.is_cut = [&, until](HostIndex from, HostIndex to) {
-      return job.world.now() < until && job.world.loses_beats(from, to);
+      return job.world.now() < until && job.world.loses_heartbeats(from, to);
     };
     job.world.run_for(5s);
   });
@@ -205,10 +205,10 @@ TEST(FullLink, ThatLosesEveryBeatBeforeAMachinePausesSilencesNobody) {
     job.lose(0.5, 0.5);
     job.stall_everything();
     job.world.run_for(1s);
-    job.world.loses_beats = [&](HostIndex from, HostIndex) { return from == job.host; };
+    job.world.loses_heartbeats = [&](HostIndex from, HostIndex) { return from == job.host; };
     job.world.run_for(850ms);
     job.pause_machine(job.host);
-    job.world.loses_beats = [](HostIndex, HostIndex) { return false; };
+    job.world.loses_heartbeats = [](HostIndex, HostIndex) { return false; };
     job.world.run_for(3s);
   });
 }
@@ -218,10 +218,12 @@ TEST(FullLink, MakesAMachineThatHasPausedAccuseNobodyWhomItMissedBefore) {
     job.lose(0.5, 0.5);
     job.world.run_for(1s);
     job.world.is_cut = [&](HostIndex from, HostIndex to) { return from == job.far().endpoint.host && to == job.host; };
-    job.world.loses_beats = [&](HostIndex from, HostIndex) { return from == job.host; };  // so nobody speaks for them
+    job.world.loses_heartbeats = [&](HostIndex from, HostIndex) {
+      return from == job.host;
+    };  // so nobody speaks for them
     job.world.run_for(1400ms);
     job.pause_machine(job.host, 1200ms);  // after which it still has its majority
-    job.world.loses_beats = [](HostIndex, HostIndex) { return false; };
+    job.world.loses_heartbeats = [](HostIndex, HostIndex) { return false; };
     job.world.run_for(300ms);
     job.world.is_cut = [](HostIndex, HostIndex) { return false; };
     job.world.run_for(3s);

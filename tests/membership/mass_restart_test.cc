@@ -21,9 +21,9 @@ TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
 
   world.traffic = {};
   const Time began = world.now();
-  Processes claimants;
+  Processes joiners;
   for (const Process* process : lost) {
-    claimants.push_back(&world.start_replacement(process->rank, std::nullopt, world.first_endpoints()));
+    joiners.push_back(&world.start_replacement(process->rank, std::nullopt, world.first_endpoints()));
     world.run_for(40ms);
   }
   const double each_a_second =
@@ -31,7 +31,7 @@ TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
   EXPECT_LT(each_a_second, 500);
 
   world.run_for(5s);
-  EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2 * kEach);
+  EXPECT_EQ(std::ranges::count_if(joiners, &Process::in_job), 2 * kEach);
   trial.finish();
   EXPECT_EQ(world.violations, std::vector<std::string>());
 }
@@ -43,10 +43,10 @@ Processes replace_host(Trial& trial, HostIndex host) {
   trial.fault(lost);
   for (Process* process : lost) trial.world.kill(*process);
   trial.await_answers();
-  Processes claimants;
+  Processes joiners;
   for (const Process* process : lost)
-    claimants.push_back(&trial.world.start_replacement(process->rank, std::nullopt, trial.world.first_endpoints()));
-  return claimants;
+    joiners.push_back(&trial.world.start_replacement(process->rank, std::nullopt, trial.world.first_endpoints()));
+  return joiners;
 }
 
 TEST(ClaimantsThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
@@ -58,13 +58,13 @@ TEST(ClaimantsThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
     if (from == 7 && to != 7) called.insert(to);
     return (from == 7) != (to == 7);
   };
-  const Processes claimants = replace_host(trial, 7);
+  const Processes joiners = replace_host(trial, 7);
   world.run_for(5s);
   EXPECT_LE(called.size(), 12U);
 
   world.is_cut = [](HostIndex, HostIndex) { return false; };
   world.run_for(3s);
-  EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2);
+  EXPECT_EQ(std::ranges::count_if(joiners, &Process::in_job), 2);
 }
 
 TEST(ClaimantsWhoseWatchersHaveAllGone, FindASponsorAmongStrangers) {
@@ -73,9 +73,9 @@ TEST(ClaimantsWhoseWatchersHaveAllGone, FindASponsorAmongStrangers) {
   trial.start_job();
   for (const HostIndex host : first_neighbours(View(world.first_endpoints(), 0), 7))
     for (Process* process : trial.on_hosts({host})) world.kill(*process);
-  const Processes claimants = replace_host(trial, 7);
+  const Processes joiners = replace_host(trial, 7);
   world.run_for(10s);
-  EXPECT_EQ(std::ranges::count_if(claimants, &Process::in_job), 2);
+  EXPECT_EQ(std::ranges::count_if(joiners, &Process::in_job), 2);
 }
 
 }  // namespace

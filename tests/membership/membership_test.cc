@@ -44,7 +44,7 @@ TEST(Membership, TheOnlyWitnessOfAnExitPassesItOnBeforeItsProgramCanExitToo) {
 TEST(Membership, ProgramsThatExitOnAFailureAllBlameTheFirstThoughDatagramsAreLost) {
   for (uint64_t seed = 0; seed < 300; ++seed) {
     Staged job({0, 0, 0, 0}, 2s, seed);
-    job.world.weather = {.loss = 0.02, .delay = {}, .jitter = {}};
+    job.world.conditions = {.loss = 0.02, .delay = {}, .jitter = {}};
     job.world.pause(job[3], 10ms);  // which leaves one witness
     job.world.kill(job[2]);
     for (Duration passed{}; passed < 20ms; passed += 100us) {
@@ -87,12 +87,12 @@ TEST(Membership, AHostThatMissesAnotherAndIsThenCutOffDoesNotCallItSilent) {
 
 TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
   Staged job(even_placement(100, 1));
-  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
+  const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
   job.world.kill(job[0]);
-  for (const Rank watcher : watchers) job.world.kill(job[watcher]);
+  for (const Rank observer : observers) job.world.kill(job[observer]);
   job.world.run_for(3s);
   for (const Process& process : job.world.processes)
-    EXPECT_TRUE(process.dead || process.verdicts.size() == watchers.size() + 1) << process.rank;
+    EXPECT_TRUE(process.dead || process.verdicts.size() == observers.size() + 1) << process.rank;
 }
 
 TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
@@ -100,7 +100,7 @@ TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
   for (size_t rank = 0; rank < placement.size(); ++rank) placement[rank] = rank / 20;
   for (const Duration later : {0ms, 300ms, 1500ms}) {
     Staged job(placement);
-    for (const Rank watcher : fixed_watchers(job[0].membership->view(), 0)) job.world.pause(job[watcher], 10s);
+    for (const Rank observer : fixed_observers(job[0].membership->view(), 0)) job.world.pause(job[observer], 10s);
     job.world.run_for(later);
     job.world.pause(job[0], 10s);
     job.world.run_for(3s);
@@ -112,7 +112,7 @@ TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
 TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
   for (const Duration later : {700ms, 900ms, 1500ms}) {
     Staged job(std::vector<HostIndex>(40));
-    for (const Rank watcher : fixed_watchers(job[0].membership->view(), 0)) job.world.pause(job[watcher], 10s);
+    for (const Rank observer : fixed_observers(job[0].membership->view(), 0)) job.world.pause(job[observer], 10s);
     job.world.run_for(later);
     job.world.pause(job[0], 1500ms);
     job.world.run_for(5s);
@@ -122,21 +122,21 @@ TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
 
 TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
   Staged job(even_placement(100, 1));
-  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
-  for (const Rank watcher : watchers) job.world.kill(job[watcher]);
+  const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
+  for (const Rank observer : observers) job.world.kill(job[observer]);
   job.world.run_for(3s);
-  EXPECT_EQ(job[0].verdicts.size(), watchers.size());
+  EXPECT_EQ(job[0].verdicts.size(), observers.size());
   job.world.run_for(5s);
   EXPECT_FALSE(job[0].out);
 }
 
 TEST(Membership, AHostWhoseWatchersAllGoDeafStaysIn) {
   Staged job(even_placement(100, 1));
-  const std::vector<Rank> watchers = fixed_watchers(job[0].membership->view(), 0);
-  const auto is_deaf = [&](HostIndex host) { return std::ranges::count(watchers, Rank(host)) != 0; };
+  const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
+  const auto is_deaf = [&](HostIndex host) { return std::ranges::count(observers, Rank(host)) != 0; };
   job.world.is_cut = [&](HostIndex, HostIndex to) { return is_deaf(to); };
   job.world.run_for(3s);
-  EXPECT_EQ(job[0].verdicts.size(), watchers.size());
+  EXPECT_EQ(job[0].verdicts.size(), observers.size());
   job.world.run_for(5s);
   EXPECT_FALSE(job[0].out);
 }
@@ -145,12 +145,12 @@ TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
   Staged job({0, 1, 2});
   job.world.pause(job[0], 1s);
   job.world.run_for(900ms);
-  const std::vector<Letter> overheard = job[0].mail;
+  const std::vector<Packet> overheard = job[0].received;
   job.world.run_for(1s);
   job.world.kill(job[1]);
   job.world.kill(job[2]);
   for (int tenth = 0; tenth < 30; ++tenth) {
-    job[0].mail.insert(job[0].mail.end(), overheard.begin(), overheard.end());
+    job[0].received.insert(job[0].received.end(), overheard.begin(), overheard.end());
     job.world.run_for(100ms);
   }
   EXPECT_TRUE(job[0].out);
@@ -193,11 +193,11 @@ TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
     for (std::vector<Rank> next{0}; !next.empty();) {
       const Rank rank = next.back();
       next.pop_back();
-      const std::vector<Rank> watchers = fixed_watchers(view, rank);
-      EXPECT_LE(watchers.size(), 7 + 7 * 4);
-      for (const Rank watcher : watchers) {
-        EXPECT_EQ(std::ranges::count(fixed_watchers(view, watcher), rank), 1);
-        if (reached.insert(watcher).second) next.push_back(watcher);
+      const std::vector<Rank> observers = fixed_observers(view, rank);
+      EXPECT_LE(observers.size(), 7 + 7 * 4);
+      for (const Rank observer : observers) {
+        EXPECT_EQ(std::ranges::count(fixed_observers(view, observer), rank), 1);
+        if (reached.insert(observer).second) next.push_back(observer);
       }
     }
     EXPECT_EQ(std::ssize(reached), view.living_count());
@@ -228,7 +228,7 @@ TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
   std::set<uint64_t> digests;
   do {
     View view(endpoints, 0);
-    for (const int index : order) std::visit([&](const auto& fact) { view.add(fact); }, facts[index]);
+    for (const int index : order) std::visit([&](const auto& update) { view.add(update); }, facts[index]);
     EXPECT_TRUE(view.living(Identity{1, 2}));
     EXPECT_FALSE(view.living(2)) << "of two claimants admitted at once, neither may stay";
     digests.insert(view.digest());

@@ -14,7 +14,7 @@ class SpreadingCut : public testing::TestWithParam<int> {
   static bool in_tenth(HostIndex host) { return host < kHosts / 10; }
 
   SpreadingCut() {
-    world_.weather = {.delay = 2ms, .jitter = 5ms, .lag = 20ms};
+    world_.conditions = {.delay = 2ms, .jitter = 5ms, .lag = 20ms};
     trial_.start_job();
   }
 
@@ -48,15 +48,15 @@ TEST_P(SpreadingCut, CostsOnlyWhoeverLosesADisputeIfItTakesFive) {
 }
 
 TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
-  const Process& watcher = world_.processes[0];
-  const Process& watched = world_.processes[fixed_watchers(watcher.membership->view(), 0).back()];
+  const Process& observer = world_.processes[0];
+  const Process& monitored = world_.processes[fixed_observers(observer.membership->view(), 0).back()];
   const Time mute_from = world_.now() + 200ms * GetParam();
   world_.is_cut = [&](HostIndex from, HostIndex to) {
-    return (from == watched.endpoint.host && to == 0) || (from == 0 && world_.now() >= mute_from);
+    return (from == monitored.endpoint.host && to == 0) || (from == 0 && world_.now() >= mute_from);
   };
   world_.run_for(5s);
-  const auto told = watcher.verdicts.find(watched.rank);
-  EXPECT_TRUE(told == watcher.verdicts.end() || told->second.front().verdict.cause != HALYARD_CAUSE_SILENT);
+  const auto told = observer.verdicts.find(monitored.rank);
+  EXPECT_TRUE(told == observer.verdicts.end() || told->second.front().verdict.cause != HALYARD_CAUSE_SILENT);
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
@@ -67,14 +67,14 @@ TEST(PartitionReports, ThoseBetweenHostsLeaveRoomForOneWithinAHost) {
   const Time now(1h);
   const View view(endpoints, 0);
   const Timing timing(2s, 60s, view.host_count());
-  const JobClock clock(now, timing.grain);
-  const HeartbeatVector roll(timing, view, clock, 0);
-  PartitionReports disputes(timing, view, clock, roll);
+  const JobClock clock(now, timing.tick);
+  const HeartbeatVector vector(timing, view, clock, 0);
+  PartitionReports reports(timing, view, clock, vector);
   for (Rank one = 0; one < view.size(); one += 2)
-    for (Rank other = 0; other < one; other += 2) disputes.complain(one, other, now);
-  EXPECT_FALSE(disputes.any_within(0));
-  disputes.complain(0, 1, now);
-  EXPECT_TRUE(disputes.any_within(0));
+    for (Rank other = 0; other < one; other += 2) reports.report_unreachable(one, other, now);
+  EXPECT_FALSE(reports.any_within(0));
+  reports.report_unreachable(0, 1, now);
+  EXPECT_TRUE(reports.any_within(0));
 }
 
 }  // namespace

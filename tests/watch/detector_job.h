@@ -22,7 +22,7 @@ class Told : public FailureDetector::Listener {
   struct Record {
     std::vector<Verdict> verdicts;
     std::vector<Identity> joined;
-    std::vector<EpochBroadcast> notices;
+    std::vector<EpochBroadcast> broadcasts;
     std::optional<Verdict> out;
   };
 
@@ -55,8 +55,8 @@ class Told : public FailureDetector::Listener {
   void on_excluded(const Verdict& reason) override {
     note([&] { record_.out = reason; });
   }
-  void on_epoch_broadcast(const EpochBroadcast& notice) override {
-    note([&] { record_.notices.push_back(notice); });
+  void on_epoch_broadcast(const EpochBroadcast& broadcast) override {
+    note([&] { record_.broadcasts.push_back(broadcast); });
   }
   void on_eviction(const Eviction&) override {}
   void note(FunctionRef<void()> change) {

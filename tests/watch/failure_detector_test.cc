@@ -95,7 +95,7 @@ TEST(FailureDetector, AnImpairmentDelaysAVerdictOnItsWayToAnotherHost) {
 TEST(FailureDetector, AWitnessThatExitsOnHearingAVerdictHasPassedItOnDespiteAnImpairment) {
   DetectorJob job(4, 2, {kSilenceIsFine, "HALYARD_IMPAIR=delay=200ms"});
   const Child child(job, 0);
-  const Child witness(job, 1, Child::Manner::kExitsOnAVerdict);
+  const Child note_alive(job, 1, Child::Manner::kExitsOnAVerdict);
   auto third = job.start(job[2]), fourth = job.start(job[3]);
   third.get(), fourth.get();
   child.signal(SIGKILL);
@@ -173,8 +173,8 @@ TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor
   DetectorJob job(20, 2, {kSilenceIsFine, "HALYARD_IMPAIR=drop=0.1,dup=0.1,jitter=5ms"});
   job.start_all();
   job[3].watch->broadcast_epoch({.topic = 7, .round = 2, .author = {3, 0}});
-  job[3].told.once([](const Told::Record& record) { return !record.notices.empty(); });
-  job[19].told.once([](const Told::Record& record) { return !record.notices.empty(); });
+  job[3].told.once([](const Told::Record& record) { return !record.broadcasts.empty(); });
+  job[19].told.once([](const Told::Record& record) { return !record.broadcasts.empty(); });
   job[19].told.fencing_takes = 1500ms;
   job[0].watch.reset();
 
@@ -186,7 +186,7 @@ TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor
     EXPECT_THAT(job[rank].told.record().verdicts, ElementsAre(exited(0)));
     EXPECT_THAT(job[rank].told.record().joined, ElementsAre(Identity{0, 1}));
   }
-  EXPECT_THAT(replacement->told.record().notices, ElementsAre(testing::Field(&EpochBroadcast::round, 2)));
+  EXPECT_THAT(replacement->told.record().broadcasts, ElementsAre(testing::Field(&EpochBroadcast::round, 2)));
 }
 
 TEST(FailureDetector, OneVerdictTellsEveryoneThatTheJobIsOver) {

@@ -14,8 +14,8 @@ void short_pauses(Trial& trial) {
     const bool machine = trial.dice.chance(0.5);
     const Processes paused = machine ? trial.on_hosts({HostIndex(trial.dice.between(0, trial.host_count() - 1))})
                                      : trial.some_ranks(trial.dice.between(1, 1 + trial.size() / 4));
-    const bool keeps_mail = !machine || trial.dice.chance(0.5);
-    for (Process* process : paused) trial.world.pause(*process, trial.scaled(1500ms), keeps_mail);
+    const bool keeps_packets = !machine || trial.dice.chance(0.5);
+    for (Process* process : paused) trial.world.pause(*process, trial.scaled(1500ms), keeps_packets);
     trial.world.run_for(trial.scaled(trial.dice.between(2s, 3s)));
   }
 }
@@ -32,7 +32,7 @@ void saturated_link(Trial& trial) {
 
 void busy_cores(Trial& trial) {
   trial.start_job();
-  trial.world.weather.lag = 500ms;
+  trial.world.conditions.lag = 500ms;
   trial.world.run_for(10s);
 }
 
@@ -50,7 +50,7 @@ void kill_ranks(Trial& trial) {
 
 // One rank at a time, until one is left: those that exited must not count against a majority.
 void dwindle(Trial& trial) {
-  trial.world.weather.loss = 0;
+  trial.world.conditions.loss = 0;
   trial.start_job();
   const Processes doomed = trial.some_ranks(trial.size() - 1);
   for (Process* process : doomed) {
@@ -65,16 +65,16 @@ void dwindle(Trial& trial) {
 
   // On a cold network, every word of an exit can be held for longer than the last rank may wait before it answers.
   // Only then may it go out, and it must blame a rank on another host whose exit it has not heard of.
-  if (trial.world.weather.cold_hold == 0s || last.out->verdict.cause != HALYARD_CAUSE_NO_MAJORITY) return;
+  if (trial.world.conditions.cold_hold == 0s || last.out->verdict.cause != HALYARD_CAUSE_NO_MAJORITY) return;
   const Process& blamed = trial.world.processes[last.out->verdict.process.rank];
   const bool unheard = last.verdicts.count(blamed.rank) == 0;
   if (blamed.dead && unheard && blamed.endpoint.host != last.endpoint.host) trial.fault({&last});
 }
 
-void pause_for_long(Trial& trial, const Processes& paused, bool keeps_mail) {
+void pause_for_long(Trial& trial, const Processes& paused, bool keeps_packets) {
   const Duration span = trial.scaled(trial.dice.one_of<Duration>({2200ms, 2200ms, 2600ms, 10s}));
   trial.fault(paused);
-  for (Process* process : paused) trial.world.pause(*process, span, keeps_mail);
+  for (Process* process : paused) trial.world.pause(*process, span, keeps_packets);
   trial.await_answers();
   trial.expect_told(trial.all_but(paused), paused);
   trial.world.run_until(paused.front()->paused_until + 100ms);
@@ -153,11 +153,11 @@ void expect_severed(Trial& trial, const std::vector<std::pair<Process*, Process*
   trial.expect_out(lost);
 }
 
-std::vector<std::pair<Process*, Process*>> converse_across(Trial& trial, HostIndex host, const Hosts& others) {
+std::vector<std::pair<Process*, Process*>> start_flows_across(Trial& trial, HostIndex host, const Hosts& others) {
   std::vector<std::pair<Process*, Process*>> pairs;
   for (const HostIndex other : others)
     pairs.emplace_back(trial.dice.one_of(trial.on_hosts({host})), trial.dice.one_of(trial.on_hosts({other})));
-  for (const auto& [one, other] : pairs) trial.world.converse(*one, *other);
+  for (const auto& [one, other] : pairs) trial.world.start_flow(*one, *other);
   trial.world.run_for(trial.dice.between(300ms, 500ms));
   return pairs;
 }
@@ -168,7 +168,7 @@ void cut_one_from_some(Trial& trial, int count) {
   const std::vector<int> chosen = trial.dice.some(count, trial.host_count());
   const HostIndex host = chosen.front();
   const Hosts others(chosen.begin() + 1, chosen.end());
-  const auto pairs = converse_across(trial, host, others);
+  const auto pairs = start_flows_across(trial, host, others);
   trial.fault(trial.on_hosts(count == 2 ? Hosts(chosen.begin(), chosen.end()) : Hosts{host}));
   const int way = trial.dice.between(0, 2);
   trial.world.is_cut = [=](HostIndex from, HostIndex to) {
@@ -184,7 +184,7 @@ void half_deaf_host(Trial& trial) { cut_one_from_some(trial, trial.dice.between(
 void black_hole(Trial& trial) {
   trial.start_job();
   const Processes ends = trial.some_ranks(2);
-  trial.world.converse(*ends[0], *ends[1]);
+  trial.world.start_flow(*ends[0], *ends[1]);
   trial.world.run_for(trial.dice.between(300ms, 500ms));
   trial.fault(ends);
   trial.world.black_holes.insert(std::minmax(ends[0]->rank, ends[1]->rank));
@@ -197,7 +197,7 @@ void even_split(Trial& trial) {
     const Processes lost = trial.on_hosts({HostIndex(trial.host_count() - 1)});
     trial.fault(lost);
     for (Process* process : lost) trial.world.kill(*process);
-    trial.world.run_for(trial.scaled(3s) + trial.world.weather.cold_hold + trial.dice.up_to(2s));
+    trial.world.run_for(trial.scaled(3s) + trial.world.conditions.cold_hold + trial.dice.up_to(2s));
   }
   const std::vector<int> chosen = trial.dice.some(trial.host_count() / 2, trial.host_count() / 2 * 2);
   const Hosts side(chosen.begin(), chosen.end());
@@ -214,7 +214,7 @@ void even_split(Trial& trial) {
 
 void exit_during_start_up(Trial& trial) {
   Process& doomed = *trial.some_ranks(1).front();
-  trial.world.weather.loss = 0;  // a rank that is alone on its host has only its launcher to speak for it
+  trial.world.conditions.loss = 0;  // a rank that is alone on its host has only its launcher to speak for it
   trial.fault({&doomed});
   trial.world.kill(doomed);
   trial.world.announce_exit(doomed, trial.world.first_endpoints());

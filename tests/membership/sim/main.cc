@@ -31,8 +31,8 @@ int run_seeds(uint64_t first, uint64_t count, bool tracing) {
     if (violations.empty()) continue;
     ++failed;
     fmt::print("seed {} ({}; {} ranks on {} hosts, loss {}, cold {} s): {}, and {} more\n", seed, scenarios[index].name,
-               trial.size(), trial.host_count(), trial.world.weather.loss, in_seconds(trial.world.weather.cold_hold),
-               violations.front(), violations.size() - 1);
+               trial.size(), trial.host_count(), trial.world.conditions.loss,
+               in_seconds(trial.world.conditions.cold_hold), violations.front(), violations.size() - 1);
   }
   for (size_t index = 0; index < scenarios.size(); ++index)
     if (slowest[index] > Duration::zero())
@@ -53,7 +53,7 @@ std::optional<Cost> measure(Rank ranks, int hosts) {
   for (Rank rank = 0; rank < ranks; ++rank) placement[rank] = int64_t{rank} * hosts / ranks;
   Trial trial(1, placement);
   World& world = trial.world;
-  world.weather = {.loss = 0.01, .delay = 1ms, .jitter = 4ms, .cold_hold = 3s, .lag = 20ms};
+  world.conditions = {.loss = 0.01, .delay = 1ms, .jitter = 4ms, .cold_hold = 3s, .lag = 20ms};
   trial.start_job();
   const double peers = 2.0 * static_cast<double>(world.host_pairs_used()) / hosts;
   const auto per_process = [&](uint64_t Traffic::*total, double seconds) {

@@ -28,18 +28,18 @@ Process& crash_and_restart(Trial& trial, Process& process, const std::vector<End
   return trial.world.start_replacement(process.rank, process.identity().incarnation, endpoints);
 }
 
-void await_joins(Trial& trial, const Processes& claimants) {
-  const auto settled = [](const Process* claimant) {
-    return claimant->incarnation || claimant->refused || claimant->out || claimant->dead;
+void await_joins(Trial& trial, const Processes& joiners) {
+  const auto settled = [](const Process* joiner) {
+    return joiner->incarnation || joiner->refused || joiner->out || joiner->dead;
   };
   const Time limit = trial.world.now() + trial.scaled(kJoinLimit);
-  while (trial.world.now() < limit && !std::ranges::all_of(claimants, settled)) trial.world.run_for(50ms);
+  while (trial.world.now() < limit && !std::ranges::all_of(joiners, settled)) trial.world.run_for(50ms);
 }
 
-void expect_joined(Trial& trial, const Processes& claimants) {
-  await_joins(trial, claimants);
-  for (const Process* claimant : claimants)
-    trial.expect(claimant->in_job(), "the replacement for rank {} did not get in", claimant->rank);
+void expect_joined(Trial& trial, const Processes& joiners) {
+  await_joins(trial, joiners);
+  for (const Process* joiner : joiners)
+    trial.expect(joiner->in_job(), "the replacement for rank {} did not get in", joiner->rank);
 }
 
 // In waves, with a notice before each. Half of the time the cards are those that the job began with, so one rank stays.
@@ -51,10 +51,10 @@ void restart_in_waves(Trial& trial) {
     trial.world.broadcast_epoch(keeper, {.topic = wave % 2, .round = wave, .author = keeper.identity()});
     trial.world.run_for(1s);
     Processes victims = trial.all_but({&keeper});
-    Processes claimants;
+    Processes joiners;
     for (const int index : trial.dice.some(trial.dice.between(1, 1 + trial.size() / 4), trial.size() - 1)) {
       if (index >= std::ssize(victims)) continue;
-      claimants.push_back(
+      joiners.push_back(
           &crash_and_restart(trial, *victims[index], stale ? trial.world.first_endpoints() : newest_endpoints(trial)));
     }
     const auto check_fencing = trial.world.on_ready;
@@ -62,7 +62,7 @@ void restart_in_waves(Trial& trial) {
       check_fencing(process);
       trial.expect(process.rounds[wave % 2] == wave, "rank {} got in without the notices", process.rank);
     };
-    expect_joined(trial, claimants);
+    expect_joined(trial, joiners);
     trial.world.on_ready = check_fencing;
   }
 }
@@ -75,10 +75,10 @@ void replace_host(Trial& trial) {
   const bool comes_back = trial.dice.chance(0.5);
   for (Process* process : lost) comes_back ? trial.world.pause(*process, 12s, false) : trial.world.kill(*process);
   trial.world.run_for(trial.dice.up_to(4s));
-  Processes claimants;
+  Processes joiners;
   for (const Process* process : lost)
-    claimants.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_endpoints()));
-  expect_joined(trial, claimants);
+    joiners.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_endpoints()));
+  expect_joined(trial, joiners);
 }
 
 void two_claimants(Trial& trial) {
@@ -93,30 +93,28 @@ void two_claimants(Trial& trial) {
 
 void claim_a_living_rank(Trial& trial) {
   trial.start_job();
-  Process& claimant =
-      trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_endpoints(trial));
-  await_joins(trial, {&claimant});
-  trial.expect(claimant.refused, "a claimant to a living rank was not refused");
+  Process& joiner = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_endpoints(trial));
+  await_joins(trial, {&joiner});
+  trial.expect(joiner.refused, "a claimant to a living rank was not refused");
 }
 
 void failure_during_a_join(Trial& trial) {
   trial.start_job();
   const Processes victims = trial.some_ranks(2);
-  Process* claimant = &crash_and_restart(trial, *victims[0], newest_endpoints(trial));
+  Process* joiner = &crash_and_restart(trial, *victims[0], newest_endpoints(trial));
   trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({5ms, 500ms})));
-  Processes claimants{claimant};
+  Processes joiners{joiner};
   const int fault = trial.dice.between(0, 2);
   if (fault == 0) {
-    claimants.push_back(&crash_and_restart(trial, *victims[1], newest_endpoints(trial)));
+    joiners.push_back(&crash_and_restart(trial, *victims[1], newest_endpoints(trial)));
   } else if (fault == 1) {
     trial.fault({victims[1]});
     trial.world.pause(*victims[1], trial.scaled(6s));
   } else {  // the claimant itself, perhaps before its launcher knows its incarnation
-    trial.world.kill(*claimant);
-    claimants = {
-        &trial.world.start_replacement(claimant->rank, claimant->incarnation.value_or(0), newest_endpoints(trial))};
+    trial.world.kill(*joiner);
+    joiners = {&trial.world.start_replacement(joiner->rank, joiner->incarnation.value_or(0), newest_endpoints(trial))};
   }
-  expect_joined(trial, claimants);
+  expect_joined(trial, joiners);
 }
 
 void restart_everyone(Trial& trial) {
@@ -124,12 +122,12 @@ void restart_everyone(Trial& trial) {
   const Processes victims = trial.everyone();
   trial.fault(victims);
   for (Process* process : victims) trial.world.kill(*process);
-  Processes claimants;
+  Processes joiners;
   for (const int rank : trial.dice.some(trial.size(), trial.size())) {
     trial.world.run_for(trial.dice.up_to(20ms));
-    claimants.push_back(&trial.world.start_replacement(rank, 0, newest_endpoints(trial)));
+    joiners.push_back(&trial.world.start_replacement(rank, 0, newest_endpoints(trial)));
   }
-  expect_joined(trial, claimants);
+  expect_joined(trial, joiners);
 }
 
 // Half of the job has gone silent, so nobody has the right to replace it.
@@ -141,11 +139,11 @@ void replace_half(Trial& trial) {
   const Processes survivors = trial.all_but(lost);
   trial.fault(trial.everyone());
   for (Process* process : lost) trial.world.kill(*process);
-  const Process& claimant = trial.world.start_replacement(lost.front()->rank, {}, trial.world.first_endpoints());
+  const Process& joiner = trial.world.start_replacement(lost.front()->rank, {}, trial.world.first_endpoints());
   trial.await_answers();
   trial.expect_out(survivors);
   trial.world.run_for(3s);
-  trial.expect(!claimant.incarnation, "a silent rank was replaced without a majority");
+  trial.expect(!joiner.incarnation, "a silent rank was replaced without a majority");
 }
 
 }  // namespace

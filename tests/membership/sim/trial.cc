@@ -18,7 +18,7 @@ std::vector<HostIndex> choose_placement(Dice& dice, const Shape& shape) {
   }
 }
 
-Weather choose_weather(Dice& dice) {
+Conditions choose_conditions(Dice& dice) {
   return {.loss = dice.one_of<double>({0, 0, 0.001, 0.05, 0.1}),
           .duplication = dice.one_of<double>({0, 0.05}),
           .delay = dice.one_of<Duration>({50us, 1ms, 5ms}),
@@ -36,7 +36,7 @@ Trial::Trial(uint64_t seed, const Shape& shape)
       placement_(choose_placement(dice, shape)),
       timeout_(dice.chance(0.05) ? 5s : 2s),
       world(placement_, timeout_, dice) {
-  world.weather = choose_weather(dice);
+  world.conditions = choose_conditions(dice);
   world.on_ready = [this](const Process& process) { expect_fenced_by_all(process); };
 }
 
@@ -51,15 +51,15 @@ void Trial::start_job() {
   const auto ready = [](const Process& process) { return process.incarnation.has_value(); };
   for (int tenths = 0; tenths < 150 && !std::ranges::all_of(world.processes, ready); ++tenths) world.run_for(100ms);
   expect(std::ranges::all_of(world.processes, ready), "the job did not start");
-  if (varied_) start_conversations();
+  if (varied_) start_flows();
   world.run_for(dice.between(100ms, 1500ms));
 }
 
-void Trial::start_conversations() {
-  const int talks = size() < 2 ? 0 : dice.one_of<int>({0, size(), 3 * size()});
-  for (int talk = 0; talk < talks; ++talk) {
+void Trial::start_flows() {
+  const int flows = size() < 2 ? 0 : dice.one_of<int>({0, size(), 3 * size()});
+  for (int flow = 0; flow < flows; ++flow) {
     const Rank one = dice.between(0, size() - 1);
-    world.converse(world.processes[one], world.processes[(one + dice.between(1, size() - 1)) % size()]);
+    world.start_flow(world.processes[one], world.processes[(one + dice.between(1, size() - 1)) % size()]);
   }
 }
 

@@ -55,7 +55,7 @@ class Trial {
   Dice dice;
 
  private:
-  void start_conversations();
+  void start_flows();
   void note_answer(Time when);
   void expect_fenced_by_all(const Process& replacement);
   void expect_agreement();

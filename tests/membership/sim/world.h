@@ -14,7 +14,7 @@
 
 namespace halyard::sim {
 
-struct Weather {
+struct Conditions {
   double loss = 0;
   double duplication = 0;
   Duration delay = 100us;
@@ -24,7 +24,7 @@ struct Weather {
   Duration fencing{};    // acting on a verdict takes up to this long
 };
 
-struct Letter {
+struct Packet {
   const Endpoint* source;
   Bytes datagram;
   bool urgent;
@@ -43,11 +43,11 @@ struct Process {
 
   bool dead = false;
   Time paused_until = kLongAgo;
-  bool keeps_mail = true;  // while paused; a paused machine may not
+  bool keeps_packets = true;  // while paused; a paused machine may not
   Time runs_at = kNever;
   Time last_ran = kNever;  // once it is ready
-  std::vector<Letter> mail;
-  std::vector<Identity> exits_watched;
+  std::vector<Packet> received;
+  std::vector<Identity> exits_monitored;
 
   std::optional<Incarnation> incarnation;  // once it is ready
   Time ready_at = kNever;
@@ -96,19 +96,19 @@ class World {
   void kill(Process& process);
   // What a launcher does on seeing an exit.
   void announce_exit(const Process& process, const std::vector<Endpoint>& endpoints);
-  void pause(Process& process, Duration span, bool keeps_mail = true);
+  void pause(Process& process, Duration span, bool keeps_packets = true);
   void leave(Process& process);
-  void broadcast_epoch(Process& process, const EpochBroadcast& notice);
+  void broadcast_epoch(Process& process, const EpochBroadcast& broadcast);
   // Keeps data flowing between two processes, as their agents would report it.
-  void converse(Process& one, Process& other);
+  void start_flow(Process& one, Process& other);
 
-  Weather weather;
+  Conditions conditions;
   std::function<bool(HostIndex from, HostIndex to)> is_cut = [](HostIndex, HostIndex) { return false; };
   std::function<Duration(HostIndex from, HostIndex to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
   std::set<std::pair<Rank, Rank>> backed_off;   // TCP sends these no data for now, but their pings are as any packet
-  std::function<bool(HostIndex from, HostIndex to)> loses_beats = [](HostIndex, HostIndex) { return false; };
-  std::function<bool(HostIndex)> finds_link_full = [](HostIndex) { return false; };  // by its processes' pings
+  std::function<bool(HostIndex from, HostIndex to)> loses_heartbeats = [](HostIndex, HostIndex) { return false; };
+  std::function<bool(HostIndex)> finds_congestion = [](HostIndex) { return false; };  // by its processes' pings
   std::function<void(Process&)> on_ready = [](Process&) {};
 
   Traffic traffic;
@@ -117,39 +117,39 @@ class World {
   bool tracing = false;
 
  private:
-  struct Conversation {
+  struct DataFlow {
     Process* one;
     Process* other;
     Time flowed_at;
     Time answered_at = kLongAgo;  // a ping
     bool engaged = false;
   };
-  struct Happening {
-    Process* process;  // gets `letter`, or runs if that is empty
-    Letter letter;
+  struct Event {
+    Process* process;  // gets `packet`, or runs if that is empty
+    Packet packet;
     std::function<void()> action;
   };
-  using Appointment = std::pair<Time, size_t>;  // the second is an index into `happenings_`
+  using Scheduled = std::pair<Time, size_t>;  // the second is an index into `events_`
 
-  void schedule(Time when, Happening happening);
+  void schedule(Time when, Event event);
   void wake(Process& process, Time when);
   void run(Process& process);
   void transmit(const Endpoint& source, const Membership::Outgoing& outgoing);
-  void deliver(Process& process, Letter letter);
+  void deliver(Process& process, Packet packet);
   void record(Process& process, const Membership::Event& event, Time when);
-  void ping(size_t conversation);
-  void report_conversations();
+  void ping(size_t index);
+  void report_flows();
   bool has_exited(const Endpoint& endpoint) const { return processes[endpoint.pid].dead; }
 
   Dice& dice_;
   Duration failure_timeout_;
   std::vector<Endpoint> endpoints_;
   Time now_{1h};
-  std::priority_queue<Appointment, std::vector<Appointment>, std::greater<>> agenda_;
-  std::vector<Happening> happenings_;
+  std::priority_queue<Scheduled, std::vector<Scheduled>, std::greater<>> queue_;
+  std::vector<Event> events_;
   std::vector<size_t> spare_;  // places there
   std::unordered_map<uint64_t, Time> warm_from_;
-  std::vector<Conversation> conversations_;
+  std::vector<DataFlow> flows_;
 };
 
 }  // namespace halyard::sim
