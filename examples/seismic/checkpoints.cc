@@ -46,7 +46,10 @@ Checkpoints::Checkpoints(const Survey& survey, const Team& team, std::span<float
   for (int shot = 0; shot < survey.shots; ++shot)
     for (const Shelf shelf : choose_keepers(shot * team.size, team.size)) shelves = std::max(shelves, shelf.index + 1);
   const Point shape = survey.shape;
-  capacity_ = Wave::state_size(survey, survey.grid().block(shape, {shape[0] - 1, shape[1] - 1, shape[2] - 1}));
+  Box{{}, shape}.for_each_column([&](Point place) {
+    for (; place[2] < shape[2]; ++place[2])
+      capacity_ = std::max(capacity_, Wave::state_size(survey, survey.grid().block(shape, place)));
+  });
   labels_ = allocate<uint64_t>(2 * shelves);
   copies_ = allocate<float>(2 * shelves * capacity_);
 }

@@ -1,4 +1,4 @@
-// The two ways in which a run can go wrong.
+// The ways in which a run can go wrong.
 #pragma once
 
 #include <fmt/core.h>
@@ -14,7 +14,12 @@ struct PeerFailed : std::runtime_error {
   int rank;
 };
 
-// Anything else ends it, with one sentence.
+// Ranks have read different input. No restart can cure that, so it ends the whole job.
+struct Disagreement : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Anything else ends this rank, with one sentence.
 template <typename... Arguments>
 [[noreturn]] void fail(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw std::runtime_error(fmt::format(format, std::forward<Arguments>(arguments)...));

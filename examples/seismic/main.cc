@@ -1,11 +1,12 @@
 // halyard-seismic: seismic shots that survive the loss of a rank. Read this file, then solver.cc and checkpoints.cc.
 #include <csignal>
 #include <cstdio>
-#include <filesystem>
 
+#include "agreement.h"
 #include "checkpoints.h"
+#include "output_file.h"
 #include "picture.h"
-#include "segy.h"
+#include "segy_traces.h"
 #include "solver.h"
 
 namespace seismic {
@@ -20,10 +21,11 @@ struct Process {
 class Shot {
  public:
   // A replacement makes the same group, halo and allocations as its predecessor did, and needs nobody for that.
-  Shot(const Survey& survey, const Process& self)
+  Shot(const Survey& survey, const Process& self, bool agreed)
       : survey_(survey),
         self_(self),
         team_(self.rank, self.ranks, survey.shots),
+        agreement_(survey, team_, agreed),
         solver_(survey, team_),
         checkpoints_(survey, team_, solver_.wave().state()) {}
 
@@ -32,6 +34,7 @@ class Shot {
       try {
         if (broken && !recover()) return;
         must(halyard_barrier(team_.group));
+        agreement_.check();
         step_from(broken ? roll_back() : 0);
         publish();
         must(halyard_barrier(team_.group));
@@ -49,7 +52,10 @@ class Shot {
   // Returns false if a member has gone on to halyard_finalize. It passed the last barrier, so the shot is done.
   bool recover() const {
     const halyard_status status = halyard_recover(team_.group);
-    if (status == HALYARD_MISMATCH) return false;
+    if (status == HALYARD_MISMATCH) {
+      if (halyard_last_error()->cause == HALYARD_CAUSE_LEFT) return false;
+      throw Disagreement(fmt::format("a replacement has probably read another model: {}", halyard_last_error()->message));
+    }
     must(status);
     return true;
   }
@@ -79,16 +85,15 @@ class Shot {
     uint64_t checksum = solver_.wave().checksum(survey_.steps);
     must(halyard_allreduce(team_.group, &checksum, &checksum, 1, HALYARD_UINT64, HALYARD_SUM));
 
-    write(survey_.image_file, write_picture, recording);
-    write(survey_.traces_file, write_traces, recording);
+    write(survey_.image_file, encode_picture, recording);
+    write(survey_.traces_file, encode_traces, recording);
     say(fmt::format("checksum {:016x}", checksum));
   }
 
-  void write(std::filesystem::path file, auto writer, const Recording& recording) const {
-    if (team_.member != 0 || file.empty()) return;
-    if (survey_.shots > 1)
-      file.replace_filename(fmt::format("{}-{}{}", file.stem().c_str(), team_.shot + 1, file.extension().c_str()));
-    writer(file, survey_, team_.shot, recording);
+  void write(const std::string& name, auto encode, const Recording& recording) const {
+    if (team_.member != 0 || name.empty()) return;
+    const std::filesystem::path file = survey_.output(name, team_.shot);
+    write_output(file, encode(survey_, team_.shot, recording), survey_.overwrite);
     say("wrote " + file.string());
   }
 
@@ -102,6 +107,7 @@ class Shot {
   const Survey& survey_;
   const Process& self_;
   Team team_;
+  Agreement agreement_;
   Solver solver_;
   Checkpoints checkpoints_;
 };
@@ -124,8 +130,26 @@ int run(int argc, char** argv, const Process& self) {
   if (self.rank == objector) fmt::print(stderr, "halyard-seismic: {}\n", complaint);
   if (objector < self.ranks) return 2;
 
-  if (self.rank == 0 && self.incarnation == 0) fmt::print("{}", survey ? describe(*survey) : help);
-  if (survey) Shot(*survey, self).run();
+  const bool speaks = self.rank == 0 && self.incarnation == 0;
+  if (!survey) {
+    if (speaks) fmt::print("{}", help);
+    return 0;
+  }
+  bool agreed = true;
+  try {
+    check_same_survey(HALYARD_WORLD, survey->digest);
+  } catch (const PeerFailed&) {
+    agreed = false;  // each shot checks for itself
+  } catch (const Disagreement& disagreement) {
+    if (speaks) fmt::print(stderr, "halyard-seismic: {}\n", disagreement.what());
+    return 2;
+  }
+
+  if (speaks) {
+    for (const std::string& warning : survey->warnings) fmt::print(stderr, "halyard-seismic: warning: {}\n", warning);
+    fmt::print("{}", describe(*survey));
+  }
+  Shot(*survey, self, agreed).run();
   return 0;
 }
 
@@ -145,6 +169,10 @@ int main(int argc, char** argv) try {
   // This shot's results are written. A rank that failed in another shot, or just now, does not spoil them.
   if (const halyard_status left = halyard_finalize(); left != HALYARD_PEER_FAILED) must(left);
   return status;
+} catch (const seismic::Disagreement& disagreement) {
+  fmt::print(stderr, "halyard-seismic: {}\n", disagreement.what());
+  halyard_abort(2);
+  return 2;
 } catch (const std::bad_alloc&) {
   fmt::print(stderr, "halyard-seismic: this rank's block does not fit in memory; use a smaller model or more hosts\n");
   return 1;

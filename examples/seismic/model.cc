@@ -4,7 +4,7 @@
 
 namespace seismic {
 
-Model layered_model(Point size) {
+Model layered_model(Point size, Metres spacing) {
   constexpr float kSea = 1500, kSand = 2000, kShale = 2600, kLimestone = 3200, kSalt = 4000;
   const auto column = [size](int x, int y) {
     // All as fractions of the model, so that it looks the same at any size.
@@ -21,11 +21,12 @@ Model layered_model(Point size) {
     }
     return speeds;
   };
-  return {size, kSalt, column};
+  return {.size = size, .spacing = spacing, .slowest = kSea, .fastest = kSalt, .column = column};
 }
 
-Model uniform_model(Point size, float speed) {
-  return {size, speed, [=](int, int) { return std::vector<float>(size[2], speed); }};
+Model uniform_model(Point size, Metres spacing, float speed) {
+  const auto column = [=](int, int) { return std::vector<float>(size[2], speed); };
+  return {.size = size, .spacing = spacing, .slowest = speed, .fastest = speed, .column = column};
 }
 
 }  // namespace seismic

@@ -1,10 +1,13 @@
 #include "picture.h"
 
+#include <endian.h>
 #include <png.h>
+#include <zlib.h>
 
 #include <cmath>
 
 #include "errors.h"
+#include "output_file.h"
 
 namespace seismic {
 namespace {
@@ -51,11 +54,31 @@ Colour with_wave(Colour ground, float pressure) {
   return blend(ground, pressure > 0 ? kRed : kBlue, std::tanh(std::abs(pressure)));
 }
 
+std::string big_endian(uint32_t value) {
+  value = htobe32(value);
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+// libpng's simplified interface writes no text, so the chunk that names the maker is inserted after the image header.
+std::string encode_png(const std::vector<Colour>& pixels, png_uint_32 width) {
+  constexpr size_t kSignatureAndHeaderBytes = 33;
+  png_image image{.version = PNG_IMAGE_VERSION, .width = width, .height = kHeight, .format = PNG_FORMAT_RGB};
+  png_alloc_size_t size = PNG_IMAGE_PNG_SIZE_MAX(image);
+  std::string bytes(size, '\0');
+  if (!png_image_write_to_memory(&image, bytes.data(), &size, 0, pixels.data(), 0, nullptr))
+    fail("cannot encode the picture: {}", image.message);
+  bytes.resize(size);
+
+  const std::string type = "tEXt", text = fmt::format("Software{}{}", '\0', kMaker), chunk = type + text;
+  const uint32_t crc = crc32(0, reinterpret_cast<const Bytef*>(chunk.data()), chunk.size());
+  return bytes.insert(kSignatureAndHeaderBytes, big_endian(text.size()) + chunk + big_endian(crc));
+}
+
 }  // namespace
 
-void write_picture(const std::string& path, const Survey& survey, int shot, const Recording& recording) {
-  const Point size = survey.model.size, source = survey.source(shot);
-  Panel speeds{{}, size[0]}, wave{recording.snapshot, size[0]}, gather{recording.traces, size[0]};
+std::string encode_picture(const Survey& survey, int shot, const Recording& recording) {
+  const Point size = survey.model.size, source = survey.sources[shot];
+  Panel speeds{{}, size[0]}, wave{recording.snapshot, size[0]}, gather{recording.traces, static_cast<int>(survey.receivers.size())};
   for (int x = 0; x < size[0]; ++x)
     std::ranges::copy(survey.model.column(x, source[1]), std::back_inserter(speeds.samples));
   const auto [slowest, fastest] = std::ranges::minmax(speeds.samples);
@@ -64,7 +87,7 @@ void write_picture(const std::string& path, const Survey& survey, int shot, cons
   wave.normalise();
   gather.normalise();
 
-  const int section_width = std::clamp(kHeight * size[0] / size[2], kHeight / 2, 4 * kHeight);
+  const int section_width = std::clamp<double>(kHeight * size[0] * survey.model.spacing[0] / (size[2] * survey.model.spacing[2]), kHeight / 2.0, 4 * kHeight);
   const int width = section_width + kMargin + kGatherWidth;
   std::vector<Colour> pixels;
   for (int y = 0; y < kHeight; ++y) {
@@ -81,10 +104,7 @@ void write_picture(const std::string& path, const Survey& survey, int shot, cons
       pixels.push_back(with_wave(kSea, gather.at((x + 0.5f) / kGatherWidth, down)));
   }
 
-  png_image image{
-      .version = PNG_IMAGE_VERSION, .width = png_uint_32(width), .height = kHeight, .format = PNG_FORMAT_RGB};
-  if (!png_image_write_to_file(&image, path.c_str(), 0, pixels.data(), 0, nullptr))
-    fail("cannot write {}: {}", path, image.message);
+  return encode_png(pixels, width);
 }
 
 }  // namespace seismic

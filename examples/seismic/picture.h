@@ -7,6 +7,7 @@
 
 namespace seismic {
 
-void write_picture(const std::string& path, const Survey& survey, int shot, const Recording& recording);
+// Returns the bytes of the file.
+std::string encode_picture(const Survey& survey, int shot, const Recording& recording);
 
 }  // namespace seismic

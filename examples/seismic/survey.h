@@ -1,6 +1,7 @@
 // What to simulate, as the command line gives it.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,26 +21,30 @@ struct Crash {
 
 struct Survey {
   Model model;
-  double spacing = 10;    // metres
   double time_step = 0;   // seconds
   double frequency = 18;  // the peak of the Ricker wavelet's spectrum, in hertz
   int steps = 1200;
   int shots = 1;
-  Point shape{};  // the blocks that one shot's grid is cut into, one for each rank
+  std::vector<Point> sources;    // one for each shot
+  std::vector<Point> receivers;  // the same for every shot
+  uint64_t digest = 0;           // of all the above, which decide the result; never 0
+  Point shape{};                 // the blocks that one shot's grid is cut into, one for each rank
 
   int checkpoint_every = 100;
   std::vector<Crash> crashes;
   std::string image_file;
   std::string traces_file;
+  bool overwrite = false;  // the outputs may replace files that this program did not write
+  std::vector<std::string> warnings;
 
   // The model starts at the origin, and the sponge is around it.
   Box grid() const { return Box{{}, model.size}.grown(kSponge); }
 
-  // The shots and the receivers lie on one line, just under the surface, with a receiver in every cell.
-  Point receiver(int x) const { return {x, model.size[1] / 2, std::min(2, model.size[2] - 1)}; }
-  Point source(int shot) const { return receiver(model.size[0] * (2 * shot + 1) / (2 * shots)); }
   double peak_time() const { return 1.2 / frequency; }
   int snapshot_step() const { return steps * 3 / 8; }
+
+  // `name` is image_file or traces_file. With several shots, each has its own number before the extension.
+  std::filesystem::path output(std::filesystem::path name, int shot) const;
 };
 
 // Throws one sentence if the survey cannot be run by this many ranks. Returns nothing, but `help`, after --help.
@@ -47,10 +52,10 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
 
 std::string describe(const Survey& survey);
 
-// What a shot leaves behind, for each x along the line.
+// What a shot records.
 struct Recording {
-  std::vector<float> traces;    // [x * steps + step]
-  std::vector<float> snapshot;  // [x * depth + z], the wavefield under the line
+  std::vector<float> traces;    // [receiver * steps + step]
+  std::vector<float> snapshot;  // [x * depth + z], the wavefield in the vertical plane through the source
 };
 
 }  // namespace seismic

@@ -30,33 +30,58 @@ uint64_t mix_bits(uint64_t x) {
   return x ^ x >> 32;
 }
 
+std::vector<size_t> receivers_in(const Survey& survey, const Box& block) {
+  std::vector<size_t> indices;
+  for (size_t index = 0; index < survey.receivers.size(); ++index)
+    if (block.contains(survey.receivers[index])) indices.push_back(index);
+  return indices;
+}
+
 }  // namespace
 
 Wave::Wave(const Survey& survey, int shot, const Box& block)
     : survey_(survey),
-      source_(survey.source(shot)),
+      source_(survey.sources[shot]),
       block_(block),
       padded_(block.grown(kReach)),
+      receivers_(receivers_in(survey, block)),
       state_(state_size(survey, block)) {
   const Point size = survey.model.size;
+  const Metres spacing = survey.model.spacing;
   const auto nearest = [&](int at, int axis) { return std::clamp(at, 0, size[axis] - 1); };
   courant_.reserve(block.cells());
   block.for_each_column([&](Point top) {
     const std::vector<float> speeds = survey.model.column(nearest(top[0], 0), nearest(top[1], 1));
     for (int z = block.low[2]; z < block.high[2]; ++z)
-      courant_.push_back(speeds[nearest(z, 2)] * survey.time_step / survey.spacing);
+      courant_.push_back(speeds[nearest(z, 2)] * survey.time_step / spacing[0]);
   });
-  for (int axis = 0; axis < 3; ++axis)
-    for (int at = block.low[axis]; at < block.high[axis]; ++at) sponge_[axis].push_back(damping(at, size[axis]));
+  for (int axis = 0; axis < 3; ++axis) {
+    const float ratio = spacing[0] / spacing[axis];
+    weight_[axis] = ratio * ratio;
+    for (int at = block.low[axis]; at < block.high[axis]; ++at)
+      sponge_[axis].push_back(ratio * damping(at, size[axis]));
+  }
 }
 
 size_t Wave::state_size(const Survey& survey, const Box& block) {
-  return 2 * block.grown(kReach).cells() + block.length(0) * (size_t{0} + survey.steps + survey.model.size[2]);
+  return 2 * block.grown(kReach).cells() + receivers_in(survey, block).size() * survey.steps +
+         size_t{1} * block.length(0) * survey.model.size[2];
 }
 
+// With cubic cells the weights are the constant 1, and the compiler drops eight multiplications for each cell.
 void Wave::advance(const Box& part, int step) {
+  constexpr std::integral_constant<int, 1> kOne;
+  if (weight_[1] == 1 && weight_[2] == 1)
+    advance(part, step, kOne, kOne);
+  else
+    advance(part, step, weight_[1], weight_[2]);
+}
+
+template <typename Weight>
+void Wave::advance(const Box& part, int step, Weight wy, Weight wz) {
   const ptrdiff_t dy = padded_.length(2), dx = dy * padded_.length(1), length = part.length(2);
   if (length == 0) return;
+  const float centre = (1 + wy + wz) * kStencil[0];
   part.for_each_column([&](Point top) {
     const float* now = field(step, top);
     float* other = field(step + 1, top);  // the step before, until it is overwritten by the step after
@@ -66,9 +91,9 @@ void Wave::advance(const Box& part, int step) {
 #pragma omp simd
     for (ptrdiff_t z = 0; z < length; ++z) {
       const float* u = now + z;
-      float laplacian = 3 * kStencil[0] * *u;
+      float laplacian = centre * *u;
       for (int k = 1; k <= kReach; ++k)
-        laplacian += kStencil[k] * ((u[k] + u[-k]) + (u[k * dy] + u[-k * dy]) + (u[k * dx] + u[-k * dx]));
+        laplacian += kStencil[k] * (wz * (u[k] + u[-k]) + wy * (u[k * dy] + u[-k * dy]) + (u[k * dx] + u[-k * dx]));
       const float loss = courant[z] * (sponge_xy + sponge_z[z]);
       other[z] = flushed((2 * *u - (1 - loss) * other[z] + courant[z] * courant[z] * laplacian) / (1 + loss));
     }
@@ -78,16 +103,15 @@ void Wave::advance(const Box& part, int step) {
 void Wave::finish(int step) {
   if (block_.contains(source_)) {
     const double wavelet = ricker(step * survey_.time_step - survey_.peak_time(), survey_.frequency);
+    const auto [dx, dy, dz] = survey_.model.spacing;
     float& cell = *field(step + 1, source_);
-    cell = flushed(cell + std::pow(courant_[block_.index(source_)], 2) * wavelet / survey_.spacing);
+    cell = flushed(cell + std::pow(courant_[block_.index(source_)], 2) * wavelet / (dy * (dz / dx)));
   }
-  for (int x = block_.low[0]; x < block_.high[0]; ++x) {
-    Point p = survey_.receiver(x);
-    if (block_.contains(p)) trace(x)[step] = *field(step, p);
-    if (step != survey_.snapshot_step()) continue;
-    for (p[2] = 0; p[2] < survey_.model.size[2]; ++p[2])
+  for (size_t i = 0; i < receivers_.size(); ++i) trace(i)[step] = *field(step, survey_.receivers[receivers_[i]]);
+  if (step != survey_.snapshot_step()) return;
+  for (int x = block_.low[0]; x < block_.high[0]; ++x)
+    for (Point p{x, source_[1], 0}; p[2] < survey_.model.size[2]; ++p[2])
       if (block_.contains(p)) snapshot(x)[p[2]] = *field(step, p);
-  }
 }
 
 void Wave::pack(const Box& part, int step, float* strip) {
@@ -99,12 +123,11 @@ void Wave::unpack(const Box& part, int step, const float* strip) {
 }
 
 Recording Wave::recording() {
-  const size_t receivers = survey_.model.size[0], steps = survey_.steps;
-  Recording share{std::vector<float>(receivers * steps), std::vector<float>(receivers * depth())};
-  for (int x = std::max(block_.low[0], 0); x < std::min<int>(block_.high[0], receivers); ++x) {
-    std::copy_n(trace(x), steps, &share.traces[x * steps]);
+  const size_t length = survey_.model.size[0], steps = survey_.steps;
+  Recording share{std::vector<float>(survey_.receivers.size() * steps), std::vector<float>(length * depth())};
+  for (size_t i = 0; i < receivers_.size(); ++i) std::copy_n(trace(i), steps, &share.traces[receivers_[i] * steps]);
+  for (int x = std::max(block_.low[0], 0); x < std::min<int>(block_.high[0], length); ++x)
     std::copy_n(snapshot(x), depth(), &share.snapshot[x * depth()]);
-  }
   return share;
 }
 

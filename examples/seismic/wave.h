@@ -12,7 +12,7 @@
 
 namespace seismic {
 
-// The scheme is stable while a wave crosses no more than this much of a cell in a step.
+// The scheme is stable while a wave crosses no more than this much of a cubic cell in a step.
 constexpr double kCourantLimit = 0.4528;
 
 class Wave {
@@ -37,17 +37,22 @@ class Wave {
   uint64_t checksum(int step);
 
  private:
-  // The state is two fields, taking turns, and then for each x of the block a trace and a column of the snapshot.
+  template <typename Weight>
+  void advance(const Box& part, int step, Weight wy, Weight wz);
+
+  // The state is two fields, taking turns, a trace for each receiver in the block, and a snapshot column for each x.
   float* field(int step, Point p) { return &state_[step % 2 * padded_.cells() + padded_.index(p)]; }
-  float* trace(int x) { return &state_[2 * padded_.cells()] + (x - block_.low[0]) * (survey_.steps + depth()); }
-  float* snapshot(int x) { return trace(x) + survey_.steps; }
+  float* trace(size_t index) { return &state_[2 * padded_.cells()] + index * survey_.steps; }
+  float* snapshot(int x) { return trace(receivers_.size()) + (x - block_.low[0]) * depth(); }
   size_t depth() const { return survey_.model.size[2]; }
 
   const Survey& survey_;
   Point source_;
   Box block_;
   Box padded_;                                // with room for the neighbours' cells
-  std::vector<float> courant_;                // for each cell, the part of it that a wave crosses in a step
+  std::vector<size_t> receivers_;             // the indices of those that lie in the block
+  std::array<float, 3> weight_{};             // of each axis's second derivative, relative to that along x
+  std::vector<float> courant_;                // for each cell, the part of it that a wave crosses along x in a step
   std::array<std::vector<float>, 3> sponge_;  // along each axis of the block, the damping for each cell crossed
   std::vector<float> state_;
 };

@@ -1,0 +1,79 @@
+#include "output_file.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+#include <fstream>
+#include <random>
+
+#include "descriptor.h"
+#include "errors.h"
+
+namespace seismic {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kMakerInEbcdic = "\xc8\xc1\xd3\xe8\xc1\xd9\xc4\x60\xe2\xc5\xc9\xe2\xd4\xc9\xc3";
+constexpr size_t kBytesThatNameTheMaker = 80;
+
+[[noreturn]] void cannot_write(const fs::path& path, int error) {
+  fail("cannot write {}: {}", path.string(), std::strerror(error));
+}
+
+bool is_stream(const fs::path& path) { return fs::is_character_file(path) || fs::is_fifo(path); }
+
+bool is_empty_or_ours(const fs::path& path) {
+  std::string start(kBytesThatNameTheMaker, '\0');
+  std::ifstream(path, std::ios::binary).read(start.data(), std::ssize(start));
+  return fs::is_empty(path) || start.find(kMaker) != std::string::npos ||
+         start.find(kMakerInEbcdic) != std::string::npos;
+}
+
+// The file that a symbolic link points to is replaced, and the link stays.
+fs::path target_of(fs::path path) {
+  while (fs::is_symlink(path)) path = path.parent_path() / fs::read_symlink(path);
+  return fs::absolute(path);
+}
+
+bool write_all(const Descriptor& file, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t count = write(file.get(), bytes.data(), bytes.size());
+    if (count < 0 && errno != EINTR) return false;
+    if (count > 0) bytes.remove_prefix(count);
+  }
+  return true;
+}
+
+}  // namespace
+
+void check_output(const fs::path& path, bool overwrite) {
+  if (fs::exists(path)) {
+    if (access(path.c_str(), W_OK) != 0) cannot_write(path, errno);
+    if (is_stream(path)) return;
+    if (!fs::is_regular_file(path)) fail("cannot write {}: it is not a regular file", path.string());
+    if (!overwrite && !is_empty_or_ours(path))
+      fail("{} exists, and halyard-seismic did not write it; choose another name, or give --overwrite", path.string());
+  }
+  if (access(target_of(path).parent_path().c_str(), W_OK) != 0) cannot_write(path, errno);
+}
+
+void write_output(const fs::path& path, std::string_view bytes, bool overwrite) {
+  check_output(path, overwrite);
+  if (is_stream(path)) {
+    const Descriptor stream(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!stream || !write_all(stream, bytes)) cannot_write(path, errno);
+    return;
+  }
+
+  const fs::path target = target_of(path);
+  const fs::path temporary = target.parent_path() / fmt::format(".halyard-seismic-{:08x}", std::random_device()());
+  const Descriptor file(open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+  if (!file) cannot_write(path, errno);
+  if (write_all(file, bytes) && fsync(file.get()) == 0 && rename(temporary.c_str(), target.c_str()) == 0) return;
+  const int error = errno;
+  unlink(temporary.c_str());
+  cannot_write(path, error);
+}
+
+}  // namespace seismic

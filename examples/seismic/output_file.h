@@ -1,0 +1,19 @@
+// Writing results without harming what is already there.
+//
+// A regular file is written under a temporary name and then renamed, so a failed write leaves the old contents. It
+// replaces only an empty file or an earlier result of this program. A device or a pipe is written to, never replaced.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace seismic {
+
+// Every result names its maker within its first bytes, in ASCII or in SEG-Y's EBCDIC.
+constexpr std::string_view kMaker = "HALYARD-SEISMIC";
+
+// Throws if write_output would refuse. With `overwrite`, any regular file may be replaced.
+void check_output(const std::filesystem::path& path, bool overwrite);
+void write_output(const std::filesystem::path& path, std::string_view bytes, bool overwrite);
+
+}  // namespace seismic
