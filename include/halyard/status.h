@@ -24,7 +24,7 @@ typedef enum halyard_status {
   HALYARD_HEAP_FULL,        /* raise HALYARD_HEAP_SIZE */
   HALYARD_NO_RESOURCES,     /* the system ran out of memory, descriptors or ports */
   HALYARD_MISMATCH,         /* ranks disagree about a collective call */
-  HALYARD_BAD_SETTING,      /* a HALYARD_* variable is misspelt or malformed */
+  HALYARD_BAD_SETTING,      /* a HALYARD_* variable has a malformed value */
   HALYARD_NOT_STARTED,      /* called before halyard_init or after halyard_finalize */
   HALYARD_LAUNCH_FAILED,    /* the process could not find or join its job */
   HALYARD_INTERNAL_ERROR

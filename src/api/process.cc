@@ -35,6 +35,7 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
     : agent_(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
       groups_(agent_),
       heap_(groups_.world()) {
+  if (agent_.self() == Identity{0, 0} && !finalized) agent_.settings().warn_of_misspellings();
   try {
     // This process has joined by now, so a failure is for its next call to report.
     completes_without_failure([&] {

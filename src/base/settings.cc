@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <cstdio>
+#include <cstdlib>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -97,23 +100,32 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.trace_file = text; }},
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",
      [](Settings& s, Text text) { s.status_port = parse_integer(text, 0, UINT16_MAX); }},
+    {"HALYARD_WARNED_OF", "", "set by the launcher: the misspelt settings that it has already warned of", nullptr},
     {"HALYARD_RANK", "", "set by the launcher in each process", nullptr},
     {"HALYARD_LAUNCHER_FD", "", "set by the launcher: the socket on which a rank talks to it", nullptr},
 };
 
-void assign(Settings& settings, Text name, Text value) {
-  std::vector<Text> names;
-  for (const SettingInfo& setting : kTable) {
-    names.push_back(setting.name);
-    if (setting.name != name) continue;
-    try {
-      if (setting.parse && !value.empty()) setting.parse(settings, value);
-      return;
-    } catch (const Error& error) {
-      fail(HALYARD_BAD_SETTING, "{}: {}", name, error.what());
-    }
+constexpr Text kPrefix = "HALYARD_";
+
+// Returns false if `name` is not a setting.
+bool assign(Settings& settings, Text name, Text value) {
+  const SettingInfo* setting = std::ranges::find(kTable, name, &SettingInfo::name);
+  if (setting == std::end(kTable)) return false;
+  try {
+    if (setting->parse && !value.empty()) setting->parse(settings, value);
+  } catch (const Error& error) {
+    fail(HALYARD_BAD_SETTING, "{}: {}", name, error.what());
   }
-  fail(HALYARD_BAD_SETTING, "{} is not a setting{}", name, suggestion(name, names));
+  return true;
+}
+
+// Module systems define HALYARD_ROOT, HALYARD_DIR and the like, so an unknown name matters only if it is close to a
+// setting. The common prefix is left out of the comparison, since it would make any two short names look close.
+void note_if_misspelt(Settings& settings, Text name) {
+  std::vector<Text> known;
+  for (const SettingInfo& setting : kTable) known.push_back(setting.name.substr(kPrefix.size()));
+  if (const auto meant = near_match(name.substr(kPrefix.size()), known))
+    settings.misspellings.push_back({std::string(name), fmt::format("{}{}", kPrefix, *meant)});
 }
 
 }  // namespace
@@ -125,9 +137,22 @@ Settings Settings::parse(std::span<const Text> variables) {
   for (const SettingInfo& setting : kTable) assign(settings, setting.name, setting.fallback);
   for (const Text variable : variables) {
     const auto [name, value] = split_at(variable, '=');
-    if (name.starts_with("HALYARD_")) assign(settings, name, value);
+    if (name.starts_with(kPrefix) && !assign(settings, name, value)) note_if_misspelt(settings, name);
   }
   return settings;
+}
+
+std::string Settings::warn_of_misspellings() const {
+  const char* inherited = std::getenv("HALYARD_WARNED_OF");
+  const std::vector<Text> warned_of = split(inherited ? inherited : "", ',');
+  std::string names;
+  for (const auto& [name, meant] : misspellings) {
+    if (std::ranges::count(warned_of, name) == 0)
+      std::fprintf(stderr, "halyard: warning: %s is not a setting, and is ignored; did you mean %s?\n", name.c_str(),
+                   meant.c_str());
+    names += name + ',';
+  }
+  return names;
 }
 
 Settings Settings::from_environment() {

@@ -28,6 +28,12 @@ struct PortRange {
   uint16_t last = 0;
 };
 
+// An environment variable that is not a setting, but is close to one.
+struct Misspelling {
+  std::string name;
+  std::string meant;
+};
+
 struct Settings {
   bool use_shm{};
   bool use_tcp{};
@@ -47,10 +53,15 @@ struct Settings {
   std::string trace_file;
   uint16_t status_port{};
   bool set_up_despite_failure{};  // only the program can ask for it
+  std::vector<Misspelling> misspellings;
 
-  // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value or an unknown HALYARD_* name.
+  // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value. Unknown names are ignored.
   static Settings parse(std::span<const std::string_view> variables = {});
   static Settings from_environment();
+
+  // Prints a warning for each misspelling that HALYARD_WARNED_OF does not list. Returns that variable's value for
+  // child processes, so that a job warns only once.
+  std::string warn_of_misspellings() const;
 };
 
 struct SettingInfo {

@@ -96,12 +96,17 @@ size_t parse_size(std::string_view text) {
   return static_cast<size_t>(*number);
 }
 
-std::string suggestion(std::string_view word, std::span<const std::string_view> known) {
+std::optional<std::string_view> near_match(std::string_view word, std::span<const std::string_view> known) {
   const auto distance = [&](std::string_view other) { return edit_distance(word, other); };
   const auto nearest =
       std::min_element(known.begin(), known.end(), [&](auto a, auto b) { return distance(a) < distance(b); });
-  if (nearest == known.end() || distance(*nearest) > std::max<size_t>(2, word.size() / 3)) return "";
-  return fmt::format("; did you mean {}?", *nearest);
+  if (nearest == known.end() || distance(*nearest) > std::max<size_t>(2, word.size() / 3)) return std::nullopt;
+  return *nearest;
+}
+
+std::string suggestion(std::string_view word, std::span<const std::string_view> known) {
+  const auto nearest = near_match(word, known);
+  return nearest ? fmt::format("; did you mean {}?", *nearest) : "";
 }
 
 }  // namespace halyard

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,5 +23,7 @@ size_t parse_size(std::string_view text);        // 4096, 64K, 2GiB
 
 // "; did you mean X?" if one of `known` is close to `word`, and otherwise nothing.
 std::string suggestion(std::string_view word, std::span<const std::string_view> known);
+// The known word that `word` is probably a misspelling of.
+std::optional<std::string_view> near_match(std::string_view word, std::span<const std::string_view> known);
 
 }  // namespace halyard

@@ -40,8 +40,16 @@ TEST(Settings, ImpairmentsParse) {
 TEST(Settings, SizesTakeUnits) { EXPECT_EQ(parse("HALYARD_HEAP_SIZE=1.5g").heap_bytes, 1536 * kMiB); }
 
 TEST(Settings, AMisspellingGetsTheNearMatch) {
-  EXPECT_THAT(complaint("HALYARD_PATH=tcp"), HasSubstr("did you mean HALYARD_PATHS?"));
+  const Settings settings = parse("HALYARD_PATH=tcp");
+  ASSERT_EQ(settings.misspellings.size(), 1);
+  EXPECT_EQ(settings.misspellings[0].meant, "HALYARD_PATHS");
+  EXPECT_TRUE(settings.use_shm);
   EXPECT_THAT(complaint("HALYARD_IMPAIR=jiter=1ms"), HasSubstr("did you mean jitter?"));
+}
+
+TEST(Settings, TheVariablesOfModuleSystemsAreIgnored) {
+  for (const std::string name : {"ROOT", "DIR", "HOME", "VERSION", "PREFIX", "BIN", "LIB", "INC", "INCLUDE", ""})
+    EXPECT_TRUE(parse("HALYARD_" + name + "=/opt/halyard").misspellings.empty()) << name;
 }
 
 TEST(Settings, AMalformedValueNamesItsSetting) {

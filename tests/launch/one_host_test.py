@@ -83,9 +83,15 @@ class Running(LaunchTest):
         addresses = {row[1].split(":")[0] for row in rows if f"socket:[{row[9]}]" in held}
         self.assertEqual(addresses, {"0100007F"})
 
+    def test_an_unknown_variable_is_ignored_and_a_near_miss_draws_one_warning(self):
+        self.stop_file.touch()
+        for wrapper, settings in ([], {"IMPAIRE": "x"}), (["env", "HALYARD_IMPAIRE=x"], {}):
+            job = self.run_job(3, *wrapper, MEMBER, "steps", self.stop_file, ROOT="/opt", DIR="/opt", VERSION="1", **settings)
+            self.expect(job, 0)
+            self.assertRegex(job.err, r"\Ahalyard: warning: HALYARD_IMPAIRE .* did you mean HALYARD_IMPAIR\?\n\Z")
+
     def test_mistakes_are_caught_before_anything_starts(self):
         touch = ["touch", self.stop_file]
-        self.expect(self.run_job(2, *touch, IMPAIRE="x"), 1, "did you mean HALYARD_IMPAIR")
         self.expect(self.run_job(2, *touch, GRACE="soon"), 1, "HALYARD_GRACE")
         self.expect(self.run_job(0, *touch), 1, "-n must be")
         self.expect(self.run_job(500, *touch, before=["prlimit", "--nofile=1000"]), 1, "raise ulimit -Hn")

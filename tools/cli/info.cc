@@ -44,7 +44,7 @@ void add_info_command(CLI::App& app) {
     print_settings();
     print_counters();
     std::fflush(stdout);
-    Settings::from_environment();  // so that a mistake is the last thing printed
+    Settings::from_environment().warn_of_misspellings();  // so that a mistake is the last thing printed
   });
 }
 

@@ -55,6 +55,7 @@ HostIndex JobOptions::host_of(Rank rank) const {
 
 int launch(const JobOptions& options, const std::vector<std::string>& command, const LaunchHooks& hooks) {
   Settings settings = Settings::from_environment();
+  if (!settings.misspellings.empty()) setenv("HALYARD_WARNED_OF", settings.warn_of_misspellings().c_str(), 1);
   check_options(options, settings);
   if (settings.secret.empty()) settings.secret = random_passphrase();
   fill_standard_descriptors();

@@ -75,7 +75,7 @@ def launchers_are_as_patient(stage, setting, how):
 def bad_setting(stage, flaw):
     setting = "HALYARD_FAILURE_TIMEOUT=soon" if flaw == "malformed" else "HALYARD_FAILURE_TIMOUT=5s"
     stage.open("init", hosts=1, each=1, wrapper=["env", setting])
-    stage.returns([0], "init", BAD_SETTING)
+    stage.returns([0], "init", BAD_SETTING if flaw == "malformed" else OK)  # a misspelling only draws a warning
 
 
 def strangers_to_each_other(stage, call, **settings):
