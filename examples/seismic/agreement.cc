@@ -46,7 +46,8 @@ void Agreement::check() {
   // If the whole team has been replaced, its members agree with each other whatever they have read.
   if (greatest(team_.group, *confirmed_) == 0) {
     const uint64_t elsewhere = greatest(team_.group, team_.member == 0 ? ask_other_shots() : 0);
-    if (elsewhere != 0 && elsewhere != survey_.digest) disagree(describe_rank(team_.rank_of(0)) + " and the other shots");
+    if (elsewhere != 0 && elsewhere != survey_.digest)
+      disagree(describe_rank(team_.rank_of(0)) + " and the other shots");
   }
   *confirmed_ = survey_.digest;
 }

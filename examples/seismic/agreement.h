@@ -1,4 +1,5 @@
-// Making sure that all ranks simulate the same thing. Each reads its own host's copy of the model, and copies can differ.
+// Making sure that all ranks simulate the same thing. Each reads its own host's copy of the model, and copies can
+// differ.
 #pragma once
 
 #include <cstdint>

@@ -1,6 +1,7 @@
 // halyard-seismic: seismic shots that survive the loss of a rank. Read this file, then solver.cc and checkpoints.cc.
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 
 #include "agreement.h"
 #include "checkpoints.h"
@@ -53,8 +54,9 @@ class Shot {
   bool recover() const {
     const halyard_status status = halyard_recover(team_.group);
     if (status == HALYARD_MISMATCH) {
-      if (halyard_last_error()->cause == HALYARD_CAUSE_LEFT) return false;
-      throw Disagreement(fmt::format("a replacement has probably read another model: {}", halyard_last_error()->message));
+      if (std::strstr(halyard_last_error()->message, "halyard_finalize")) return false;
+      throw Disagreement(
+          fmt::format("a replacement has probably read another model: {}", halyard_last_error()->message));
     }
     must(status);
     return true;

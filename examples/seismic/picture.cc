@@ -78,7 +78,8 @@ std::string encode_png(const std::vector<Colour>& pixels, png_uint_32 width) {
 
 std::string encode_picture(const Survey& survey, int shot, const Recording& recording) {
   const Point size = survey.model.size, source = survey.sources[shot];
-  Panel speeds{{}, size[0]}, wave{recording.snapshot, size[0]}, gather{recording.traces, static_cast<int>(survey.receivers.size())};
+  Panel speeds{{}, size[0]}, wave{recording.snapshot, size[0]},
+      gather{recording.traces, static_cast<int>(survey.receivers.size())};
   for (int x = 0; x < size[0]; ++x)
     std::ranges::copy(survey.model.column(x, source[1]), std::back_inserter(speeds.samples));
   const auto [slowest, fastest] = std::ranges::minmax(speeds.samples);
@@ -87,7 +88,8 @@ std::string encode_picture(const Survey& survey, int shot, const Recording& reco
   wave.normalise();
   gather.normalise();
 
-  const int section_width = std::clamp<double>(kHeight * size[0] * survey.model.spacing[0] / (size[2] * survey.model.spacing[2]), kHeight / 2.0, 4 * kHeight);
+  const int section_width = std::clamp<double>(
+      kHeight * size[0] * survey.model.spacing[0] / (size[2] * survey.model.spacing[2]), kHeight / 2.0, 4 * kHeight);
   const int width = section_width + kMargin + kGatherWidth;
   std::vector<Colour> pixels;
   for (int y = 0; y < kHeight; ++y) {

@@ -53,12 +53,13 @@ bool repeats_evenly(const Numbers& numbers) {
 void check_is_section(const SegyFile& file, bool has_line_numbers) {
   for (int byte = 1; byte < SEGY_TRACE_HEADER_SIZE; byte += 4)
     if (repeats_evenly(read_field(file, byte)))
-      file.refuse(fmt::format("the numbers at byte {} suggest a 3-D volume, but those at bytes 189 and 193 do not; {}, "
-                              "or give --section if it is a 2-D line",
-                              byte, kChooseBytes));
+      file.refuse(
+          fmt::format("the numbers at byte {} suggest a 3-D volume, but those at bytes 189 and 193 do not; {}, "
+                      "or give --section if it is a 2-D line",
+                      byte, kChooseBytes));
   if (!has_line_numbers && is_constant(read_field(file, SEGY_TR_ENSEMBLE)))
-    file.refuse(fmt::format("its traces have no line or CDP numbers; {}, or give --section if it is a 2-D line",
-                            kChooseBytes));
+    file.refuse(
+        fmt::format("its traces have no line or CDP numbers; {}, or give --section if it is a 2-D line", kChooseBytes));
 }
 
 TraceLayout in_file_order(const SegyFile& file) {

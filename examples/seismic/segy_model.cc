@@ -18,7 +18,8 @@ double depth_interval(const SegyFile& file) {
   const int of_file = file.binary_field(SEGY_BIN_INTERVAL) & 0xffff;
   const int of_trace = file.int16_field(0, SEGY_TR_SAMPLE_INTER) & 0xffff;
   if (of_file != 0 && of_trace != 0 && of_file != of_trace)
-    file.refuse(fmt::format("its headers give two sample intervals, {} and {}; give --depth-spacing", of_file, of_trace));
+    file.refuse(
+        fmt::format("its headers give two sample intervals, {} and {}; give --depth-spacing", of_file, of_trace));
   const int interval = std::max(of_file, of_trace);
   if (interval <= kLargestWholeInterval) return interval;
   if (interval >= kSmallestIntervalInThousandths) return interval / 1000.0;
@@ -35,7 +36,8 @@ double trace_interval(const SegyFile& file, int from, int to, int steps) {
   };
   for (const int x : {SEGY_TR_CDP_X, SEGY_TR_SOURCE_X, SEGY_TR_GROUP_X}) {
     const int y = x + 4;
-    const double distance = std::hypot(coordinate(to, x) - coordinate(from, x), coordinate(to, y) - coordinate(from, y));
+    const double distance =
+        std::hypot(coordinate(to, x) - coordinate(from, x), coordinate(to, y) - coordinate(from, y));
     if (distance > 0) return distance / steps;
   }
   return 0;

@@ -76,11 +76,12 @@ void warn_if_coarse(Survey& survey) {
   const double wavelength = survey.model.slowest / (kHighestOverPeak * survey.frequency);
   const double cells = wavelength / std::ranges::max(survey.model.spacing);
   if (cells < kCellsPerWavelength)
-    survey.warnings.push_back(fmt::format(
-        "the grid is too coarse for {:g} Hz at {:g} m/s, with {:.2g} cells to the shortest wavelength, so the wave will "
-        "disperse; use --frequency {:.3g} or less, or cells of at most {:.3g} m",
-        survey.frequency, survey.model.slowest, cells, 0.99 * survey.frequency * cells / kCellsPerWavelength,
-        0.99 * wavelength / kCellsPerWavelength));
+    survey.warnings.push_back(
+        fmt::format("the grid is too coarse for {:g} Hz at {:g} m/s, with {:.2g} cells to the shortest wavelength, so "
+                    "the wave will "
+                    "disperse; use --frequency {:.3g} or less, or cells of at most {:.3g} m",
+                    survey.frequency, survey.model.slowest, cells,
+                    0.99 * survey.frequency * cells / kCellsPerWavelength, 0.99 * wavelength / kCellsPerWavelength));
 }
 
 bool same_file(const std::filesystem::path& one, const std::filesystem::path& other) {
@@ -104,8 +105,8 @@ void check_outputs(const Survey& survey, int shot, std::initializer_list<std::st
 uint64_t digest_of(const Survey& survey) {
   const Model& model = survey.model;
   const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest, model.fastest, model.digest,
-                  survey.time_step, survey.frequency, survey.steps, survey.sources, survey.receivers);
+      fmt::format("{} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest, model.fastest,
+                  model.digest, survey.time_step, survey.frequency, survey.steps, survey.sources, survey.receivers);
   return XXH3_64bits(text.data(), text.size()) | 1;
 }
 
