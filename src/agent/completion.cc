@@ -1,202 +1,222 @@
-// Contexts, and completing their operations.
-#include "agent/agent.h"
+#include "agent/completion.h"
+
+#include "agent/thresholds.h"
 
 namespace halyard {
 namespace {
 
-// How long a failed quiet goes on waiting for the living. At 4,096 ranks the verdict has already taken up to 2.75 s.
-constexpr Duration kWaitForTheLiving = 100ms;
-constexpr Duration kCopyingShift = 5ms;  // the watch sends no beats while it waits for the lock
-
-}  // namespace
-
-Context& Agent::create_context() {
-  const std::lock_guard guard(loop_.lock());
-  for (auto& context : contexts_)
-    if (context && context->destroyed && !has_operations(*context)) context.reset();
-  auto free = std::find(contexts_.begin(), contexts_.end(), nullptr);
-  if (free == contexts_.end()) free = contexts_.emplace(free);
-  *free = std::make_unique<Context>(kFirstContextStream + 1 + (free - contexts_.begin()), size());
-  return **free;
+// Null if that incarnation has failed, since its connection has then been dropped.
+Connection* connection_to(Progress::Locked& locked, Identity peer) {
+  Connection* connection = locked.network().find(peer.rank);
+  return connection && connection->peer() == peer ? connection : nullptr;
 }
 
-void Agent::destroy_context(Context& context, AbortCheck also) {
-  try {
-    quiet(context, also);
-  } catch (const Error&) {
-    const std::lock_guard guard(loop_.lock());
-    context.destroyed = true;
-    throw;
-  }
-  const std::lock_guard guard(loop_.lock());
-  contexts_[context.stream() - kFirstContextStream - 1].reset();
-}
-
-// With the lock held.
-bool Agent::has_operations(const Context& context) {
+bool has_operations(Progress::Locked& locked, const Context& context) {
   bool any = false;
-  network_->for_each_active([&](const Connection& connection) {
+  locked.network().for_each_active([&](const Connection& connection) {
     const Stream* stream = connection.link().send_queue().find(context.stream());
     any |= stream && stream->unfinished != 0;
   });
   return any;
 }
 
-void Agent::fence(Context& context) { context.fence(); }
+}  // namespace
 
-void Agent::quiet(Context& context, AbortCheck also) {
+Completion::Completion(Rank ranks, const MembershipView& view, Progress& progress, WorkingSet& working_set)
+    : ranks_(ranks),
+      view_(view),
+      progress_(progress),
+      working_set_(working_set),
+      default_context_(kFirstContextStream, ranks) {}
+
+Context& Completion::create_context() {
+  Progress::Guard guard(progress_);
+  for (auto& context : contexts_)
+    if (context && context->destroyed_ && !has_operations(guard, *context)) context.reset();
+  auto free = std::find(contexts_.begin(), contexts_.end(), nullptr);
+  if (free == contexts_.end()) free = contexts_.emplace(free);
+  *free = std::make_unique<Context>(kFirstContextStream + 1 + (free - contexts_.begin()), ranks_);
+  return **free;
+}
+
+void Completion::destroy_context(Context& context, AbortCheck abort_check) {
+  try {
+    quiet(context, abort_check);
+  } catch (const Error&) {
+    const Progress::Guard guard(progress_);
+    context.destroyed_ = true;
+    throw;
+  }
+  const Progress::Guard guard(progress_);
+  slot_of(context.stream()).reset();
+}
+
+void Completion::quiet(Context& context, AbortCheck abort_check) {
   working_set_.end_round();
-  const auto abort_check = [&] {
-    check([&](Rank rank) {
-      return context.touched(rank) || std::count(context.lost.begin(), context.lost.end(), rank) != 0;
-    });
+  const auto check_used_ranks = [&] {
+    view_.check([&](Rank rank) { return context.touched(rank) || std::ranges::count(context.lost_, rank) != 0; });
   };
   const auto anyone = [](Rank) { return true; };
   std::optional<Identity> lost;
-  if (context.has_sent_frames()) lost = settle_or_detach(context, anyone, [&] { abort_check(), also(); });
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (generation() != 0) {
-    const std::lock_guard guard(loop_.lock());
-    abort_check();
+  if (context.has_sent_frames()) lost = flush_or_detach(context, anyone, [&] { check_used_ranks(), abort_check(); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);  // completes the direct stores
+  if (view_.generation() != 0) {
+    const Progress::Guard guard(progress_);
+    check_used_ranks();
   }
-  if (lost) view_.check(*lost);  // another thread may have forgiven it already
+  if (lost) view_.check(*lost);  // even if another thread has acknowledged that failure meanwhile
   context.untouch_all();
 }
 
-void Agent::free_buffers(Context& context, AbortCheck abort_check) {
-  Debts debts = call_in([&](StreamId stream, Rank) { return stream == context.stream(); });
+void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abort_check) {
+  working_set_.end_round();
+  const auto check_chosen = [&, began = view_.generation()] {
+    view_.check(chosen);
+    view_.check_since(began, chosen);
+  };
+  if (context.has_sent_frames()) flush_or_detach(context, chosen, [&] { check_chosen(), abort_check(); });
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  check_chosen();
+}
+
+void Completion::free_buffers(Context& context, AbortCheck abort_check) {
+  PendingFlush flush = start_flush([&](StreamId stream, Rank) { return stream == context.stream(); });
   try {
-    settle(debts, abort_check);
+    wait(flush, abort_check);
   } catch (const Error& failure) {
-    give_up(context, debts, failure);
+    detach(context, flush, failure);
   }
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
-void Agent::quiet_ranks(Context& context, FunctionRef<bool(Rank)> chosen, AbortCheck also) {
-  working_set_.end_round();
-  const auto abort_check = [&, began = generation()] {
-    check(chosen);
-    check_since(began, chosen);
+void Completion::drain(RankFilter chosen, AbortCheck abort_check) {
+  PendingFlush flush = start_flush([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
+  wait(flush, abort_check);
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  view_.check_not_evicted();
+}
+
+void Completion::flush(const Context& context, Rank rank) {
+  PendingFlush flush =
+      start_flush([&](StreamId stream, Rank peer) { return stream == context.stream() && peer == rank; });
+  wait(flush);
+}
+
+void Completion::note_lost(Progress::Locked& locked, Rank rank) {
+  const Connection* connection = locked.network().find(rank);
+  if (!connection) return;
+  for (const auto& stream : connection->link().send_queue().streams()) {
+    if (stream->id < kFirstContextStream || stream->unfinished == 0) continue;
+    Context* context = stream->id == kFirstContextStream ? &default_context_ : slot_of(stream->id).get();
+    HALYARD_ASSERT(context);  // a context outlives its operations, even once it has been destroyed
+    context->lost_.push_back(rank);
+  }
+}
+
+void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
+  const auto forget = [&](Context& context) {
+    context.untouch(rank);
+    std::erase(context.lost_, rank);
   };
-  if (context.has_sent_frames()) settle_or_detach(context, chosen, [&] { abort_check(), also(); });
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  abort_check();
+  forget(default_context_);
+  for (const auto& context : contexts_)
+    if (context) forget(*context);
 }
 
-void Agent::drain(FunctionRef<bool(Rank)> chosen, AbortCheck abort_check) {
-  Debts debts = call_in([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
-  settle(debts, abort_check);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  check_not_evicted();
-}
-
-// Marks what the chosen streams have issued so far, and hurries it. What other threads issue later is not included.
-Agent::Debts Agent::call_in(FunctionRef<bool(StreamId, Rank)> chosen) {
-  Debts debts{.began_amid_news = generation() != 0 ? now() : kNever};
-  const std::lock_guard guard(loop_.lock());
+// Notes how far the chosen streams have got, and asks their peers to acknowledge at once. Operations that other threads
+// issue later are not part of the flush.
+Completion::PendingFlush Completion::start_flush(FunctionRef<bool(StreamId, Rank)> chosen) {
+  PendingFlush flush{.began_after_failure = view_.generation() != 0 ? now() : kNever};
+  const Progress::Guard guard(progress_);
   const Time present = now();
-  network_->for_each_active([&](Connection& connection) {
-    const SendQueue& send_queue = connection.link().send_queue();
-    for (const auto& stream : send_queue.streams()) {
+  guard.network().for_each_active([&](Connection& connection) {
+    const SendQueue& queue = connection.link().send_queue();
+    for (const auto& stream : queue.streams()) {
       if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
-      debts.marks.push_back({connection.peer(), stream->id, send_queue.next_operation_id()});
+      flush.points.push_back({connection.peer(), stream->id, queue.next_operation_id()});
       connection.start_flush(stream->id, present);
-      network_->used(connection);
+      guard.network().used(connection);
     }
   });
-  if (!debts.marks.empty()) loop_.attend(present, network_->due());
-  return debts;
+  if (!flush.points.empty()) guard.schedule(present);
+  return flush;
 }
 
-void Agent::settle_with(const Context& context, Rank rank) {
-  Debts debts = call_in([&](StreamId stream, Rank with) { return stream == context.stream() && with == rank; });
-  settle(debts);
-}
-
-// Waits until each mark has been reached or its peer is cut off. `abort_check` runs under the lock, if there is news
-// while something is still owed.
-void Agent::settle(Debts& debts, AbortCheck abort_check, Time deadline) {
-  std::vector<Mark>& marks = debts.marks;
-  if (marks.empty()) return;
-  const auto complete_before = [&](const Mark& mark) {
-    if (const Connection* connection = connection_to(mark.peer))
-      return connection->link().send_queue().complete_before(mark.stream, mark.end);
-    debts.lost = mark.peer;
+// Waits until each point has been reached or its peer has failed. While points remain, `abort_check` runs after each
+// change to the membership view.
+void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline) {
+  std::vector<FlushPoint>& points = flush.points;
+  if (points.empty()) return;
+  const auto reached = [&](Progress::Locked& locked, const FlushPoint& point) {
+    if (const Connection* connection = connection_to(locked, point.peer))
+      return connection->link().send_queue().complete_before(point.stream, point.end);
+    flush.lost = point.peer;
     return true;
   };
-  Rank slowest = marks.back().peer.rank;
-  uint64_t heard = 0;
-  const auto done = [&] {
-    while (!marks.empty() && complete_before(marks.back())) marks.pop_back();
-    if (marks.empty()) return true;
-    slowest = marks.back().peer.rank;
-    if (const uint64_t latest = generation(); std::exchange(heard, latest) != latest) {
+  Rank awaited = points.back().peer.rank;  // for the status page
+  uint64_t checked_generation = 0;
+  const auto done = [&](Progress::Locked& locked) {
+    while (!points.empty() && reached(locked, points.back())) points.pop_back();
+    if (points.empty()) return true;
+    awaited = points.back().peer.rank;
+    if (const uint64_t generation = view_.generation(); std::exchange(checked_generation, generation) != generation) {
       abort_check();
-      debts.began_amid_news = kNever;  // none of it was this call's concern
+      flush.began_after_failure = kNever;  // no failure so far concerns this call
     }
     return false;
   };
-  await({Activity::kQuiet, {&slowest, 1}}, done, deadline);
+  progress_.await({Activity::kQuiet, {&awaited, 1}}, done, deadline);
 }
 
-// Settles, unless `abort_check` throws. Its error is then passed on as soon as the caller's buffers are free, so that a
-// slow peer does not hold up the news of a failed one. Returns a peer that was cut off, if any was.
-std::optional<Identity> Agent::settle_or_detach(Context& context, FunctionRef<bool(Rank)> chosen,
-                                                AbortCheck abort_check) {
-  Debts debts = call_in([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
+// Flushes, unless `abort_check` throws. That error is passed on as soon as the caller's buffers are free, so that a
+// slow peer does not delay the report of a failed one. Returns a peer that failed during the flush, if any did.
+std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
+  PendingFlush flush =
+      start_flush([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
   try {
-    settle(debts, abort_check);
+    wait(flush, abort_check);
   } catch (const Error& failure) {
-    give_up(context, debts, failure);
-    take_disowned(context, chosen);
+    detach(context, flush, failure);
+    take_cancelled(context, chosen);
     throw;
   }
-  if (const std::optional<Error> failure = generation() != 0 ? take_disowned(context, chosen) : std::nullopt)
+  if (const std::optional<Error> failure = view_.generation() != 0 ? take_cancelled(context, chosen) : std::nullopt)
     throw Error(*failure);
-  return debts.lost;
+  return flush.lost;
 }
 
-// Gives the living their moment, and then lets what is left go on without the caller's buffers. If the failure came
-// before the call, the moment began with the call.
-void Agent::give_up(Context& context, Debts& debts, const Error& failure) {
+// Waits briefly for live peers to acknowledge, counted from the failure or from the start of the flush, whichever is
+// later. The operations that remain go on without the caller's buffers: sources are copied, and replies are cancelled.
+void Completion::detach(Context& context, PendingFlush& flush, const Error& failure) {
   const Time present = now();
-  const Time deadline = std::min(debts.began_amid_news, present) + kWaitForTheLiving;
-  if (present < deadline) settle(debts, kNoAbortCheck, deadline);  // a single turn can be long on a starved core
-  if (debts.marks.empty()) return;
+  const Time deadline = std::min(flush.began_after_failure, present) + thresholds::kFailedQuietWait;
+  if (present < deadline) wait(flush, kNoAbortCheck, deadline);  // even one poll can be long on an overloaded core
+  if (flush.points.empty()) return;
   SourceCopies copies;
   try {
-    loop_.lock().run_in_slices(kCopyingShift, [&] {
-      const Mark& mark = debts.marks.back();
-      const auto note = [&](OwnerThread owner_thread) {
-        context.disowned.try_emplace({owner_thread, mark.peer.rank}, failure);
-      };
-      Connection* connection = connection_to(mark.peer);
-      if (!connection || connection->detach(mark.stream, mark.end, copies, note)) debts.marks.pop_back();
-      return debts.marks.empty();
+    progress_.run_in_slices(thresholds::kLongestLockHold, [&](Progress::Locked& locked) {
+      const FlushPoint& point = flush.points.back();
+      const auto note = [&](OwnerThread owner) { context.cancelled_.try_emplace({owner, point.peer.rank}, failure); };
+      Connection* connection = connection_to(locked, point.peer);
+      if (!connection || connection->detach(point.stream, point.end, copies, note)) flush.points.pop_back();
+      return flush.points.empty();
     });
   } catch (const std::bad_alloc&) {
-    settle(debts);  // the only other way to free the buffers
+    wait(flush);  // with no memory for copies, this is the only way to free the buffers
   }
 }
 
-// Another thread's quiet may have disowned replies that this one is about to rely on.
-std::optional<Error> Agent::take_disowned(Context& context, FunctionRef<bool(Rank)> chosen) {
-  const std::lock_guard guard(loop_.lock());
+// Another thread's failed quiet may have cancelled replies that this thread asked for. Returns that failure, once.
+std::optional<Error> Completion::take_cancelled(Context& context, RankFilter chosen) {
+  const Progress::Guard guard(progress_);
   std::optional<Error> failure;
-  std::erase_if(context.disowned, [&](const auto& entry) {
-    const auto [owner_thread, rank] = entry.first;
-    if (owner_thread != this_lender() || !chosen(rank)) return false;
+  std::erase_if(context.cancelled_, [&](const auto& entry) {
+    const auto [owner, rank] = entry.first;
+    if (owner != this_owner_thread() || !chosen(rank)) return false;
     failure = entry.second;
     return true;
   });
   return failure;
-}
-
-// With the lock held. Null if that incarnation has been cut off.
-Connection* Agent::connection_to(Identity peer) {
-  Connection* connection = network_->find(peer.rank);
-  return connection && connection->peer() == peer ? connection : nullptr;
 }
 
 }  // namespace halyard

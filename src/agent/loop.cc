@@ -58,7 +58,7 @@ void Loop::attend(Time now, Time due) {
 
 void Loop::flush() {
   const std::lock_guard guard(lock_);
-  const Time due = work_.turn({});
+  const Time due = work_.poll({});
   attend(now(), due);
   due_ = due;
 }
@@ -77,7 +77,7 @@ void Loop::run_in_background() {
     if (has_leader_ || (!listening_ && !rang)) continue;
     const auto events = poller_.collect(storage, {});
     if (!listening_ && !events.empty()) handoff_delay_.on_needed(now());
-    due_ = work_.turn(events);
+    due_ = work_.poll(events);
     hand_over();
   }
 }
@@ -133,7 +133,7 @@ bool Loop::Leader::poll(Time now, bool look) {
   {
     const std::lock_guard guard(loop_.lock_);
     if (alarm_near) loop_.set_alarm(kNever);
-    if (work) loop_.due_ = loop_.work_.turn(std::exchange(collected_, {}));
+    if (work) loop_.due_ = loop_.work_.poll(std::exchange(collected_, {}));
   }
   // On a starved core one turn follows another, and the watch sends no beats while it waits for the lock.
   if (halyard::now() - now > kLongTurn) loop_.lock_.give_way();

@@ -23,7 +23,7 @@ class Loop final : private Poller::Handler {
   class Work {
    public:
     // Handles the events, then whatever is due, with the lock held. Returns when something will next be due.
-    virtual Time turn(std::span<const epoll_event> events) = 0;
+    virtual Time poll(std::span<const epoll_event> events) = 0;
 
    protected:
     ~Work() = default;

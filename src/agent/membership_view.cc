@@ -37,16 +37,16 @@ std::vector<Verdict> MembershipView::verdicts() const {
   return verdicts_;
 }
 
-std::optional<Verdict> MembershipView::out() const {
+std::optional<Verdict> MembershipView::own_eviction() const {
   const std::lock_guard guard(lock_);
   if (stopped_ && stopped_->status() != HALYARD_PEER_FAILED) throw Error(*stopped_);
   return stopped_ ? std::optional(stopped_->verdict()) : std::nullopt;
 }
 
-std::optional<EpochBroadcast> MembershipView::notice(uint64_t topic) const {
+std::optional<EpochBroadcast> MembershipView::latest_epoch(uint64_t topic) const {
   const std::lock_guard guard(lock_);
-  const auto found = notices_.find(topic);
-  return found == notices_.end() ? std::nullopt : std::optional(found->second);
+  const auto found = epochs_.find(topic);
+  return found == epochs_.end() ? std::nullopt : std::optional(found->second);
 }
 
 void MembershipView::check(FunctionRef<bool(Rank)> chosen) const {
@@ -92,10 +92,10 @@ void MembershipView::record(Rank rank, const Endpoint& replacement) {
   ++generation_;
 }
 
-void MembershipView::record(const EpochBroadcast& notice) {
+void MembershipView::record(const EpochBroadcast& broadcast) {
   const std::lock_guard guard(lock_);
-  EpochBroadcast& known = notices_.try_emplace(notice.topic, notice).first->second;
-  if (notice.round > known.round) known = notice;
+  EpochBroadcast& known = epochs_.try_emplace(broadcast.topic, broadcast).first->second;
+  if (broadcast.round > known.round) known = broadcast;
   ++generation_;
 }
 

@@ -1,4 +1,5 @@
-// What this process has been told about the others. Its lock is taken last, after any other.
+// What the failure detector has told this process about the ranks: verdicts, replacements and epoch broadcasts. Fencing
+// writes it, and any thread may read it. Its lock is taken last, after any other.
 #pragma once
 
 #include <atomic>
@@ -13,50 +14,59 @@
 
 namespace halyard {
 
-// What this process knows of a rank.
 struct PeerStatus {
-  Incarnation incarnation = 0;     // the newest heard of
-  bool alive = true;               // of that incarnation
-  std::optional<Verdict> failure;  // the latest, until it is forgiven
+  Incarnation incarnation = 0;     // the newest that is known
+  bool alive = true;               // whether that incarnation is
+  std::optional<Verdict> failure;  // the rank's latest, until the program has acknowledged it
 };
 
+// This process has *stopped* once it has been evicted, or has met an error that it cannot survive.
 class MembershipView {
  public:
   explicit MembershipView(std::span<const Endpoint> first_endpoints) : first_endpoints_(first_endpoints) {}
 
-  // Rises after each change. It is zero in a job where nothing has happened, which lets most calls skip the rest.
+  // Rises after each change, and takes no lock. While it is zero, no check can throw.
   uint64_t generation() const { return generation_.load(); }
 
   Endpoint endpoint(Rank rank) const;
   PeerStatus peer_status(Rank rank) const;
+  // Whether this is its rank's live incarnation, and this process has not stopped. The rank may be out of range.
   bool is_current(Identity process) const;
+  // Every verdict so far, acknowledged or not, earliest first.
   std::vector<Verdict> verdicts() const;
-  // Throws if this process has stopped for a reason that is no verdict, such as a lack of descriptors.
-  std::optional<Verdict> out() const;
-  std::optional<EpochBroadcast> notice(uint64_t topic) const;
+  // Why this process was evicted, if it was. Throws if it has stopped for another reason, such as a lack of
+  // descriptors.
+  std::optional<Verdict> own_eviction() const;
+  // The broadcast with the highest round on that topic.
+  std::optional<EpochBroadcast> latest_epoch(uint64_t topic) const;
 
-  // Throws if this process has stopped, or if `chosen` picks a rank whose failure is unforgiven: the earliest such.
+  // Throws if this process has stopped, or else the earliest unacknowledged failure of a rank that `chosen` picks.
   void check(FunctionRef<bool(Rank)> chosen) const;
-  // Throws if `chosen` picks a rank that has failed since `generation` was read, even if that has been forgiven.
+  void check_rank(Rank rank) const {
+    check([rank](Rank failed) { return failed == rank; });
+  }
+  void check_not_evicted() const { check_rank(kNoRank); }
+  // Throws if a rank that `chosen` picks has failed since the view had that generation, even if the failure has been
+  // acknowledged. A thread can sleep through both a failure and another thread's recovery.
   void check_since(uint64_t generation, FunctionRef<bool(Rank)> chosen) const;
-  // Throws if this process has stopped, or if that incarnation is not the living one.
+  // Throws unless `is_current(process)`.
   void check(Identity process) const;
 
   void record(const Verdict& verdict);
   void record(Rank rank, const Endpoint& replacement);
-  void record(const EpochBroadcast& notice);
-  // From now on every check throws `reason`: this process is out, or cannot go on.
+  void record(const EpochBroadcast& broadcast);
+  // From now on every check throws `reason`.
   void stop(const Error& reason);
-  // False if that incarnation has failed too.
+  // Acknowledges the failures of the replacement's predecessors. False if the replacement has failed too.
   bool acknowledge_failure(Identity replacement);
 
  private:
+  // Kept for each rank that has failed or been replaced.
   struct Change {
     Endpoint endpoint;
     std::optional<Verdict> latest;
-    uint64_t failed_at = 0;  // the news that `latest` made
-    bool unacknowledged =
-        false;  // whether `latest` is; a recovery asks this of hundreds of ranks at each piece of news
+    uint64_t failed_at = 0;       // the generation that `latest` began
+    bool unacknowledged = false;  // whether `latest` is, which spares a recovery a search for each member
   };
 
   PeerStatus peer_status_locked(Rank rank) const;
@@ -68,7 +78,7 @@ class MembershipView {
   std::map<Rank, Change> changes_;
   std::vector<Verdict> verdicts_;
   std::vector<Verdict> unacknowledged_;
-  std::map<uint64_t, EpochBroadcast> notices_;
+  std::map<uint64_t, EpochBroadcast> epochs_;
   std::optional<Error> stopped_;
 };
 

@@ -1,28 +1,27 @@
-// The small messages by which groups are set up and recovered.
-#include "agent/agent.h"
+#include "agent/messages.h"
 
 namespace halyard {
 
-void Agent::send_message(Identity to, uint64_t tag, ByteView body) {
-  HALYARD_ASSERT(body.size() <= kMaxMessageBytes && to.rank != self_.rank);
-  std::unique_lock lock(loop_.lock());
+void Messages::send(Identity to, uint64_t tag, ByteView body) {
+  HALYARD_ASSERT(body.size() <= kMaxBytes && to.rank != core_.self.rank);
+  const Operation operation{.header = {.kind = FrameKind::kMessage, .operand = tag},
+                            .source = body,
+                            .copy = true,
+                            .at_once = true,
+                            .ordered = true};
+  Progress::Guard guard(progress_);
   view_.check(to);
-  issue(lock, network_->connection(to.rank, now() + settings_.startup_timeout), kMessageStream,
-        {.header = {.kind = FrameKind::kMessage, .operand = tag},
-         .source = body,
-         .copy = true,
-         .at_once = true,
-         .ordered = true},
-        Until::kAccepted);
+  Connection& connection = guard.network().connection(to.rank, now() + core_.settings.startup_timeout);
+  sender_.issue(guard, connection, kMessageStream, operation, Until::kQueued);
 }
 
-std::optional<Bytes> Agent::take_message(Identity from, uint64_t tag) {
-  const std::lock_guard guard(loop_.lock());
+std::optional<Bytes> Messages::take(Identity from, uint64_t tag) {
+  const Progress::Guard guard(progress_);
   return mailbox_.take(from, tag);
 }
 
-void Agent::discard_messages(FunctionRef<bool(Identity, uint64_t)> stale) {
-  const std::lock_guard guard(loop_.lock());
+void Messages::discard(FunctionRef<bool(Identity, uint64_t)> stale) {
+  const Progress::Guard guard(progress_);
   mailbox_.discard(stale);
 }
 

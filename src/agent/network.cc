@@ -110,7 +110,7 @@ void Network::drop(Rank rank) {
   entries_[rank].reset();
 }
 
-void Network::turn(std::span<const epoll_event> events) {
+void Network::poll(std::span<const epoll_event> events) {
   poll_began_ = now();
   setup_.poller.dispatch(events);
   const Time present = events.empty() ? poll_began_ : now();

@@ -60,7 +60,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void attach(Identity owner);
   bool attaching(Rank rank) const { return attaching_.contains(rank); }
 
-  void turn(std::span<const epoll_event> events);
+  void poll(std::span<const epoll_event> events);
   // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
   bool take_urgent() { return std::exchange(link_shared_.urgent, false); }
   Time due() const { return std::min({due_, review_at_, connection_manager_.due(), stalls_.due()}); }

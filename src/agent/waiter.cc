@@ -152,7 +152,7 @@ class Waiter::Wait {
 
 bool Waiter::wait(const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
                   WaitRecorder& wait_recorder, Time deadline) {
-  if (network_.holds_batch()) loop_.flush();
+  send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
   return done() || Wait(*this, interest, done, abort_check, wait_recorder, generation).run(deadline);

@@ -11,9 +11,10 @@
 
 namespace halyard {
 
-// What a wait depends on: it throws if the wait must end. It is called when the wait starts and whenever there is news,
-// but not at all while the job has had no verdict, join or notice.
+// Throws if a wait must end early. It is called when the wait starts and after each change to the membership view, but
+// not at all while that view's generation is zero.
 using AbortCheck = FunctionRef<void()>;
+inline constexpr auto kNoAbortCheck = [] {};
 
 class Waiter {
  public:
@@ -29,6 +30,10 @@ class Waiter {
   // False at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
             WaitRecorder& wait_recorder, Time deadline);
+  // Sends the small operations that are being held in batches, since the program may be about to wait for an answer.
+  void send_batches() {
+    if (network_.holds_batch()) loop_.flush();
+  }
   // Does the little that a program which polls is owed between its polls.
   void between_tests(WaitRecorder& wait_recorder);
 

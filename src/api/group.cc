@@ -114,5 +114,5 @@ halyard_status halyard_recover(halyard_group group) {
 }
 
 halyard_status halyard_is_out(int* out) {
-  return guarded([&] { required(out, "out") = process().agent().out().has_value(); });
+  return guarded([&] { required(out, "out") = process().agent().view().own_eviction().has_value(); });
 }

@@ -33,8 +33,8 @@ halyard_status halyard_connect(const int* ranks, size_t count) {
   return guarded([&] {
     Agent& agent = process().agent();
     const auto chosen = checked_ranks(agent, ranks, count);
-    agent.check([&](Rank rank) { return contains(chosen, rank); });
-    agent.connect(chosen);
+    agent.view().check([&](Rank rank) { return contains(chosen, rank); });
+    agent.routes().connect(chosen);
   });
 }
 
@@ -59,6 +59,6 @@ halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) 
   return guarded([&] {
     Agent& agent = process().agent();
     void*& result = required(pointer, "pointer");
-    result = agent.pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
+    result = agent.routes().pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
   });
 }

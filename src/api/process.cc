@@ -52,7 +52,7 @@ void Process::leave() {
   try {
     finalize_barrier(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0);
   } catch (...) {
-    agent_.revoke_all();  // others may still be at work, and the annex outlives the library
+    agent_.fencing().revoke_all();  // others may still be at work, and the annex outlives the library
     throw;
   }
 }

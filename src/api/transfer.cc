@@ -7,7 +7,7 @@ using namespace halyard;
 namespace {
 
 Context& context_of(Agent& agent, halyard_context handle) {
-  return handle ? *reinterpret_cast<Context*>(handle) : agent.default_context();
+  return handle ? *reinterpret_cast<Context*>(handle) : agent.completion().default_context();
 }
 
 // With no bytes, neither pointer matters.
@@ -55,8 +55,9 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
                                     Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.put(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, source, bytes),
-              {static_cast<const std::byte*>(source), bytes}, nullptr, buffer);
+    agent.transfers().put(context_of(agent, context), checked_rank(agent, rank),
+                          checked_target(agent, target, source, bytes), {static_cast<const std::byte*>(source), bytes},
+                          nullptr, buffer);
   });
 }
 
@@ -67,8 +68,9 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
     Agent& agent = process().agent();
     const Signal signal = checked_signal(agent, word, value, op);
     if (overlaps(target, bytes, word)) fail_overlap(word);
-    agent.put(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, source, bytes),
-              {static_cast<const std::byte*>(source), bytes}, &signal, buffer);
+    agent.transfers().put(context_of(agent, context), checked_rank(agent, rank),
+                          checked_target(agent, target, source, bytes), {static_cast<const std::byte*>(source), bytes},
+                          &signal, buffer);
   });
 }
 
@@ -76,8 +78,9 @@ halyard_status get(halyard_context context, void* destination, const void* targe
                    Buffer buffer) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.get(context_of(agent, context), checked_rank(agent, rank), checked_target(agent, target, destination, bytes),
-              {static_cast<std::byte*>(destination), bytes}, buffer);
+    agent.transfers().get(context_of(agent, context), checked_rank(agent, rank),
+                          checked_target(agent, target, destination, bytes),
+                          {static_cast<std::byte*>(destination), bytes}, buffer);
   });
 }
 
@@ -88,7 +91,7 @@ halyard_status get(halyard_context context, void* destination, const void* targe
     if (width != 4 && width != 8) fail(HALYARD_INVALID_ARGUMENT, "an atomic word has 4 or 8 bytes, not {}", width);
     const Atomic request{checked_choice(op, HALYARD_ATOMIC_READ, "an atomic operation"),
                          checked_word(agent, word, width), width, operand, expected};
-    agent.atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);
+    agent.transfers().atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);
   });
 }
 
@@ -97,7 +100,7 @@ halyard_status get(halyard_context context, void* destination, const void* targe
 halyard_status halyard_context_create(halyard_context* context) {
   return guarded([&] {
     halyard_context& result = required(context, "context");
-    result = reinterpret_cast<halyard_context>(&process().agent().create_context());
+    result = reinterpret_cast<halyard_context>(&process().agent().completion().create_context());
   });
 }
 
@@ -105,7 +108,7 @@ halyard_status halyard_context_destroy(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
     if (!context) fail(HALYARD_INVALID_ARGUMENT, "the default context cannot be destroyed");
-    agent.destroy_context(context_of(agent, context));
+    agent.completion().destroy_context(context_of(agent, context));
   });
 }
 
@@ -140,8 +143,8 @@ halyard_status halyard_put_strided(halyard_context context, void* target, const 
         if (overlaps(static_cast<std::byte*>(target) + remote, strides->block_bytes, signal)) fail_overlap(signal);
       });
     }
-    agent.put_strided(context_of(agent, context), checked_rank(agent, rank), address,
-                      static_cast<const std::byte*>(source), *strides, signal ? &checked : nullptr);
+    agent.transfers().put_strided(context_of(agent, context), checked_rank(agent, rank), address,
+                                  static_cast<const std::byte*>(source), *strides, signal ? &checked : nullptr);
   });
 }
 
@@ -162,12 +165,12 @@ halyard_status halyard_get_strided(halyard_context context, void* destination, c
     const Address address = checked_target(agent, target, destination, extent);
     checked_rank(agent, rank);
     if (extent == 0) return;
-    const uint64_t began = agent.generation();
+    const uint64_t began = agent.view().generation();
     for_each_block(*strides, [&](size_t local, size_t remote) {
-      agent.get(stream, rank, address + remote, {static_cast<std::byte*>(destination) + local, strides->block_bytes},
-                Buffer::kAwaited);
+      agent.transfers().get(stream, rank, address + remote,
+                            {static_cast<std::byte*>(destination) + local, strides->block_bytes}, Buffer::kAwaited);
     });
-    agent.await_replies(stream, rank, began);
+    agent.transfers().await_replies(stream, rank, began);
   });
 }
 
@@ -184,14 +187,14 @@ halyard_status halyard_atomic_nbi(halyard_context context, halyard_atomic_op op,
 halyard_status halyard_fence(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.fence(context_of(agent, context));
+    context_of(agent, context).fence();
   });
 }
 
 halyard_status halyard_quiet(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.quiet(context_of(agent, context));
+    agent.completion().quiet(context_of(agent, context));
   });
 }
 
@@ -199,6 +202,6 @@ halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, si
   return guarded([&] {
     Agent& agent = process().agent();
     const auto chosen = checked_ranks(agent, ranks, count);
-    agent.quiet_ranks(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
+    agent.completion().quiet_ranks(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
   });
 }

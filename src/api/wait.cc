@@ -25,31 +25,32 @@ class Request {
 
   // Throws if what the wait depends on has failed.
   auto abort_check() const {
-    return [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().generation()] {
-      if (!options_.ranks) return on_group();
-      const auto listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
-      process_.agent().check(listed);
-      process_.agent().check_since(began, listed);
-    };
+    return
+        [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().view().generation()] {
+          if (!options_.ranks) return on_group();
+          const auto listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
+          process_.agent().view().check(listed);
+          process_.agent().view().check_since(began, listed);
+        };
   }
 
-  Agent::Met wait_any() const {
+  Waits::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return process_.agent().wait_any(conditions_, abort_check(), reason(Activity::kWait), deadline());
+    return process_.agent().waits().wait_any(conditions_, abort_check(), reason(Activity::kWait), deadline());
   }
   void wait_all() const {
     const Time limit = deadline();
     const auto whole_wait = abort_check();
     for (const halyard_condition& condition : conditions_)
-      process_.agent().wait_any({&condition, 1}, whole_wait, reason(Activity::kWait), limit);
+      process_.agent().waits().wait_any({&condition, 1}, whole_wait, reason(Activity::kWait), limit);
   }
 
-  std::optional<Agent::Met> test_any() const {
-    return process_.agent().test_any(conditions_, abort_check(), reason(Activity::kPoll));
+  std::optional<Waits::Met> test_any() const {
+    return process_.agent().waits().test_any(conditions_, abort_check(), reason(Activity::kPoll));
   }
   bool test_all() const {
     return std::all_of(conditions_.begin(), conditions_.end(), [&](const halyard_condition& condition) {
-      return process_.agent().test_any({&condition, 1}, abort_check(), reason(Activity::kPoll)).has_value();
+      return process_.agent().waits().test_any({&condition, 1}, abort_check(), reason(Activity::kPoll)).has_value();
     });
   }
 
@@ -79,7 +80,7 @@ halyard_status halyard_wait(const uint64_t* signal, halyard_compare compare, uin
                             const halyard_wait_options* options, uint64_t* seen) {
   return guarded([&] {
     const halyard_condition condition = on_signal(signal, compare, value);
-    const Agent::Met met = Request(&condition, 1, options).wait_any();
+    const Waits::Met met = Request(&condition, 1, options).wait_any();
     if (seen) *seen = met.value;
   });
 }
@@ -87,7 +88,7 @@ halyard_status halyard_wait(const uint64_t* signal, halyard_compare compare, uin
 halyard_status halyard_wait_any(const halyard_condition* conditions, size_t count, const halyard_wait_options* options,
                                 size_t* index) {
   return guarded([&] {
-    const Agent::Met met = Request(conditions, count, options).wait_any();
+    const Waits::Met met = Request(conditions, count, options).wait_any();
     if (index) *index = met.index;
   });
 }

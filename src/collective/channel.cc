@@ -39,12 +39,12 @@ void Channel::read(ByteSpan data, AbortCheck abort_check) {
 
 void Channel::await(const SignalCounter& counter, uint64_t count, AbortCheck abort_check) {
   const halyard_condition condition = counter.at_least(count);
-  agent_.wait_any({&condition, 1}, abort_check, {Activity::kCollective, {&partner_, 1}});
+  agent_.waits().wait_any({&condition, 1}, abort_check, {Activity::kCollective, {&partner_, 1}});
 }
 
 void Channel::put(Address target, ByteView data, Address counter) {
   const Signal signal{counter, 1, HALYARD_SIGNAL_ADD};
-  agent_.put(context_, partner_, target, data, &signal, Buffer::kCopied);
+  agent_.transfers().put(context_, partner_, target, data, &signal, Buffer::kCopied);
 }
 
 Address Channel::remote_address(const void* field) const {

@@ -24,7 +24,7 @@ ControlExchange::ControlExchange(Agent& agent, const Members& members, const Inc
 
 ControlExchange::~ControlExchange() {
   // When all end it at the same point, even with an error, nothing is left over and the tag may be in use again.
-  if (receiving_) agent_.discard_messages([&](Identity, uint64_t tag) { return tag == tag_; });
+  if (receiving_) agent_.messages().discard([&](Identity, uint64_t tag) { return tag == tag_; });
 }
 
 void ControlExchange::sync() { sum({}); }
@@ -54,12 +54,14 @@ void ControlExchange::fold(std::span<uint64_t> values, Time deadline, uint64_t (
   for (const Rank child : children_) completes_without_failure([&] { send(child, body); });
 }
 
-void ControlExchange::send(Rank rank, ByteView body) { agent_.send_message(incarnations_.identity(rank), tag_, body); }
+void ControlExchange::send(Rank rank, ByteView body) {
+  agent_.messages().send(incarnations_.identity(rank), tag_, body);
+}
 
 void ControlExchange::receive(Rank rank, ByteSpan body, AbortCheck abort_check, Time deadline) {
   const Identity from = awaited_ = incarnations_.identity(rank);
   const auto arrived = [&] {
-    const std::optional<Bytes> message = agent_.take_message(from, tag_);
+    const std::optional<Bytes> message = agent_.messages().take(from, tag_);
     if (!message) return false;
     if (message->size() != body.size())
       fail(HALYARD_MISMATCH, "rank {} is out of step: a group's members must make its calls in the same order", rank);
@@ -67,7 +69,7 @@ void ControlExchange::receive(Rank rank, ByteSpan body, AbortCheck abort_check, 
     return true;
   };
   receiving_ = true;
-  if (!arrived()) agent_.wait_for(arrived, abort_check, {activity_, {&rank, 1}, {.topic = tag_}}, deadline);
+  if (!arrived()) agent_.waits().wait_for(arrived, abort_check, {activity_, {&rank, 1}, {.topic = tag_}}, deadline);
   receiving_ = false;
 }
 

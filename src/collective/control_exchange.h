@@ -16,7 +16,7 @@ class ControlExchange {
   ControlExchange(const ControlExchange&) = delete;
   ~ControlExchange();
 
-  void connect(std::span<const Rank> ranks) { agent_.connect(ranks, abort_check_); }
+  void connect(std::span<const Rank> ranks) { agent_.routes().connect(ranks, abort_check_); }
 
   template <typename T>
   void send_value(Rank rank, const T& value) {

@@ -8,7 +8,8 @@ CreationBarrier::CreationBarrier(Agent& agent, uint64_t group_name, Time deadlin
     : agent_(agent), topic_(mix(group_name)), attempt_(latest_attempt()), deadline_(deadline) {}
 
 void CreationBarrier::check() const {
-  if (const std::optional<EpochBroadcast> notice = agent_.notice(topic_); notice && notice->round > attempt_)
+  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(topic_);
+      notice && notice->round > attempt_)
     give_up(notice->author);
 }
 
@@ -17,12 +18,14 @@ void CreationBarrier::enter(ControlExchange& control, std::span<uint64_t> values
     control.maximum(values, deadline_);
   } catch (const Error& error) {
     if (error.status() != HALYARD_TIMED_OUT) throw;
-    if (latest_attempt() == attempt_) agent_.broadcast_epoch(topic_, attempt_ + 1);
+    if (latest_attempt() == attempt_) agent_.fencing().broadcast_epoch(topic_, attempt_ + 1);
     give_up(control.awaited());
   }
 }
 
-uint64_t CreationBarrier::latest_attempt() const { return agent_.notice(topic_).value_or(EpochBroadcast()).round; }
+uint64_t CreationBarrier::latest_attempt() const {
+  return agent_.view().latest_epoch(topic_).value_or(EpochBroadcast()).round;
+}
 
 void CreationBarrier::give_up(Identity awaited) const {
   const std::string message = fmt::format(

@@ -35,7 +35,7 @@ class FinalizeBarrier {
 };
 
 void FinalizeBarrier::run(bool replacements_expected) {
-  agent_.drain([](Rank) { return true; }, kNoAbortCheck);
+  agent_.completion().drain([](Rank) { return true; }, kNoAbortCheck);
   try {
     if (!sync_in_world()) sync_despite_failures(replacements_expected);
   } catch (const AllArrived&) {
@@ -68,7 +68,7 @@ void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
   const Members& everyone = world_.members();
   const auto abort_check = [&] {
     check_membership_changes();
-    agent_.check_not_evicted();
+    agent_.view().check_not_evicted();
   };
   for (;;) {
     abort_check();
@@ -123,7 +123,7 @@ void FinalizeBarrier::wait_for_intact_groups() {
 
 void FinalizeBarrier::check_membership_changes() {
   const auto left = [](const Verdict& verdict) { return verdict.cause == HALYARD_CAUSE_LEFT; };
-  if (std::ranges::any_of(agent_.verdicts(), left)) throw AllArrived();
+  if (std::ranges::any_of(agent_.view().verdicts(), left)) throw AllArrived();
   refuse_recoveries();
 }
 

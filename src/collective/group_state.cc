@@ -14,9 +14,9 @@ uint64_t GroupState::round() const {
 
 uint64_t GroupState::request_recovery() {
   const uint64_t next = round() + 1;
-  if (const std::optional<EpochBroadcast> notice = agent_.notice(id_); notice && notice->round >= next)
+  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(id_); notice && notice->round >= next)
     return notice->round;
-  agent_.broadcast_epoch(id_, next);
+  agent_.fencing().broadcast_epoch(id_, next);
   return next;
 }
 
@@ -43,11 +43,12 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round) {
 
 std::optional<Verdict> GroupState::find_fault() const {
   const std::lock_guard lock(mutex_);
-  const uint64_t generation = agent_.generation();  // first, so that what comes in meanwhile is examined next time
+  const uint64_t generation =
+      agent_.view().generation();  // first, so that what comes in meanwhile is examined next time
   const Verdict own_recovery{agent_.self(), HALYARD_CAUSE_RECOVERING};
-  if (!incarnations_) return agent_.out().value_or(own_recovery);
+  if (!incarnations_) return agent_.view().own_eviction().value_or(own_recovery);
   if (const std::optional<Verdict> failure = incarnations_->failure(agent_, members_)) return failure;
-  if (const std::optional<EpochBroadcast> notice = agent_.notice(id_); notice && notice->round > round_)
+  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(id_); notice && notice->round > round_)
     return Verdict{notice->author, HALYARD_CAUSE_RECOVERING};
   if (const std::optional<Verdict> fault = parent_ ? parent_->fault() : std::nullopt) return fault;
   if (suspended_ || (parent_ && parent_->round() != parent_round_)) return own_recovery;
@@ -56,7 +57,7 @@ std::optional<Verdict> GroupState::find_fault() const {
 }
 
 void GroupState::throw_fault(const Verdict& verdict) const {
-  agent_.check_not_evicted();
+  agent_.view().check_not_evicted();
   if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw Error(verdict);
   throw Error(verdict, incarnations() ? "the group cannot be used until halyard_recover has succeeded on it"
                                       : "a replacement cannot use a group until it has called halyard_recover on it");

@@ -20,7 +20,9 @@ class GroupState {
   uint64_t id() const { return id_; }
 
   // What has broken the group. It costs two loads while there is no news.
-  std::optional<Verdict> fault() const { return agent_.generation() == verified_at_ ? std::nullopt : find_fault(); }
+  std::optional<Verdict> fault() const {
+    return agent_.view().generation() == verified_at_ ? std::nullopt : find_fault();
+  }
   void check() const {
     if (const std::optional<Verdict> verdict = fault()) throw_fault(*verdict);
   }

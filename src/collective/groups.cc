@@ -91,7 +91,7 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     group->channels().open(control);
 
     // An earlier group may have had this id, and the notices of its recoveries must not break this one.
-    const std::optional<EpochBroadcast> notice = agent_.notice(mix(name, ordinal));
+    const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(mix(name, ordinal));
     uint64_t round = notice ? notice->round : 0;
     control.maximum({&round, 1});
     state_of(members, name, ordinal, parent).restore(incarnations, round);

@@ -49,9 +49,9 @@ void Heap::free(const void* memory) {
   const size_t offset = offset_of(memory);
   Agent& agent = world_.agent();
   if (agent.settings().set_up_despite_failure)
-    agent.free_buffers(agent.default_context(), world_.abort_check());
+    agent.completion().free_buffers(agent.completion().default_context(), world_.abort_check());
   else if (!world_.is_unjoined())
-    agent.quiet(agent.default_context(), world_.abort_check());
+    agent.completion().quiet(agent.completion().default_context(), world_.abort_check());
   agree({CollectiveCall::kFree, {offset}});
 
   wipe(region_.subspan(offset, bytes));

@@ -13,12 +13,12 @@ std::optional<Incarnations> Incarnations::living(const Agent& agent, const Membe
   std::vector<Identity>& listed = incarnations.replacements_;
   if (self.incarnation > 0) listed.push_back(self);
 
-  const std::vector<Verdict> verdicts = agent.verdicts();
+  const std::vector<Verdict> verdicts = agent.view().verdicts();
   // The latest first, since it is the likeliest to have no replacement yet.
   for (auto verdict = verdicts.rbegin(); verdict != verdicts.rend(); ++verdict) {
     const Rank rank = verdict->process.rank;
     if (rank == self.rank || !members.contains(rank)) continue;
-    const PeerStatus peer_status = agent.peer_status(rank);
+    const PeerStatus peer_status = agent.view().peer_status(rank);
     if (!peer_status.alive) {
       if (missing) *missing = rank;
       return std::nullopt;
@@ -44,7 +44,7 @@ Incarnations Incarnations::await(Agent& agent, const Members& members, AbortChec
   };
   const Duration timeout = agent.settings().startup_timeout;
   try {
-    agent.wait_for(complete, abort_check, {Activity::kReplacement, {&missing, 1}}, since + timeout);
+    agent.waits().wait_for(complete, abort_check, {Activity::kReplacement, {&missing, 1}}, since + timeout);
   } catch (const Error& error) {
     const std::optional<Verdict> verdict = unreplaced_failure(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;
@@ -55,10 +55,10 @@ Incarnations Incarnations::await(Agent& agent, const Members& members, AbortChec
 }
 
 std::optional<Verdict> Incarnations::unreplaced_failure(const Agent& agent, const Members& members) {
-  for (const Verdict& verdict : agent.verdicts()) {
+  for (const Verdict& verdict : agent.view().verdicts()) {
     const auto [rank, incarnation] = verdict.process;
     if (rank == agent.self().rank || !members.contains(rank)) continue;
-    if (const PeerStatus peer_status = agent.peer_status(rank);
+    if (const PeerStatus peer_status = agent.view().peer_status(rank);
         !peer_status.alive && peer_status.incarnation == incarnation)
       return verdict;
   }
@@ -80,14 +80,14 @@ Incarnations Incarnations::restricted_to(const Members& members) const {
 uint64_t Incarnations::digest() const { return halyard::digest(std::as_bytes(replacements())); }
 
 std::optional<Verdict> Incarnations::failure(const Agent& agent, const Members& members) const {
-  if (const std::optional<Verdict> reason = agent.out()) return reason;
-  for (const Verdict& verdict : agent.verdicts())
+  if (const std::optional<Verdict> reason = agent.view().own_eviction()) return reason;
+  for (const Verdict& verdict : agent.view().verdicts())
     if (members.contains(verdict.process.rank) && verdict.process >= identity(verdict.process.rank)) return verdict;
   return std::nullopt;
 }
 
 void Incarnations::check(const Agent& agent, const Members& members) const {
-  agent.check_not_evicted();
+  agent.view().check_not_evicted();
   if (const std::optional<Verdict> verdict = failure(agent, members)) throw Error(*verdict);
 }
 

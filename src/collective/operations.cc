@@ -95,7 +95,7 @@ void barrier(Group& group) {
   Agent& agent = group.agent();
   const auto is_member = [&](Rank rank) { return group.members().contains(rank); };
   try {
-    agent.quiet_ranks(agent.default_context(), is_member, group.abort_check());
+    agent.completion().quiet_ranks(agent.completion().default_context(), is_member, group.abort_check());
   } catch (const Error&) {
     group.check();  // its account of the failure comes first
     throw;

@@ -45,8 +45,8 @@ void Recovery::run() {
   group_.wait_until_idle();
   const std::lock_guard lock(group_.attachments().mutex);
   await_replacements();
-  agent_.drain([&](Rank rank) { return group_.members().contains(rank); },
-               [&] { incarnations_.check(agent_, group_.members()); });
+  agent_.completion().drain([&](Rank rank) { return group_.members().contains(rank); },
+                            [&] { incarnations_.check(agent_, group_.members()); });
 
   while (!reset_) {
     try {
@@ -68,18 +68,18 @@ void Recovery::run() {
   // Once forgiven, a rank's calls reach its replacement. Another group's call must not do that with old addresses.
   groups_.wait_until_idle();
   for (const Identity replacement : incarnations_.replacements())
-    if (replacement != agent_.self()) agent_.acknowledge_failure(replacement);
+    if (replacement != agent_.self()) agent_.fencing().acknowledge_failure(replacement);
   group_.attachments().retired.clear();
   state_.restore(incarnations_, round_);
 }
 
 void Recovery::await_replacements() {
   const Members& members = group_.members();
-  const size_t known = agent_.verdicts().size();
+  const size_t known = agent_.view().verdicts().size();
   const auto no_new_failure = [&] {
-    agent_.check_not_evicted();
+    agent_.view().check_not_evicted();
     state_.check_parent();
-    const std::vector<Verdict> verdicts = agent_.verdicts();
+    const std::vector<Verdict> verdicts = agent_.view().verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
       if (members.contains(verdict.process.rank)) throw Error(verdict);
   };
@@ -114,11 +114,12 @@ void Recovery::attempt() {
 void Recovery::check_attempt() const {
   incarnations_.check(agent_, group_.members());
   state_.check_parent();
-  const std::optional<EpochBroadcast> refusal = agent_.notice(topic_of_refusals(state_));
+  const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_));
   if (refusal && refusal->author == incarnations_.identity(refusal->author.rank))
     fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has called halyard_finalize",
          refusal->author.rank);
-  if (const std::optional<EpochBroadcast> notice = agent_.notice(state_.id()); notice && notice->round > round_)
+  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(state_.id());
+      notice && notice->round > round_)
     throw Superseded();
 }
 
@@ -155,8 +156,8 @@ void refuse_recovery(Agent& agent, const GroupState& state) {
   // A refusal lapses if its author is replaced, so each change of roster gets one of a higher round.
   uint64_t round = 1;
   for (const Identity replacement : incarnations->replacements()) round += replacement.incarnation;
-  const std::optional<EpochBroadcast> refusal = agent.notice(topic_of_refusals(state));
-  if (!refusal || refusal->round < round) agent.broadcast_epoch(topic_of_refusals(state), round);
+  const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic_of_refusals(state));
+  if (!refusal || refusal->round < round) agent.fencing().broadcast_epoch(topic_of_refusals(state), round);
 }
 
 }  // namespace halyard

@@ -13,7 +13,7 @@ inline bool try_collectively(const Agent& agent, FunctionRef<void()> part) {
     return true;
   } catch (const Error& error) {
     if (error.status() != HALYARD_PEER_FAILED || !agent.settings().set_up_despite_failure) throw;
-    agent.check_not_evicted();
+    agent.view().check_not_evicted();
     return false;
   }
 }

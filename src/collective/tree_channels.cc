@@ -33,7 +33,7 @@ TreeChannels::TreeChannels(Agent& agent, Arena& arena, const Members& members)
       arena_(arena),
       block_(arena.allocate(sizeof(MessageCounters) +
                             (members.tree().children().size() + 1) * sizeof(Channel::ReceiveRing))),
-      context_(agent.create_context()),
+      context_(agent.completion().create_context()),
       child_ranks_(members.children()) {
   auto* ring = reinterpret_cast<Channel::ReceiveRing*>(block_.get() + sizeof(MessageCounters));
   if (const std::optional<Rank> parent = members.parent()) parent_.emplace(agent, context_, *parent, *ring++);
@@ -67,7 +67,7 @@ void TreeChannels::agree(const CollectiveCall& call, ByteView payload, ByteSpan 
 
   if (!children_.empty()) {
     const halyard_condition arrived = counters().from_children.at_least(rounds_ * children_.size());
-    agent_.wait_any({&arrived, 1}, abort_check, {activity_of(call), child_ranks_, posted_up()});
+    agent_.waits().wait_any({&arrived, 1}, abort_check, {activity_of(call), child_ranks_, posted_up()});
   }
   for (const Channel& child : children_) {
     mine.argument_check.add(child.eager_message().argument_check);
@@ -83,7 +83,7 @@ void TreeChannels::agree(const CollectiveCall& call, ByteView payload, ByteSpan 
     const halyard_condition answered = counters().from_parent.at_least(rounds_);
     wait_with_grace(
         [&](AbortCheck about, Time deadline) {
-          agent_.wait_any({&answered, 1}, about, reason, deadline);
+          agent_.waits().wait_any({&answered, 1}, about, reason, deadline);
         },
         abort_check);
     decision = &parent_->eager_message();
@@ -103,7 +103,7 @@ void TreeChannels::flush(AbortCheck abort_check) {
 }
 
 void TreeChannels::close(bool flushed, AbortCheck abort_check) {
-  completes_without_failure([&] { agent_.destroy_context(context_, abort_check); });
+  completes_without_failure([&] { agent_.completion().destroy_context(context_, abort_check); });
   if (addresses_sent_ && !flushed) arena_.quarantine(std::move(block_));
 }
 

@@ -48,7 +48,7 @@ void Halo::destroy(Halo& halo) {
 
   try {
     if (group.is_unjoined()) return;
-    group.agent().quiet(group.context(), group.abort_check());
+    group.agent().completion().quiet(group.context(), group.abort_check());
     group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
   } catch (...) {
     halo.retire();
@@ -110,7 +110,7 @@ void Halo::open(ControlExchange& control) {
     for (const size_t set : {0, 1}) {
       const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
       const BorrowedPut put{rank, there.inbox[set], strip, {there.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
-      (group_.agent().may_go_together(put) ? puts[set].together : puts[set].apart).push_back(put);
+      (group_.agent().transfers().may_go_together(put) ? puts[set].together : puts[set].apart).push_back(put);
     }
   }
   puts_ = std::move(puts);
@@ -145,9 +145,9 @@ void Halo::start() {
   recorder.note_halo_start(now(), step_);
   try {
     const auto& [together, apart] = puts_[step_ % 2];
-    group_.agent().put_together(group_.context(), together);
+    group_.agent().transfers().put_together(group_.context(), together);
     for (const auto& [rank, target, strip, signal] : apart)
-      group_.agent().put(group_.context(), rank, target, strip, &signal, Buffer::kBorrowed);
+      group_.agent().transfers().put(group_.context(), rank, target, strip, &signal, Buffer::kBorrowed);
   } catch (...) {
     if (!group_.state().fault()) group_.state().request_recovery();  // or the rest would wait for ever
     throw;
@@ -159,14 +159,15 @@ void Halo::wait() {
   const Group::UseGuard use(group_);
   if (!started_) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
   const halyard_condition complete = arrivals()[step_ % 2].at_least((step_ / 2 + 1) * edges_.size());
-  group_.agent().wait_any({&complete, 1}, group_.abort_check(), {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
+  group_.agent().waits().wait_any({&complete, 1}, group_.abort_check(),
+                                  {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
   started_ = false;
   ++step_;
 }
 
 void Halo::quiet() {
   const Group::UseGuard use(group_);
-  group_.agent().quiet(group_.context(), group_.abort_check());
+  group_.agent().completion().quiet(group_.context(), group_.abort_check());
 }
 
 const std::byte* Halo::inbox(size_t edge) const {

@@ -31,7 +31,7 @@ struct Asker {
 
 // Its turn is a long one, as on a starved core.
 struct SlowWork final : Loop::Work {
-  Time turn(std::span<const epoll_event> /*events*/) override {
+  Time poll(std::span<const epoll_event> /*events*/) override {
     watch.emplace(loop.lock());
     return {};
   }

@@ -1,0 +1,24 @@
+#include "agent/core.h"
+
+namespace halyard {
+
+Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_ptr<Bootstrap> opened)
+    : settings(std::move(given)),
+      bootstrap(std::move(opened)),
+      segment_file(std::move(file)),
+      segment(segment_file, Segment::kOwnHeapAlignment, shared_data),
+      listeners(settings, bootstrap->addresses()),
+      job(bootstrap->exchange(listeners.endpoint, now() + settings.startup_timeout)),
+      recorder(job, segment_file, segment.start()),
+      self{job.rank, 0},
+      own_memory(segment, regions, listeners.endpoint.token) {
+  regions.add(segment.region(Address::kHeap));
+  regions.add(segment.region(Address::kArena));
+  listeners.endpoint.host = job.endpoints[job.rank].host;
+}
+
+size_t Core::local_ranks_below(Rank end) const {
+  return std::ranges::count(std::span(job.endpoints).first(end), job.endpoints[job.rank].host, &Endpoint::host);
+}
+
+}  // namespace halyard

@@ -1,0 +1,54 @@
+// Applies what the failure detector reports, and is the only writer of the membership view. It fences a failed process
+// first and records the verdict afterwards, so once any call has reported a failure, nothing more from that incarnation
+// can land here.
+#pragma once
+
+#include "agent/routes.h"
+#include "memory/guard_table.h"
+
+namespace halyard {
+
+class Fencing final : public FailureDetector::Listener {
+ public:
+  Fencing(Core& core, MembershipView& view, Progress& progress, Completion& completion, Routes& routes)
+      : core_(core),
+        view_(view),
+        progress_(progress),
+        completion_(completion),
+        routes_(routes),
+        guard_table_(core.segment, core.segment_file) {}
+
+  // Lets operations reach `replacement`, and stops quiets from reporting its predecessor's failure. It does nothing if
+  // the replacement has failed too.
+  void acknowledge_failure(Identity replacement);
+  // Tells every process, this one included, that `topic` has reached `round`.
+  void broadcast_epoch(uint64_t topic, uint64_t round);
+  // No local peer's direct store lands here after this.
+  void revoke_all() { guard_table_.revoke_all(); }
+
+  // For the network, which gives each local peer a writer guard.
+  GuardTable& guard_table() { return guard_table_; }
+  // The failure detector has joined the job, in which this process is that incarnation of its rank.
+  void on_admitted(Incarnation incarnation);
+  // This process cannot go on. Every call throws `reason` from now on, and the other ranks are told that it has failed.
+  void resign(Progress::Locked& locked, const Error& reason);
+
+ private:
+  void on_verdict(const Verdict& verdict) override;
+  void on_joined(Rank rank, const Endpoint& endpoint) override;
+  void on_excluded(const Verdict& reason) override;
+  void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
+  void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }
+
+  LocalPeer* disconnect(Progress::Locked& locked, Rank rank);
+  void stop(Progress::Locked& locked, const Error& reason);
+
+  Core& core_;
+  MembershipView& view_;
+  Progress& progress_;
+  Completion& completion_;
+  Routes& routes_;
+  GuardTable guard_table_;
+};
+
+}  // namespace halyard

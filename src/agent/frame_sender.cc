@@ -1,0 +1,48 @@
+#include "agent/frame_sender.h"
+
+#include "agent/thresholds.h"
+
+namespace halyard {
+namespace {
+
+bool has_room(const Stream& stream) {
+  return stream.queue.size() <= thresholds::kMaxQueuedOperations && stream.kept_bytes <= thresholds::kMaxDetachedBytes;
+}
+
+}  // namespace
+
+void FrameSender::send(Context& context, Rank rank, Operation operation, Until until, std::optional<uint64_t> began) {
+  Progress::Guard guard(progress_);
+  prepare(guard, context, rank, operation);
+  if (began) view_.check_since(*began, [&](Rank failed) { return failed == rank; });
+  issue(guard, guard.network().connection(rank), context.stream(), operation, until);
+}
+
+void FrameSender::prepare(Progress::Locked& locked, Context& context, Rank rank, Operation& operation) {
+  routes_.note_frames(locked, rank);
+  context.note_frames();
+  operation.epoch = context.epoch();
+}
+
+void FrameSender::issue(Progress::Guard& guard, Connection& connection, StreamId stream, const Operation& operation,
+                        Until until) {
+  const Time present = now();
+  const OperationId id = connection.issue(stream, operation, present);
+  guard.network().used(connection);
+  guard.after_sending(present);
+
+  const SendQueue& queue = connection.link().send_queue();
+  if (until != Until::kAnswered) {
+    if (queue.admitted(stream, id) || (until == Until::kQueued && has_room(*queue.find(stream)))) return;
+    core_.counters.window_stalls.add();
+  }
+  const Identity peer = connection.peer();
+  guard.unlock();
+  const Activity activity = until == Until::kAnswered ? Activity::kReply : Activity::kWindow;
+  progress_.await({activity, {&peer.rank, 1}}, [&](Progress::Locked&) {
+    view_.check(peer);  // throws if the connection, and so `queue`, has been dropped
+    return until == Until::kAnswered ? queue.answered(stream, id) : queue.admitted(stream, id);
+  });
+}
+
+}  // namespace halyard

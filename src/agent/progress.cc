@@ -1,0 +1,70 @@
+#include "agent/progress.h"
+
+namespace halyard {
+
+void Progress::Locked::after_sending(Time now) const {
+  if (network().take_urgent()) progress_.loop_.on_needed(now);
+  schedule(now);
+}
+
+Progress::Progress(Core& core, const MembershipView& view)
+    : core_(core), view_(view), loop_(*this, core.endpoint().token) {}
+
+void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
+  {
+    const Guard guard(*this);
+    on_fatal_error_ = std::move(on_fatal_error);
+    network_.emplace(std::move(setup));
+    waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters,
+                    PreferredCore(core_.local_ranks_below(core_.job.rank), core_.local_ranks_below(core_.job.size())));
+  }
+  loop_.start();
+}
+
+Time Progress::poll(std::span<const epoll_event> events) {
+  Locked locked(*this);
+  try {
+    network_->poll(events);
+    if (network_->take_urgent()) loop_.on_needed(now());
+    ++changes_;  // also the full barrier that WaitQueue requires between the writes above and the wake-up below
+    core_.own_memory.wake(loop_.doorbell(), true);
+  } catch (const Error& error) {
+    on_fatal_error_(locked, error);
+  } catch (const std::bad_alloc&) {
+    on_fatal_error_(locked, Error(HALYARD_NO_RESOURCES, "this process is out of memory"));
+  }
+  return network_->due();
+}
+
+void Progress::run_in_slices(Duration slice, FunctionRef<bool(Locked&)> step) {
+  loop_.lock().run_in_slices(slice, [&] {
+    Locked locked(*this);
+    return step(locked);
+  });
+}
+
+bool Progress::await(const WaitReason& reason, FunctionRef<bool(Locked&)> done, Time deadline, AbortCheck abort_check) {
+  const auto done_under_lock = [&] {
+    Guard guard(*this);
+    return done(guard);
+  };
+  return await_unlocked(reason, done_under_lock, deadline, abort_check);
+}
+
+bool Progress::await_unlocked(const WaitReason& reason, FunctionRef<bool()> done, Time deadline,
+                              AbortCheck abort_check) {
+  std::optional<uint64_t> tried_at;
+  const auto done_after_change = [&] {
+    const uint64_t changes = changes_.load();
+    return std::exchange(tried_at, changes) != changes && done();
+  };
+  WaitRecorder wait_recorder(core_.recorder, core_.regions, reason);
+  return waiter_->wait({}, done_after_change, abort_check, wait_recorder, deadline);
+}
+
+void Progress::wake_everyone() {
+  ++changes_;
+  if (core_.segment.wait_queue().wake_all()) loop_.doorbell().ring(core_.endpoint().token);
+}
+
+}  // namespace halyard

@@ -1,0 +1,87 @@
+// Keeps the network moving, and lets threads wait for what it brings about.
+//
+// One lock guards the network and whatever the network calls back into: the mailbox, the contexts and the table of
+// routes. The network can be reached only through a `Locked`, and a function that takes one needs the lock held.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "agent/core.h"
+#include "agent/waiter.h"
+
+namespace halyard {
+
+class Progress final : private Loop::Work {
+ public:
+  // Proof that the calling thread holds the lock.
+  class Locked {
+   public:
+    Locked(const Locked&) = delete;
+
+    // False only while a replacement is joining, when it already receives verdicts about earlier failures.
+    bool has_network() const { return progress_.network_.has_value(); }
+    Network& network() const { return *progress_.network_; }
+    // Call one of these after using the network, so that its timers run and the replies are read. The second also
+    // shortens the hand-off delay if a peer is waiting for this process.
+    void schedule(Time now) const { progress_.loop_.attend(now, network().due()); }
+    void after_sending(Time now) const;
+
+   private:
+    friend class Progress;
+    explicit Locked(Progress& progress) : progress_(progress) {}
+
+    Progress& progress_;
+  };
+
+  // Holds the lock until it is destroyed or unlocked.
+  class Guard : public Locked {
+   public:
+    explicit Guard(Progress& progress) : Locked(progress), lock_(progress.loop_.lock()) {}
+    void unlock() { lock_.unlock(); }
+    void lock() { lock_.lock(); }
+
+   private:
+    std::unique_lock<FairLock> lock_;
+  };
+
+  // Called when the event loop has met an error that this process cannot survive.
+  using OnFatalError = std::function<void(Locked&, const Error&)>;
+
+  Progress(Core& core, const MembershipView& view);
+
+  Poller& poller() { return loop_.poller(); }
+  // Creates the network and starts the background thread.
+  void start(Network::Setup setup, OnFatalError on_fatal_error);
+  void stop() { loop_.stop(); }
+
+  // Calls `step` until it returns true, and lets other threads have the lock after each `slice`.
+  void run_in_slices(Duration slice, FunctionRef<bool(Locked&)> step);
+
+  // These wait for `done`, which is tried after each poll of the network and each change to the membership view. They
+  // return false at the deadline. The first calls `done` with the lock held, and the second without.
+  bool await(const WaitReason& reason, FunctionRef<bool(Locked&)> done, Time deadline = kNever,
+             AbortCheck abort_check = kNoAbortCheck);
+  bool await_unlocked(const WaitReason& reason, FunctionRef<bool()> done, Time deadline, AbortCheck abort_check);
+  // Makes every waiting thread of this process look at the membership view again.
+  void wake_everyone();
+
+  // The rest need no lock.
+  Waiter& waiter() { return *waiter_; }
+  const Doorbell& doorbell() const { return loop_.doorbell(); }
+  // A sequence lock: it is odd while the kernel is reading a payload from a socket straight into a region.
+  uint64_t direct_reads() const { return network_->direct_reads().load(); }
+
+ private:
+  Time poll(std::span<const epoll_event> events) override;
+
+  Core& core_;
+  const MembershipView& view_;
+  std::atomic<uint64_t> changes_{0};  // rises whenever something that `await` waits for may have changed
+  OnFatalError on_fatal_error_;
+  Loop loop_;
+  std::optional<Network> network_;
+  std::optional<Waiter> waiter_;
+};
+
+}  // namespace halyard

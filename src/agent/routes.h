@@ -1,0 +1,74 @@
+// Decides whether an operation is done directly in a local peer's memory or sent as frames, and connects to peers.
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "agent/completion.h"
+
+namespace halyard {
+
+class Routes {
+ public:
+  Routes(Core& core, const MembershipView& view, Progress& progress, Completion& completion);
+
+  // Opens a path to each rank, or maps its segment, within the start-up timeout, and has the failure detector observe
+  // it from then on. Like a message, this reaches a replacement whose predecessor's failure is unacknowledged. It
+  // throws if one of the ranks fails, or if it has to wait and `abort_check` throws.
+  void connect(std::span<const Rank> ranks, AbortCheck abort_check = kNoAbortCheck);
+  // A pointer to the rank's memory. Null if the rank is on another host, or the address is outside its segment.
+  std::byte* pointer_to(Rank rank, Address address);
+
+  // The local peer that holds both addresses, or null if the operation must go as frames. `signal` may be null. It
+  // takes no lock in the usual case.
+  LocalPeer* route(Context& context, Rank rank, Address target, const Address* signal = nullptr);
+  // Call this before sending frames to `rank`. It throws if the rank's failure is unacknowledged.
+  void note_frames(Progress::Locked& locked, Rank rank);
+
+  // With the lock held: `owner` has sent its segment's file, and the index of this process's writer guard in it.
+  void map(Identity owner, const Fd& segment_file, uint32_t guard);
+  // Detaches from the rank's segment, if it is mapped. Returns the local peer, which stays valid, or null.
+  LocalPeer* unmap(Progress::Locked& locked, Rank rank);
+  void on_replaced(Progress::Locked& locked, Rank rank, const Endpoint& replacement);
+  // While a rank is blocked, every operation on it checks the membership view first.
+  void set_blocked(Progress::Locked& /*locked*/, Rank rank, bool blocked) { routes_[rank].blocked = blocked; }
+
+ private:
+  // These are written with the lock held, and read without it.
+  struct Route {
+    std::atomic<LocalPeer*> mapped{nullptr};
+    std::atomic<bool> direct{false};   // the rank shares this host, and the settings allow direct stores
+    std::atomic<bool> blocked{false};  // its failure is unacknowledged, or this process has stopped
+    std::atomic<bool> framed{false};   // frames to it may be in flight, which a direct store must not overtake
+  };
+
+  bool allows_direct(const Endpoint& endpoint) const;
+  [[gnu::noinline]] LocalPeer* route_slowly(Context& context, Rank rank);
+  void reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check = kNoAbortCheck);
+
+  Core& core_;
+  const MembershipView& view_;
+  Progress& progress_;
+  Completion& completion_;
+  std::vector<Route> routes_;  // by rank
+  // None is freed before the agent ends, since a thread may still be storing into a peer that has failed.
+  std::vector<std::unique_ptr<LocalPeer>> local_peers_;
+};
+
+inline LocalPeer* Routes::route(Context& context, Rank rank, Address target, const Address* signal) {
+  const auto is_in = [&](const auto& memory) { return memory.holds(target) && (!signal || memory.holds(*signal)); };
+  context.touch(rank);
+  const Route& route = routes_[rank];
+  LocalPeer* peer = route.mapped.load(std::memory_order_acquire);  // pairs with the store in `map`
+  const bool direct = route.direct.load(std::memory_order_relaxed) && is_in(core_.segment);
+  // Stale flags do no harm. The writer guard stops a store to a rank that is just being blocked, and frames that
+  // another thread is just sending are not ordered with this operation.
+  if (!direct || !peer || route.blocked.load(std::memory_order_relaxed) || route.framed.load(std::memory_order_relaxed))
+      [[unlikely]]
+    peer = direct || rank == core_.self.rank ? route_slowly(context, rank) : nullptr;
+  return peer && is_in(*peer) ? peer : nullptr;  // this process may share its variables though the peer does not
+}
+
+}  // namespace halyard

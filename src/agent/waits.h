@@ -1,0 +1,42 @@
+// Waiting for words in this process's memory, and for messages and changes of membership.
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "agent/progress.h"
+#include "halyard/wait.h"
+#include "memory/working_set.h"
+
+namespace halyard {
+
+class Waits {
+ public:
+  // A condition that holds, and the value that its word had.
+  struct Met {
+    size_t index;
+    uint64_t value;
+  };
+
+  Waits(Core& core, const MembershipView& view, Progress& progress, WorkingSet& working_set)
+      : core_(core), view_(view), progress_(progress), working_set_(working_set) {}
+
+  // Returns the first of the conditions that holds. Throws HALYARD_TIMED_OUT at the deadline.
+  Met wait_any(std::span<const halyard_condition> conditions, AbortCheck abort_check, const WaitReason& reason,
+               Time deadline = kNever);
+  std::optional<Met> test_any(std::span<const halyard_condition> conditions, AbortCheck abort_check,
+                              const WaitReason& reason);
+  // Waits for `done`, which is tried with no lock held after each message and each change to the membership view.
+  // Throws HALYARD_TIMED_OUT at the deadline.
+  void wait_for(FunctionRef<bool()> done, AbortCheck abort_check, const WaitReason& reason, Time deadline = kNever);
+
+ private:
+  std::optional<Met> first_met(std::span<const halyard_condition> conditions);
+
+  Core& core_;
+  const MembershipView& view_;
+  Progress& progress_;
+  WorkingSet& working_set_;
+};
+
+}  // namespace halyard
