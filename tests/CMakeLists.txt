@@ -23,7 +23,7 @@ function(halyard_job_test name)
   set_tests_properties(${name} PROPERTIES ENVIRONMENT "${job_ENV}" PROCESSORS ${job_RANKS} TIMEOUT 600)
 endfunction()
 
-# One test for each named class of a Python unittest file, which may import jobs.py.
+# One test for each named class of a Python unittest file, which may import harness/.
 function(halyard_python_tests name file)
   foreach(class ${ARGN})
     add_test(NAME ${name}.${class} COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/${file} -v ${class})

@@ -9,12 +9,10 @@ import sys
 import tempfile
 import unittest
 
-import network
 import quarrels
 import records
+from harness import skip_without_namespaces
 from judge import Judge
-
-SKIPPED = 77
 
 
 class ShortRun(unittest.TestCase):
@@ -228,7 +226,5 @@ class ShortRun(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    if not network.available():
-        print("skipped: making hosts out of namespaces needs root and nftables")
-        sys.exit(SKIPPED)
+    skip_without_namespaces()
     unittest.main()

@@ -8,10 +8,10 @@ import sys
 import time
 
 import faults
-import network
 import records
 import run
-from job import Job, send
+from audit_job import AuditJob
+from harness import enter_private_namespaces, send_signal
 from judge import Judge
 
 # A job that ends does not recover, and loses ranks that no fault hit.
@@ -31,13 +31,13 @@ def halves(job):
 
 def no_restarts(job):
     with faults.noted(job.folder, "kill with no restarts", [1], "all"):
-        send(signal.SIGKILL, job.pids([1]))
+        send_signal(job.pids([1]), signal.SIGKILL)
 
 
 def lost_for_good(job):
     """Nobody starts the rendezvous's host again."""
     with faults.noted(job.folder, "lost host", job.ranks_on(0), "all"):
-        send(signal.SIGKILL, job.everything_on(0))
+        send_signal(job.everything_on(0), signal.SIGKILL)
 
 
 def attempt(job, ending):
@@ -49,19 +49,19 @@ def attempt(job, ending):
     verdict = Judge(processes, noted).verdict()
     violations = [text for text in verdict["violations"] if not text.startswith(EXPECTED)]
     violations += [f"{process} carried on" for process in processes if process.first("running", began)]
-    violations += [f"host {host} exited with 0" for host, launcher in job.launchers.items() if launcher.returncode == 0]
+    violations += [f"host {host} exited with 0" for host, status in job.statuses().items() if status == 0]
     print(f"{ending.__name__}: ended after {time.time() - began:.1f} s; {verdict['worst_s']}", *violations, sep="\n")
     return not violations
 
 
 def main():
     options = run.parse()
-    network.enclose()
+    enter_private_namespaces()
     os.environ |= {"HALYARD_STARTUP_TIMEOUT": "8s", "HALYARD_GRACE": "4s"}
     folder, passed = pathlib.Path(options.records), []
     for ending in (halves, no_restarts, lost_for_good):
         options.records, options.teams = folder / ending.__name__, 1
-        passed.append(attempt(Job(options, restarts=0 if ending is no_restarts else 100), ending))
+        passed.append(attempt(AuditJob(options, restarts=0 if ending is no_restarts else 100), ending))
     return 0 if all(passed) else 1
 
 

@@ -6,7 +6,7 @@ import time
 from signal import SIGALRM, SIGCONT, SIGKILL, SIGSTOP, SIGUSR2
 
 import records
-from job import send
+from harness import send_signal
 
 LONGEST_HARMLESS_PAUSE = 1.55
 
@@ -23,9 +23,9 @@ def noted(folder, kind, ranks, fails, **more):
 
 def pause(folder, kind, ranks, pids, seconds):
     with noted(folder, kind, ranks, "all" if seconds > 2 else "none") as fault:
-        send(SIGSTOP, pids)
+        send_signal(pids, SIGSTOP)
         time.sleep(seconds)
-        send(SIGCONT, pids)
+        send_signal(pids, SIGCONT)
         if seconds < 2 and time.time() - fault["at"] > LONGEST_HARMLESS_PAUSE:
             fault["fails"] = "any"
 
@@ -53,7 +53,7 @@ class Faults:
     def _kill(self, kind, ranks):
         pids = self._job.pids(ranks)
         with self._noted(kind, ranks, "all"):
-            send(SIGKILL, pids)
+            send_signal(pids, SIGKILL)
 
     def _pause(self, kind, ranks, seconds):
         pause(self._job.folder, kind, ranks, self._job.pids(ranks), seconds)
@@ -86,7 +86,7 @@ class Faults:
 
     def _compute(self, rank):
         asked = time.time()
-        send(SIGUSR2, self._job.pids([rank]))
+        send_signal(self._job.pids([rank]), SIGUSR2)
         self._job.await_(lambda: self._job.tail.newest()[rank].first("computing", asked), "a rank to compute")
         with self._noted("compute", [rank], "none") as fault:
             fault["until"] = self._job.tail.newest()[rank].first("computing", asked)["until"]
@@ -106,7 +106,7 @@ class Faults:
         self._kill("kill", [rank])
         self._job.await_(lambda: [self._job.tail.newest(joined=False)[rank].pid] != old, "a replacement")
         with self._noted(kind, [rank], "any"):
-            send(signal, [self._job.tail.newest(joined=False)[rank].pid])
+            send_signal([self._job.tail.newest(joined=False)[rank].pid], signal)
 
     def kill_replacement(self):
         self._hit_replacement("kill a replacement", SIGKILL)
@@ -117,7 +117,7 @@ class Faults:
     def roll_back(self):
         ranks = self._teammates(1)
         with self._noted("roll back", ranks, "none"):
-            send(SIGALRM, self._job.pids(ranks))
+            send_signal(self._job.pids(ranks), SIGALRM)
 
     def short_pause(self):
         self._pause("short pause", self._teammates(1), 1.5)
@@ -178,9 +178,9 @@ class Faults:
         host = self._host()
         pids = self._job.everything_on(host)
         with self._noted("restart a host", self._job.ranks_on(host), "all"):
-            send(SIGSTOP, pids)
-            send(SIGKILL, pids)
-        self._job.launchers[host].wait()
+            send_signal(pids, SIGSTOP)
+            send_signal(pids, SIGKILL)
+        self._job.launchers[host].process.wait()
         time.sleep(self._random.choice([0, 0.5, 3]))
         self._job.launch(host)
 
@@ -189,13 +189,13 @@ class Faults:
         job, host = self._job, self._random.randrange(2, self._job.options.hosts)
         pids, launcher = job.everything_on(host), job.launchers[host]
         with self._noted("ghost", job.ranks_on(host), "all"):
-            send(SIGSTOP, pids)
+            send_signal(pids, SIGSTOP)
         time.sleep(3)
         job.machines[host], job.spare = job.spare, job.machines[host]
         job.launch(host)
         job.settle()
-        send(SIGCONT, pids)
-        job.await_(lambda: launcher.poll() is not None, "the old launcher to stand down")
+        send_signal(pids, SIGCONT)
+        job.await_(lambda: launcher.exited, "the old launcher to stand down")
 
     def cut(self):
         self._cut("cut", self._host(), "all", self._random.uniform(3, 5), "drop", "drop")
@@ -256,7 +256,7 @@ class Faults:
             rank = self._random.randrange(self._job.size)
             pid = self._job.tail.newest(joined=False)[rank].pid
             with self._noted("kill in a storm", [rank], "any"):
-                send(SIGKILL, [pid])
+                send_signal([pid], SIGKILL)
             time.sleep(self._random.expovariate(6))
 
     def resets(self):

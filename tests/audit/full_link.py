@@ -11,18 +11,18 @@ from signal import SIGKILL
 import faults
 import judge
 import run
-from job import Job, send
+from audit_job import FULL_LINK, AuditJob
+from harness import send_signal
 
-RATE = "30mbit"
 EARLY = 0.1, 2  # seconds after the cap
 
 
 @contextlib.contextmanager
 def filled(job, host):
     with faults.noted(job.folder, "full link", job.ranks_on(host), "none") as link:
-        job.machines[host].throttle(RATE)
+        job.machines[host].throttle(**FULL_LINK)
         yield
-        link["lost"] = job.machines[host].release()
+        link["lost"] = job.machines[host].unthrottle()
         job.settle()  # TCP has backed off, so the link's effects last until now
 
 
@@ -39,7 +39,7 @@ class Behind:
     def _kill(self, kind, host):
         pids = self._job.pids(ranks := self._rank(host))
         with faults.noted(self._job.folder, kind, ranks, "all"):
-            send(SIGKILL, pids)
+            send_signal(pids, SIGKILL)
 
     def _pause(self, kind, host, seconds):
         ranks = self._rank(host)
@@ -101,7 +101,7 @@ KINDS = faults.kinds_of(Behind) + ["cut_pair", "cut_pair_for_tcp"]
 
 
 def deal(options):
-    draws, job = random.Random(options.seed), Job(options)
+    draws, job = random.Random(options.seed), AuditJob(options)
     job.settle()
     for kind in (kind for _ in range(options.rounds) for kind in draws.sample(KINDS, len(KINDS))):
         behind = Behind(job, draws)

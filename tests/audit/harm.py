@@ -4,7 +4,7 @@ import signal
 
 import faults
 import records
-from job import send
+from harness import send_signal
 
 
 def main():
@@ -17,7 +17,7 @@ def main():
     ranks, pids = [victim.rank for victim in victims], [victim.pid for victim in victims]
     if options.pause is None:
         with faults.noted(options.records, "kill", ranks, "all"):
-            send(signal.SIGKILL, pids)
+            send_signal(pids, signal.SIGKILL)
     else:
         faults.pause(options.records, "long pause" if options.pause > 2 else "short pause", ranks, pids, options.pause)
 

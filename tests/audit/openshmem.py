@@ -10,10 +10,10 @@ import sys
 import time
 
 import faults
-import network
 import records
 import run
-from job import Job, send
+from audit_job import AuditJob
+from harness import enter_private_namespaces, send_signal
 from judge import ANSWER
 
 # Keeps what each PE printed, its exit status, and when it exited.
@@ -21,12 +21,12 @@ WRAPPER = ["sh", "-c", '"$0" "$1" 2>"$1/$HALYARD_RANK.said"; s=$?; echo $s $(dat
 
 
 def kill(job, rank):
-    send(signal.SIGKILL, job.pids([rank]))
+    send_signal(job.pids([rank]), signal.SIGKILL)
     return [rank]
 
 
 def stop(job, rank):
-    send(signal.SIGSTOP, job.pids([rank]))
+    send_signal(job.pids([rank]), signal.SIGSTOP)
     return [rank]
 
 
@@ -44,7 +44,7 @@ def attempt(job, harm, victim):
     job.await_end()
     processes, _ = records.load([job.folder])
     violations = [f"{process} saw {wrong}" for process in processes for wrong in process.all("wrong")]
-    violations += [f"host {host} exited with 0" for host, launcher in job.launchers.items() if launcher.returncode == 0]
+    violations += [f"host {host} exited with 0" for host, status in job.statuses().items() if status == 0]
     slowest = 0
     for rank in set(range(job.size)) - set(excused):
         said, exited = (job.folder / f"{rank}.said").read_text(), job.folder / f"{rank}.exit"
@@ -61,13 +61,13 @@ def attempt(job, harm, victim):
 
 def main():
     options = run.parse(client="build/tests/bin/audit_shmem_client")
-    network.enclose()
+    enter_private_namespaces()
     os.environ["HALYARD_GRACE"] = "4s"
     folder, draws, passed = pathlib.Path(options.records), random.Random(options.seed), []
     for round_ in range(options.rounds):
         for harm in (kill, stop, cut):
             options.records = folder / f"{harm.__name__}{round_}"
-            job = Job(options, restarts=0, wrapper=WRAPPER)
+            job = AuditJob(options, restarts=0, wrapper=WRAPPER)
             passed.append(attempt(job, harm, draws.randrange(job.size)))
     return 0 if all(passed) else 1
 

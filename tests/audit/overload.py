@@ -6,11 +6,10 @@ import socket
 import sys
 import time
 
-import network
 import records
 import run
-from full_link import RATE
-from job import Job
+from audit_job import FULL_LINK, AuditJob
+from harness import enter_private_namespaces
 
 GRACE = 1  # seconds
 SENT, GAP = 600, 0.005
@@ -37,15 +36,15 @@ def drain(end):
 
 def main():
     options = run.parse()
-    network.enclose()
-    job = Job(options)
+    enter_private_namespaces()
+    job = AuditJob(options)
     job.settle()
     full = job.machines[2]
     near, far = datagram_socket(full), datagram_socket(job.spare)
     near.connect(far.getsockname())
     near.send(b"a")  # so that no ARP has to cross the full link
     time.sleep(GRACE)
-    full.throttle(RATE)
+    full.throttle(**FULL_LINK)
     time.sleep(GRACE)
     drain(far)
     for _ in range(SENT):

@@ -10,7 +10,8 @@ from signal import SIGCONT, SIGSTOP
 
 import faults
 import full_link
-from job import Job, send
+from audit_job import AuditJob
+from harness import send_signal
 
 FULL, PAUSE = 2, 1.5  # the host whose link is full, and seconds
 
@@ -22,17 +23,17 @@ def pause(job, host):
     began = time.time()
     machine.plug(False)
     plugging = time.time() - began
-    send(SIGSTOP, pids)
+    send_signal(pids, SIGSTOP)
     time.sleep(max(0, began + PAUSE - plugging - time.time()))
     machine.plug(True)
-    send(SIGCONT, pids)
+    send_signal(pids, SIGCONT)
     lasted = time.time() - began
     os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     return lasted
 
 
 def deal(options):
-    draws, job = random.Random(options.seed), Job(options)
+    draws, job = random.Random(options.seed), AuditJob(options)
 
     def strike(after):
         time.sleep(after)

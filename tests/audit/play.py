@@ -9,9 +9,8 @@ import resource
 import signal
 import sys
 
-import network
 import run
-from job import Stalled
+from harness import TimedOut, enter_private_namespaces
 from scenes import exits, finishing, manners, security, timeouts  # noqa: F401 (they register their scenes)
 from scenes.stage import SCENES, Stage
 
@@ -21,8 +20,8 @@ def play(options, name):
     stage = Stage(options, name)
     try:
         function(stage, **arguments)
-    except Stalled as what:
-        stage.violations.append(f"waited in vain for {what}")
+    except TimedOut as what:
+        stage.violations.append(str(what))
     finally:
         stage.close()
     print(f"{name}: {stage.checks} checks", *stage.violations, sep="\n  VIOLATION: ", flush=True)
@@ -49,7 +48,7 @@ def main():
     parser.add_argument("--scenes", nargs="+", default=["*"], metavar="PATTERN", help="such as 'abort-*'")
     parser.add_argument("--at-once", type=int, default=4, help="most of a scene is waiting")
     options = parser.parse_args()
-    network.enclose()
+    enter_private_namespaces()
     for number in signal.SIGINT, signal.SIGHUP, signal.SIGQUIT:  # if they were ignored, the launchers would inherit that
         signal.signal(number, lambda *_: sys.exit(1))
     resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)

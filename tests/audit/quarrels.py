@@ -5,10 +5,10 @@ import collections
 import os
 import sys
 
-import network
 import records
 import run
-from job import Job
+from audit_job import AuditJob
+from harness import enter_private_namespaces
 from judge import NEXT_CALL
 
 TIMEOUT = 4
@@ -36,9 +36,9 @@ def violations(processes):
 
 def main():
     options = run.parse(client="build/tests/bin/audit_quarrel_client")
-    network.enclose()
+    enter_private_namespaces()
     os.environ["HALYARD_STARTUP_TIMEOUT"] = f"{TIMEOUT}s"
-    job = Job(options, restarts=0)
+    job = AuditJob(options, restarts=0)
     job.await_end()
     processes, _ = records.load([job.folder])
     found = list(violations(processes)) if len(processes) == job.size else ["some ranks never started"]

@@ -10,9 +10,8 @@ import tempfile
 import types
 import unittest.mock
 
-import network
 import records
-from audit_test import SKIPPED
+from harness import skip_without_namespaces
 from judge import Judge
 from scenes.stage import EXITED, Stage
 
@@ -66,12 +65,10 @@ class Rarities(unittest.TestCase):
         call = {"event": "called", "word": "wait", "began": 0, "at": 2, "status": 1, "named": 1, "cause": EXITED} | call
         process = records.Process([{"event": "started", "rank": 0, "pid": os.getpid(), "at": 0}, call])
         launcher = collections.namedtuple("Launcher", "returncode")(exited)
-        with tempfile.TemporaryDirectory() as folder:
-            pathlib.Path(folder, "host0.log").write_text(f"halyard: rank 1 is not the last word\n{line}\n")
-            stage.job = types.SimpleNamespace(
-                folder=pathlib.Path(folder), launchers={0: launcher}, ended={launcher: ended}, await_=lambda *_: None,
-                tail=types.SimpleNamespace(newest=lambda joined: {0: process}))
-            demand(stage)
+        started = types.SimpleNamespace(process=launcher, out=f"halyard: rank 1 is not the last word\n{line}\n")
+        stage.job = types.SimpleNamespace(launchers={0: started}, ended={launcher: ended}, await_=lambda *_: None,
+                                          tail=types.SimpleNamespace(newest=lambda joined: {0: process}))
+        demand(stage)
         return stage.violations
 
     def test_a_scene_objects_to_a_wrong_answer(self):
@@ -92,7 +89,5 @@ class Rarities(unittest.TestCase):
 
 
 if __name__ == "__main__":
-    if not network.available():
-        print("skipped: making hosts out of namespaces needs root and nftables")
-        sys.exit(SKIPPED)
+    skip_without_namespaces()
     unittest.main()

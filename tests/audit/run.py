@@ -9,8 +9,8 @@ import time
 import aimed
 import faults
 import judge
-import network
-from job import Job, Stalled
+from audit_job import AuditJob
+from harness import TimedOut, enter_private_namespaces
 
 CLIENT = "build/tests/bin/audit_client"
 
@@ -39,7 +39,7 @@ def parse(client=CLIENT):
 
 def run(options):
     draws = random.Random(options.seed)
-    job = Job(options)
+    job = AuditJob(options)
     harm = aimed.Aimed(job, draws)
     job.settle()
     for _ in range(options.rounds):
@@ -55,8 +55,8 @@ def judged(options, attack):
     """Makes the attack, prints the verdict on its records, and returns an exit status."""
     try:
         attack()
-    except Stalled as what:
-        print(f"Recover: waited in vain for {what}")
+    except TimedOut as what:
+        print(f"Recover: {what}")
         judge.report([options.records])
         return 1
     return judge.report([options.records])
@@ -64,7 +64,7 @@ def judged(options, attack):
 
 def main(deal=run, parser=None):
     options = (parser or parser_for()).parse_args()
-    network.enclose()
+    enter_private_namespaces()
     return judged(options, lambda: deal(options))
 
 

@@ -4,20 +4,20 @@ It takes the options of run.py, and needs root. Times are not judged: a call to 
 import sys
 import time
 
-import network
 import records
 import run
-from job import Job
+from audit_job import FULL_LINK, AuditJob
+from harness import enter_private_namespaces
 
-RATE, SECONDS = "30mbit", 130  # twice the start-up timeout, for which a fragment may wait here
+SECONDS = 130  # twice the start-up timeout, for which a fragment may wait here
 
 
 def main():
     options = run.parse()
-    network.enclose()
-    job = Job(options)
+    enter_private_namespaces()
+    job = AuditJob(options)
     job.settle()
-    job.machines[2].throttle(RATE)
+    job.machines[2].throttle(**FULL_LINK)
     time.sleep(SECONDS)
     processes, _ = records.load([job.folder])
     violations = {told["message"] for process in processes for told in process.all("told")}

@@ -9,9 +9,9 @@ import time
 from signal import SIGKILL, SIGSTOP
 
 import faults
-import network
 import run
-from job import Job, send
+from audit_job import AuditJob
+from harness import enter_private_namespaces, send_signal
 
 STAGES = 6  # halyard_init, two allocations, two groups and the halo object
 
@@ -37,20 +37,20 @@ def attempt(job, stage, draws):
             time.sleep(3.5)
             job.machines[host].filter()
         else:
-            send(SIGKILL if kind == "kill" else SIGSTOP, [victim.pid for victim in victims])
+            send_signal([victim.pid for victim in victims], SIGKILL if kind == "kill" else SIGSTOP)
     job.settle()
     job.finish()
 
 
 def main():
     options = run.parse()
-    network.enclose()
+    enter_private_namespaces()
     folder, draws, statuses = pathlib.Path(options.records), random.Random(options.seed), []
     options.habits.append("despite")
     for number in range(options.rounds * STAGES):
         options.records, options.teams = folder / f"job{number}", draws.choice([1, 2])
         options.seed += 1
-        statuses.append(run.judged(options, lambda: attempt(Job(options), number % STAGES, draws)))
+        statuses.append(run.judged(options, lambda: attempt(AuditJob(options), number % STAGES, draws)))
     return max(statuses)
 
 

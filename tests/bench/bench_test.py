@@ -8,11 +8,11 @@ import time
 import unittest
 from pathlib import Path
 
-from jobs import PATIENCE, Job, program
+from harness import LoopbackJob, program
 
 
 def start(name, arguments, **more):
-    return Job(["bench", name], [*arguments.split(), "--json"], **more)
+    return LoopbackJob(["bench", name], [*arguments.split(), "--json"], **more)
 
 
 def result_of(job, status=0):
@@ -61,13 +61,13 @@ class Halo(unittest.TestCase):
 
     def test_only_a_terminal_gets_a_progress_bar(self):
         command = [program("halyard"), "bench", "halo", "-n", "2", "--steps", "5"]
-        self.assertNotIn(b"100%", subprocess.check_output(command, timeout=PATIENCE))
+        self.assertNotIn(b"100%", subprocess.check_output(command, timeout=LoopbackJob.LONGEST))
         ours, theirs = pty.openpty()
-        subprocess.check_call(command, stdout=theirs, timeout=PATIENCE)
+        subprocess.check_call(command, stdout=theirs, timeout=LoopbackJob.LONGEST)
         self.assertIn(b"100%", os.read(ours, 65536))
 
     def test_the_options_may_end_with_two_dashes(self):
-        with Job(["bench", "halo"], "-n 2 --steps 5 --json --".split()) as job:
+        with LoopbackJob(["bench", "halo"], "-n 2 --steps 5 --json --".split()) as job:
             self.assertEqual(result_of(job)["steps"], 5)
 
     def test_bad_options_are_refused_before_any_rank_starts(self):
@@ -161,7 +161,7 @@ class Comparisons(unittest.TestCase):
                                      ("halo.c", on_halyard + ["--steps", "5", "--blocking"], "steps_per_s"),
                                      ("ping.c", on_halyard + ["100"], "messages_per_s")):
             subprocess.check_call([program("oshcc"), "-O2", "-DHALO_SHMEM15", sources / source, "-o", built])
-            self.assertGreater(json.loads(subprocess.check_output(command, timeout=PATIENCE))[key], 0)
+            self.assertGreater(json.loads(subprocess.check_output(command, timeout=LoopbackJob.LONGEST))[key], 0)
 
 
 if __name__ == "__main__":

@@ -13,7 +13,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from jobs import PATIENCE
+from harness import LoopbackJob
 
 ROOT = Path(__file__).resolve().parents[2]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md")])
@@ -53,7 +53,7 @@ class Programs(unittest.TestCase):
                     self.skipTest("there is no MPI")
                 (home / re.search(r"\w+\.(c|cc|f90)\b", script)[0]).write_text(block["code"])
                 run = subprocess.run(["bash", "-ec", script], cwd=home, env=environment, text=True, capture_output=True,
-                                     stdin=subprocess.DEVNULL, timeout=PATIENCE)
+                                     stdin=subprocess.DEVNULL, timeout=LoopbackJob.LONGEST)
                 expected = [line for line in lines if not line.startswith("$ ")]
                 self.assertEqual((run.returncode, run.stdout.splitlines()), (0, expected), run.stderr)
 

@@ -13,8 +13,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
-from job import Failed
-from network import enter_private_namespaces
+from harness import Failed, enter_private_namespaces
 from scenarios import SCENARIOS
 
 DEFAULT_HALYARD = Path(__file__).resolve().parents[2] / "build/bin/halyard"
@@ -24,7 +23,7 @@ DEFAULT_HALYARD = Path(__file__).resolve().parents[2] / "build/bin/halyard"
 class Setting:
     halyard: Path
     seed: int
-    dice: random.Random
+    rng: random.Random
     folder: Path  # for records and logs; kept if the scenario fails
 
 

@@ -10,11 +10,13 @@ import time
 
 import host_faults
 import stranger as attacks
-from job import RENDEZVOUS_PORT, Job, Launchers, expect, expect_clean, report_of, send_signal
-from network import Network
+from check_job import CheckJob, NetworkJob, expect_clean, report_of
+from harness import Network, expect, send_signal, until
+from harness.job import RENDEZVOUS_PORT
 
 SCENARIOS = {}
 
+START_SECONDS = 70  # longer than the start-up deadline, so that the library gives up first
 # Light enough that a dozen jobs can run side by side.
 PACED = {"rate": 40, "bytes": "2MiB"}
 # It drops beats along with data.
@@ -102,12 +104,12 @@ def doctored(setting):
 def own_faults(setting, hosts=4, ranks=12, seconds=42, faults="", groups=2):
     """The command's own faults across hosts, each of which must also pass judgement by itself."""
     options = {**PACED, "seconds": seconds, "groups": groups, "faults": faults}
-    job = Job(setting, Network(hosts), hosts, ranks, options)
+    job = CheckJob(setting, Network(hosts), hosts, ranks, options)
     if not faults:
         del job.options["faults"]
-    report = job.start().finish(stop=False)
-    for _, log in job.running.values():
-        expect(report_of(log.read_text())["faults"] == report["faults"], f"{log} does not count every fault")
+    report = job.start_all().finish(stop=False)
+    for launcher in job.launchers.values():
+        expect(report_of(launcher.out)["faults"] == report["faults"], f"{launcher.log} does not count every fault")
     return _expect_answers(report)
 
 
@@ -116,12 +118,12 @@ def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=1
           bytes="2MiB", impair=""):
     """Cuts, lost hosts and paused hosts, with the job coming back after each."""
     options = {"rate": rate, "bytes": bytes, "groups": groups}
-    job = Job(setting, Network(hosts + 1), hosts, ranks, options, {"HALYARD_IMPAIR": impair}).start()
+    job = CheckJob(setting, Network(hosts + 1), hosts, ranks, options, {"HALYARD_IMPAIR": impair}).start_all()
     deck = kinds.split(",") * rounds
-    setting.dice.shuffle(deck)
+    setting.rng.shuffle(deck)
     for kind in deck:
-        time.sleep(setting.dice.uniform(0.3, 0.8))
-        host_faults.KINDS[kind](job, setting.dice)
+        time.sleep(setting.rng.uniform(0.3, 0.8))
+        host_faults.KINDS[kind](job, setting.rng)
         job.await_running()
     time.sleep(1)
     return _expect_answers(job.finish())
@@ -133,9 +135,9 @@ def even_split(setting, rounds=1, hosts=8, ranks=16):
     network = Network(hosts)
     answers = []
     for _ in range(rounds):
-        job = Job(setting, network, hosts, ranks, {**PACED, "groups": 1, "restarts": 0}).start()
-        time.sleep(setting.dice.uniform(0.3, 0.8))
-        host_faults.even_split(job, setting.dice)
+        job = CheckJob(setting, network, hosts, ranks, {**PACED, "groups": 1, "restarts": 0}).start_all()
+        time.sleep(setting.rng.uniform(0.3, 0.8))
+        host_faults.even_split(job, setting.rng)
         report = job.finish(success=False)
         expect(report["answers"][0]["answered"] == ranks, f"not every rank was told: {report['answers']}")
         answers.append(report)
@@ -150,9 +152,9 @@ def _repeat(seconds, gap, action):
 
 
 def _busiest_path(network, machine):
-    before = network.connections(machine)
+    before = network[machine].connections()
     time.sleep(0.2)
-    sent = {path: count - before.get(path, 0) for path, count in network.connections(machine).items()
+    sent = {path: count - before.get(path, 0) for path, count in network[machine].connections().items()
             if str(RENDEZVOUS_PORT) not in path}
     return max(sent, key=sent.get)
 
@@ -169,16 +171,16 @@ def _saturated(network, machine, megabits=100, packets=0):
             "def drain(c):\n    while c.recv(1 << 20): pass\n"
             "s = socket.create_server(('', 6000))\n"
             "while True: threading.Thread(target=drain, args=s.accept()[:1]).start()")
-    network.throttle(machine, megabits, packets)
+    network[machine].throttle(f"{megabits}mbit", packets)
     pairs = [(machine, machine ^ 1), (machine ^ 1, machine)]
-    processes = [subprocess.Popen([*network.enter(target), sys.executable, "-c", sink]) for _, target in pairs]
-    time.sleep(1)
+    processes = [subprocess.Popen([*network[target].enter, sys.executable, "-c", sink]) for _, target in pairs]
+    until(lambda: all(network[target].output("ss", "-Hltn", "sport = 6000") for _, target in pairs), "the sinks to listen")
     for source, target in pairs * 8:
-        flood = f"exec cat /dev/zero >/dev/tcp/{network.address(target)}/6000"
-        processes.append(subprocess.Popen([*network.enter(source), "bash", "-c", flood]))
+        flood = f"exec cat /dev/zero >/dev/tcp/{network[target].address}/6000"
+        processes.append(subprocess.Popen([*network[source].enter, "bash", "-c", flood]))
     yield
     expect(all(process.poll() is None for process in processes), "a stream broke off")
-    expect(network.packets_over_limit(machine) > 0, "the link was never full")
+    expect(network[machine].queue_statistics()["overlimits"] > 0, "the link was never full")
     send_signal([process.pid for process in reversed(processes)], signal.SIGKILL)
 
 
@@ -190,14 +192,14 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     if cause in ("pause-1.5s", "compute-60s"):
         # Long rounds keep the others writing to a rank that computes, and to each other.
         options |= {"faults": cause, "seconds": seconds, "round": 0.5 if cause == "pause-1.5s" else seconds}
-    job = Job(setting, network, hosts, ranks, options)
-    crowded = setting.dice.sample(sorted(os.sched_getaffinity(0)), min(cores, len(os.sched_getaffinity(0))))
+    job = CheckJob(setting, network, hosts, ranks, options)
+    crowded = setting.rng.sample(sorted(os.sched_getaffinity(0)), min(cores, len(os.sched_getaffinity(0))))
     if cause == "busy-cores":
         job.prefix = ["taskset", "-c", ",".join(map(str, crowded))]
-    job.start()
+    job.start_all()
 
     def any_host():
-        return setting.dice.randrange(hosts)
+        return setting.rng.randrange(hosts)
 
     if cause == "host-pause-1.5s":
         _repeat(seconds, 1, lambda: host_faults.pause_hosts(job, cause, [any_host()], 1.5))
@@ -226,21 +228,12 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     return {**report, "calm_seconds": seconds}
 
 
-def _await_all(job, pattern):
-    """Returns what the pattern's group matched, once every rank has printed it."""
-    deadline = time.time() + 70
-    while len(found := re.findall(pattern, job.output())) < job.ranks:
-        expect(time.time() < deadline, f"only {len(found)} ranks said '{pattern}':\n{job.output()[-2000:]}")
-        time.sleep(0.1)
-    return found
-
-
 def _volley(setting, network, host, other):
     """Starts volley.c with four ranks on each host, and returns a reader of the times at which they said a word."""
-    job = Launchers(setting, network, network.machines, 4 * network.machines)
+    job = NetworkJob(setting, network, len(network), 4 * len(network))
     for each in range(job.hosts):
         job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_volley", 8, host, other])
-    return job, lambda word: list(map(float, _await_all(job, rf"{word} \d+ ([\d.]+)")))
+    return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
 @scenario()
@@ -248,16 +241,16 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
     """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones."""
     match = {"all": "", "data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
     network = Network(8)
-    host = setting.dice.randrange(network.machines)
+    host = setting.rng.randrange(len(network))
     other = host ^ 2  # the streams that fill the link run to host ^ 1
     answers = []
     with _saturated(network, host, **FULL_QUEUE) if full else contextlib.nullcontext():
         for _ in range(rounds):
             job, await_all = _volley(setting, network, host, other)
             await_all("started")
-            time.sleep(setting.dice.uniform(2, 3))
+            time.sleep(setting.rng.uniform(2, 3))
             at = time.time()
-            network.drop(*(f"{network.between([one], [two])} {match}" for one, two in ((host, other), (other, host))))
+            network.drop(*(f"{network.between([network[one]], [network[two]])} {match}" for one, two in ((host, other), (other, host))))
             delays = [told - at for told in await_all("told")]
             expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
             network.heal()
@@ -272,10 +265,10 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
 
 def _greet(setting, network, ranks, bytes, gap_ms):
     """Starts greet.c, and returns a function that lets it go on, and expects it to end well."""
-    job = Launchers(setting, network, network.machines, ranks)
+    job = NetworkJob(setting, network, len(network), ranks)
     for host in range(job.hosts):
         job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_greet", bytes, gap_ms])
-    pids = _await_all(job, r"started (\d+)")
+    pids = job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
 
     def finish():
         send_signal(map(int, pids), signal.SIGUSR1)
@@ -288,7 +281,7 @@ def first_contact(setting, hosts=8, ranks=32, bytes=16384, gap_ms=50):
     """Every rank puts to every other for the first time, while one host's link is full. Nobody may fail."""
     network = Network(hosts)
     finish = _greet(setting, network, ranks, bytes, gap_ms)
-    with _saturated(network, setting.dice.randrange(hosts), **FULL_QUEUE):
+    with _saturated(network, setting.rng.randrange(hosts), **FULL_QUEUE):
         began = time.time()
         finish()
     return {"seconds": round(time.time() - began, 1)}
@@ -300,7 +293,7 @@ def lost_arp(setting, hosts=4):
     network = Network(hosts)
     for host in range(hosts):  # so that the kernel forgets a neighbour in seconds
         timers = "base_reachable 1000 delay_probe 1000 retrans 100"
-        network.output(host, *f"ip ntable change name arp_cache dev eth0 {timers}".split())
+        network[host].output(*f"ip ntable change name arp_cache dev eth0 {timers}".split())
     finish = _greet(setting, network, hosts, 8, 0)
     network.drop("ether type arp")
     time.sleep(8)
@@ -314,19 +307,19 @@ def unheard_verdict(setting):
     """A host evicts another just after it has gone mute, so the job never hears. That must not count after the heal."""
     accuser, accused = 1, 4
     network = Network(5)
-    job = Launchers(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
+    job = NetworkJob(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
     greet = setting.halyard.parents[1] / "tests/bin/faults_greet"
     script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {greet} 8 0; exec sleep 60"  # a replacement only sleeps
     for host in range(job.hosts):
         job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
-    _await_all(job, r"started (\d+)")
-    network.drop(network.between([accused], [accuser]) + " meta l4proto udp")
+    job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
+    network.drop(network.between([network[accused]], [network[accuser]]) + " meta l4proto udp")
     time.sleep(3.6)
-    network.drop(network.between([accuser], None))
+    network.drop(network.between([network[accuser]], None))
     time.sleep(6)
     network.heal()
     time.sleep(8)  # for TCP, which has backed off
-    expect(f"so rank {accused} is evicted" in job.running[accuser][1].read_text(), f"no verdict:\n{job.output()}")
+    expect(f"so rank {accused} is evicted" in job.launchers[accuser].out, f"no verdict:\n{job.output()}")
     expect(re.findall(r"rank (\d+) .*replacing it", job.output()) == [str(accuser)], job.output())
     return {}
 
@@ -335,10 +328,10 @@ def unheard_verdict(setting):
 def lossy(setting, percent=1.0, seconds=30, hosts=8, ranks=64, rate=50):
     """Real packet loss and real connection resets."""
     network = Network(hosts, whole_packets=True)
-    job = Job(setting, network, hosts, ranks, {"rate": rate, "groups": 1}).start()
+    job = CheckJob(setting, network, hosts, ranks, {"rate": rate, "groups": 1}).start_all()
     network.lose(percent)
     resets = []
-    _repeat(seconds, 0.3, lambda: resets.append(network.reset_connections(setting.dice.randrange(hosts))))
+    _repeat(seconds, 0.3, lambda: resets.append(network[setting.rng.randrange(hosts)].reset_connections()))
     report = job.finish()
     expect(sum(resets) > 0 and report["counters"]["paths_closed"] > 0, "no connection was reset")
     return {**report, "resets": sum(resets)}
@@ -348,13 +341,13 @@ def lossy(setting, percent=1.0, seconds=30, hosts=8, ranks=64, rate=50):
 def black_hole(setting, seconds=10, hosts=4, ranks=8):
     """While the benchmark runs, its busiest TCP path goes dead. No step may take over 100 ms."""
     network = Network(hosts)
-    job = Launchers(setting, network, hosts, ranks)
+    job = NetworkJob(setting, network, hosts, ranks)
     for host in range(hosts):
         job.launch(host, "bench", "halo", "--json", "--rate", 200, "--steps", 200 * seconds)
     time.sleep(seconds / 2)
-    network.black_hole(_busiest_path(network, setting.dice.randrange(hosts)))
+    network.black_hole(_busiest_path(network, setting.rng.randrange(hosts)))
     job.await_exit(seconds + 60)
-    report = report_of(job.running[0][1].read_text())
+    report = report_of(job.launchers[0].out)
     expect(report["wrong"] == 0 and report["retransmits"] > 0, f"bytes were wrong, or the path was idle: {report}")
     expect(report["max_us"] <= 100_000, f"a step took over 100 ms: {report}")
     return report
@@ -364,22 +357,19 @@ def black_hole(setting, seconds=10, hosts=4, ranks=8):
 def halved_strips(setting, hosts=4):
     """Where packets are large, and a queue makes host 0 far, both paths to a peer carry strips, and outlive resets."""
     network = Network(hosts, mtu=60000)
-    job = Launchers(setting, network, hosts, hosts)
+    job = NetworkJob(setting, network, hosts, hosts)
 
     def busy_paths():
-        paths = network.connections(0).items()
-        return sum(far == network.address(3) and sent > 200_000 for (_, _, far, _), sent in paths)
+        paths = network[0].connections().items()
+        return sum(far == network[3].address and sent > 200_000 for (_, _, far, _), sent in paths)
 
     with _saturated(network, 0, megabits=200):
         for host in range(hosts):
             job.launch(host, "bench", "halo", "--json", "--grid", f"{hosts}x1x1", "--warmup", 1, "--seconds", 10)
-        deadline = time.time() + 10
-        while busy_paths() < 2:
-            expect(time.time() < deadline, f"one path carries it all: {network.connections(0)}")
-            time.sleep(0.1)
-        _repeat(3, 0.5, lambda: network.reset_connections(3))
+        until(lambda: busy_paths() >= 2, lambda: f"two paths to carry strips: {network[0].connections()}", 10, interval=0.1)
+        _repeat(3, 0.5, network[3].reset_connections)
         job.await_exit(120)
-    report = report_of(job.running[0][1].read_text())
+    report = report_of(job.launchers[0].out)
     expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
     return report
 
@@ -388,37 +378,35 @@ def halved_strips(setting, hosts=4):
 def two_interfaces(setting, hosts=4, ranks=8):
     """Traffic spreads over two networks, and goes on with no verdict while first one and then the other is dead."""
     network = Network(hosts)
-    network.add_second_interfaces()
-    job = Launchers(setting, network, hosts, ranks, {"HALYARD_INTERFACES": "eth0,198.19.0.0/16"})
+    for machine in network:
+        machine.add_second_interface()
+    job = NetworkJob(setting, network, hosts, ranks, {"HALYARD_INTERFACES": "eth0,198.19.0.0/16"})
     for host in range(hosts):
         job.launch(host, "bench", "halo", "--json", "--rate", 50, "--seconds", 16)
 
     def bytes_sent(prefix):
-        return sum(sent for host in range(hosts) for (_, _, far, _), sent in network.connections(host).items()
+        return sum(sent for host in range(hosts) for (_, _, far, _), sent in network[host].connections().items()
                    if far.startswith(prefix))
 
     prefixes = ("198.18.", "198.19.")
-    deadline = time.time() + 20
-    while min(map(bytes_sent, prefixes)) < 10_000_000:
-        expect(time.time() < deadline, "one of the networks carries next to nothing")
-        time.sleep(0.2)
+    until(lambda: min(map(bytes_sent, prefixes)) >= 10_000_000, "both networks to carry traffic", 20, interval=0.2)
     for prefix in prefixes:
         network.drop(f"ip daddr {prefix}0.0/16")
         time.sleep(4)
         network.heal()
         time.sleep(1)
-    expect(all(process.poll() is None for process, _ in job.running.values()), "the job ended before the faults did")
+    expect(not any(launcher.exited for launcher in job.launchers.values()), "the job ended before the faults did")
     job.await_exit(60)
-    report = report_of(job.running[0][1].read_text())
+    report = report_of(job.launchers[0].out)
     expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
     return report
 
 
 def _overhear_another_job(setting, network, hosts, ranks, environment):
     """It has the same secret, the same ports, and real verdicts."""
-    heard = attacks.Eavesdropper(1)
+    heard = attacks.Eavesdropper(network[1])
     options = {**PACED, "rate": 5, "groups": 1, "faults": "kill", "seconds": 3.5}
-    Job(setting, network, hosts, ranks, options, environment).start().finish(stop=False)
+    CheckJob(setting, network, hosts, ranks, options, environment).start_all().finish(stop=False)
     heard.stop()
     return heard
 
@@ -430,28 +418,28 @@ def stranger(setting, crowd=2000, hosts=4, ranks=8):
     environment = {"HALYARD_SECRET": "used for two jobs", "HALYARD_PORTS": "9000-9015"}
     other_job = _overhear_another_job(setting, network, hosts, ranks, environment)
 
-    this_job = attacks.Eavesdropper(1)
-    job = Job(setting, network, hosts, ranks, {**PACED, "groups": 1}, environment)
+    this_job = attacks.Eavesdropper(network[1])
+    job = CheckJob(setting, network, hosts, ranks, {**PACED, "groups": 1}, environment)
     job.prefix = ["prlimit", "--nofile=1024:1024"]
-    job.start()
+    job.start_all()
     time.sleep(0.5)
     this_job.stop()
 
-    impostor = Launchers(setting, network, hosts, ranks, {"HALYARD_STARTUP_TIMEOUT": "3s"})
-    impostor.machine_of[2] = hosts
+    impostor = NetworkJob(setting, network, hosts, ranks, {"HALYARD_STARTUP_TIMEOUT": "3s"})
+    impostor.machines[2] = network[hosts]
     impostor.launch(2, "check")
 
-    streams, datagram_ports = (attacks.open_ports(network, range(hosts), option) for option in ("-t", "-u"))
-    attacks.send_garbage(streams, datagram_ports, this_job, setting.dice)
+    streams, datagram_ports = (attacks.open_ports(network[:hosts], option) for option in ("-t", "-u"))
+    attacks.send_garbage(streams, datagram_ports, this_job, setting.rng)
     for heard in (this_job, other_job):
         attacks.replay_streams(heard, streams)
         attacks.replay_datagrams(heard, datagram_ports)
     impostor.await_exit(30, success=False)
 
     # The crowd must not keep out a new host either, which needs the rendezvous and new paths to those ranks.
-    with attacks.silent_crowd([port for port in streams if port[0] == network.address(0)], crowd):
+    with attacks.silent_crowd([port for port in streams if port[0] == network[0].address], crowd):
         time.sleep(3)
-        host_faults.host_gone(job, setting.dice)
+        host_faults.host_gone(job, setting.rng)
         job.await_running()
     time.sleep(1)
     report = _expect_answers(job.finish())

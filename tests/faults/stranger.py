@@ -7,7 +7,7 @@ import struct
 import threading
 from collections import defaultdict
 
-from job import expect
+from harness import expect
 
 SO_RCVBUFFORCE = 33
 ETH_P_ALL = 3
@@ -24,7 +24,7 @@ class Eavesdropper:
         self._first_sequence = {}
         self._socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW, socket.htons(ETH_P_ALL))
         self._socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 128 << 20)
-        self._socket.bind((f"port{machine}", 0))
+        self._socket.bind((machine.port, 0))
         self._socket.settimeout(0.1)
         self._listening = True
         self._thread = threading.Thread(target=self._listen, daemon=True)
@@ -63,10 +63,10 @@ class Eavesdropper:
                 self._streams[source, target][offset] = payload
 
 
-def open_ports(network, machines, option):
+def open_ports(machines, option):
     """Where these machines listen: on TCP with -t, on UDP with -u."""
-    return [(network.address(machine), int(line.split()[3].rsplit(":", 1)[1]))
-            for machine in machines for line in network.output(machine, "ss", option, "-lnH").splitlines()]
+    return [(machine.address, int(line.split()[3].rsplit(":", 1)[1]))
+            for machine in machines for line in machine.output("ss", option, "-lnH").splitlines()]
 
 
 def _say(target, segments):
@@ -79,9 +79,9 @@ def _say(target, segments):
         connection.sendall(b"".join(segments[1:]))
 
 
-def _damage(payload, dice):
-    damaged = bytearray(payload[:dice.choice([len(payload), dice.randint(1, len(payload))])])
-    damaged[dice.randrange(len(damaged))] ^= 1 << dice.randrange(8)
+def _damage(payload, rng):
+    damaged = bytearray(payload[:rng.choice([len(payload), rng.randint(1, len(payload))])])
+    damaged[rng.randrange(len(damaged))] ^= 1 << rng.randrange(8)
     return bytes(damaged)
 
 
@@ -92,16 +92,16 @@ def _send_datagrams(datagrams):
                 sender.sendto(payload, target)
 
 
-def send_garbage(streams, datagram_ports, heard, dice):
+def send_garbage(streams, datagram_ports, heard, rng):
     """Noise, and real messages with one bit changed, which get further into a parser."""
     for target in streams:
         for size in (1, 47, 48, 64, 5000, 300_000):
-            _say(target, [dice.randbytes(size)])
+            _say(target, [rng.randbytes(size)])
     for target, segments in heard.openings():
-        _say(target, [_damage(segments[0], dice), *segments[1:]])
-    _send_datagrams((target, dice.randbytes(dice.choice([0, 1, dice.randrange(200), 1400, 20_000])))
+        _say(target, [_damage(segments[0], rng), *segments[1:]])
+    _send_datagrams((target, rng.randbytes(rng.choice([0, 1, rng.randrange(200), 1400, 20_000])))
                     for _ in range(200) for target in datagram_ports)
-    _send_datagrams((target, _damage(payload, dice)) for target, payload in heard.datagrams)
+    _send_datagrams((target, _damage(payload, rng)) for target, payload in heard.datagrams)
 
 
 def replay_streams(heard, streams):

@@ -11,14 +11,14 @@ import unittest
 import zlib
 from pathlib import Path
 
-from jobs import Job, program
+from harness import LoopbackJob, program
 
 SMALL = ("--size", "16x4x8", "--steps", 120, "--checkpoint-every", 20)
 A_TENTH_DONE = "[##."
 
 
 def start(ranks, *arguments, restarts=0, **more):
-    return Job(["run"], ["-n", ranks, "--restarts", restarts, "--", program("halyard-seismic"), *arguments], **more)
+    return LoopbackJob(["run"], ["-n", ranks, "--restarts", restarts, "--", program("halyard-seismic"), *arguments], **more)
 
 
 def checksum_of(job):

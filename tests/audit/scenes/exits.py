@@ -2,7 +2,7 @@
 import signal
 import time
 
-from job import send
+from harness import send_signal
 from judge import ANSWER
 from scenes.stage import NOT_OK, OK, READY, scene
 
@@ -17,7 +17,7 @@ def open_on(stage, hosts, script, parts=None, **options):
 def signal_launcher(stage, host, number):
     stage.faults["signal to a launcher"] += 1
     at = time.time()
-    send(number, [stage.job.launchers[host].pid])
+    send_signal([stage.job.launchers[host].process.pid], number)
     return at
 
 

@@ -139,7 +139,7 @@ def silence_at_the_last_barrier(stage, how, restarts, victim):
     stage.returns(stage.but(victim), "finalize", [OK, PEER_FAILED], at, within=ANSWER + (DEADLINE if restarts else 0))
     stage.ends(range(256))
     stage.returns([victim], "init", OK)  # if it was replaced, the job must have waited for that
-    statuses = [launcher.returncode for launcher in stage.job.launchers.values()]
+    statuses = list(stage.job.statuses().values())
     stage.require(len(set(statuses)) == 1, f"the launchers exited with {statuses}")
 
 

@@ -118,7 +118,7 @@ def wrong_secret(stage, host):
     stage.require(not stage.job.tail.newest(joined=False), "a rank was started")
     stage.job.environment = right
     for other, launcher in list(stage.job.launchers.items()):
-        if other == host or (host == 0 and launcher.poll() is not None):  # those that met a false rendezvous may give up
+        if other == host or (host == 0 and launcher.exited):  # those that met a false rendezvous may give up
             stage.job.launch(other)
     stage.ends_well()
 

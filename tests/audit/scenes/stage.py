@@ -10,7 +10,8 @@ import threading
 import time
 
 import records
-from job import Job, send
+from audit_job import AuditJob
+from harness import send_signal
 from judge import ANSWER, NEXT_CALL
 
 OK, PEER_FAILED, TIMED_OUT, MISMATCH, BAD_SETTING, NOT_STARTED = 0, 1, 2, 6, 7, 8
@@ -31,19 +32,18 @@ def scene(promise, **variants):
     return register
 
 
-class Company(Job):
+class Company(AuditJob):
     """It has one rendezvous, and on one host none. It knows when each launcher ended."""
 
     def __init__(self, options, restarts, wrapper):
         super().__init__(options, restarts, wrapper, launched=False)
         self.rendezvous, self.ended = self.rendezvous.split(",")[0], {}
 
-    def place(self, host):
-        return super().place(host) if self.options.hosts > 1 else []
+    def placement(self, host):
+        return super().placement(host) if self.options.hosts > 1 else []
 
     def launch(self, host):
-        super().launch(host)
-        threading.Thread(target=self.watch, args=[self.launchers[host]], daemon=True).start()
+        threading.Thread(target=self.watch, args=[super().launch(host).process], daemon=True).start()
 
     def watch(self, launcher):
         launcher.wait()
@@ -73,8 +73,9 @@ class Stage:
             self.job.launch(host)
 
     def close(self):
-        for process in [*self.job.launchers.values(), *(each.holder for each in [*self.job.machines, self.job.spare])]:
-            process.kill()
+        self.job.close()
+        for machine in *self.job.machines, self.job.spare:
+            machine.remove()
 
     def cast(self, rank, script):
         """The script of the rank's next process."""
@@ -97,7 +98,7 @@ class Stage:
 
     def signal(self, number, ranks):
         pids, at = self.job.pids(ranks), time.time()
-        send(number, pids)
+        send_signal(pids, number)
         return at
 
     def cue(self, ranks=None):
@@ -149,10 +150,10 @@ class Stage:
     def ends(self, status, hosts=None, since=None, after=0, within=None, saying=None):
         """Each launcher must exit so, and its last line must hold the pattern `saying`."""
         for host in range(self.options.hosts) if hosts is None else hosts:
-            launcher = self.job.launchers[host]
+            launcher = self.job.launchers[host].process
             self.job.await_(lambda: launcher in self.job.ended, f"host {host}'s launcher to exit")
             seconds = self.job.ended[launcher] - (since or 0)
-            line = ["", *(self.job.folder / f"host{host}.log").read_text().splitlines()][-1]
+            line = ["", *self.job.launchers[host].out.splitlines()][-1]
             self.require(among(launcher.returncode, status), f"host {host} exited with {launcher.returncode}: {line}")
             if since:
                 self.require(after <= seconds <= within, f"host {host} took {seconds:.2f} s, not {after} to {within}")

@@ -2,7 +2,7 @@
 import signal
 import time
 
-from job import send
+from harness import send_signal
 from judge import ANSWER, GRACE, NEXT_CALL
 from scenes.stage import BAD_SETTING, HARMS, NOT_OK, OK, PEER_FAILED, READY, TIMED_OUT, scene
 
@@ -63,9 +63,9 @@ def launchers_are_as_patient(stage, setting, how):
     host = stage.draws.randrange(3)
     pids = stage.job.everything_on(host) * (how == "stop")
     stage.harm(how, 2 * host)
-    send(signal.SIGSTOP, pids)
+    send_signal(pids, signal.SIGSTOP)
     time.sleep(35)
-    send(signal.SIGCONT, pids)
+    send_signal(pids, signal.SIGCONT)
     stage.mend(how, 2 * host)
     stage.cue()
     stage.ends_well()

@@ -1,26 +1,13 @@
 """A run of `halyard check` across the machines of a Network, and the record of what was done to it."""
 
-import contextlib
 import json
-import os
-import secrets
 import signal
 import subprocess
 import tempfile
-import time
 from collections import Counter
 from pathlib import Path
 
-RENDEZVOUS_PORT = 7000
-
-
-class Failed(Exception):
-    """The system broke a promise, or the test did not do what it claims."""
-
-
-def expect(condition, complaint):
-    if not condition:
-        raise Failed(complaint)
+from harness import Failed, Job, TimedOut, expect, send_signal, until
 
 
 def report_of(output):
@@ -35,53 +22,19 @@ def expect_clean(report):
     return report
 
 
-def send_signal(pids, number):
-    for pid in pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(pid, number)
-
-
-class Launchers:
-    """One `halyard` command on each host. Host I starts on machine I."""
+class NetworkJob(Job):
+    """A scenario's job. Host I starts on machine I of the network, and logs to a new folder."""
 
     def __init__(self, setting, network, hosts, ranks, environment=None):
-        self.setting = setting
+        super().__init__(hosts, ranks, network[:hosts], Path(tempfile.mkdtemp(dir=setting.folder)), setting.halyard,
+                         environment, start_new_session=True)
         self.network = network
-        self.hosts = hosts
-        self.ranks = ranks
-        self.folder = Path(tempfile.mkdtemp(dir=setting.folder))
-        self.environment = {**os.environ, "HALYARD_SECRET": secrets.token_hex(16), **(environment or {})}
-        self.machine_of = list(range(hosts))
-        self.running = {}  # by host: the launcher, and its log
-        self.prefix = []
-        self._count = 0
 
-    def launch(self, host, *command, program=()):
-        self._count += 1
-        log = self.folder / f"host{host}-{self._count}.log"
-        place = ["-n", self.ranks, "--hosts", self.hosts, "--host-index", host,
-                 "--rendezvous", f"{self.network.address(0)}:{RENDEZVOUS_PORT}"]
-        line = [*self.prefix, *self.network.enter(self.machine_of[host]), self.setting.halyard, *command, *place]
-        line += ["--", *program] if program else []
-        with open(log, "w") as output:
-            process = subprocess.Popen(list(map(str, line)), env=self.environment, stdin=subprocess.DEVNULL,
-                                       stdout=output, stderr=output, start_new_session=True)
-        self.running[host] = (process, log)
-
-    def output(self):
-        return "".join(log.read_text() for _, log in self.running.values())
-
-    def await_exit(self, seconds, success=True):
-        deadline = time.time() + seconds
-        for host, (process, log) in self.running.items():
-            try:
-                status = process.wait(max(0, deadline - time.time()))
-            except subprocess.TimeoutExpired:
-                raise Failed(f"host {host} did not end; see {log}") from None
-            expect((status == 0) == success, f"host {host} ended with status {status}:\n{log.read_text()[-3000:]}")
+    def machines_of(self, hosts):
+        return [self.machines[host] for host in hosts]
 
 
-class Job(Launchers):
+class CheckJob(NetworkJob):
     def __init__(self, setting, network, hosts, ranks, options, environment=None):
         """Unless `options` say otherwise, it injects no faults of its own and runs until `finish`."""
         super().__init__(setting, network, hosts, ranks, environment)
@@ -90,7 +43,7 @@ class Job(Launchers):
         self._read = Counter()  # by file: how many bytes
         self._latest = {}  # by file: its last event
 
-    def start(self):
+    def start_all(self):
         for host in range(self.hosts):
             self.start_host(host)
         self.await_running()
@@ -102,10 +55,7 @@ class Job(Launchers):
         options = [f"--{name}={value}" for name, value in self.options.items()]
         self.launch(host, "check", "--json", "--records", self._records[host], *options)
 
-    def machines(self, hosts):
-        return [self.machine_of[host] for host in hosts]
-
-    def lives_on(self, host):
+    def event_files_on(self, host):
         return sorted(self._records[host].glob("*.events"))
 
     def record_fault(self, name, kind, at, until, hosts, others=(), others_may_fail=True):
@@ -127,20 +77,24 @@ class Job(Launchers):
         """The ranks whose newest process is not at work."""
         idle = set(range(self.ranks))
         for host in range(self.hosts):
-            newest = {int(path.name.split("-")[0]): path for path in self.lives_on(host)}
+            newest = {int(path.name.split("-")[0]): path for path in self.event_files_on(host)}
             idle -= {rank for rank, path in newest.items()
                      if self._latest_event(path).get("kind") in ("resumed", "computed")}
         return sorted(idle)
 
     def await_running(self, seconds=70):
-        deadline = time.time() + seconds
-        while idle := self._idle_ranks():
-            if time.time() > deadline or any(process.poll() is not None for process, _ in self.running.values()):
-                raise Failed("\n".join([f"the job is not running: ranks {idle[:20]}", *self.judge()["complaints"]]))
-            time.sleep(0.1)
+        try:
+            until(lambda: not self._idle_ranks() or any(launcher.exited for launcher in self.launchers.values()),
+                  "every rank to run", seconds, interval=0.1)
+            running = not any(launcher.exited for launcher in self.launchers.values()) or not self._idle_ranks()
+        except TimedOut:
+            running = False
+        if not running:
+            idle = self._idle_ranks()
+            raise Failed("\n".join([f"the job is not running: ranks {idle[:20]}", *self.judge()["complaints"]]))
 
     def judge(self):
-        judged = subprocess.run([self.setting.halyard, "check", "--json", "--judge", self.folder],
+        judged = subprocess.run([self.halyard, "check", "--json", "--judge", self.folder],
                                 stdout=subprocess.PIPE, text=True)
         return report_of(judged.stdout)
 
@@ -152,6 +106,6 @@ class Job(Launchers):
         try:
             self.await_exit(100 if stop else self.options["seconds"] + 100, success)
         except Failed as failure:
-            send_signal(self.network.processes(self.machine_of), signal.SIGKILL)
+            send_signal(self.network.processes(self.machines), signal.SIGKILL)
             raise Failed("\n".join([str(failure), *self.judge()["complaints"]])) from None
         return expect_clean(self.judge())
