@@ -21,10 +21,10 @@ class AuditJob(Job):
             raise FileExistsError(f"{folder} holds another run's records")
         *machines, self.spare = (Machine() for _ in range(options.hosts + 1))
         for machine in *machines, self.spare:
-            machine.add_firewall(options.loss, loopback_too="bulk" in options.habits)
+            machine.add_firewall(options.loss, loopback_too="bulk" in options.variants)
         super().__init__(options.hosts, options.hosts * options.ranks_per_host, machines, folder, options.halyard)
         self.options, self.restarts, self.size = options, restarts, self.ranks
-        self.program = [*wrapper, options.client, folder, options.teams, options.seed, "inf", *options.habits]
+        self.program = [*wrapper, options.client, folder, options.teams, options.seed, "inf", *options.variants]
         self.tail = records.Tail(folder)
         self.rendezvous = ",".join(f"{machine.address}:7000" for machine in machines[:2])
         for host in range(options.hosts if launched else 0):
@@ -54,11 +54,11 @@ class AuditJob(Job):
         until(condition, what, WAIT_SECONDS, interval=0.02)
 
     def settle(self):
-        """Waits until every rank has finished a chapter that it began after this call."""
+        """Waits until every rank has finished a phase that it began after this call."""
         since = time.time()
 
         def working(process):
-            return [event["event"] for event in process.events[-8:] if event["at"] > since].count("chapter") >= 2
+            return [event["event"] for event in process.events[-8:] if event["at"] > since].count("phase") >= 2
 
         self.await_(lambda: sum(map(working, self.tail.newest().values())) == self.size, "the ranks to work again")
 

@@ -9,7 +9,7 @@ import sys
 import tempfile
 import unittest
 
-import quarrels
+import mismatches
 import records
 from harness import skip_without_namespaces
 from judge import Judge
@@ -44,13 +44,13 @@ class ShortRun(unittest.TestCase):
     def test_the_true_record_passes_and_is_not_empty(self):
         verdict = Judge(self.processes, self.faults).verdict()
         self.assertEqual(verdict["violations"], [])
-        for figure in ("Arrival checks", "Scope checks", "Release checks", "answer", "fenced desks", "recovery",
+        for figure in ("Arrival checks", "Scope checks", "Release checks", "answer", "fenced areas", "recovery",
                        "buffers given back"):
             self.assertGreater(verdict["seen"][figure], 0, figure)
 
     def test_getting_what_was_not_sent_is_caught(self):
         for promise in ("Arrival", "Once", "Scope", "Fence", "Progress", "Halo"):
-            self.find("chapter")[1]["accounts"][promise][1] += 1
+            self.find("phase")[1]["accounts"][promise][1] += 1
             self.assert_broken(promise)
 
     def test_what_a_client_saw_wrong_is_reported(self):
@@ -60,27 +60,27 @@ class ShortRun(unittest.TestCase):
     def test_a_late_answer_is_caught(self):
         fault = self.fault("cut")
         for process in self.processes:
-            process.events = [event for event in process.events if event["event"] != "napped"]
+            process.events = [event for event in process.events if event["event"] != "was_passive"]
             for told in process.all("told"):
                 if fault["at"] < told["at"] < fault["at"] + 3:
                     told["at"] = fault["at"] + 3.01
         self.assert_broken("Answer")
 
-    def test_a_cut_off_process_that_is_never_told_is_excused_only_in_a_nap_and_if_replaced_in_time(self):
+    def test_a_cut_off_process_that_is_never_told_is_excused_only_while_passive_and_if_replaced_in_time(self):
         fault = self.fault("cut")
         lives = sorted((each for each in self.processes if each.rank == fault["ranks"][0]), key=lambda each: each.started)
         *_, victim = (each for each in lives if each.started < fault["at"])
         successor = lives[lives.index(victim) + 1]
-        before = [each for each in victim.events if each["at"] < fault["at"] - 0.01 and each["event"] != "napping"]
-        for last, replaced_after, violations in ("napping", 2.9, 0), ("napping", 3.1, 1), ("chapter", 2.9, 1):
+        before = [each for each in victim.events if each["at"] < fault["at"] - 0.01 and each["event"] != "passive"]
+        for last, replaced_after, violations in ("passive", 2.9, 0), ("passive", 3.1, 1), ("phase", 2.9, 1):
             judge = Judge(self.processes, self.faults)
-            victim.events = before + [{"event": last, "at": fault["at"] + 0.1}] * (last == "napping")
+            victim.events = before + [{"event": last, "at": fault["at"] + 0.1}] * (last == "passive")
             successor.started = fault["at"] + replaced_after
             judge.answer(fault, victim)
             self.assertEqual(len(judge.violations), violations, (last, replaced_after))
 
     def test_a_late_answer_on_another_thread_is_caught(self):
-        for wait in (event for process in self.processes for event in process.all("stood")):
+        for wait in (event for process in self.processes for event in process.all("waited")):
             wait["at"] += 3
         self.assert_broken("Answer")
 
@@ -89,10 +89,10 @@ class ShortRun(unittest.TestCase):
         self.processes[0].events.append({"event": "slow put", "rank": 1, "began": start - 3.1, "at": start})
         self.assert_broken("Answer")
 
-    def test_a_ghost_is_excused_only_the_put_that_it_was_stopped_in(self):
+    def test_a_zombie_host_is_excused_only_the_put_that_it_was_stopped_in(self):
         process = self.processes[0]
         stopped = process.events[-1]["at"] + 100
-        self.faults.append({"kind": "ghost", "ranks": [process.rank], "fails": "all", "at": stopped, "until": stopped})
+        self.faults.append({"kind": "zombie host", "ranks": [process.rank], "fails": "all", "at": stopped, "until": stopped})
         for began in (stopped + 0.001, stopped + 10):
             process.events.append({"event": "slow put", "rank": 1, "began": began, "at": began + 5})
         judge = Judge(self.processes, self.faults)
@@ -120,9 +120,9 @@ class ShortRun(unittest.TestCase):
         self.fault("long pause")["fails"] = "none"
         self.assert_broken("No false failure")
 
-    def test_a_nap_that_nothing_reached_is_caught(self):
+    def test_a_passive_process_that_nothing_reached_is_caught(self):
         start = self.processes[0].started
-        self.processes[0].events.append({"event": "napped", "began": start - 3, "at": start, "woken": 0})
+        self.processes[0].events.append({"event": "was_passive", "began": start - 3, "at": start, "woken": 0})
         self.assert_broken("Progress")
 
     def test_a_team_that_is_told_of_another_teams_fault_is_caught(self):
@@ -208,16 +208,16 @@ class ShortRun(unittest.TestCase):
         self.fill_link([], lost=0)
         self.assert_broken("The audit")
 
-    def test_a_quarrel_that_ends_wrongly_is_caught(self):
+    def test_a_mismatch_that_ends_wrongly_is_caught(self):
         def member(rank, **doctored):
-            call = {"event": "quarrelled", "about": "tag", "began": 0, "at": quarrels.TIMEOUT,
-                    "status": quarrels.TIMED_OUT, "named": 1 - rank, "unchanged": 1}
+            call = {"event": "disagreed", "about": "tag", "began": 0, "at": mismatches.TIMEOUT,
+                    "status": mismatches.TIMED_OUT, "named": 1 - rank, "unchanged": 1}
             return records.Process([{"event": "started", "rank": rank, "pid": 0, "at": 0}, call | doctored,
                                     {"event": "finished", "at": 9}])
 
-        self.assertFalse(list(quarrels.violations([member(0), member(1)])))
+        self.assertFalse(list(mismatches.violations([member(0), member(1)])))
         for doctored in {"status": 0}, {"at": 1}, {"at": 9}, {"named": -1}, {"unchanged": 0}:
-            self.assertTrue(list(quarrels.violations([member(0), member(1, **doctored)])), doctored)
+            self.assertTrue(list(mismatches.violations([member(0), member(1, **doctored)])), doctored)
 
     def test_a_rank_that_never_finished_is_caught(self):
         process, finished = self.find("finished")

@@ -131,14 +131,14 @@ class Faults:
     def long_host_pause(self):
         self._host_pause("host's long pause", [self._host()], self._long())()
 
-    def stutter(self):
+    def repeated_short_pause(self):
         """Short pauses, with just time to say a few words between them."""
         stop = self._host_pause("repeated short pause", [self._host()], 1.5)
         for _ in range(3):
             stop()
             time.sleep(self._random.uniform(0.05, 0.3))
 
-    def relay(self):
+    def staggered_short_pause(self):
         """Some hosts pause, and the rest do so just before those wake. For nearly 3 s, the two sides never meet."""
         hosts = self._random.sample(range(self._job.options.hosts), self._job.options.hosts)
         side = self._random.randrange(1, len(hosts))
@@ -184,11 +184,11 @@ class Faults:
         time.sleep(self._random.choice([0, 0.5, 3]))
         self._job.launch(host)
 
-    def ghost(self):
+    def zombie_host(self):
         """A stopped host is replaced by another machine, and wakes when the job is at work again."""
         job, host = self._job, self._random.randrange(2, self._job.options.hosts)
         pids, launcher = job.everything_on(host), job.launchers[host]
-        with self._noted("ghost", job.ranks_on(host), "all"):
+        with self._noted("zombie host", job.ranks_on(host), "all"):
             send_signal(pids, SIGSTOP)
         time.sleep(3)
         job.machines[host], job.spare = job.spare, job.machines[host]

@@ -73,18 +73,18 @@ class Judge:
     def data(self):
         for process, wrong in self.each("wrong"):
             self.require(False, wrong["promise"], f"{process} saw {wrong}")
-        chapters = collections.defaultdict(list)
-        for process, chapter in self.each("chapter"):
-            chapters[tuple(process.joined["ranks"]), chapter["epoch"], chapter["number"]].append(chapter)
-            self.seen["puts"] += chapter["puts"]
-        for (team, epoch, number), pages in chapters.items():
+        phases = collections.defaultdict(list)
+        for process, phase in self.each("phase"):
+            phases[tuple(process.joined["ranks"]), phase["epoch"], phase["number"]].append(phase)
+            self.seen["puts"] += phase["puts"]
+        for (team, epoch, number), pages in phases.items():
             if len(pages) < len(team):
                 continue
-            self.seen["chapters"] += 1
+            self.seen["phases"] += 1
             for promise in pages[0]["accounts"]:
                 sent, got, checks = map(sum, zip(*(page["accounts"][promise] for page in pages)))
                 self.seen[f"{promise} checks"] += checks
-                self.require((sent - got) % 2**32 == 0, promise, f"chapter {number} of {epoch} got what was not sent")
+                self.require((sent - got) % 2**32 == 0, promise, f"phase {number} of {epoch} got what was not sent")
 
     def answers(self):
         for fault in (fault for fault in self.faults if fault["fails"] in ("all", "some")):
@@ -110,20 +110,20 @@ class Judge:
         start = max([start] + [other["at"] for other in own])
         error = process.first("told", fault["at"] - self.skew) or {"at": math.inf, "since": 0}
         told = error["at"]
-        if told == math.inf and own and self.replaced_in_a_nap(process, start + ANSWER):
+        if told == math.inf and own and self.replaced_while_passive(process, start + ANSWER):
             return
-        busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "napped", "forked")]
+        busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "was_passive", "forked")]
         if self.hitting(process.joined["ranks"], start, start, self.full_links):
             busy.append((start, error["since"]))  # Until then it was in calls that succeeded, to slow living ranks.
         self.in_time("answer when cut off" if own else "answer", fault, process, start, told, busy)
-        for wait in process.all("stood"):
+        for wait in process.all("waited"):
             if wait["began"] < fault["at"] < wait["at"] and (wait["in_group"] or fault not in self.rollbacks):
                 name = "answer on another thread" if wait["status"] == PEER_FAILED else "relief of another thread"
                 self.in_time(name, fault, process, start, wait["at"], [])
 
-    def replaced_in_a_nap(self, process, deadline):
+    def replaced_while_passive(self, process, deadline):
         """It was making no call, and its launcher had ended it and started another by the deadline."""
-        return process.events[-1]["event"] == "napping" and any(
+        return process.events[-1]["event"] == "passive" and any(
             other.rank == process.rank and process.started < other.started <= deadline for other in self.processes)
 
     def in_time(self, name, fault, process, start, told, busy):
@@ -139,12 +139,12 @@ class Judge:
 
     def slow_puts(self):
         for process, put in self.each("slow put"):
-            # A ghost's fault is noted as the signal is sent. A put can begin just after, before its thread has stopped.
-            ghost = any(fault["kind"] == "ghost" and process.started < fault["at"]
+            # A zombie host's fault is noted as the signal is sent. A put can begin just after, before its thread has stopped.
+            zombie = any(fault["kind"] == "zombie host" and process.started < fault["at"]
                         for fault in self.hitting([process.rank], put["began"] - NEXT_CALL, put["at"]))
             if self.hitting([put["rank"], process.rank], put["began"], put["at"], self.full_links):
                 self.put_behind_a_full_link(process, put)
-            elif not ghost and not self.hitting([process.rank], put["began"], put["at"], self.faults):
+            elif not zombie and not self.hitting([process.rank], put["began"], put["at"], self.faults):
                 self.measure("blocked put", put["at"] - put["began"])
                 self.require(put["at"] - put["began"] <= ANSWER, "Answer", f"{process} had a {put}")
 
@@ -188,15 +188,15 @@ class Judge:
             self.require(set(tried["statuses"]) == {PEER_FAILED}, "Stickiness", f"{process} {tried}")
 
     def fencing(self):
-        for process, desk in self.each("fenced"):
-            self.seen["fenced desks"] += 1
-            self.require(desk["when_told"] == desk["now"], "Fencing", f"{process} was written to: {desk}")
+        for process, area in self.each("fenced"):
+            self.seen["fenced areas"] += 1
+            self.require(area["when_told"] == area["now"], "Fencing", f"{process} was written to: {area}")
 
     def progress(self):
-        for process, nap in self.each("napped"):
-            if not self.hitting(process.joined["ranks"], nap["began"] - ANSWER, nap["at"], self.faults):
-                self.measure("long nap", nap["at"] - nap["began"])
-                self.require(nap["woken"], "Progress", f"nothing reached {process} in {nap}")
+        for process, spell in self.each("was_passive"):
+            if not self.hitting(process.joined["ranks"], spell["began"] - ANSWER, spell["at"], self.faults):
+                self.measure("long passive spell", spell["at"] - spell["began"])
+                self.require(spell["woken"], "Progress", f"nothing reached {process} in {spell}")
 
     def groups(self):
         for process, told in self.each("told"):
@@ -205,14 +205,14 @@ class Judge:
             causes = self.hitting(team, began - ANSWER, told["at"], self.harmful + self.rollbacks)
             self.require(causes, "Groups", f"{process} was disturbed: {told}")
         for team in self.teams:
-            closed = [chapter["at"] for process, chapter in self.each("chapter") if process.rank == team[0]]
+            closed = [phase["at"] for process, phase in self.each("phase") if process.rank == team[0]]
             for fault in self.harmful:
                 start = fault["at"]
                 brisk = sum(start - 1 < at < start for at in closed) >= 3
                 if brisk and not self.hitting(team, start - 1, start + ANSWER, self.faults):
                     self.seen["outages that another team worked through"] += 1
                     self.require(any(start + 0.5 < at < start + 2.3 for at in closed) or closed[-1] < start + 0.5,
-                                 "Groups", f"the team of rank {team[0]} stood still during {fault}")
+                                 "Groups", f"the team of rank {team[0]} waited still during {fault}")
 
     def partings(self):
         """What a survivor put before a recovery must be there when it returns."""
@@ -247,9 +247,9 @@ class Judge:
             self.seen["buffers given back"] += 1
             self.require(buffers["when_given_back"] == buffers["now"], "Quiet", f"{process} had its buffers touched")
             self.require(not buffers["gets_cut_short"], "Quiet", f"{process} lost another thread's blocking get")
-        for process, pursuit in self.each("pursued"):
-            self.seen["puts awaited after a failed quiet"] += pursuit["landed"]
-            self.require(not pursuit["missing"], "Quiet", f"{process} {pursuit}")
+        for process, awaited in self.each("awaited"):
+            self.seen["puts awaited after a failed quiet"] += awaited["landed"]
+            self.require(not awaited["missing"], "Quiet", f"{process} {awaited}")
 
     def latest_harm(self, process, began, ended):
         """When the newest fault that a call may have met began. A partial cut counts from the call's first fragment."""
@@ -278,7 +278,7 @@ class Judge:
             self.require(link.get("lost") != 0, "The audit", f"no packet was lost in {link}")
 
     def recoveries(self):
-        self.require(self.seen["chapters"], "Recover", "no chapter was finished")
+        self.require(self.seen["phases"], "Recover", "no phase was finished")
         for rank in (rank for team in self.teams for rank in team):
             self.require(any(p.first("finished") for p in self.members if p.rank == rank), "Recover",
                          f"rank {rank} did not finish")
@@ -293,7 +293,7 @@ class Judge:
         """No promise, but it shows which way the strips went."""
         for process in self.members:
             recovered = (process.first("recovered") or {"at": math.inf})["at"]
-            counts = [(chapter["at"], chapter.get("salvo_sends", 0)) for chapter in process.all("chapter")]
+            counts = [(phase["at"], phase.get("salvo_sends", 0)) for phase in process.all("phase")]
             sends = max([0] + [count for _, count in counts])
             self.seen["sends in salvos"] += sends
             before = max([0] + [count for at, count in counts if at < recovered])

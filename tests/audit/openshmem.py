@@ -53,7 +53,7 @@ def attempt(job, harm, victim):
         slowest = max(slowest, seconds)
         if status != "1" or not 0 < seconds <= ANSWER or not re.fullmatch(f"halyard: PE {rank}: peer failed: .+\n", said):
             violations.append(f"PE {rank} said {said!r}, and had the status {status} after {seconds:.2f} s")
-    puts = sum(chapter["puts"] for process in processes for chapter in process.all("chapter"))
+    puts = sum(phase["puts"] for process in processes for phase in process.all("phase"))
     print(f"{harm.__name__}: {puts} puts; {job.size - len(excused)} exits, the last after {slowest:.3f} s", *violations,
           sep="\n")
     return not violations

@@ -6,7 +6,7 @@ import random
 import sys
 import time
 
-import aimed
+import membership_faults
 import faults
 import judge
 from audit_job import AuditJob
@@ -24,12 +24,12 @@ def parser_for(client=CLIENT):
     parser.add_argument("--ranks-per-host", type=int, default=2)
     parser.add_argument("--teams", type=int, default=2, help="each needs three hosts or more")
     parser.add_argument("--loss", type=float, default=0.002, help="the share of packets that is dropped")
-    parser.add_argument("--kinds", nargs="*", choices=faults.KINDS + aimed.KINDS, default=faults.KINDS)
+    parser.add_argument("--kinds", nargs="*", choices=faults.KINDS + membership_faults.KINDS, default=faults.KINDS)
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--calm", type=float, default=1, help="seconds of work before each fault")
     parser.add_argument("--seed", type=int, default=2, help="an odd one uses registered memory, not the heap")
-    parser.add_argument("--habits", nargs="*", choices=["bulk", "variables", "despite", "errands", "strips"],
-                        default=[], help="see client/habits.h")
+    parser.add_argument("--variants", nargs="*", choices=["bulk", "variables", "despite", "rare-calls", "strips"],
+                        default=[], help="see client/variants.h")
     return parser
 
 
@@ -40,7 +40,7 @@ def parse(client=CLIENT):
 def run(options):
     draws = random.Random(options.seed)
     job = AuditJob(options)
-    harm = aimed.Aimed(job, draws)
+    harm = membership_faults.MembershipFaults(job, draws)
     job.settle()
     for _ in range(options.rounds):
         for kind in draws.sample(options.kinds, len(options.kinds)):

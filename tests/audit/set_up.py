@@ -46,7 +46,7 @@ def main():
     options = run.parse()
     enter_private_namespaces()
     folder, draws, statuses = pathlib.Path(options.records), random.Random(options.seed), []
-    options.habits.append("despite")
+    options.variants.append("despite")
     for number in range(options.rounds * STAGES):
         options.records, options.teams = folder / f"job{number}", draws.choice([1, 2])
         options.seed += 1

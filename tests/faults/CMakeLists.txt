@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program greet volley)
+foreach(program first_contact ping_pong)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()

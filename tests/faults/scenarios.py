@@ -228,11 +228,11 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     return {**report, "calm_seconds": seconds}
 
 
-def _volley(setting, network, host, other):
-    """Starts volley.c with four ranks on each host, and returns a reader of the times at which they said a word."""
+def _start_ping_pong(setting, network, host, other):
+    """Starts ping_pong.c with four ranks on each host, and returns a reader of the times at which they said a word."""
     job = NetworkJob(setting, network, len(network), 4 * len(network))
     for each in range(job.hosts):
-        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_volley", 8, host, other])
+        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other])
     return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
@@ -246,7 +246,7 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
     answers = []
     with _saturated(network, host, **FULL_QUEUE) if full else contextlib.nullcontext():
         for _ in range(rounds):
-            job, await_all = _volley(setting, network, host, other)
+            job, await_all = _start_ping_pong(setting, network, host, other)
             await_all("started")
             time.sleep(setting.rng.uniform(2, 3))
             at = time.time()
@@ -263,11 +263,11 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
     return {"answers": answers}
 
 
-def _greet(setting, network, ranks, bytes, gap_ms):
-    """Starts greet.c, and returns a function that lets it go on, and expects it to end well."""
+def _start_first_contact(setting, network, ranks, bytes, gap_ms):
+    """Starts first_contact.c, and returns a function that lets it go on, and expects it to end well."""
     job = NetworkJob(setting, network, len(network), ranks)
     for host in range(job.hosts):
-        job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_greet", bytes, gap_ms])
+        job.launch(host, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_first_contact", bytes, gap_ms])
     pids = job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
 
     def finish():
@@ -280,7 +280,7 @@ def _greet(setting, network, ranks, bytes, gap_ms):
 def first_contact(setting, hosts=8, ranks=32, bytes=16384, gap_ms=50):
     """Every rank puts to every other for the first time, while one host's link is full. Nobody may fail."""
     network = Network(hosts)
-    finish = _greet(setting, network, ranks, bytes, gap_ms)
+    finish = _start_first_contact(setting, network, ranks, bytes, gap_ms)
     with _saturated(network, setting.rng.randrange(hosts), **FULL_QUEUE):
         began = time.time()
         finish()
@@ -294,7 +294,7 @@ def lost_arp(setting, hosts=4):
     for host in range(hosts):  # so that the kernel forgets a neighbour in seconds
         timers = "base_reachable 1000 delay_probe 1000 retrans 100"
         network[host].output(*f"ip ntable change name arp_cache dev eth0 {timers}".split())
-    finish = _greet(setting, network, hosts, 8, 0)
+    finish = _start_first_contact(setting, network, hosts, 8, 0)
     network.drop("ether type arp")
     time.sleep(8)
     network.heal()
@@ -308,8 +308,8 @@ def unheard_verdict(setting):
     accuser, accused = 1, 4
     network = Network(5)
     job = NetworkJob(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
-    greet = setting.halyard.parents[1] / "tests/bin/faults_greet"
-    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {greet} 8 0; exec sleep 60"  # a replacement only sleeps
+    client = setting.halyard.parents[1] / "tests/bin/faults_first_contact"
+    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {client} 8 0; exec sleep 60"  # a replacement only sleeps
     for host in range(job.hosts):
         job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
     job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)

@@ -3,7 +3,7 @@
 
 #include <halyard.h>
 
-#include "ledger.h"
+#include "recorder.h"
 
 namespace audit {
 
@@ -24,11 +24,11 @@ inline bool is_out() {
 }
 
 // Records the calling thread's last error as `event`, and returns its status.
-halyard_status note_error(const Ledger& ledger, const char* event);
+halyard_status note_error(const Recorder& recorder, const char* event);
 // The same, and ends the process.
-[[noreturn]] void give_up(const Ledger& ledger);
+[[noreturn]] void give_up(const Recorder& recorder);
 
 // Says that a call of the set-up is next, and lets the members come to it at different times.
-void dawdle(const Ledger& ledger, const char* call);
+void stagger(const Recorder& recorder, const char* call);
 
 }  // namespace audit

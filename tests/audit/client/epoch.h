@@ -1,11 +1,11 @@
-// The work between one recovery and the next, in chapters. Members run freely within a chapter, and meet at its end.
+// The work between one recovery and the next, in phases. Members run freely within a phase, and meet at its end.
 #pragma once
 
-#include "drummer.h"
-#include "errands.h"
-#include "exchange.h"
-#include "post.h"
-#include "sentries.h"
+#include "background_writer.h"
+#include "halo_steps.h"
+#include "messages.h"
+#include "rare_calls.h"
+#include "waiting_threads.h"
 
 namespace audit {
 
@@ -20,34 +20,34 @@ struct RollBack {};
 class Epoch {
  public:
   // Collective. `partings` is what this member found when it last recovered, for the record.
-  Epoch(const Team& team, Ledger& ledger, Drummer& drummer, Sentries& sentries, uint64_t seed,
+  Epoch(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters, uint64_t seed,
         const std::vector<uint64_t>& partings);
 
-  // Returns when some member has been asked to stop, or has seen the time `until`. `errands` may be null.
-  void run(Requests& requests, double until, Errands* errands);
+  // Returns when some member has been asked to stop, or has seen the time `until`. `rare_calls` may be null.
+  void run(Requests& requests, double until, RareCalls* rare_calls);
 
   uint64_t id() const { return id_; }
-  Post& post() { return post_; }
+  Messages& messages() { return messages_; }
 
  private:
   uint64_t meet();
-  void post_sentries();
-  void listen_to_drums();
-  void nap(uint64_t key, int waker);
-  void wake(uint64_t key, int napper);
+  void start_waiters();
+  void check_background_writes();
+  void stay_passive(uint64_t key, int waker);
+  void wake(uint64_t key, int passive_member);
   void compute(double seconds);
   uint64_t draw_tickets(uint64_t key);
   void check_collectives(uint64_t key);
-  bool close_chapter(uint64_t key, bool stop, Errands* errands);
+  bool close_phase(uint64_t key, bool stop, RareCalls* rare_calls);
 
   const Team& team_;
-  Ledger& ledger_;
-  Drummer& drummer_;
-  Sentries& sentries_;
-  std::vector<uint64_t> incarnations_, beats_;
-  uint64_t id_, key_, chapter_ = 0;
-  Post post_;
-  Exchange exchange_;
+  Recorder& recorder_;
+  BackgroundWriter& writer_;
+  WaitingThreads& waiters_;
+  std::vector<uint64_t> incarnations_, background_signals_;
+  uint64_t id_, key_, phase_ = 0;
+  Messages messages_;
+  HaloSteps halo_steps_;
 };
 
 }  // namespace audit

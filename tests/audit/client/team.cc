@@ -22,15 +22,15 @@ void* symmetric(size_t bytes, bool registered) {
   return memory;
 }
 
-Desk* make_desks(bool registered) {
-  if (!habits.variables) return static_cast<Desk*>(symmetric(kMostMembers * sizeof(Desk), registered));
+PeerArea* make_areas(bool registered) {
+  if (!variants.variables) return static_cast<PeerArea*>(symmetric(kMostMembers * sizeof(PeerArea), registered));
   must(halyard_register(&variables, sizeof variables));
-  return variables.desks;
+  return variables.areas;
 }
 
 }  // namespace
 
-Team::Team(const Ledger& ledger, int teams, bool registered) {
+Team::Team(const Recorder& recorder, int teams, bool registered) {
   int rank = 0, job = 0;
   must(halyard_rank(&rank));
   must(halyard_size(&job));
@@ -38,25 +38,25 @@ Team::Team(const Ledger& ledger, int teams, bool registered) {
   number = team_of(rank, teams);
   for (int other = 0; other < job; ++other)
     if (team_of(other, teams) == number) ranks.push_back(other);
-  if (size() > (habits.variables ? std::ssize(variables.desks) : kMostMembers))
+  if (size() > (variants.variables ? std::ssize(variables.areas) : kMostMembers))
     throw std::length_error("a team is too large; ask for more teams");
 
-  dawdle(ledger, "desks");
-  desks = make_desks(registered);
-  dawdle(ledger, "commons");
-  commons = static_cast<Commons*>(symmetric(sizeof(Commons), false));
-  if (habits.errands) storeroom = static_cast<Storeroom*>(symmetric(sizeof(Storeroom), registered));
+  stagger(recorder, "areas");
+  areas = make_areas(registered);
+  stagger(recorder, "shared");
+  shared = static_cast<SharedWords*>(symmetric(sizeof(SharedWords), false));
+  if (variants.rare_calls) rare_memory = static_cast<RareCallMemory*>(symmetric(sizeof(RareCallMemory), registered));
   must(halyard_context_create(&side));
-  dawdle(ledger, "group");
+  stagger(recorder, "group");
   if (teams > 1) must(halyard_group_create(ranks.data(), ranks.size(), 0, &group));
-  dawdle(ledger, "inner group");
+  stagger(recorder, "inner group");
   must(halyard_group_create_within(group, ranks.data(), ranks.size(), 1, &inner));
   must(halyard_group_member(group, &me));
   std::vector<halyard_edge> edges;
   edges.reserve(kEdges.size());
   for (int edge = 0; edge < std::ssize(kEdges); ++edge)
     edges.push_back({neighbour(edge), edge, edge ^ 1, kEdges[edge].bytes(), kEdges[edge ^ 1].bytes()});
-  dawdle(ledger, "halo");
+  stagger(recorder, "halo");
   must(halyard_halo_create(group, edges.data(), edges.size(), &halo));
 }
 
@@ -86,13 +86,13 @@ void Team::signal(int member, uint64_t& word, uint64_t value, halyard_signal_op 
 bool Team::direct() const {
   return std::ranges::any_of(ranks, [&](int rank) {
     void* pointer = nullptr;
-    return rank != ranks[me] && halyard_pointer_to(desks, rank, &pointer) == HALYARD_OK && pointer != nullptr;
+    return rank != ranks[me] && halyard_pointer_to(areas, rank, &pointer) == HALYARD_OK && pointer != nullptr;
   });
 }
 
 void Team::wipe() const {
-  for (int member = 0; member < size(); ++member) std::memset(&desks[member], 0, offsetof(Desk, parting));
-  *commons = {};
+  for (int member = 0; member < size(); ++member) std::memset(&areas[member], 0, offsetof(PeerArea, parting));
+  *shared = {};
 }
 
 }  // namespace audit

@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "calls.h"
-#include "habits.h"
-#include "script.h"
+#include "message_plan.h"
+#include "variants.h"
 
 namespace audit {
 
@@ -14,16 +14,16 @@ constexpr int kMostMembers = 128;
 constexpr size_t kStripBytes = 64 << 10;
 
 // The halo object's edges, in pairs that answer each other: a ring, a ring that sends one way, and a member to itself.
-// With the habit `strips` they are three rings, and two of the sizes lie on either side of the largest in a salvo.
+// With the variant `strips` they are three rings, and two of the sizes lie on either side of the largest in a batch.
 struct Edge {
   int plain_distance, strips_distance;
   size_t plain_bytes, bulk_bytes, strips_bytes;
 
-  int distance() const { return habits.strips ? strips_distance : plain_distance; }
+  int distance() const { return variants.strips ? strips_distance : plain_distance; }
   // What is sent along it.
   size_t bytes() const {
-    if (habits.strips) return strips_bytes;
-    return habits.bulk ? bulk_bytes : plain_bytes;
+    if (variants.strips) return strips_bytes;
+    return variants.bulk ? bulk_bytes : plain_bytes;
   }
 };
 constexpr std::array<Edge, 6> kEdges{{{1, 1, kStripBytes, 256 << 10, kStripBytes},
@@ -41,49 +41,49 @@ struct Slot {
   uint8_t bytes[kSlotBytes];
 };
 
-struct Abacus {
+struct AtomicWords {
   uint64_t wide;
   uint32_t narrow[2];
 };
 
-// All that one member writes at another, and that nobody else does. So once it has failed, its desk must lie still.
-struct Desk {
-  uint64_t drum_beat;
-  uint8_t drum[16 << 10];
+// All that one member writes at another, and that nobody else does. So once it has failed, its area must not change.
+struct PeerArea {
+  uint64_t background_signal;
+  uint8_t background_data[16 << 10];
   Slot slots[2];
-  uint64_t released;                 // how many of the desk's owner's letters the writer has finished with
-  uint64_t counter;                  // for fetching atomics
-  uint64_t summons[kMostMembers];    // to witness the writer's letter to that member
-  uint64_t testimony[kMostMembers];  // that the writer has witnessed that member's letter
-  uint64_t napping, alarm;
-  Abacus abacus;
-  uint8_t dream[kStripBytes];
-  uint64_t parting[kStripBytes / 8];  // from here on, the desk outlasts a recovery
-  uint64_t bequeathed, bequest[12 << 10];
+  uint64_t released;                     // how many of the owner's messages the writer has finished with
+  uint64_t counter;                      // for fetching atomics
+  uint64_t relay_request[kMostMembers];  // to relay the writer's message to that member
+  uint64_t relay_done[kMostMembers];     // that the writer has relayed that member's message
+  uint64_t passive, alarm;
+  AtomicWords atomic_words;
+  uint8_t passive_data[kStripBytes];
+  uint64_t parting[kStripBytes / 8];  // from here on, the peer area outlasts a recovery
+  uint64_t abandoned_signal, abandoned_data[12 << 10];
 };
 
-struct Commons {
+struct SharedWords {
   uint64_t tally, tickets;          // every member adds to these
-  uint64_t reliefs;                 // ends the sentries' waits
+  uint64_t releases;                // ends the waiting threads' waits
   uint64_t receipts[kMostMembers];  // stored locally, and fetched by that member
-  Abacus contested;
+  AtomicWords contested;
 };
 
-// What only the errands need.
-struct Storeroom {
-  uint8_t catalogue[5 << 20];  // never changes; a get of all of it is more than a window
-  uint64_t manifest;
-  uint8_t hold[12 << 20];
+// What only the rare calls need.
+struct RareCallMemory {
+  uint8_t get_source[5 << 20];  // never changes; a get of all of it is more than a window
+  uint64_t large_put_signal;
+  uint8_t large_put_data[12 << 20];
   uint8_t forwarded[kStripBytes];  // by a put that only a free completes
 };
 
 struct Team {
   // Hosts are dealt to the teams in turn. This is all of the set-up, which a replacement repeats.
-  Team(const Ledger& ledger, int teams, bool registered);
+  Team(const Recorder& recorder, int teams, bool registered);
 
   int size() const { return static_cast<int>(ranks.size()); }
-  // The name, here, of this member's desk at any other.
-  Desk& my_desk() const { return desks[me]; }
+  // The name, here, of this member's peer area at any other.
+  PeerArea& my_area() const { return areas[me]; }
   int neighbour(size_t edge) const { return (me + 3 * size() + kEdges[edge].distance()) % size(); }
   // The other member whose failure `error` reports, or -1.
   int failed_member(const halyard_error& error) const;
@@ -92,7 +92,7 @@ struct Team {
   halyard_wait_options whole() const;
   void signal(int member, uint64_t& word, uint64_t value, halyard_signal_op op = HALYARD_SIGNAL_SET) const;
   void wipe() const;
-  // Whether another member's desks are mapped here.
+  // Whether another member's peer areas are mapped here.
   bool direct() const;
 
   int number = 0, me = 0;
@@ -102,9 +102,9 @@ struct Team {
   halyard_group inner{};                // the same ranks, in a group that breaks with the first
   halyard_halo halo{};
   halyard_context side{};  // for the non-blocking calls, so that their quiet does not hurry the rest
-  Desk* desks = nullptr;
-  Commons* commons = nullptr;
-  Storeroom* storeroom = nullptr;
+  PeerArea* areas = nullptr;
+  SharedWords* shared = nullptr;
+  RareCallMemory* rare_memory = nullptr;
 };
 
 }  // namespace audit

@@ -5,7 +5,7 @@
 #include <cstdlib>
 #include <numeric>
 
-#include "../client/habits.h"
+#include "../client/variants.h"
 #include "rounds.h"
 
 namespace audit {
@@ -13,30 +13,30 @@ namespace {
 
 volatile std::sig_atomic_t stop = 0;
 
-void recover(const Ledger& ledger) {
-  if (shmemx_recover() == 0) return ledger.note("recovered", R"("team":0)");
-  if (!is_out()) give_up(ledger);
-  ledger.note("out", R"("team":0)");
+void recover(const Recorder& recorder) {
+  if (shmemx_recover() == 0) return recorder.note("recovered", R"("team":0)");
+  if (!is_out()) give_up(recorder);
+  recorder.note("out", R"("team":0)");
   _exit(1);
 }
 
-void work(Ledger& ledger) {
+void work(Recorder& recorder) {
   shmem_init();
-  Rounds rounds(ledger);
+  Rounds rounds(recorder);
   std::vector<int> everyone(shmem_n_pes());
   std::iota(everyone.begin(), everyone.end(), 0);
-  ledger.note("joined", R"("incarnation":%d,"ranks":%s,"direct":0)", shmemx_incarnation(), listed(everyone).c_str());
+  recorder.note("joined", R"("incarnation":%d,"ranks":%s,"direct":0)", shmemx_incarnation(), listed(everyone).c_str());
   for (bool broken = shmemx_incarnation() != 0;; broken = true) {
-    if (broken) recover(ledger);
+    if (broken) recover(recorder);
     try {
       rounds.run(stop);
       break;
     } catch (const CallFailed&) {
-      note_error(ledger, "told");
+      note_error(recorder, "told");
     }
   }
   shmem_finalize();
-  ledger.note("finished", R"("retransmits":0)");
+  recorder.note("finished", R"("retransmits":0)");
 }
 
 }  // namespace
@@ -45,11 +45,11 @@ void work(Ledger& ledger) {
 int main(int count, char** arguments) {
   const char* rank = std::getenv("HALYARD_RANK");
   if (count < 2 || rank == nullptr) return 2;
-  for (int i = 5; i < count; ++i) audit::habits.take_up(arguments[i]);
-  if (count > 2) shmemx_set_failure_mode(audit::habits.despite ? SHMEMX_FAILURE_CARRIES_ON : SHMEMX_FAILURE_RETURNS);
+  for (int i = 5; i < count; ++i) audit::variants.enable(arguments[i]);
+  if (count > 2) shmemx_set_failure_mode(audit::variants.despite ? SHMEMX_FAILURE_CARRIES_ON : SHMEMX_FAILURE_RETURNS);
   // Every third PE keeps its variables private, so that its neighbours mix direct stores with frames.
   if (std::atoi(rank) % 3 == 2) setenv("HALYARD_SHARE_VARIABLES", "off", 1);
   std::signal(SIGUSR1, [](int) { audit::stop = 1; });
-  audit::Ledger ledger(arguments[1], std::atoi(rank));
-  audit::work(ledger);
+  audit::Recorder recorder(arguments[1], std::atoi(rank));
+  audit::work(recorder);
 }

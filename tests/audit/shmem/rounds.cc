@@ -15,16 +15,16 @@ uint8_t static_inbox[kBytes], fenced_inbox[kBytes];
 
 void trust() { must(shmemx_failed_pe() < 0 ? HALYARD_OK : HALYARD_PEER_FAILED); }
 
-Rounds::Rounds(Ledger& ledger) : ledger_(ledger), next_((shmem_my_pe() + 1) % shmem_n_pes()) {
-  dawdle(ledger, "scratch");
+Rounds::Rounds(Recorder& recorder) : recorder_(recorder), next_((shmem_my_pe() + 1) % shmem_n_pes()) {
+  stagger(recorder, "scratch");
   void* scratch = shmem_malloc(kBytes);
-  dawdle(ledger, "inbox");
+  stagger(recorder, "inbox");
   inbox_ = static_cast<uint8_t*>(shmem_malloc(kBytes));
-  dawdle(ledger, "free");
+  stagger(recorder, "free");
   shmem_free(scratch);
-  dawdle(ledger, "words");
+  stagger(recorder, "words");
   heap_words_ = static_cast<uint64_t*>(shmem_calloc(2, sizeof(uint64_t)));
-  dawdle(ledger, "team");
+  stagger(recorder, "team");
   shmem_team_split_strided(SHMEM_TEAM_WORLD, 0, 1, shmem_n_pes(), nullptr, 0, &team_);
 }
 
@@ -37,7 +37,7 @@ void Rounds::run(const volatile std::sig_atomic_t& stop) {
     shmem_barrier_all();
     trust();
     if (round % 8 != 0) continue;
-    ledger_.close_chapter(epoch, round / 8);
+    recorder_.close_phase(epoch, round / 8);
     if (greatest(stop) != 0) return;
   }
 }
@@ -47,8 +47,8 @@ uint64_t Rounds::meet() {
   guarded = turns = word = arrived = fenced = heap_words_[0] = heap_words_[1] = 0;
   shmem_barrier_all();
   const uint64_t epoch = greatest(static_cast<uint64_t>(now() * 1e6));
-  ledger_.drop_chapter();
-  ledger_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":[],"partings":[])", epoch);
+  recorder_.drop_phase();
+  recorder_.note("running", R"("epoch":%)" PRIu64 R"(,"incarnations":[],"partings":[])", epoch);
   return epoch;
 }
 
@@ -61,7 +61,7 @@ uint64_t Rounds::greatest(uint64_t mine) {
 
 void Rounds::expect(Promise promise, uint64_t found, uint64_t expected, const char* what) {
   trust();
-  ledger_.expect(promise, found, expected, what);
+  recorder_.expect(promise, found, expected, what);
 }
 
 void Rounds::take_turn() {
@@ -78,7 +78,7 @@ void Rounds::pass_on(uint64_t key, uint64_t round) {
   const Bytes bytes = noise(mix(key, round), kBytes);
   shmem_putmem_signal(inbox_, bytes.data(), kBytes, &arrived, 1, SHMEM_SIGNAL_ADD, next_);
   shmem_uint64_p(&word, mix(key, round), next_);
-  ledger_.count_put();
+  recorder_.count_put();
   expect(Promise::Once, shmem_signal_wait_until(&arrived, SHMEM_CMP_GE, round), round, "a sum of signals");
   expect(Promise::Arrival, digest(inbox_, kBytes), digest(bytes), "a put with a signal");
   shmem_uint64_wait_until(&word, SHMEM_CMP_NE, round == 1 ? 0 : mix(key, round - 1));
@@ -94,7 +94,7 @@ void Rounds::cross_over(uint64_t key, uint64_t round) {
   shmem_uint64_p(&heap_words_[1], round, next_);
   shmem_fence();
   shmem_uint64_atomic_inc(&fenced, next_);
-  ledger_.count_put();
+  recorder_.count_put();
   expect(Promise::Once, shmem_signal_wait_until(&heap_words_[0], SHMEM_CMP_GE, round), round, "a sum in the heap");
   expect(Promise::Arrival, digest(static_inbox, kBytes), digest(source_), "a put to a static variable");
   shmem_uint64_wait_until(&fenced, SHMEM_CMP_GE, round);

@@ -6,7 +6,7 @@
 #include <csignal>
 
 #include "../client/calls.h"
-#include "../client/script.h"
+#include "../client/message_plan.h"
 
 namespace audit {
 
@@ -16,7 +16,7 @@ void trust();
 class Rounds {
  public:
   // This is all of the set-up, which a replacement repeats.
-  explicit Rounds(Ledger& ledger);
+  explicit Rounds(Recorder& recorder);
 
   // Starts afresh, and returns when some PE has seen `stop` set.
   void run(const volatile std::sig_atomic_t& stop);
@@ -29,7 +29,7 @@ class Rounds {
   void cross_over(uint64_t key, uint64_t round);
   void expect(Promise promise, uint64_t found, uint64_t expected, const char* what);
 
-  Ledger& ledger_;
+  Recorder& recorder_;
   int next_;
   uint8_t* inbox_;
   uint64_t* heap_words_;

@@ -1,0 +1,46 @@
+// From a failed call until the team has recovered: what the process was told, and what it found when it tried things.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "abandoned_puts.h"
+#include "epoch.h"
+
+namespace audit {
+
+class FailureChecks {
+ public:
+  FailureChecks(const Team& team, Recorder& recorder, BackgroundWriter& writer, WaitingThreads& waiters);
+
+  // Call it straight after the failed call. `epoch` is null if none had begun.
+  void examine(Epoch* epoch);
+  // Stops all writing, but for the parting puts. `examine` ends with it.
+  void leave(Epoch* epoch, bool broken);
+  // Returns the stamp of each member's parting put. Ends the process if that is out.
+  std::vector<uint64_t> recover(Epoch* epoch);
+
+ private:
+  struct Fenced {
+    halyard_error error;
+    uint64_t digest;
+  };
+
+  void freeze(const halyard_error& error);
+  void find_the_failed();
+  void try_calls(int member);
+  void take_back_sources(Epoch* epoch);
+  void part(uint64_t epoch);
+  bool try_to_recover();
+  void check_frozen();
+  void exit_if_out();
+
+  const Team& team_;
+  Recorder& recorder_;
+  BackgroundWriter& writer_;
+  WaitingThreads& waiters_;
+  std::map<int, Fenced> fenced_;  // by member
+  std::optional<AbandonedPuts> abandoned_;
+};
+
+}  // namespace audit

@@ -1,0 +1,166 @@
+// A program that makes the calls that its script names, whatever they return, and records each. case.py directs it.
+//
+// The script is FOLDER/RANK.script. A word of it is a verb, perhaps with numbers, as in send=1,64. What follows a #
+// only tells words apart. Signals that can be caught do nothing but end a `hold`.
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <fstream>
+#include <numeric>
+
+#include "client/calls.h"
+#include "client/message_plan.h"
+
+namespace audit {
+namespace {
+
+constexpr size_t kMiB = 1 << 20;
+
+struct Board {
+  uint64_t signal;
+  uint8_t bytes[96 * kMiB];
+};
+
+class ScriptedClient {
+ public:
+  ScriptedClient() {
+    sigemptyset(&cues_);
+    for (const int number : {SIGUSR1, SIGUSR2, SIGINT, SIGTERM, SIGHUP, SIGQUIT}) sigaddset(&cues_, number);
+    sigprocmask(SIG_BLOCK, &cues_, nullptr);
+  }
+
+  void perform(const Recorder& recorder, const std::string& word) {
+    const size_t end = word.find_first_of("=#");
+    double first = 0, second = 0;
+    if (end != std::string::npos) std::sscanf(&word[end], "=%lf,%lf", &first, &second);
+    value_ = 0;
+    recorder.note("calling", R"("word":"%s")", word.c_str());
+    const double began = now();
+    const halyard_status status = set_up(word.substr(0, end), first, second);
+    recorder.note("called", R"("word":"%s","began":%.4f,"status":%d,"named":%d,"cause":%d,"value":%s)", word.c_str(),
+                  began, status, halyard_last_error()->rank, halyard_last_error()->cause,
+                  std::to_string(value_).c_str());
+    if (status != HALYARD_OK) note_error(recorder, "error");
+  }
+
+ private:
+  // Each of these three passes on the verbs that it does not know.
+  halyard_status set_up(const std::string& verb, double first, double second) {
+    const int number = static_cast<int>(first);
+    if (verb == "init") return halyard_init(nullptr);
+    if (verb == "finalize") return halyard_finalize();
+    if (verb == "abort") return halyard_abort(number);
+    if (verb == "connect") return halyard_connect(&number, 1);
+    if (verb == "alloc") return halyard_alloc(sizeof(Board), 0, reinterpret_cast<void**>(&board_));
+    if (verb == "free") return halyard_free(board_);
+    if (verb == "context") return halyard_context_create(&context_);
+    if (verb == "group") return group_of_the_first(number);
+    if (verb == "halo") return ring();
+    if (verb == "recover") return recover();
+    return communicate(verb, first, second);
+  }
+
+  halyard_status communicate(const std::string& verb, double first, double second) {
+    const int rank = static_cast<int>(first);
+    uint64_t* signal = reinterpret_cast<uint64_t*>(board_);
+    const halyard_condition signalled{signal, 0, HALYARD_NE, HALYARD_WORD_U64};
+    halyard_wait_options patience{};
+    patience.size = sizeof patience;
+    patience.timeout_ns = static_cast<uint64_t>(first * 1e9);
+    if (verb == "wait") return halyard_wait(signal, HALYARD_NE, 0, &patience, &value_);
+    if (verb == "wait_any") return halyard_wait_any(&signalled, 1, &patience, &value_);
+    if (verb == "wait_all") return halyard_wait_all(&signalled, 1, &patience);
+    if (verb == "barrier") return halyard_barrier(HALYARD_WORLD);
+    if (verb == "get") return halyard_get(context_, &value_, signal, 8, rank);
+    if (verb == "send") return send(rank, static_cast<size_t>(second * kMiB));
+    if (verb == "quiet") return spoiling(halyard_quiet(context_));
+    if (verb == "quiet_rank") return halyard_quiet_ranks(context_, &rank, 1);
+    if (verb == "destroy") return spoiling(halyard_context_destroy(context_));
+    if (verb == "halo_start") return halyard_halo_start(halo_);
+    if (verb == "halo_wait") return halyard_halo_wait(halo_);
+    if (verb == "halo_quiet") return halyard_halo_quiet(halo_);
+    act(verb, first);
+    return HALYARD_OK;
+  }
+
+  void act(const std::string& verb, double number) {
+    if (verb == "hold") {
+      int cue = 0;
+      sigwait(&cues_, &cue);
+      value_ = cue;
+    } else if (verb == "read") {  // how often it was sent this many MiB, or 0 if a byte is wrong
+      const Bytes image = noise(0, static_cast<size_t>(number * kMiB));
+      value_ = std::equal(image.begin(), image.end(), board_->bytes) ? board_->signal : 0;
+    } else if (verb == "sleep") {
+      sleep_for(number);
+    } else if (verb == "die") {
+      die_in(number);
+    } else {
+      _exit(verb == "exit" ? static_cast<int>(number) : 2);
+    }
+  }
+
+  static void die_in(double seconds) {
+    sigevent event{};
+    event.sigev_signo = SIGKILL;
+    timer_t timer{};
+    const itimerspec when{{}, {0, 1 + static_cast<long>(seconds * 1e9)}};
+    timer_create(CLOCK_MONOTONIC, &event, &timer);
+    timer_settime(timer, 0, &when, nullptr);
+  }
+
+  static halyard_status recover() {
+    for (;;)
+      if (const halyard_status status = halyard_recover(HALYARD_WORLD); status != HALYARD_PEER_FAILED || is_out())
+        return status;
+  }
+
+  static halyard_status group_of_the_first(int count) {
+    std::vector<int> ranks(count);
+    std::iota(ranks.begin(), ranks.end(), 0);
+    halyard_group group{};
+    return halyard_group_create(ranks.data(), ranks.size(), 0, &group);
+  }
+
+  halyard_status ring() {
+    int rank = 0, size = 1;
+    halyard_rank(&rank);
+    halyard_size(&size);
+    const halyard_edge edges[]{{(rank + 1) % size, 0, 1, 4096, 4096}, {(rank + size - 1) % size, 1, 0, 4096, 4096}};
+    return halyard_halo_create(HALYARD_WORLD, edges, 2, &halo_);
+  }
+
+  halyard_status send(int rank, size_t bytes) {
+    const Bytes& source = sources_.emplace_back(noise(0, bytes));
+    return halyard_put_signal_nbi(context_, board_->bytes, source.data(), bytes, &board_->signal, 1, HALYARD_SIGNAL_ADD,
+                                  rank);
+  }
+
+  halyard_status spoiling(halyard_status status) {
+    for (Bytes& source : sources_) std::ranges::fill(source, 0);
+    return status;
+  }
+
+  sigset_t cues_{};
+  uint64_t value_ = 0;
+  Board* board_ = nullptr;
+  halyard_context context_ = HALYARD_DEFAULT_CONTEXT;
+  halyard_halo halo_{};
+  std::vector<Bytes> sources_;
+};
+
+}  // namespace
+}  // namespace audit
+
+int main(int count, char** arguments) {
+  const char* rank = std::getenv("HALYARD_RANK");
+  if (count < 2 || rank == nullptr) return 2;
+  audit::ScriptedClient client;
+  std::ifstream script(std::string(arguments[1]) + "/" + rank + ".script");
+  const audit::Recorder recorder(arguments[1], std::atoi(rank));
+  for (std::string word; script >> word;) client.perform(recorder, word);
+}
