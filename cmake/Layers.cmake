@@ -1,17 +1,32 @@
 # The library's layers, lowest first. A layer may include only from itself and from those before it.
 set(HALYARD_LAYERS base wire link membership codec memory path bootstrap status detector agent collective halo checkpoint api)
+# The same for the folders of tools/. They may also include the layers below `agent`. Their ranks use only halyard.h.
+set(HALYARD_TOOLS common inspect launcher bench check cli)
 
 # Run as a script, this file enforces that order.
 if(CMAKE_SCRIPT_MODE_FILE)
-  function(check_includes layer allowed)
-    file(GLOB_RECURSE files ${SOURCE}/${layer}/*.h ${SOURCE}/${layer}/*.c ${SOURCE}/${layer}/*.cc)
+  cmake_policy(VERSION 3.22)
+
+  # Headers that take seconds to compile, each with a pattern for the only files that may include it.
+  set(confined_headers "CLI/" "^tools/cli/" "nlohmann/" "^tools/(common|check)/.*\\.cc$")
+
+  function(check_confined file line)
+    while(confined_headers)
+      list(POP_FRONT confined_headers header home)
+      if(line MATCHES "^#include <${header}" AND NOT file MATCHES "${home}")
+        message(SEND_ERROR "${file}: only files that match ${home} may include <${header}...>")
+      endif()
+    endwhile()
+  endfunction()
+
+  function(check_includes folder allowed)
+    file(GLOB_RECURSE files RELATIVE ${SOURCE} ${SOURCE}/${folder}/*.h ${SOURCE}/${folder}/*.c ${SOURCE}/${folder}/*.cc)
     foreach(file ${files})
-      file(STRINGS ${file} lines REGEX "^#include \"[a-z.]+/")
+      file(STRINGS ${SOURCE}/${file} lines REGEX "^#include [\"<][A-Za-z.]+/")
       foreach(line ${lines})
-        string(REGEX REPLACE "^#include \"([a-z.]+)/.*" "\\1" other "${line}")
-        list(FIND allowed ${other} found)
-        if(found EQUAL -1)
-          message(SEND_ERROR "${file}: ${layer} may not include from ${other}")
+        check_confined(${file} "${line}")
+        if(line MATCHES "^#include \"([a-z.]+)/" AND NOT CMAKE_MATCH_1 IN_LIST allowed)
+          message(SEND_ERROR "${file}: ${folder} may not include from ${CMAKE_MATCH_1}")
         endif()
       endforeach()
     endforeach()
@@ -19,11 +34,19 @@ if(CMAKE_SCRIPT_MODE_FILE)
 
   set(below halyard)
   foreach(layer ${HALYARD_LAYERS})
+    if(layer STREQUAL agent)
+      set(below_tools ${below})
+    endif()
     list(APPEND below ${layer})
-    check_includes(${layer} "${below}")
+    check_includes(src/${layer} "${below}")
   endforeach()
-  check_includes(shmem "halyard;shmem")
+  check_includes(src/shmem "halyard;shmem")
+
+  foreach(tool ${HALYARD_TOOLS})
+    list(APPEND below_tools ${tool})
+    check_includes(tools/${tool} "${below_tools}")
+  endforeach()
 else()
-  add_custom_target(layers ALL COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR}/src -P ${CMAKE_CURRENT_LIST_FILE}
+  add_custom_target(layers ALL COMMAND ${CMAKE_COMMAND} -DSOURCE=${PROJECT_SOURCE_DIR} -P ${CMAKE_CURRENT_LIST_FILE}
                     COMMENT "Checking that no layer includes from a higher one")
 endif()

@@ -1,6 +1,5 @@
 halyard_unit_tests(bench)
-target_sources(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools/bench/strip.cc)
-target_include_directories(bench_test PRIVATE ${PROJECT_SOURCE_DIR}/tools)
+target_link_libraries(bench_test PRIVATE halyard_bench)
 
 # Preloaded, it spoils one byte of one strip.
 add_library(spoiler MODULE spoiler.c)

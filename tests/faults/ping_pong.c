@@ -1,7 +1,7 @@
 /* usage: ping_pong DISTANCE FIRST SECOND
- * Each rank sends a strip back and forth with rank ^ DISTANCE, so that one of the two always owes the other an answer. It
- * prints a line when it has started, and another, with the time, when it is told of a failure. The ranks on hosts FIRST
- * and SECOND depend on their partners alone, and the rest on everyone. A host has DISTANCE / 2 ranks. */
+ * Each rank sends a strip back and forth with rank ^ DISTANCE, so that one of the two always owes the other an answer.
+ * It prints a line when it has started, and another, with the time, when it is told of a failure. The ranks on hosts
+ * FIRST and SECOND depend on their partners alone, and the rest on everyone. A host has DISTANCE / 2 ranks. */
 #include <halyard.h>
 #include <stdio.h>
 #include <stdlib.h>

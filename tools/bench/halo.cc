@@ -196,7 +196,7 @@ class HaloRun {
   }
 
   void print_table(const Measurements& job, const Json& result) const {
-    const auto figure = [&](const char* key) { return result[key].get<double>(); };
+    const auto figure = [&](const char* key) { return result.number(key); };
     say_row("steps a second", "{:.1f}  ({} steps in {})", figure("steps_per_s"), position_.steps,
             readable(job.elapsed));
     say_row("exchange", "{}", readable(job.exchange));

@@ -3,16 +3,14 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
 #include <string>
 
 #include "base/time.h"
 #include "bench/histogram.h"
 #include "bench/worker.h"
+#include "common/json.h"
 
 namespace halyard::bench {
-
-using Json = nlohmann::ordered_json;
 
 // The starts of the lines that the launcher looks for.
 constexpr std::string_view kWrongMark = "WRONG:";

@@ -5,6 +5,7 @@
 
 #include <span>
 #include <stdexcept>
+#include <vector>
 
 #include "base/time.h"
 

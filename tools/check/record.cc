@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/error.h"
+#include "check/workload.h"
 
 namespace halyard::check {
 
@@ -34,6 +35,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, group, group_hosts, epoch, call,
                                                 cause, message, passed, changed, ending, counters)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, seconds, groups, rate, round, batch_bytes, recover, share_faults,
+                                   records, host)
 
 namespace {
 
@@ -135,6 +138,9 @@ Records load_records(const std::vector<fs::path>& places) {
   std::ranges::sort(records.faults, {}, &Fault::at);
   return records;
 }
+
+std::string to_text(const Workload& workload) { return json(workload).dump(); }
+Workload parse_workload(std::string_view text) { return json::parse(text); }
 
 Log::Log(const fs::path& path)
     : file_(Fd::checked(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), "create a record")) {}

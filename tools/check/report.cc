@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <nlohmann/json.hpp>
 
 #include "check/outage.h"
+#include "common/json.h"
 
 namespace halyard::check {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 // One bug tends to break thousands of batches, and one lost rack to be named in hundreds of ways.
 constexpr size_t kMostComplaints = 20;
@@ -125,11 +123,12 @@ std::string report_as_json(const Records& records, const Terms& terms, const Jud
               {"processes", records.lives.size()},
               {"counters", counters},
               {"complaints", complaints(judgement)}};
-  Json& details = report[terms.faults_known ? "answers" : "outages"] = Json::array();
+  Json details = Json::array();
   for (const Answer& answer : judgement.answers) details.push_back(json_of(answer));
   if (!terms.faults_known)
     for (const Outage& outage : find_outages(records)) details.push_back(json_of(outage));
-  return report.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+  report.set(terms.faults_known ? "answers" : "outages", details);
+  return report.dump() + '\n';
 }
 
 }  // namespace halyard::check

@@ -31,6 +31,10 @@ struct Workload {
   std::filesystem::path stop_file() const { return records / "stop"; }
 };
 
+// The launcher passes a workload to its ranks as one word of their command line.
+std::string to_text(const Workload& workload);
+Workload parse_workload(std::string_view text);
+
 // The exit status of a worker for which this machine lacked the means, before the job ever ran on it.
 constexpr int kWorkerCannotStart = 3;
 

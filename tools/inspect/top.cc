@@ -1,7 +1,6 @@
 #include "inspect/top.h"
 
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "inspect/why.h"
 #include "inspect/wording.h"
@@ -128,31 +127,34 @@ std::string Top::present_activity(const Row& row) const {
   return dependence.on.empty() ? wait : fmt::format("{} on {}", wait, numbers_text(dependence.on));
 }
 
-nlohmann::ordered_json Top::in_json() const {
-  using Json = nlohmann::ordered_json;
+Json Top::row_in_json(const Row& row) const {
+  Json json{{"rank", row.rank}, {"state", state(row)}};
+  if (!row.snapshot) return json;
+  const Snapshot& rank = *row.snapshot;
+  json.update({{"host", rank.facts.host},
+               {"pid", rank.pid},
+               {"incarnation", rank.incarnation},
+               {"paths", open_paths(rank)},
+               {"now", present_activity(row)}});
+  if (const std::optional<Rates>& rates = row.rates)
+    json.update({{"waiting", rates->waiting},
+                 {"cpu", rates->cpu},
+                 {"writes_per_s", rates->writes},
+                 {"bytes_out_per_s", rates->bytes_out},
+                 {"bytes_in_per_s", rates->bytes_in},
+                 {"resends_per_s", rates->resends}});
+  Json counters = Json::object();
+  for (size_t index = 0; index < kCounterTable.size(); ++index)
+    counters.set(kCounterTable[index].name, rank.counters[index]);
+  json.set("counters", counters);
+  return json;
+}
+
+Json Top::in_json() const {
   Json ranks = Json::array();
-  for (const Row& row : rows_) {
-    Json& json = ranks.emplace_back(Json{{"rank", row.rank}, {"state", state(row)}});
-    if (!row.snapshot) continue;
-    const Snapshot& rank = *row.snapshot;
-    json.update({{"host", rank.facts.host},
-                 {"pid", rank.pid},
-                 {"incarnation", rank.incarnation},
-                 {"paths", open_paths(rank)},
-                 {"now", present_activity(row)}});
-    if (const std::optional<Rates>& rates = row.rates)
-      json.update({{"waiting", rates->waiting},
-                   {"cpu", rates->cpu},
-                   {"writes_per_s", rates->writes},
-                   {"bytes_out_per_s", rates->bytes_out},
-                   {"bytes_in_per_s", rates->bytes_in},
-                   {"resends_per_s", rates->resends}});
-    Json& counters = json["counters"];
-    for (size_t index = 0; index < kCounterTable.size(); ++index)
-      counters[std::string(kCounterTable[index].name)] = rank.counters[index];
-  }
+  for (const Row& row : rows_) ranks.push_back(row_in_json(row));
   Json json = job_in_json(survey_);
-  json["ranks"] = std::move(ranks);
+  json.set("ranks", std::move(ranks));
   return json;
 }
 

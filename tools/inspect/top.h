@@ -1,9 +1,9 @@
 // What `halyard top` shows: the difference between two surveys.
 #pragma once
 
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 
+#include "common/json.h"
 #include "inspect/diagnosis.h"
 
 namespace halyard::inspect {
@@ -23,7 +23,7 @@ class Top {
   std::vector<std::string> summary() const;
   static std::string heading();
   std::string row(size_t index) const;
-  nlohmann::ordered_json in_json() const;
+  Json in_json() const;
 
  private:
   // All are for a second.
@@ -46,6 +46,7 @@ class Top {
   static Rates rates_between(const Snapshot& before, const Snapshot& after);
   std::string_view state(const Row& row) const;
   std::string present_activity(const Row& row) const;
+  Json row_in_json(const Row& row) const;
   std::string spread_of_waiting() const;
 
   const Survey& survey_;

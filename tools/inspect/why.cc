@@ -1,14 +1,11 @@
 #include "inspect/why.h"
 
-#include <nlohmann/json.hpp>
-
 #include "inspect/wording.h"
 #include "path/interfaces.h"
 
 namespace halyard::inspect {
 namespace {
 
-using Json = nlohmann::ordered_json;
 using Cause = Finding::Cause;
 
 constexpr size_t kMostCulprits = 4;
@@ -96,27 +93,28 @@ std::string explain(const Diagnosis& diagnosis, const Survey& survey, size_t mos
 }
 
 Json explain_in_json(const Diagnosis& diagnosis, const Survey& survey) {
-  Json json = job_in_json(survey);
-  json.update({{"findings", Json::array()}, {"waits", Json::array()}});
+  Json findings = Json::array();
+  Json waits = Json::array();
   for (const Finding& finding : diagnosis.findings)
-    json["findings"].push_back({{"cause", name_of(finding.cause)},
-                                {"ranks", finding.ranks},
-                                {"rings", finding.rings},
-                                {"certain", finding.certain},
-                                {"text", headline(finding, diagnosis, survey)}});
+    findings.push_back({{"cause", name_of(finding.cause)},
+                        {"ranks", finding.ranks},
+                        {"rings", finding.rings},
+                        {"certain", finding.certain},
+                        {"text", headline(finding, diagnosis, survey)}});
   for (Rank rank = 0; rank < survey.size(); ++rank)
     for (const Dependence& dependence : diagnosis.waits[rank])
-      json["waits"].push_back(wait_in_json(dependence, *survey.ranks[rank]));
+      waits.push_back(wait_in_json(dependence, *survey.ranks[rank]));
+  Json json = job_in_json(survey);
+  json.update({{"findings", findings}, {"waits", waits}});
   return json;
 }
 
 Json job_in_json(const Survey& survey) {
-  Json json{
-      {"job", job_text(survey.job)}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", Json::array()}};
+  Json unseen = Json::array();
   for (const Survey::UnseenHost& host : survey.unseen)
-    json["unseen_hosts"].push_back(
+    unseen.push_back(
         {{"host", host.index}, {"address", halyard::address_text(host.record.address)}, {"trouble", host.trouble}});
-  return json;
+  return {{"job", job_text(survey.job)}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", unseen}};
 }
 
 }  // namespace halyard::inspect

@@ -1,43 +1,15 @@
-// `halyard top`, `halyard why` and `halyard trace`.
-#include <nlohmann/json.hpp>
+#include "inspect/commands.h"
+
+#include <algorithm>
 #include <thread>
 
-#include "base/text.h"
-#include "cli/commands.h"
-#include "cli/options.h"
 #include "inspect/terminal.h"
-#include "inspect/top.h"
 #include "inspect/trace.h"
 #include "inspect/why.h"
 #include "inspect/wording.h"
 
 namespace halyard::inspect {
 namespace {
-
-struct Options {
-  JobChoice choice;
-  bool json = false;
-  bool all = false;
-  Duration stuck_after = kStuckAfter;
-  Duration interval = 1s;
-  std::optional<unsigned> count;
-  Order order = Order::kSlowest;
-  std::string file;
-};
-
-void add_duration(CLI::App& command, const char* name, Duration& duration, const char* help) {
-  add_parsed(command, name, duration, parse_duration, fmt::format("{} (default {:g}s)", help, in_seconds(duration)))
-      ->type_name("TIME");
-}
-
-void add_choice(CLI::App& command, JobChoice& choice) {
-  command.add_option("--job", choice.job, "Which job, if several of yours are running on this machine")
-      ->type_name("ID");
-  command.add_option("--pid", choice.pid, "The same, by the process id of a rank or of its launcher")
-      ->type_name("PID")
-      ->check(CLI::PositiveNumber.description(""));
-  add_duration(command, "--timeout", choice.timeout, "How long a host may be silent before it is reported");
-}
 
 // Takes surveys at a steady pace, and keeps the last two.
 class Sampler {
@@ -129,6 +101,8 @@ bool show_top(Sampler& sampler, Order order) {
   return false;
 }
 
+}  // namespace
+
 void run_top(const Options& options) {
   Sampler sampler(options);
   const bool live = !options.json && !options.count && Terminal::available();
@@ -156,37 +130,4 @@ void run_trace(const Options& options) {
              count_text(snapshots.size(), "rank"), options.file);
 }
 
-}  // namespace
 }  // namespace halyard::inspect
-
-void halyard::add_inspect_commands(CLI::App& app) {
-  using namespace inspect;
-  const auto options = std::make_shared<Options>();
-  const std::map<std::string, Order> orders{
-      {"slowest", Order::kSlowest}, {"resends", Order::kResends}, {"rank", Order::kRank}};
-
-  CLI::App* top = app.add_subcommand("top", "Watch a running job's ranks, the slowest first");
-  add_duration(*top, "--interval", options->interval, "The time between samples");
-  top->add_option("--count", options->count, "Print N samples and exit, or with 0 go on; 1 if this is no terminal")
-      ->type_name("N");
-  top->add_option_function<std::string>(
-         "--sort", [=](const std::string& name) { options->order = orders.at(name); }, "The order of the ranks")
-      ->check(CLI::IsMember(orders));
-  top->add_flag("--json", options->json, "Print each sample as one line of JSON");
-  top->footer("Examples:\n  halyard top\n  halyard top --json --count 0 --interval 10s >job.log");
-  top->callback([=] { run_top(*options); });
-
-  CLI::App* why = app.add_subcommand("why", "Say who waits for what in a running job, and which rank is late");
-  add_duration(*why, "--stuck-after", options->stuck_after, "How long a wait must have lasted to need explaining");
-  why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
-  why->add_flag("--json", options->json, "Print one line of JSON");
-  why->footer("Example:\n  halyard why");
-  why->callback([=] { run_why(*options); });
-
-  CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");
-  trace->add_option("FILE", options->file, "Where to write it")->required();
-  trace->footer("Examples:\n  halyard trace now.json\n  HALYARD_TRACE=failure.json halyard run -n 8 -- ./wave");
-  trace->callback([=] { run_trace(*options); });
-
-  for (CLI::App* command : {top, why, trace}) add_choice(*command, options->choice);
-}

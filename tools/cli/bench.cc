@@ -1,14 +1,10 @@
-// `halyard bench`. The command launches itself as each rank, with its own arguments and a few hidden ones.
-#include <unistd.h>
-
-#include <filesystem>
+// `halyard bench`.
 #include <memory>
-#include <set>
 
 #include "base/error.h"
 #include "base/text.h"
 #include "bench/benchmarks.h"
-#include "bench/worker.h"
+#include "bench/run.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 
@@ -22,54 +18,12 @@ struct Invocation {
   int& exit_status;
 };
 
-// What the command line gives every benchmark.
-struct Common {
-  JobOptions job;
-  bool json = false;
-  double launched_unix = 0;  // set only in a rank
-  bool terminal = false;
-};
-
-int launch_ranks(const Common& common, std::span<char*> command_line) {
-  std::vector<std::string> command(command_line.begin(), command_line.end());
-  command[0] = std::filesystem::read_symlink("/proc/self/exe");
-  if (command.back() == "--") command.pop_back();
-  command.push_back(fmt::format("--launched-at={:.6f}", unix_now()));
-  if (isatty(STDOUT_FILENO)) command.emplace_back("--terminal");
-
-  bool wrong = false;  // a rank's count of wrong bytes dies with it, but what it has said does not
-  std::set<std::string> failures;
-  const auto on_line = [&](Rank, Stream, std::string_view line) {
-    wrong |= line.starts_with(kWrongMark);
-    return line.starts_with(kFailureMark) && !failures.emplace(line.substr(line.find(':') + 1)).second;
-  };
-  const int status = launch(common.job, command, {.on_line = on_line});
-  return status == 0 && wrong ? 1 : status;
-}
-
-int be_rank(const Common& common, const std::function<Json()>& benchmark) {
-  // Whatever --restarts says, since that may differ between hosts. The first step reports a failure in any case.
-  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
-  must(halyard_init(&options));
-  try {
-    const Json result = benchmark();
-    if (common.json && my_rank() == 0) say(result.dump());
-    // Every rank has the result by now, so a failure in leaving takes nothing from it.
-    if (const halyard_status left = halyard_finalize(); left != HALYARD_PEER_FAILED) must(left);
-    return result["wrong"] == 0 ? 0 : 1;
-  } catch (const Failure& failure) {
-    if (failure.status != HALYARD_PEER_FAILED) throw;
-    announce(failure);
-    return 1;
-  }
-}
-
 // `prepare` runs in the launcher and in each rank, and throws if the options do not suit the job.
 template <typename Options>
 std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocation, const char* name, const char* help,
-                                             Rank default_ranks, void (*prepare)(Options&, const Common&),
-                                             Json (*run)(const Options&)) {
-  const auto common = std::make_shared<Common>(Common{.job = {.ranks = default_ranks}});
+                                             Rank default_ranks, void (*prepare)(Options&, const CommonOptions&),
+                                             Json (*benchmark)(const Options&)) {
+  const auto common = std::make_shared<CommonOptions>(CommonOptions{.job = {.ranks = default_ranks}});
   const auto options = std::make_shared<Options>();
   CLI::App* command = bench.add_subcommand(name, help);
   add_job_options(*command, common->job);
@@ -80,8 +34,7 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
   command->callback([=] {
     prepare(*options, *common);
     common->job.work = describe_work(*command, {"--json"});
-    invocation.exit_status = common->launched_unix == 0 ? launch_ranks(*common, invocation.command_line)
-                                                        : be_rank(*common, [&] { return run(*options); });
+    invocation.exit_status = run(*common, invocation.command_line, [&] { return benchmark(*options); });
   });
   return {command, options.get()};
 }
@@ -113,12 +66,12 @@ std::array<int, 3> parse_grid(std::string_view text) {
   return grid;
 }
 
-void need_ranks(const Common& common, Rank least) {
+void need_ranks(const CommonOptions& common, Rank least) {
   if (common.job.ranks < least) fail(HALYARD_INVALID_ARGUMENT, "this benchmark needs at least {} ranks", least);
   if (common.job.restarts) fail(HALYARD_INVALID_ARGUMENT, "only the halo benchmark can go on after a restart");
 }
 
-void prepare_halo(HaloOptions& options, const Common& common) {
+void prepare_halo(HaloOptions& options, const CommonOptions& common) {
   const int64_t places = int64_t{1} * options.grid[0] * options.grid[1] * options.grid[2];
   if (places && places != common.job.ranks)
     fail(HALYARD_INVALID_ARGUMENT, "--grid has {} places, but -n is {}", places, common.job.ranks);
@@ -156,7 +109,7 @@ void add_halo(CLI::App& bench, Invocation invocation) {
 void add_overtake(CLI::App& bench, Invocation invocation) {
   const auto [command, options] = add_benchmark<OvertakeOptions>(
       bench, invocation, "overtake", "Time a small put that is issued behind a large one", 2,
-      [](OvertakeOptions&, const Common& common) { need_ranks(common, 2); }, run_overtake);
+      [](OvertakeOptions&, const CommonOptions& common) { need_ranks(common, 2); }, run_overtake);
   add_bytes(*command, options->bytes, "The size of the large put");
   add_count(*command, "--rounds", options->rounds, 1, "How many times");
   command->footer("Example:\n  HALYARD_PATHS=tcp halyard bench overtake");
@@ -165,7 +118,7 @@ void add_overtake(CLI::App& bench, Invocation invocation) {
 void add_incast(CLI::App& bench, Invocation invocation) {
   const auto [command, options] = add_benchmark<IncastOptions>(
       bench, invocation, "incast", "Flood a few ranks from all the others", 0,
-      [](IncastOptions& chosen, const Common& common) { need_ranks(common, chosen.targets + 1); }, run_incast);
+      [](IncastOptions& chosen, const CommonOptions& common) { need_ranks(common, chosen.targets + 1); }, run_incast);
   add_count(*command, "--targets", options->targets, 1, "How many ranks are flooded");
   add_count(*command, "--seconds", options->seconds, 1, "For one sender alone, and then again for all");
   add_bytes(*command, options->bytes, "The size of a put");
@@ -175,7 +128,7 @@ void add_incast(CLI::App& bench, Invocation invocation) {
 void add_progress(CLI::App& bench, Invocation invocation) {
   const auto [command, options] = add_benchmark<ProgressOptions>(
       bench, invocation, "progress", "Time a quiet while its target computes and makes no calls", 2,
-      [](ProgressOptions&, const Common& common) { need_ranks(common, 2); }, run_progress);
+      [](ProgressOptions&, const CommonOptions& common) { need_ranks(common, 2); }, run_progress);
   add_bytes(*command, options->bytes, "The size of a put");
   add_count(*command, "--rounds", options->rounds, 1, "How many times");
   command->footer("Example:\n  HALYARD_PATHS=tcp halyard bench progress");

@@ -1,0 +1,54 @@
+#include "bench/run.h"
+
+#include <unistd.h>
+
+#include <filesystem>
+#include <set>
+
+#include "bench/report.h"
+#include "bench/worker.h"
+
+namespace halyard::bench {
+namespace {
+
+int launch_ranks(const JobOptions& job, std::span<char*> command_line) {
+  std::vector<std::string> command(command_line.begin(), command_line.end());
+  command[0] = std::filesystem::read_symlink("/proc/self/exe");
+  if (command.back() == "--") command.pop_back();
+  command.push_back(fmt::format("--launched-at={:.6f}", unix_now()));
+  if (isatty(STDOUT_FILENO)) command.emplace_back("--terminal");
+
+  bool wrong = false;  // a rank that is killed loses its count of wrong bytes, so the launcher watches the output too
+  std::set<std::string> failures;
+  const auto on_line = [&](Rank, Stream, std::string_view line) {
+    wrong |= line.starts_with(kWrongMark);
+    return line.starts_with(kFailureMark) && !failures.emplace(line.substr(line.find(':') + 1)).second;
+  };
+  const int status = launch(job, command, {.on_line = on_line});
+  return status == 0 && wrong ? 1 : status;
+}
+
+int run_as_rank(bool print_json, FunctionRef<Json()> benchmark) {
+  // This does not depend on --restarts, which may differ between hosts. The first step reports a failure in any case.
+  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
+  must(halyard_init(&options));
+  try {
+    const Json result = benchmark();
+    if (print_json && my_rank() == 0) say(result.dump());
+    // Every rank has the result by now, so a peer's failure during finalize does not invalidate it.
+    if (const halyard_status left = halyard_finalize(); left != HALYARD_PEER_FAILED) must(left);
+    return result.number("wrong") == 0 ? 0 : 1;
+  } catch (const Failure& failure) {
+    if (failure.status != HALYARD_PEER_FAILED) throw;
+    announce(failure);
+    return 1;
+  }
+}
+
+}  // namespace
+
+int run(const CommonOptions& options, std::span<char*> command_line, FunctionRef<Json()> benchmark) {
+  return options.launched_unix == 0 ? launch_ranks(options.job, command_line) : run_as_rank(options.json, benchmark);
+}
+
+}  // namespace halyard::bench

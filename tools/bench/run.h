@@ -1,0 +1,24 @@
+// Runs a benchmark as a job. The command launches itself as each rank, with its own arguments and two hidden ones.
+#pragma once
+
+#include <span>
+
+#include "base/function_ref.h"
+#include "common/json.h"
+#include "launcher/launch.h"
+
+namespace halyard::bench {
+
+// What the command line gives every benchmark.
+struct CommonOptions {
+  JobOptions job;
+  bool json = false;
+  // The launcher sets these for its ranks, as --launched-at and --terminal.
+  double launched_unix = 0;
+  bool terminal = false;
+};
+
+// In a rank, runs `benchmark`. Otherwise launches `command_line` as each rank. Returns the exit status.
+int run(const CommonOptions& options, std::span<char*> command_line, FunctionRef<Json()> benchmark);
+
+}  // namespace halyard::bench

@@ -1,0 +1,106 @@
+#include "check/run.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <climits>
+#include <cmath>
+#include <cstdlib>
+
+#include "base/error.h"
+#include "base/text.h"
+#include "check/injector.h"
+#include "check/report.h"
+
+namespace halyard::check {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Outcome {
+  bool right;
+  std::string report;
+};
+
+Outcome pass_judgement(const Options& options, const std::vector<fs::path>& places) {
+  const Records records = load_records(places);
+  const Judgement judgement = judge(records, options.terms);
+  return {judgement.violations.empty() && judgement.false_failures.empty(),
+          (options.json ? report_as_json : report_as_text)(records, options.terms, judgement)};
+}
+
+// Records of an earlier run would be judged with this one's.
+fs::path prepare_folder(const fs::path& wanted) {
+  if (wanted.empty()) {
+    std::string name = fs::temp_directory_path() / "halyard-check-XXXXXX";
+    if (!mkdtemp(name.data())) fail_errno("make a folder for the records");
+    return name;
+  }
+  fs::create_directories(wanted);
+  if (!fs::is_empty(wanted)) fail(HALYARD_INVALID_ARGUMENT, "--records: {} is not empty", wanted.string());
+  return fs::absolute(wanted);
+}
+
+std::vector<Step> complete_workload(Options& options) {
+  const JobOptions& job = options.job;
+  Workload& workload = options.workload;
+  if (workload.groups == 0) workload.groups = job.ranks >= 8 ? 2 : 1;
+  if (job.ranks < workload.groups)
+    fail(HALYARD_INVALID_ARGUMENT, "-n must be at least {}, for every group to have a rank", workload.groups);
+  if (workload.batch_bytes < 64 || workload.batch_bytes > 256 * kMiB)
+    fail(HALYARD_INVALID_ARGUMENT, "--bytes must be from 64 to 256MiB");
+  workload.recover = job.restarts > 0;
+  workload.host = static_cast<int>(job.host_index);
+
+  std::vector<Step> schedule = draw_schedule(workload, job.ranks, options.faults);
+  const bool chosen = options.faults != default_fault_kinds() &&
+                      std::ranges::find_first_of(options.faults, fault_kinds()) != options.faults.end();
+  if (chosen && schedule.empty())
+    fail(HALYARD_INVALID_ARGUMENT, "none of these --faults fits in the run; give it more --seconds, or more ranks");
+  workload.share_faults = job.hosts > 1 && !schedule.empty();
+  return schedule;
+}
+
+}  // namespace
+
+int run(Options options) {
+  if (!options.worker.empty()) {
+    const char* rank = std::getenv("HALYARD_RANK");
+    return run_worker(parse_workload(options.worker), static_cast<int>(parse_integer(rank ? rank : "", 0, INT_MAX)));
+  }
+  const Workload& given = options.workload;
+  if (!std::isfinite(given.seconds + given.rate + given.round + options.terms.skew))
+    fail(HALYARD_INVALID_ARGUMENT, "--seconds, --rate, --round and --skew must be finite");
+  options.terms.faults_known = std::ranges::count(options.faults, "outside") == 0;
+  if (!options.records_to_judge.empty()) {
+    const Outcome outcome = pass_judgement(options, options.records_to_judge);
+    fmt::print("{}", outcome.report);
+    return outcome.right ? 0 : 1;
+  }
+
+  std::vector<Step> schedule = complete_workload(options);
+  Workload& workload = options.workload;
+  if (options.job.host_index >= options.job.hosts) fail(HALYARD_INVALID_ARGUMENT, "--host-index must be below --hosts");
+  const bool keep = !workload.records.empty();
+  workload.records = prepare_folder(workload.records);
+  int status = 0;
+  try {
+    Injector injector(workload, options.job, std::move(schedule));
+    status = launch(options.job, {fs::read_symlink("/proc/self/exe"), "check", "--worker", to_text(workload)},
+                    injector.hooks());
+  } catch (const Error&) {
+    if (!keep) fs::remove_all(workload.records);
+    throw;
+  }
+  if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
+  const Outcome outcome = pass_judgement(options, {workload.records});
+  const bool right = outcome.right && status == 0;
+  if (keep || !right || !options.terms.faults_known)
+    fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
+  else
+    fs::remove_all(workload.records);
+  fmt::print("{}", outcome.report);
+  return right ? 0 : 1;
+}
+
+}  // namespace halyard::check

@@ -1,0 +1,29 @@
+// `halyard top`, `halyard why` and `halyard trace`. Each prints its answer, and throws if it cannot find the job.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "inspect/top.h"
+
+namespace halyard::inspect {
+
+struct Options {
+  JobChoice choice;
+  bool json = false;
+  // top
+  Duration interval = 1s;
+  std::optional<unsigned> count;  // of samples; 0 for no limit
+  Order order = Order::kSlowest;
+  // why
+  Duration stuck_after = kStuckAfter;
+  bool all = false;
+  // trace
+  std::string file;
+};
+
+void run_top(const Options& options);
+void run_why(const Options& options);
+void run_trace(const Options& options);
+
+}  // namespace halyard::inspect
