@@ -21,3 +21,19 @@ Heartbeats have no connection, so each carries a proof. That was not enough: a s
 [fill the receive buffer](membership-datagrams.md#strangers).
 
 The price is that traffic can be read, and a connection taken over, by someone on its path. [security.md](../docs/security.md) says so.
+
+## The acceptor proved itself to anyone
+
+At first the acceptor answered any hello with its proof. A rank checked the job's random id before it did, but the rendezvous has no id
+to check. One connection and 14 ms of guessing gave away the secret `4711`.
+
+| | |
+|---|---|
+| The acceptor sends only a nonce, and proves itself last | Four messages: one more half round trip for every path. |
+| **The hello carries a proof of its own** | Chosen. Still three messages. That proof can be replayed, and a replay does draw the acceptor's proof, but whoever overheard it already had one to guess against. |
+
+Either way the caller now gives a proof to whatever answers its call. Only a password-authenticated key exchange avoids that, so secrets
+of under 16 characters are refused as well.
+
+The hole came from having three copies of the code that moves a handshake's bytes, of which only one looked at the hello before
+answering. There is now one, `HandshakePump`, and every acceptor must give it that check.

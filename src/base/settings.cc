@@ -13,6 +13,8 @@
 namespace halyard {
 namespace {
 
+constexpr size_t kShortestSecret = 16;  // characters; an overheard handshake lets guesses be tested offline
+
 using Text = std::string_view;
 
 std::pair<Text, Text> split_at(Text text, char separator) {
@@ -95,7 +97,13 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_GRACE", "10s", "how long the launcher lets the survivors of a failure run before it ends them",
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",
-     [](Settings& s, Text text) { s.secret = text; }},
+     [](Settings& s, Text text) {
+       if (text.size() < kShortestSecret)
+         fail(HALYARD_BAD_SETTING,
+              "a secret of under {} characters can be guessed; make one with `head -c 24 /dev/urandom | base64`",
+              kShortestSecret);
+       s.secret = text;
+     }},
     {"HALYARD_TRACE", "", "a file in which the launcher writes its ranks' recent operations at the first failure",
      [](Settings& s, Text text) { s.trace_file = text; }},
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",

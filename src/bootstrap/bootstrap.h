@@ -60,6 +60,24 @@ class Bootstrap {
   virtual void report_evicted(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}
   virtual void abort(int /*exit_status*/) {}
+
+  // Moving ranks to another machine without losing a step. These too may be called from any thread, and never throw.
+  // A launcher waits for a checkpoint only from the processes that have said that they save them.
+  virtual void report_checkpointing(bool /*saves_checkpoints*/) {}
+  // Whether the launcher wants this process to move. It costs one atomic load, and a request is never withdrawn.
+  virtual bool move_requested() const { return false; }
+  // Every rank that is to leave this host together with this one.
+  virtual std::vector<Rank> ranks_to_move() const { return {}; }
+  // The group has saved its state and stands still. Once all those ranks have said so, the launcher kills them.
+  virtual void report_ready_to_move() {}
+
+  // Called again and again while this process waits for a replacement. A rank that exited with status 0 is replaced
+  // only after some rank has called this.
+  virtual void report_awaiting_replacement() {}
+  // Whether the launchers have stopped trying to replace `rank`.
+  virtual bool given_up(Rank /*rank*/) const { return false; }
+  // This process has been told that a rank that it needs will never come. Its exit then ends no other group.
+  virtual void report_stranded() {}
 };
 
 }  // namespace halyard

@@ -12,12 +12,6 @@ constexpr Duration kFairChance = 250ms;  // before a caller that knows the job's
 constexpr Duration kListeningPause = 2ms;
 constexpr int kAcceptsAtOnce = 16;
 
-// A new socket always has room for the few bytes of a handshake.
-bool send_all(const Fd& socket, ByteView bytes) {
-  return bytes.empty() ||
-         send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL) == static_cast<ssize_t>(bytes.size());
-}
-
 }  // namespace
 
 ConnectionManager::ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters,
@@ -28,7 +22,7 @@ ConnectionManager::ConnectionManager(const Setup& setup, Listeners& listeners, P
 
 void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal) {
   const Hello hello{.purpose = purpose, .ordinal = ordinal, .job = setup_.job, .from = setup_.self, .to = to};
-  add({std::move(socket), tcp, true, now(), Handshake(setup_.secret, hello)});
+  add({std::move(socket), tcp, true, now(), HandshakePump(Handshake(setup_.secret, hello))});
 }
 
 void ConnectionManager::hang_up(Rank rank) {
@@ -71,7 +65,7 @@ void ConnectionManager::accept_from(const Fd& listener) {
     }
     if (!socket) return;
     const int descriptor = socket.get();
-    add({std::move(socket), &listener == &listeners_.tcp, false, now(), Handshake(setup_.secret)});
+    add({std::move(socket), &listener == &listeners_.tcp, false, now(), HandshakePump(Handshake(setup_.secret))});
     advance(pending_.find(descriptor));
   }
 }
@@ -111,23 +105,13 @@ void ConnectionManager::advance(PendingConnections::iterator at) {
 }
 
 ConnectionManager::Outcome ConnectionManager::shake_hands(PendingConnection& pending) {
-  Handshake& handshake = pending.handshake;
-  if (pending.outgoing && !pending.hello_sent) {
-    if (!send_all(pending.socket, bytes_of(handshake.hello())))
-      return would_block() ? Outcome::kPending : Outcome::kFailed;
-    pending.hello_sent = true;
-    poller_.watch(pending.socket, EPOLLIN, *this);
-    return Outcome::kPending;
-  }
-  for (ByteSpan space; !(space = handshake.space()).empty();) {
-    const ssize_t count = recv(pending.socket.get(), space.data(), space.size(), 0);
-    if (count <= 0) return count < 0 && would_block() ? Outcome::kPending : Outcome::kFailed;
-    const ByteView answer = handshake.received(count);
-    const bool misdirected = handshake.state() == Handshake::State::kWantsProof &&
-                             (handshake.hello().job != setup_.job || handshake.hello().to != setup_.self);
-    if (misdirected || !send_all(pending.socket, answer)) return Outcome::kFailed;
-  }
-  return handshake.state() == Handshake::State::kProven ? Outcome::kDone : Outcome::kFailed;
+  const bool was_writing = pending.handshake.wants_to_write();
+  const HandshakePump::Result result = pending.handshake.pump(
+      pending.socket, [&](const Hello& hello) { return hello.job == setup_.job && hello.to == setup_.self; });
+  if (result != HandshakePump::Result::kPending)
+    return result == HandshakePump::Result::kProven ? Outcome::kDone : Outcome::kFailed;
+  if (was_writing && !pending.handshake.wants_to_write()) poller_.watch(pending.socket, EPOLLIN, *this);
+  return Outcome::kPending;
 }
 
 ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pending) {

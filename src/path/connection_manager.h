@@ -6,7 +6,7 @@
 
 #include "base/counters.h"
 #include "base/function_ref.h"
-#include "path/handshake.h"
+#include "path/handshake_pump.h"
 #include "path/poller.h"
 #include "path/sockets.h"
 
@@ -55,8 +55,7 @@ class ConnectionManager final : private Poller::Handler {
     bool tcp;
     bool outgoing;
     Time began;
-    Handshake handshake;
-    bool hello_sent = false;
+    HandshakePump handshake;
   };
   using PendingConnections = std::map<int, PendingConnection>;
   enum class Outcome { kPending, kDone, kFailed };

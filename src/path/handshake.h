@@ -1,8 +1,11 @@
 // Challenge and response, with no I/O. Both ends prove the secret, and neither can replay an old proof:
 //
-//   dialler   Hello (who calls whom, and why; a nonce)  ->
-//                                                       <-  a nonce, and a proof over the hello and that nonce
-//             a proof over the same                     ->
+//   caller   Hello (who calls whom, and why; a nonce), and a proof over it  ->
+//                                                                           <-  a nonce, and a proof over both
+//            a proof over the hello and that nonce                          ->
+//
+// Any proof lets guesses at the secret be tested offline, so the acceptor gives one only to a caller that has given
+// one. The first proof alone admits nobody, since it could be a replay.
 #pragma once
 
 #include <array>
@@ -24,7 +27,7 @@ using Nonce = std::array<std::byte, 16>;
 
 struct Hello {
   static constexpr uint32_t kMagic = 0x44594c48;  // "HLYD"
-  static constexpr uint8_t kVersion = 1;
+  static constexpr uint8_t kVersion = 2;
 
   uint32_t magic = kMagic;
   uint8_t version = kVersion;
@@ -44,11 +47,12 @@ class Handshake {
 
   // The acceptor's side. It must judge `hello()` for itself once that is proven.
   explicit Handshake(const Secret& secret);
-  // The dialler's side, which starts by sending `bytes_of(hello())`.
+  // The caller's side, which starts by sending `opening()`.
   Handshake(const Secret& secret, const Hello& hello);
 
   State state() const { return state_; }
-  const Hello& hello() const { return hello_; }
+  const Hello& hello() const { return opening_.hello; }
+  ByteView opening() const { return bytes_of(opening_); }
 
   // Where the next bytes from the other end go. Empty once proven or refused.
   ByteSpan space();
@@ -56,6 +60,11 @@ class Handshake {
   ByteView received(size_t count);
 
  private:
+  struct Opening {
+    Hello hello;
+    Proof proof;
+  };
+  // All zeros if the acceptor refuses the opening, so that the caller can tell a wrong secret from a lost connection.
   struct Challenge {
     Nonce nonce;
     Proof proof;
@@ -67,7 +76,7 @@ class Handshake {
   const Secret* secret_;
   State state_;
   size_t filled_ = 0;
-  Hello hello_;
+  Opening opening_{};
   Challenge challenge_{};
   Proof proof_{};
 };

@@ -57,7 +57,7 @@ struct ForkedJob::Shared {
 
 ForkedJob::ForkedJob(int ranks, std::string settings, std::span<uint8_t> variables)
     : ranks_(ranks),
-      settings_("HALYARD_SECRET=of-this-test " + std::move(settings)),
+      settings_("HALYARD_SECRET=the-secret-of-this-test " + std::move(settings)),
       variables_(variables),
       shared_(static_cast<Shared*>(
           mmap(nullptr, sizeof(Shared), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0))) {}

@@ -28,7 +28,7 @@ struct End {
 void meddle(Script& script) {
   static const Secret secret("known to both ends");
   std::array ends{End{Handshake(secret, {.job = 1, .from = {0, 0}, .to = {1, 0}})}, End{Handshake(secret)}};
-  const ByteView hello = bytes_of(ends[0].handshake.hello());
+  const ByteView hello = ends[0].handshake.opening();
   ends[0].wrote.assign(hello.begin(), hello.end());
 
   while (!script.over()) {
@@ -46,7 +46,7 @@ void meddle(Script& script) {
   }
 
   if (ends[0].proven())
-    HALYARD_ASSERT(ends[0].read == ends[1].wrote && std::ranges::equal(bytes_of(ends[1].handshake.hello()), hello));
+    HALYARD_ASSERT(ends[0].read == ends[1].wrote && std::ranges::equal(ends[1].handshake.opening(), hello));
   if (ends[1].proven()) HALYARD_ASSERT(ends[0].proven() && ends[1].read == ends[0].wrote);
 }
 

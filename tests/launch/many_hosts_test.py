@@ -1,3 +1,4 @@
+import contextlib
 import os
 import re
 import resource
@@ -55,7 +56,7 @@ class Relay:
                 (hub if source is caller else caller).sendall(data)
 
 
-class Session(LaunchTest):
+class Meeting(LaunchTest):
     def test_ranks_lie_in_blocks_that_need_not_be_even(self):
         launchers = self.hosts(3, 8, "sh", "-c", f"{MEMBER} && {MEMBER}")
         self.expect(launchers, 0)
@@ -123,7 +124,7 @@ class Session(LaunchTest):
         self.expect(self.host(1, 2, 3, MEMBER), 1, "host 0 was started with -n 2 --hosts 2, and this one with -n 3")
         self.expect(self.host(1, 2, 2, MEMBER, "hello"), 1, "host 0 and host 1 were started with different commands")
         self.expect(self.host(0, 2, 2, MEMBER), 1, "also started with --host-index 0")
-        self.expect(self.host(1, 2, 2, MEMBER, SECRET="another"), 1, "does not have this host's HALYARD_SECRET")
+        self.expect(self.host(1, 2, 2, MEMBER, SECRET="another long enough secret"), 1, "does not have this host's HALYARD_SECRET")
         self.expect([self.host(1, 2, 2, MEMBER), first], 0)
 
     def test_hosts_may_run_different_commands_if_all_say_so(self):
@@ -147,7 +148,7 @@ class Session(LaunchTest):
 
         def once_for_each_kind(answer):
             kinds = set()
-            while len(relay.sent[-1]) > 48 and len(answer) > 4:  # past the handshake
+            while len(relay.sent[-1]) > 64 and len(answer) > 4:  # past the handshake
                 length, kind = struct.unpack_from("<IB", answer)
                 kinds.add(kind)
                 answer = answer[4 + length:]
@@ -174,13 +175,22 @@ class Session(LaunchTest):
         def harass():
             for count in range(min(2000, limit // 3)):
                 stranger = self.enterContext(socket.create_connection(("127.0.0.1", self.port)))
-                stranger.sendall({0: recording, 1: recording[:48], 2: os.urandom(500)}.get(count % 10, b""))
+                stranger.sendall({0: recording, 1: recording[:64], 2: os.urandom(500)}.get(count % 10, b""))
         harass()
         second = self.host(1, 2, 2, MEMBER, "steps", self.stop_file)
         harass()
         second.wait_for("is stepping")
         self.stop_file.touch()
         self.expect([first, second], 0)
+
+    def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
+        self.host(0, 2, 2, MEMBER)
+        self.listening()
+        for version in 1, 2:
+            hello = struct.pack("<4sBB", b"HLYD", version, 3).ljust(32, b"\0") + os.urandom(32)
+            with socket.create_connection(("127.0.0.1", self.port)) as stranger, contextlib.suppress(ConnectionError):
+                stranger.sendall(hello)
+                self.assertFalse(any(stranger.recv(1000)))
 
     def listening(self):
         def answers():

@@ -1,13 +1,17 @@
 /* A rank for the launcher's tests. It joins the job, says who it is, does what its argument says, and leaves.
  *
- *   hello       nothing
- *   steps FILE  steps, recovering from failures, until FILE exists
- *   fragile     steps until a call fails, and exits with status 9
- *   stubborn    steps until a call fails, and then never exits
- *   abort N     the last rank aborts the job with status N, and the others never exit
- *   quit FILE   steps until FILE exists; then the last rank aborts with status 42, and the others step until a call
- * fails desert      the last rank exits with status 0 and without finalizing
+ *   hello             nothing
+ *   steps FILE        steps, recovering from failures, until FILE exists
+ *   fragile           steps until a call fails, and exits with status 9
+ *   stubborn          steps until a call fails, and then never exits
+ *   abort N           the last rank aborts the job with status N, and the others never exit
+ *   quit FILE         steps until FILE exists; then the last rank aborts with status 42, and the others step on
+ *   desert            the last rank exits with status 0 and without finalizing
+ *   desert-once FILE  the same, but its replacement and the others then step until FILE exists
+ *   no-finalize       every rank exits with status 0 and without finalizing, rank 0 long after the rest
+ *   crash, give-up    the last rank is killed, or exits with status 3
  */
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -18,6 +22,7 @@
 
 static int rank;
 static int ranks;
+static uint32_t incarnation;
 
 static int failed(halyard_status status) {
   if (status != HALYARD_OK) fprintf(stderr, "rank %d: %s\n", rank, halyard_last_error()->message);
@@ -30,7 +35,6 @@ static void require(halyard_status status) {
 
 static void join(void) {
   int host = 0;
-  uint32_t incarnation = 0;
   require(halyard_init(NULL));
   require(halyard_rank(&rank));
   require(halyard_size(&ranks));
@@ -104,6 +108,16 @@ int main(int argc, char** argv) {
     return 9;
   } else if (strcmp(mode, "desert") == 0 && rank == ranks - 1) {
     return 0;
+  } else if (strcmp(mode, "desert-once") == 0) {
+    if (rank == ranks - 1 && incarnation == 0) return 0;
+    step_and_recover(argv[2]);
+  } else if (strcmp(mode, "no-finalize") == 0) {
+    if (rank == 0) usleep(1500000);
+    return 0;
+  } else if (strcmp(mode, "crash") == 0 && rank == ranks - 1) {
+    raise(SIGKILL);
+  } else if (strcmp(mode, "give-up") == 0 && rank == ranks - 1) {
+    return 3;
   }
   require(halyard_finalize());
   return 0;

@@ -101,6 +101,7 @@ class Running(LaunchTest):
         self.expect(self.host(0, 3, 2, *touch), 1, "--hosts must be")
         self.expect(self.host(0, 2, 2, *touch, rendezvous="nowhere"), 1, "not ADDR:PORT")
         self.expect(self.host(0, 2, 2, *touch, SECRET=""), 1, "needs a secret: make one with")
+        self.expect(self.host(0, 2, 2, *touch, SECRET="4711", STARTUP_TIMEOUT="1s"), 1, "16 characters.*make one with")
         self.expect(self.host(0, 2, 2, *touch, INTERFACES="nothing0"), 1, "no interface")
         self.assertFalse(self.stop_file.exists())
 
@@ -284,6 +285,12 @@ class Restarting(LaunchTest):
         job = self.run_job(3, "sh", "-c", script, options=["--restarts", 1])
         self.expect(job, 0)
         self.assertEqual(job.out.count("incarnation 0"), 3)
+
+    def test_a_rank_that_exits_with_0_is_replaced_once_the_others_wait_for_it(self):
+        job = self.run_job(4, MEMBER, "desert-once", self.stop_file, options=["--restarts", 1])
+        job.wait_for("is stepping", 4)
+        self.assertIn("rank 3 exited without finalizing; replacing it (1 of 1)", job.err)
+        self.finishes(job)
 
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])

@@ -31,7 +31,7 @@ class UnderAnotherLauncher:
             self.assertCountEqual(job.out.splitlines(), [f"rank {r} of 5 on host 0, incarnation 0" for r in range(5)])
 
     def test_ranks_with_different_secrets_are_told_so(self):
-        job = self.mpirun(2, "sh", "-c", f"HALYARD_SECRET=$$ exec {MEMBER}")
+        job = self.mpirun(2, "sh", "-c", f"HALYARD_SECRET={self.secret}$$ exec {MEMBER}")
         self.assertNotEqual(job.wait(), 0)
         self.assertIn("have different secrets", job.err)
 
@@ -88,6 +88,15 @@ class ServingPmi(LaunchTest):
         self.expect(launchers, 0)
         self.assertCountEqual("".join(launcher.out for launcher in launchers).splitlines(),
                               [f"rank {r}: {2 if r < 4 else 1} on its host, MPI 10, Halyard -1" for r in range(5)])
+
+    def test_an_open_mpi_program_is_refused_and_does_not_run_as_several_jobs_of_one(self):
+        program = [*SHARED_MEMORY_ONLY, PROGRAMS / "launch_with_ompi-c", "never"]
+        for options in [], ["--restarts", 3]:
+            job = self.run_job(4, *program, options=options)
+            self.expect(job, 1, "uses Open MPI.*mpirun")
+            self.assertEqual(job.out, "")
+            self.assertNotIn("replacing", job.err)
+        self.expect(self.run_job(1, *program), 0)
 
     def test_mpi_abort_reaches_every_host(self):
         self.expect(self.hosts(2, 2, *self.PROGRAM, "abort"), 42, "rank 1 aborted")

@@ -33,7 +33,7 @@ struct Call {
       wire.push_back(bytes);
       return bytes;
     };
-    feed(acceptor, cross(feed(dialler, cross(feed(acceptor, cross(bytes_of(dialler.hello())))))));
+    feed(acceptor, cross(feed(dialler, cross(feed(acceptor, cross(dialler.opening()))))));
   }
 
   Handshake dialler;
@@ -56,12 +56,13 @@ TEST_F(Handshakes, ProveBothEndsAndWhoCallsWhom) {
   EXPECT_EQ(good.acceptor.hello().to, kHello.to);
 }
 
-TEST_F(Handshakes, FailWithAnotherSecretAndTheDiallerThenProvesNothing) {
+TEST_F(Handshakes, FailWithAnotherSecretAndTheAcceptorThenProvesNothing) {
   const Secret other("theirs");
   Call call(secret, other);
   call.make();
   EXPECT_EQ(call.dialler.state(), State::kRefused);
   EXPECT_NE(call.acceptor.state(), State::kProven);
+  EXPECT_EQ(call.wire[1], Bytes(call.wire[1].size()));  // no proof, against which to test guesses
   EXPECT_TRUE(call.wire[2].empty());
 }
 

@@ -7,19 +7,23 @@
 namespace halyard::inspect {
 
 Query::Query(Fd socket, const Handshake& handshake, size_t longest_answer)
-    : socket_(std::move(socket)), handshake_(handshake), longest_answer_(longest_answer) {
-  if (handshake_.state() == Handshake::State::kWantsChallenge) send(bytes_of(handshake_.hello()));
+    : socket_(std::move(socket)), handshake_(handshake), longest_answer_(longest_answer) {}
+
+pollfd Query::interest() const {
+  return {socket_.get(), static_cast<short>(sending() || handshake_.wants_to_write() ? POLLOUT : POLLIN), 0};
 }
 
-pollfd Query::interest() const { return {socket_.get(), static_cast<short>(sending() ? POLLOUT : POLLIN), 0}; }
-
 void Query::pump() {
-  for (flush(); !closed_ && !handshake_.space().empty(); flush()) {
-    const size_t count = receive(handshake_.space());
-    if (count == 0) return;
-    send(handshake_.received(count));
+  if (!closed_ && !proven()) {
+    const auto stage = [&] { return std::pair(handshake_.state(), handshake_.wants_to_write()); };
+    const auto before = stage();
+    closed_ = handshake_.pump(socket_, [](const Hello& hello) { return hello.purpose == Purpose::kStatus; }) ==
+              HandshakePump::Result::kFailed;
+    error_ = handshake_.error();
+    if (stage() != before) last_progress_ = now();
   }
-  closed_ = closed_ || !proven();
+  if (!proven()) return;
+  flush();
   for (std::array<std::byte, 16 * kKiB> buffer; !closed_;) {
     const size_t count = receive(buffer);
     if (count == 0) return;

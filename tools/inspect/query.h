@@ -6,7 +6,7 @@
 
 #include "base/handles.h"
 #include "base/time.h"
-#include "path/handshake.h"
+#include "path/handshake_pump.h"
 
 namespace halyard::inspect {
 
@@ -20,8 +20,8 @@ class Query {
   void pump();
   void send(ByteView bytes) { send_buffer_.insert(send_buffer_.end(), bytes.begin(), bytes.end()); }
 
-  const Handshake& handshake() const { return handshake_; }
-  bool proven() const { return handshake_.state() == Handshake::State::kProven; }
+  const HandshakePump& handshake() const { return handshake_; }
+  bool proven() const { return handshake_.proven(); }
   bool sending() const { return sent_ < send_buffer_.size(); }
   bool closed() const { return closed_; }
   int error() const { return error_; }  // the errno that closed it, if one did
@@ -34,7 +34,7 @@ class Query {
   size_t account(ssize_t result);
 
   Fd socket_;
-  Handshake handshake_;
+  HandshakePump handshake_;
   size_t longest_answer_;
   Bytes send_buffer_;
   size_t sent_ = 0;

@@ -1,5 +1,6 @@
 // What the launcher does about a failure: replace the rank if it may, and otherwise end the job.
 #include "launcher/launcher.h"
+#include "launcher/open_mpi.h"
 #include "launcher/wording.h"
 
 namespace halyard::launcher {
@@ -123,6 +124,9 @@ void Launcher::on_exit(RankProcess& process, int wait_status) {
   output_.close(rank);
   const PmiServer::Use pmi = pmi_.close(rank);
   if (hooks_.on_exit) hooks_.on_exit(rank, process.pid(), wait_status);
+
+  if (output_.saw_open_mpi())
+    return end({.kind = Ending::Kind::kAbort, .text = fmt::format("the program {}", kOpenMpiAdvice)}, Tell::kEveryHost);
 
   std::string account = process.fault;
   if (account.empty() && wait_status != 0) account = describe_exit(wait_status);

@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "launcher/open_mpi.h"
 
 namespace halyard::launcher {
 namespace {
@@ -69,6 +70,7 @@ size_t Output::read(Key key) {
 void Output::finish(Key key) { forward(key, sources_.extract(key).mapped().unfinished); }
 
 void Output::forward(Key key, std::string_view text) {
+  saw_open_mpi_ = saw_open_mpi_ || (key.second == Stream::kError && shows_open_mpi(text));
   while (!text.empty()) {
     const size_t end = hooks_.on_line ? std::min(text.find('\n'), text.size()) : text.size();
     const std::string_view piece = text.substr(0, end + 1);

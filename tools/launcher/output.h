@@ -21,6 +21,8 @@ class Output {
   void say(std::string_view text);
 
   bool flushed() { return writer_.backlog() == 0; }
+  // Some rank has printed the error by which an Open MPI program is recognised.
+  bool saw_open_mpi() const { return saw_open_mpi_; }
   int error() { return writer_.error(); }
 
  private:
@@ -44,6 +46,7 @@ class Output {
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
   FdWatch interest_;
   Timer pause_;
+  bool saw_open_mpi_ = false;
   std::map<Key, Source> sources_;
   std::map<Stream, Rank> mid_line_;  // whose line each stream has been left in the middle of
 };

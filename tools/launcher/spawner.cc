@@ -11,6 +11,7 @@
 #include "launcher/binding.h"
 #include "launcher/descriptors.h"
 #include "launcher/exec.h"
+#include "launcher/open_mpi.h"
 #include "launcher/pipes.h"
 
 namespace halyard::launcher {
@@ -97,6 +98,7 @@ Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vecto
     if (!outer_launcher) environment_.emplace_back(variable);
   }
   set_variable("HALYARD_SECRET", settings.secret);
+  if (options.ranks > 1) set_variable(kOpenMpiTrapVariable, kOpenMpiTrap);
   set_variable("PMI_SIZE", std::to_string(options.ranks));
 }
 

@@ -10,23 +10,17 @@
 #include "path/sockets.h"
 
 namespace halyard::launcher::rendezvous {
-namespace {
-
-Encoded copy_of(ByteView bytes) { return std::make_shared<Bytes>(bytes.begin(), bytes.end()); }
-
-}  // namespace
-
 Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
     : socket_(std::move(socket)), interest_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (state() == Handshake::State::kWantsChallenge) send(copy_of(bytes_of(handshake_.hello())));
+  if (handshake_.wants_to_write()) interest_.await(EPOLLOUT);
 }
 
 std::vector<Message> Connection::pump() {
-  flush();
-  shake_hands();
+  if (!proven()) shake_hands();
   std::vector<Message> messages;
   if (!proven() || closed_) return messages;
+  flush();
 
   std::array<std::byte, 64 * kKiB> buffer;
   inbox_.insert(inbox_.end(), buffer.begin(), buffer.begin() + receive(buffer));
@@ -41,12 +35,13 @@ std::vector<Message> Connection::pump() {
 }
 
 void Connection::shake_hands() {
-  while (!handshake_.space().empty()) {
-    const size_t count = receive(handshake_.space());
-    if (count == 0) return;
-    if (const ByteView answer = handshake_.received(count); !answer.empty()) send(copy_of(answer));
-  }
-  if (!proven() || handshake_.hello().purpose != Purpose::kRendezvous) closed_ = true;
+  const auto stage = [&] { return std::pair(state(), handshake_.wants_to_write()); };
+  const auto before = stage();
+  closed_ = handshake_.pump(socket_, [](const Hello& hello) { return hello.purpose == Purpose::kRendezvous; }) ==
+            HandshakePump::Result::kFailed;
+  error_ = handshake_.error();
+  if (stage() != before) restart_silence();
+  if (!handshake_.wants_to_write()) interest_.await(EPOLLIN);
 }
 
 size_t Connection::receive(ByteSpan space) {

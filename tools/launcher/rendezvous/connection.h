@@ -6,7 +6,7 @@
 
 #include "launcher/loop.h"
 #include "launcher/rendezvous/message.h"
-#include "path/handshake.h"
+#include "path/handshake_pump.h"
 
 namespace halyard::launcher::rendezvous {
 
@@ -43,7 +43,7 @@ class Connection {
 
   Fd socket_;
   FdWatch interest_;
-  Handshake handshake_;
+  HandshakePump handshake_;
   Bytes inbox_;
   std::deque<Encoded> outbox_;
   size_t sent_ = 0;  // of the first in the outbox

@@ -1,0 +1,37 @@
+// Carries a handshake over a non-blocking stream socket. Ranks, launchers and tools all use this one.
+#pragma once
+
+#include "base/function_ref.h"
+#include "base/handles.h"
+#include "path/handshake.h"
+
+namespace halyard {
+
+class HandshakePump {
+ public:
+  enum class Result { kPending, kProven, kFailed };
+
+  explicit HandshakePump(const Handshake& handshake)
+      : handshake_(handshake), must_open_(handshake.state() == Handshake::State::kWantsChallenge) {}
+
+  // Moves what bytes it can, and reads none beyond the handshake's own. A caller's socket may still be connecting. An
+  // acceptor gives no proof for a hello that `is_for_us` rejects.
+  Result pump(const Fd& socket, FunctionRef<bool(const Hello&)> is_for_us);
+
+  // Whether to wait for the socket to become writable. Otherwise, wait for it to become readable.
+  bool wants_to_write() const { return must_open_; }
+  Handshake::State state() const { return handshake_.state(); }
+  bool proven() const { return state() == Handshake::State::kProven; }
+  const Hello& hello() const { return handshake_.hello(); }
+  // The errno with which the socket failed, if it did.
+  int error() const { return error_; }
+
+ private:
+  Result failure_of(ssize_t count);
+
+  Handshake handshake_;
+  bool must_open_;
+  int error_ = 0;
+};
+
+}  // namespace halyard
