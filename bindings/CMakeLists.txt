@@ -4,8 +4,10 @@ if(NOT CMAKE_Fortran_COMPILER)
 endif()
 
 set(modules ${PROJECT_BINARY_DIR}/modules)
-add_library(halyard_fortran SHARED fortran/halyard.f90 fortran/halyard_c.f90 fortran/arrays.c)
-target_link_libraries(halyard_fortran PUBLIC halyard)
+file(GLOB fortran_modules CONFIGURE_DEPENDS fortran/halyard*.f90)
+file(GLOB fortran_helpers CONFIGURE_DEPENDS fortran/*.c)
+add_library(halyard_fortran SHARED ${fortran_modules} ${fortran_helpers})
+target_link_libraries(halyard_fortran PUBLIC halyard PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}>)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${modules} VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
@@ -13,7 +15,7 @@ set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXP
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
 find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}
           PATH_SUFFIXES include ../include REQUIRED)
-set_source_files_properties(fortran/arrays.c PROPERTIES COMPILE_OPTIONS -idirafter${fortran_binding_folder})
+set_source_files_properties(${fortran_helpers} PROPERTIES COMPILE_OPTIONS -idirafter${fortran_binding_folder})
 
 add_executable(heat fortran/heat.f90)
 target_link_libraries(heat PRIVATE halyard_fortran)

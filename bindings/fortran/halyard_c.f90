@@ -1,4 +1,4 @@
-! halyard.h and arrays.c, as Fortran sees them. Programs use the module `halyard` instead.
+! halyard.h and this folder's C files, as Fortran sees them. Programs use the module `halyard` instead.
 module halyard_c
   use, intrinsic :: iso_c_binding
   implicit none
@@ -31,6 +31,11 @@ module halyard_c
       import
       type(init_options), intent(in) :: options
     end function
+    integer(c_int) function c_use_communicator(communicator, options) bind(c, name='halyard_fortran_use_communicator')
+      import
+      integer(c_int), value :: communicator
+      type(init_options), intent(inout) :: options
+    end function
     integer(c_int) function c_finalize() bind(c, name='halyard_finalize')
       import
     end function
@@ -55,9 +60,10 @@ module halyard_c
       integer(c_int), value :: rank
       integer(c_int), intent(out) :: host
     end function
-    integer(c_int) function c_alloc(bytes, alignment, memory) bind(c, name='halyard_alloc')
+    integer(c_int) function c_alloc(count, element_bytes, memory) bind(c, name='halyard_fortran_alloc')
       import
-      integer(c_size_t), value :: bytes, alignment
+      integer(c_int64_t), value :: count
+      integer(c_size_t), value :: element_bytes
       type(c_ptr), intent(out) :: memory
     end function
     integer(c_int) function c_free(memory) bind(c, name='halyard_free')
@@ -153,7 +159,7 @@ module halyard_c
       import
       integer(c_int), intent(out) :: out
     end function
-    integer(c_int) function c_halo_create(group, edges, count, halo) bind(c, name='halyard_halo_create')
+    integer(c_int) function c_halo_create(group, edges, count, halo) bind(c, name='halyard_fortran_halo_create')
       import
       type(c_ptr), value :: group
       type(halyard_edge), intent(in) :: edges(*)
@@ -192,16 +198,21 @@ module halyard_c
       integer(c_int), intent(inout) :: shape(3)
       integer(c_int), intent(out) :: members(*)
     end function
-    subroutine c_note_failure(status) bind(c, name='halyard_fortran_note_failure')
+    integer(c_int) function c_refuse(status, message) bind(c, name='halyard_fortran_refuse')
       import
       integer(c_int), value :: status
+      character(kind=c_char), intent(in) :: message(*)
+    end function
+    subroutine c_note_failure() bind(c, name='halyard_fortran_note_failure')
     end subroutine
     integer(c_int) function c_failed_rank() bind(c, name='halyard_fortran_failed_rank')
       import
     end function
-    subroutine c_message(status, text) bind(c, name='halyard_fortran_message')
+    integer(c_int) function c_failure_cause() bind(c, name='halyard_fortran_failure_cause')
       import
-      integer(c_int), value :: status
+    end function
+    subroutine c_message(text) bind(c, name='halyard_fortran_message')
+      import
       character(kind=c_char, len=*), intent(out) :: text
     end subroutine
   end interface

@@ -9,7 +9,9 @@ program module_test
 
   call halyard_rank(rank, stat)
   call expect(stat == HALYARD_NOT_STARTED, 'a call before start-up is refused')
-  call halyard_init()
+  call halyard_init(communicator=0, stat=stat)
+  call expect(stat == HALYARD_LAUNCH_FAILED, 'a communicator is refused in a program that has no MPI')
+  call halyard_init(heap_bytes=9 * 2_int64**30)
   call halyard_rank(rank)
   call halyard_size(ranks)
   left = modulo(rank - 1, ranks)
@@ -24,6 +26,8 @@ program module_test
   call sections_are_put_and_got()
   call atomics_count_once()
   call collectives_take_sections()
+  call complex_numbers_are_put_and_summed()
+  call counts_may_have_64_bits()
   call groups_have_their_own_members()
   call bad_arrays_are_refused()
   call an_array_of_unknown_size_is_refused(signals)
@@ -100,6 +104,40 @@ contains
     call expect(all(everyone(2, :) == [(i, i=0, ranks - 1)]) .and. all(everyone(1, :) == -1), 'a row is gathered')
   end subroutine
 
+  subroutine complex_numbers_are_put_and_summed()
+    complex, pointer :: singles(:)
+    complex(real64), pointer :: doubles(:)
+    call halyard_alloc(singles, 2)
+    call halyard_alloc(doubles, 3_int64)
+    call halyard_put(singles(2), cmplx(rank, 1), right)
+    call halyard_put(doubles(1:3:2), [cmplx(rank, 2, real64), cmplx(3, rank, real64)], right)
+    call halyard_barrier(HALYARD_WORLD)
+    call expect(all(singles == [(0.0, 0.0), cmplx(left, 1)]), 'a complex number is put')
+    call expect(all(doubles == [cmplx(left, 2), (0.0, 0.0), cmplx(3, left)]), 'a complex section is put')
+    call halyard_allreduce(HALYARD_WORLD, singles, HALYARD_SUM)
+    call halyard_allreduce(HALYARD_WORLD, doubles(1:3:2), HALYARD_SUM)
+    call expect(singles(2) == cmplx(ranks * (ranks - 1) / 2, ranks), 'both parts are summed')
+    call expect(doubles(3) == cmplx(3 * ranks, ranks * (ranks - 1) / 2), 'both parts of a section are summed')
+    call halyard_allreduce(HALYARD_WORLD, singles, HALYARD_MAX, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'complex numbers have no maximum')
+    call halyard_free(doubles)
+    call halyard_free(singles)
+  end subroutine
+
+  ! Only the pages that are touched take memory.
+  subroutine counts_may_have_64_bits()
+    integer(int64), parameter :: count = 2_int64**31 + 5
+    real, pointer :: long(:)
+    call halyard_alloc(long, count)
+    call expect(size(long, kind=int64) == count, 'the array has every element')
+    call halyard_put(long(count - 1:), [real(rank), 7.0], right)
+    call halyard_barrier(HALYARD_WORLD)
+    call expect(all(long(count - 2:) == [0, left, 7]), 'its last elements are put')
+    call halyard_free(long)
+    call halyard_alloc(long, huge(count), stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT .and. .not. associated(long), 'a size that overflows is refused')
+  end subroutine
+
   subroutine groups_have_their_own_members()
     type(halyard_group) :: pair
     integer :: members, member
@@ -119,9 +157,9 @@ contains
     integer(int16) :: short
     strip = 0
     short = 0
-    call halyard_put(signals(1:2), strip, right, stat)
+    call halyard_put(signals(1:2), [1_int64], right, stat)
     call expect(stat == HALYARD_BAD_ARRAY, 'a put between different sizes is refused')
-    call expect(halyard_message(stat) == 'an array has 12 bytes where 16 are needed', 'the sizes are named')
+    call expect(halyard_message(stat) == 'an array has 8 bytes where 16 are needed', 'the sizes are named')
     call halyard_put(strip, strip, right, stat)
     call expect(stat == HALYARD_INVALID_ARGUMENT .and. halyard_failed_rank() == -1, 'a private target is refused')
     call halyard_allreduce(HALYARD_WORLD, short, HALYARD_SUM, stat)

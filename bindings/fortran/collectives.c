@@ -1,0 +1,63 @@
+// Collective calls on Fortran arrays.
+#include <halyard.h>
+
+#include "arrays.h"
+#include "errors.h"
+
+// The library compares only sizes in a broadcast or an allgather. This extra round fails at every member if their
+// types differ.
+static int agree_on_type(halyard_group group, const CFI_cdesc_t* array) {
+  TypeCode extremes[2] = {type_of(array), -type_of(array)};
+  const int status = halyard_allreduce(group, extremes, extremes, 2, HALYARD_INT64, HALYARD_MAX);
+  return status ? status : require_type(extremes[0], "be exchanged with another member's", -extremes[1]);
+}
+
+int halyard_fortran_broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
+  Layout array;
+  char* packed = NULL;
+  int status = read_layout(data, &array);
+  if (!status) status = make_contiguous(&array, &packed);
+  if (!status) status = agree_on_type(group, data);
+  if (!status) status = halyard_broadcast(group, packed, array.bytes, root);
+  release_contiguous(&array, packed, true);
+  return status;
+}
+
+int halyard_fortran_allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all) {
+  Layout part = {0}, whole = {0};
+  char *from = NULL, *to = NULL;
+  int members = 0;
+  int status = read_layout(mine, &part);
+  if (!status) status = read_layout(all, &whole);
+  if (!status) status = require_type(type_of(mine), "be gathered into one of", type_of(all));
+  if (!status) status = halyard_group_size(group, &members);
+  if (!status) status = require_bytes(&whole, members * part.bytes);
+  if (!status) status = make_contiguous(&part, &from);
+  if (!status) status = make_contiguous(&whole, &to);
+  if (!status) status = agree_on_type(group, mine);
+  if (!status) status = halyard_allgather(group, from, to, part.bytes);
+  release_contiguous(&part, from, false);
+  release_contiguous(&whole, to, true);
+  return status;
+}
+
+int halyard_fortran_allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction) {
+  const CFI_type_t given = data->type;
+  const bool is_complex = given == CFI_type_float_Complex || given == CFI_type_double_Complex;
+  const int type = given == CFI_type_float || given == CFI_type_float_Complex     ? HALYARD_FLOAT
+                   : given == CFI_type_double || given == CFI_type_double_Complex ? HALYARD_DOUBLE
+                   : given == CFI_type_int32_t                                    ? HALYARD_INT32
+                   : given == CFI_type_int64_t                                    ? HALYARD_INT64
+                                                                                  : -1;
+  if (type < 0) return refuse(BAD_ARRAY, "a reduction takes integers, reals or complex numbers of kind 4 or 8");
+  if (is_complex && reduction != HALYARD_SUM) return refuse(BAD_ARRAY, "complex numbers can only be summed");
+
+  Layout array;
+  char* packed = NULL;
+  int status = read_layout(data, &array);
+  if (!status) status = make_contiguous(&array, &packed);
+  const size_t count = array.bytes / data->elem_len * (is_complex ? 2 : 1);
+  if (!status) status = halyard_allreduce(group, packed, packed, count, type, reduction);
+  release_contiguous(&array, packed, true);
+  return status;
+}

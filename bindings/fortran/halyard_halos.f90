@@ -1,0 +1,83 @@
+! The halo object, for programs that pack their own strips.
+module halyard_halos
+  use halyard_c
+  use halyard_statuses
+  use halyard_groups
+  implicit none
+  private
+
+  public :: halyard_edge, halyard_halo_create, halyard_halo_destroy, halyard_halo_pack, halyard_halo_start
+  public :: halyard_halo_wait, halyard_halo_unpack, halyard_grid_propose
+
+  type, public :: halyard_halo
+    type(c_ptr), private :: handle = c_null_ptr
+    type(halyard_edge), allocatable, private :: edges(:)
+  end type
+
+contains
+
+  subroutine halyard_halo_create(group, edges, halo, stat)
+    type(halyard_group), intent(in) :: group
+    type(halyard_edge), intent(in) :: edges(:)
+    type(halyard_halo), intent(out) :: halo
+    integer, intent(out), optional :: stat
+    if (.not. is_made(group, stat)) return
+    halo%edges = edges
+    call report(c_halo_create(handle_of(group), edges, size(edges, kind=c_size_t), halo%handle), stat)
+  end subroutine
+
+  subroutine halyard_halo_destroy(halo, stat)
+    type(halyard_halo), intent(inout) :: halo
+    integer, intent(out), optional :: stat
+    call report(c_halo_destroy(halo%handle), stat)
+    halo%handle = c_null_ptr
+  end subroutine
+
+  ! Copies `data` into the outbox of edges(edge).
+  subroutine halyard_halo_pack(halo, edge, data, stat)
+    type(halyard_halo), intent(in) :: halo
+    integer, intent(in) :: edge
+    type(*), intent(in) :: data(..)
+    integer, intent(out), optional :: stat
+    call report(c_halo_pack(halo%handle, halo%edges, edge, data), stat)
+  end subroutine
+
+  subroutine halyard_halo_start(halo, stat)
+    type(halyard_halo), intent(in) :: halo
+    integer, intent(out), optional :: stat
+    call report(c_halo_start(halo%handle), stat)
+  end subroutine
+
+  subroutine halyard_halo_wait(halo, stat)
+    type(halyard_halo), intent(in) :: halo
+    integer, intent(out), optional :: stat
+    call report(c_halo_wait(halo%handle), stat)
+  end subroutine
+
+  ! Copies the inbox of edges(edge) into `data`.
+  subroutine halyard_halo_unpack(halo, edge, data, stat)
+    type(halyard_halo), intent(in) :: halo
+    integer, intent(in) :: edge
+    type(*), intent(inout) :: data(..)
+    integer, intent(out), optional :: stat
+    call report(c_halo_unpack(halo%handle, halo%edges, edge, data), stat)
+  end subroutine
+
+  ! Zeros in `shape` are filled in, and `members` comes back in that shape.
+  subroutine halyard_grid_propose(group, shape, members, stat)
+    type(halyard_group), intent(in) :: group
+    integer, intent(inout) :: shape(3)
+    integer, allocatable, intent(out) :: members(:, :, :)
+    integer, intent(out), optional :: stat
+    integer, allocatable :: list(:)
+    integer :: count, status
+    if (.not. is_made(group, stat)) return
+    status = c_group_size(handle_of(group), count)
+    if (status == HALYARD_OK) then
+      allocate (list(count))
+      status = c_grid_propose(handle_of(group), shape, list)
+    end if
+    if (status == HALYARD_OK) members = reshape(list, shape)
+    call report(status, stat)
+  end subroutine
+end module

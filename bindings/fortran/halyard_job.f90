@@ -1,0 +1,75 @@
+! Joining and leaving the job, and asking about it.
+module halyard_job
+  use halyard_c
+  use halyard_statuses
+  implicit none
+  private
+
+  public :: halyard_init, halyard_finalize, halyard_abort, halyard_rank, halyard_size, halyard_incarnation
+  public :: halyard_host_of, halyard_is_out
+
+contains
+
+  ! With `communicator`, the job is that MPI communicator's processes, with the same ranks. From mpi_f08, pass its
+  ! MPI_VAL. `heap_bytes` overrides HALYARD_HEAP_SIZE.
+  subroutine halyard_init(set_up_despite_failure, stat, communicator, heap_bytes)
+    logical, intent(in), optional :: set_up_despite_failure
+    integer, intent(out), optional :: stat
+    integer, intent(in), optional :: communicator
+    integer(c_int64_t), intent(in), optional :: heap_bytes
+    type(init_options) :: options
+    integer :: status
+    options%size = c_sizeof(options)
+    if (present(set_up_despite_failure)) options%set_up_despite_failure = merge(1, 0, set_up_despite_failure)
+    if (present(heap_bytes)) options%heap_bytes = heap_bytes
+    status = HALYARD_OK
+    if (present(communicator)) status = c_use_communicator(communicator, options)
+    if (status == HALYARD_OK) status = c_init(options)
+    call report(status, stat)
+  end subroutine
+
+  subroutine halyard_finalize(stat)
+    integer, intent(out), optional :: stat
+    call report(c_finalize(), stat)
+  end subroutine
+
+  subroutine halyard_abort(exit_status, stat)
+    integer, intent(in) :: exit_status
+    integer, intent(out), optional :: stat
+    call report(c_abort(exit_status), stat)
+  end subroutine
+
+  subroutine halyard_rank(rank, stat)
+    integer, intent(out) :: rank
+    integer, intent(out), optional :: stat
+    call report(c_rank(rank), stat)
+  end subroutine
+
+  subroutine halyard_size(ranks, stat)
+    integer, intent(out) :: ranks
+    integer, intent(out), optional :: stat
+    call report(c_job_size(ranks), stat)
+  end subroutine
+
+  subroutine halyard_incarnation(incarnation, stat)
+    integer, intent(out) :: incarnation
+    integer, intent(out), optional :: stat
+    call report(c_incarnation(incarnation), stat)
+  end subroutine
+
+  subroutine halyard_host_of(rank, host, stat)
+    integer, intent(in) :: rank
+    integer, intent(out) :: host
+    integer, intent(out), optional :: stat
+    call report(c_host_of(rank, host), stat)
+  end subroutine
+
+  subroutine halyard_is_out(out, stat)
+    logical, intent(out) :: out
+    integer, intent(out), optional :: stat
+    integer(c_int) :: flag
+    flag = 0
+    call report(c_is_out(flag), stat)
+    out = flag /= 0
+  end subroutine
+end module

@@ -1,0 +1,124 @@
+! Values are moved and never converted, so each call must refuse arrays whose types or kinds differ, even when their
+! sizes in bytes agree. A group that was never made must not pass for the world.
+program types_test
+  use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use halyard
+  implicit none
+  integer :: rank, ranks, left, right, stat
+  logical :: failed = .false.
+
+  call halyard_init()
+  call halyard_rank(rank)
+  call halyard_size(ranks)
+  left = modulo(rank - 1, ranks)
+  right = modulo(rank + 1, ranks)
+
+  call transfers_need_one_type()
+  call unpacking_needs_the_type_that_was_packed()
+  call collectives_need_one_type()
+  call a_group_that_was_never_made_is_refused()
+  call halyard_finalize()
+  if (failed) error stop 1
+
+contains
+
+  subroutine expect(condition, behaviour)
+    logical, intent(in) :: condition
+    character(*), intent(in) :: behaviour
+    if (.not. condition) print '(2a)', 'not so: ', behaviour
+    failed = failed .or. .not. condition
+  end subroutine
+
+  subroutine transfers_need_one_type()
+    real(real32), pointer :: singles(:)
+    integer(int64), pointer :: signal(:)
+    real(real64) :: doubles(2)
+    integer(int32) :: integers(4)
+    call halyard_alloc(singles, 4)
+    call halyard_alloc(signal, 1)
+    doubles = 1
+    integers = 1
+
+    call halyard_put(singles, doubles, right, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a put to another kind is refused')
+    call expect(index(halyard_message(stat), '8-byte reals cannot be put into one of 4-byte reals') > 0, &
+                'both kinds are named')
+    call halyard_put(singles, integers, right, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a put from integers to reals is refused')
+    call halyard_put_signal(singles(1:3:2), doubles(1), signal(1), 1_int64, HALYARD_SIGNAL_SET, right, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a put with a signal to another kind is refused')
+    call halyard_barrier(HALYARD_WORLD)
+    call expect(all(singles == 0) .and. signal(1) == 0, 'a refused put writes nothing')
+
+    call halyard_get(integers, singles, left, stat)
+    call expect(stat == HALYARD_BAD_ARRAY .and. all(integers == 1), 'a get into another type is refused')
+    call halyard_free(signal)
+    call halyard_free(singles)
+  end subroutine
+
+  ! Each member packs and unpacks one type, so only the neighbour's strip can show that it has another.
+  subroutine unpacking_needs_the_type_that_was_packed()
+    type(halyard_halo) :: halo
+    real(real64) :: doubles(2)
+    real(real32) :: singles(4)
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(left, 1, 2, 16, 16), halyard_edge(right, 2, 1, 16, 16)], halo)
+    doubles = rank + 1
+    singles = -1
+    if (rank == 0) then
+      call halyard_halo_pack(halo, 1, singles)
+      call halyard_halo_pack(halo, 2, singles)
+    else
+      call halyard_halo_pack(halo, 1, doubles)
+      call halyard_halo_pack(halo, 2, doubles)
+    end if
+    call halyard_halo_start(halo)
+    call halyard_halo_wait(halo)
+
+    if (rank == 0) then
+      call halyard_halo_unpack(halo, 1, singles, stat)
+      call expect(stat == HALYARD_BAD_ARRAY .and. all(singles == -1), 'unpacking to another kind is refused')
+    else
+      call halyard_halo_unpack(halo, 1, doubles, stat)
+      if (left == 0) call expect(stat == HALYARD_BAD_ARRAY, 'unpacking from another kind is refused')
+      if (left /= 0) call expect(stat == HALYARD_OK .and. all(doubles == left + 1), 'the same kind is unpacked')
+    end if
+    call halyard_halo_destroy(halo)
+  end subroutine
+
+  subroutine collectives_need_one_type()
+    real(real32) :: singles(2), everyone(2, ranks)
+    real(real64) :: double
+    singles = 3
+    double = 5
+    call halyard_allgather(HALYARD_WORLD, double, everyone, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'gathering into another kind is refused')
+    if (rank == 0) call halyard_broadcast(HALYARD_WORLD, double, 0, stat)
+    if (rank /= 0) call halyard_broadcast(HALYARD_WORLD, singles, 0, stat)
+    call expect(stat == HALYARD_BAD_ARRAY .and. all(singles == 3), 'a broadcast between kinds fails at every member')
+  end subroutine
+
+  subroutine a_group_that_was_never_made_is_refused()
+    type(halyard_group) :: group
+    type(halyard_halo) :: halo
+    integer(int64), pointer :: signal(:)
+    integer :: number
+    call halyard_alloc(signal, 1)
+    call halyard_barrier(group, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'a barrier on it is refused')
+    call expect(index(halyard_message(stat), 'never') > 0, 'the message says why')
+    number = 1
+    call halyard_allreduce(group, number, HALYARD_SUM, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT .and. number == 1, 'a reduction on it is refused')
+    call halyard_group_size(group, number, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'it has no size')
+    call halyard_wait(signal(1), HALYARD_EQ, 0_int64, group=group, stat=stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'a wait on it is refused')
+    call halyard_halo_create(group, [halyard_edge(rank, 1, 1, 8, 8)], halo, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'a halo object on it is refused')
+
+    call halyard_group_create([ranks], 0, group, stat)
+    call halyard_barrier(group, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'a group that could not be made is refused')
+    call halyard_free(signal)
+  end subroutine
+end program
