@@ -1,7 +1,6 @@
 // halyard-seismic: seismic shots that survive the loss of a rank. Read this file, then solver.cc and checkpoints.cc.
 #include <csignal>
 #include <cstdio>
-#include <cstring>
 
 #include "agreement.h"
 #include "checkpoints.h"
@@ -53,11 +52,10 @@ class Shot {
   // Returns false if a member has gone on to halyard_finalize. It passed the last barrier, so the shot is done.
   bool recover() const {
     const halyard_status status = halyard_recover(team_.group);
-    if (status == HALYARD_MISMATCH) {
-      if (std::strstr(halyard_last_error()->message, "halyard_finalize")) return false;
+    if (status == HALYARD_MISMATCH && halyard_last_error()->cause == HALYARD_CAUSE_LEFT) return false;
+    if (status == HALYARD_MISMATCH)
       throw Disagreement(
           fmt::format("a replacement has probably read another model: {}", halyard_last_error()->message));
-    }
     must(status);
     return true;
   }

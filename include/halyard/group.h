@@ -61,6 +61,7 @@ typedef enum halyard_datatype {
 } halyard_datatype;
 typedef enum halyard_reduction { HALYARD_SUM = 0, HALYARD_MIN, HALYARD_MAX } halyard_reduction;
 
+/* If an element is a NaN at any member, its sum, minimum and maximum are all NaN. */
 HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mine, void* result, size_t count,
                                              halyard_datatype type, halyard_reduction reduction);
 
@@ -70,8 +71,9 @@ HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mi
  * counters, then pass a barrier before any put.
  *
  * On HALYARD_PEER_FAILED another member has failed meanwhile: call it again, unless halyard_is_out says that this
- * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline. On HALYARD_MISMATCH a member
- * has gone on to halyard_finalize, or the members' allocations or halo objects differ. */
+ * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline, or none can ever come, which
+ * is reported at once. On HALYARD_MISMATCH with the cause HALYARD_CAUSE_LEFT in halyard_last_error, a member has gone
+ * on to halyard_finalize. With any other cause it is a mistake: the members' allocations or halo objects differ. */
 HALYARD_API halyard_status halyard_recover(halyard_group group);
 
 /* Whether the job has given up on this process, or this process on the job. One that is out can only exit. */

@@ -30,7 +30,7 @@ typedef enum halyard_status {
   HALYARD_INTERNAL_ERROR
 } halyard_status;
 
-/* Why a call returned HALYARD_PEER_FAILED. */
+/* Why a call returned HALYARD_PEER_FAILED, or why halyard_recover could not replace a rank. */
 typedef enum halyard_cause {
   HALYARD_CAUSE_NONE = 0,
   HALYARD_CAUSE_EXITED,      /* its own host saw it exit or crash */

@@ -28,7 +28,7 @@ void create(const GroupState* parent, const int* ranks, size_t count, uint64_t t
   Groups& groups = process().groups();
   halyard_group& handle = required(group, "group");
   const std::span list = items(ranks, count, "ranks");
-  handle = reinterpret_cast<halyard_group>(&groups.create({list.begin(), list.end()}, tag, parent));
+  handle = make_handle<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent));
 }
 
 }  // namespace
@@ -42,8 +42,15 @@ halyard_status halyard_group_create_within(halyard_group parent, const int* rank
   return guarded([&] { create(&process().group(parent).state(), ranks, count, tag, group); });
 }
 
-halyard_status halyard_group_destroy(halyard_group group) {
-  return guarded([&] { process().groups().destroy(&process().group(group)); });
+halyard_status halyard_group_destroy(halyard_group handle) {
+  return guarded([&] {
+    Group& group = process().group(handle);
+    if (!handle) fail(HALYARD_INVALID_ARGUMENT, "HALYARD_WORLD cannot be destroyed");
+    if (const HandleKind* child = handle_table().child_of(&group))
+      fail(HALYARD_INVALID_ARGUMENT, "destroy the group's {}s first", child->name);
+    retire_handle(handle);
+    process().groups().destroy(&group);
+  });
 }
 
 halyard_status halyard_group_size(halyard_group group, int* members) {

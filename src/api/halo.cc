@@ -9,11 +9,14 @@
 
 using namespace halyard;
 
+template <>
+inline constexpr HandleKind halyard::kHandleKind<Halo>{"halo object"};
+
 namespace {
 
 Halo& object(halyard_halo handle) {
-  process();  // after halyard_finalize the handle dangles
-  return required(reinterpret_cast<Halo*>(handle), "halo");
+  process();  // after halyard_finalize the error is HALYARD_NOT_STARTED
+  return object_of<Halo>(handle);
 }
 
 }  // namespace
@@ -22,12 +25,16 @@ halyard_status halyard_halo_create(halyard_group handle, const halyard_edge* edg
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_halo& result = required(halo, "halo");
-    result = reinterpret_cast<halyard_halo>(&Halo::create(group, items(edges, count, "edges")));
+    result = make_handle<halyard_halo>(Halo::create(group, items(edges, count, "edges")), &group);
   });
 }
 
 halyard_status halyard_halo_destroy(halyard_halo halo) {
-  return guarded([&] { Halo::destroy(object(halo)); });
+  return guarded([&] {
+    Halo& destroyed = object(halo);
+    retire_handle(halo);
+    Halo::destroy(destroyed);
+  });
 }
 
 halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip) {

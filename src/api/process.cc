@@ -6,6 +6,7 @@
 #include "api/boundary.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
+#include "collective/recover.h"
 
 namespace halyard {
 namespace {
@@ -50,7 +51,7 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
 
 void Process::leave() {
   try {
-    finalize_barrier(groups_, agent_.bootstrap().replaces_ranks() || agent_.self().incarnation > 0);
+    finalize_barrier(groups_, replaces_ranks(agent_));
   } catch (...) {
     agent_.fencing().revoke_all();  // others may still be at work, and the annex outlives the library
     throw;
@@ -87,6 +88,7 @@ halyard_status halyard_finalize() {
     const std::unique_ptr<Process> leaving(&process());
     finalized = true;
     running_process = nullptr;
+    handle_table().clear();
     leaving->leave();
   });
 }

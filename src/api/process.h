@@ -4,10 +4,14 @@
 #include <atomic>
 
 #include "agent/agent.h"
+#include "api/handles.h"
 #include "collective/groups.h"
 #include "collective/heap.h"
 
 namespace halyard {
+
+template <>
+inline constexpr HandleKind kHandleKind<Group>{"group"};
 
 class Process {
  public:
@@ -17,7 +21,7 @@ class Process {
   Groups& groups() { return groups_; }
   Heap& heap() { return heap_; }
   // `group(handle).concern()` is what a wait on that group depends on.
-  Group& group(halyard_group handle) { return handle ? *reinterpret_cast<Group*>(handle) : groups_.world(); }
+  Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
 
   void leave();
 

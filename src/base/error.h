@@ -33,8 +33,8 @@ class Error : public std::runtime_error {
   Error(halyard_status status, const std::string& message, Identity culprit = {})
       : std::runtime_error(message), status_(status), verdict_{culprit} {}
   explicit Error(const Verdict& verdict);  // peer failed
-  Error(const Verdict& verdict, const std::string& message)
-      : std::runtime_error(message), status_(HALYARD_PEER_FAILED), verdict_(verdict) {}
+  Error(const Verdict& verdict, const std::string& message, halyard_status status = HALYARD_PEER_FAILED)
+      : std::runtime_error(message), status_(status), verdict_(verdict) {}
 
   halyard_status status() const { return status_; }
   const Verdict& verdict() const { return verdict_; }

@@ -25,8 +25,8 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* p
 
 void Groups::destroy(Group* group) {
   std::unique_lock lock(mutex_);
-  if (group == world_) fail(HALYARD_INVALID_ARGUMENT, "HALYARD_WORLD cannot be destroyed");
-  if (!living_.contains(group)) fail(HALYARD_INVALID_ARGUMENT, "that is not a group, or it has been destroyed");
+  HALYARD_ASSERT(group != world_);
+  if (!living_.contains(group)) fail(HALYARD_INVALID_ARGUMENT, "another thread has just destroyed that group");
   if (!group->attachments().living.empty()) fail(HALYARD_INVALID_ARGUMENT, "destroy the group's halo objects first");
   const auto entry = living_.extract(group);
   lock.unlock();

@@ -14,6 +14,26 @@ namespace {
 
 uint64_t topic_of_refusals(const GroupState& state) { return mix(state.id(), CollectiveCall::kFinalize); }
 
+// The cause tells this apart from the mismatches that are mistakes.
+[[noreturn]] void fail_finalized(Identity member) {
+  throw Error({member, HALYARD_CAUSE_LEFT},
+              fmt::format("the group cannot recover, because rank {} has called halyard_finalize", member.rank),
+              HALYARD_MISMATCH);
+}
+
+// Throws if a member is missing whose replacement can never come. The status is that of a wait that has timed out,
+// which a program does not retry at once.
+void require_replaceable(Agent& agent, const Members& members) {
+  const std::optional<Verdict> missing = Incarnations::unreplaced_failure(agent, members);
+  if (!missing) return;
+  if (missing->cause == HALYARD_CAUSE_LEFT) fail_finalized(missing->process);
+  if (replaces_ranks(agent)) return;
+  throw Error(*missing,
+              fmt::format("rank {} {}, and this job does not replace ranks; start it with halyard run --restarts K",
+                          missing->process.rank, describe(missing->cause)),
+              HALYARD_TIMED_OUT);
+}
+
 class Recovery {
  public:
   Recovery(Groups& groups, Group& group, uint64_t layout)
@@ -76,6 +96,8 @@ void Recovery::run() {
 void Recovery::await_replacements() {
   const Members& members = group_.members();
   const size_t known = agent_.view().verdicts().size();
+  agent_.view().check_not_evicted();
+  require_replaceable(agent_, members);
   const auto no_new_failure = [&] {
     agent_.view().check_not_evicted();
     state_.check_parent();
@@ -115,9 +137,7 @@ void Recovery::check_attempt() const {
   incarnations_.check(agent_, group_.members());
   state_.check_parent();
   const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_));
-  if (refusal && refusal->author == incarnations_.identity(refusal->author.rank))
-    fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has called halyard_finalize",
-         refusal->author.rank);
+  if (refusal && refusal->author == incarnations_.identity(refusal->author.rank)) fail_finalized(refusal->author);
   if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(state_.id());
       notice && notice->round > round_)
     throw Superseded();
@@ -142,6 +162,8 @@ void Recovery::compare_set_ups(ControlExchange& control) {
 }
 
 }  // namespace
+
+bool replaces_ranks(Agent& agent) { return agent.bootstrap().replaces_ranks() || agent.self().incarnation > 0; }
 
 void recover(Groups& groups, Group& group, uint64_t layout) {
   const std::unique_lock only(group.recovery_state().mutex, std::try_to_lock);

@@ -5,6 +5,9 @@
 
 namespace halyard {
 
+// Whether a rank of this job that fails may be replaced.
+bool replaces_ranks(Agent& agent);
+
 // `layout` is Heap::layout.
 void recover(Groups& groups, Group& group, uint64_t layout);
 

@@ -1,5 +1,6 @@
 // The reductions that halyard_allreduce knows.
 #include <algorithm>
+#include <cmath>
 #include <type_traits>
 
 #include "collective/operations.h"
@@ -16,13 +17,21 @@ T add(T a, T b) {
 }
 
 template <typename T>
+bool is_nan(T value) {
+  if constexpr (std::is_floating_point_v<T>) return std::isnan(value);
+  return false;
+}
+
+// A NaN in either operand is the result, so that a solver's check for a blow-up cannot miss one. Every comparison with
+// a NaN is false, which keeps one in `a`.
+template <typename T>
 T minimum(T a, T b) {
-  return std::min(a, b);
+  return b < a || is_nan(b) ? b : a;
 }
 
 template <typename T>
 T maximum(T a, T b) {
-  return std::max(a, b);
+  return a < b || is_nan(b) ? b : a;
 }
 
 template <typename T, T (*kOperation)(T, T)>

@@ -1,4 +1,5 @@
 // Reductions and scans.
+#include <cmath>
 #include <cstring>
 #include <functional>
 #include <type_traits>
@@ -11,11 +12,18 @@ namespace {
 
 constexpr size_t kMostBytesToGather = size_t{256} << 10;
 
+template <typename T>
+bool is_nan(T value) {
+  if constexpr (std::is_floating_point_v<T>) return std::isnan(value);
+  return false;
+}
+
+// A NaN at any PE is the result, as in halyard_allreduce.
 struct Max {
-  auto operator()(auto a, auto b) const { return a < b ? b : a; }
+  auto operator()(auto a, auto b) const { return a < b || is_nan(b) ? b : a; }
 };
 struct Min {
-  auto operator()(auto a, auto b) const { return b < a ? b : a; }
+  auto operator()(auto a, auto b) const { return b < a || is_nan(b) ? b : a; }
 };
 
 // Integers wrap around, as they do in other libraries, where signed ones would overflow.

@@ -69,6 +69,7 @@ fault_test(Finalize.AnswersACollectiveCallThatItWillNeverMake shm 3 0)
 fault_test(Init.HeapsOfDifferentSizesCannotAllocate shm 3 0)
 fault_test(Init.FailsEverywhereIfOnlySomeAskToSetUpDespiteFailure tcp 11 0)
 fault_test(Init.MayFollowFinalize shm 3 0)
+fault_test(Doomed.RecoverSaysAtOnceThatNoReplacementCanCome shm 4 0 HALYARD_STARTUP_TIMEOUT=600s)
 fault_test(Doomed.NoReplacementComes shm 4 0 HALYARD_STARTUP_TIMEOUT=5s)
 fault_test(Doomed.CallingRecoverAgainDoesNotPutOffTheDeadline shm 4 0 HALYARD_STARTUP_TIMEOUT=5s)
 

@@ -47,6 +47,7 @@ TEST(Finalize, TurnsAwayARecoveryThatComesTooLate) {
   } else {
     EXPECT_STATUS(halyard_recover(group), HALYARD_MISMATCH);
     EXPECT_THAT(last_message(), testing::HasSubstr("halyard_finalize"));
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
   }
   EXPECT_OK(halyard_finalize());
 }

@@ -69,6 +69,7 @@ TEST(Recover, TellsAReplacementThatLeftSomethingOut) {
   }
   EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_MISMATCH);
   EXPECT_THAT(last_message(), HasSubstr("halyard_alloc"));
+  EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_NONE);
   if (replacement) allocate<char>(100);
 
   EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_MISMATCH);
@@ -91,6 +92,17 @@ TEST(Doomed, NoReplacementComes) {
   lose(3, HALYARD_WORLD);
   EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_TIMED_OUT);
   EXPECT_THAT(last_message(), HasSubstr("rank 3"));
+  expect_blame(halyard_finalize(), 3);
+}
+
+// The start-up timeout is longer than the test may take.
+TEST(Doomed, RecoverSaysAtOnceThatNoReplacementCanCome) {
+  join();
+  if (my_rank() != 3) make_group({0, 1, 2});
+  lose(3, HALYARD_WORLD);
+  EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_TIMED_OUT);
+  EXPECT_THAT(last_message(), HasSubstr("does not replace ranks; start it with halyard run --restarts"));
+  EXPECT_EQ(halyard_last_error()->rank, 3);
   expect_blame(halyard_finalize(), 3);
 }
 

@@ -51,6 +51,30 @@ TEST(Group, RefusesBadArguments) {
 }
 
 // Each new group takes over the memory, and every other one the id, of a group that has streamed data and recovered.
+TEST(Group, UsingItOrItsHaloObjectAfterDestructionIsAnError) {
+  const halyard_group group = make_group(ranks_from(0, job_size()));
+  Exchange exchange(group, torus(group, 100));
+  ASSERT_OK(halyard_halo_destroy(exchange.halo()));
+  destroy(group);
+  // These take the memory and the slots that the destroyed objects had.
+  const halyard_group later = make_group(ranks_from(0, job_size()));
+  Exchange later_exchange(later, torus(later, 100));
+
+  EXPECT_STATUS(halyard_halo_start(exchange.halo()), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), testing::HasSubstr("halo object, or it has been destroyed"));
+  EXPECT_STATUS(halyard_halo_destroy(exchange.halo()), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_barrier(group), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), testing::HasSubstr("group, or it has been destroyed"));
+  EXPECT_STATUS(halyard_recover(group), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_sync(reinterpret_cast<halyard_group>(later_exchange.halo())), HALYARD_INVALID_ARGUMENT);
+  int never_set = 0;
+  EXPECT_STATUS(halyard_sync(reinterpret_cast<halyard_group>(&never_set)), HALYARD_INVALID_ARGUMENT);
+
+  EXPECT_OK(later_exchange.step(0));
+  EXPECT_OK(halyard_halo_destroy(later_exchange.halo()));
+  destroy(later);
+}
+
 TEST(Group, MembersMayDestroyItAtDifferentTimes) {
   halyard_group old = everyone();
   for (int round = 0; round < 6; ++round) {

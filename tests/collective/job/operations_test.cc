@@ -76,6 +76,24 @@ TEST(Allreduce, KnowsEachTypeAndReduction) {
   expect_reductions<double>(HALYARD_DOUBLE);
 }
 
+template <typename T>
+void expect_nan_to_propagate(halyard_datatype type, size_t count) {
+  for (const halyard_reduction reduction : {HALYARD_MIN, HALYARD_MAX}) {
+    std::vector<T> values(count, my_rank());
+    values[my_rank()] = std::numeric_limits<T>::quiet_NaN();  // each member has it in another element
+    ASSERT_OK(halyard_allreduce(HALYARD_WORLD, values.data(), values.data(), count, type, reduction));
+    for (int rank = 0; rank < job_size(); ++rank) EXPECT_TRUE(std::isnan(values[rank])) << "from rank " << rank;
+    EXPECT_EQ(values.back(), reduction == HALYARD_MIN ? 0 : job_size() - 1);
+  }
+}
+
+TEST(Allreduce, MinAndMaxPropagateANanFromAnyMember) {
+  for (const size_t count : {job_size() + 1, 50'000}) {
+    expect_nan_to_propagate<float>(HALYARD_FLOAT, count);
+    expect_nan_to_propagate<double>(HALYARD_DOUBLE, count);
+  }
+}
+
 TEST(Allreduce, GivesEveryoneTheSameBits) {
   double sum = std::exp(my_rank() % 7 * 5.3) * (my_rank() % 2 ? -1 : 1);
   ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &sum, &sum, 1, HALYARD_DOUBLE, HALYARD_SUM));

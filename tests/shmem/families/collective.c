@@ -133,3 +133,13 @@ TEST(barriers_complete_earlier_puts) {
     CHECK(box[round % 2] == round);
   }
 }
+
+TEST(min_and_max_propagate_a_nan_from_any_pe) {
+  static double mine, least, most;
+  for (int pe = 0; pe < npes; ++pe) {
+    mine = pe == shmem_my_pe() ? __builtin_nan("") : 1.0;
+    shmem_double_min_reduce(SHMEM_TEAM_WORLD, &least, &mine, 1);
+    shmem_double_max_reduce(SHMEM_TEAM_WORLD, &most, &mine, 1);
+    CHECK(__builtin_isnan(least) && __builtin_isnan(most));
+  }
+}

@@ -1,0 +1,77 @@
+// The C API's opaque handles. A handle is a slot's index and a serial number, not a pointer, so a call that is given a
+// destroyed handle, or one that was never set, finds no object and returns an error.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <vector>
+
+namespace halyard {
+
+struct HandleKind {
+  const char* name;
+};
+
+class HandleTable {
+ public:
+  // Kinds are compared by address. `parent` is the object that must outlive this one, if there is one.
+  uintptr_t add(void* object, const HandleKind* kind, const void* parent);
+  void remove(uintptr_t handle);
+  // The kind of some living object that has this parent, or null.
+  const HandleKind* child_of(const void* parent);
+
+  // It takes no lock.
+  static void* find(uintptr_t handle, const HandleKind* kind) {
+    const Slot& slot = slots_[handle % kSlots];
+    // Pairs with the store in `add`.
+    if (slot.handle.load(std::memory_order_acquire) != handle || handle == 0 || slot.kind != kind) [[unlikely]]
+      fail_unknown(handle, kind);
+    return slot.object;
+  }
+
+  // Forgets every handle, when the job ends.
+  void clear();
+
+ private:
+  static constexpr size_t kSlots = size_t{1} << 17;  // pages that are never used take no memory
+
+  struct Slot {
+    std::atomic<uintptr_t> handle{0};
+    const HandleKind* kind = nullptr;
+    void* object = nullptr;
+    const void* parent = nullptr;
+  };
+
+  [[noreturn]] static void fail_unknown(uintptr_t handle, const HandleKind* kind);
+
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  static Slot slots_[kSlots];
+  std::mutex mutex_;
+  size_t used_ = 0;
+  std::vector<size_t> free_;
+  uintptr_t serial_ = 0;
+};
+
+// The process's one table. It is never destroyed, since other threads may be inside a call at exit.
+HandleTable& handle_table();
+
+// What messages call an object. Each type that has handles specializes it, as `Group` does in process.h.
+template <typename Object>
+extern const HandleKind kHandleKind;
+
+template <typename Handle, typename Object>
+Handle make_handle(Object& object, const void* parent = nullptr) {
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  return reinterpret_cast<Handle>(handle_table().add(&object, &kHandleKind<Object>, parent));
+}
+
+// Throws HALYARD_INVALID_ARGUMENT unless the handle names a living object of this type.
+template <typename Object>
+Object& object_of(const void* handle) {
+  return *static_cast<Object*>(HandleTable::find(reinterpret_cast<uintptr_t>(handle), &kHandleKind<Object>));
+}
+
+inline void retire_handle(const void* handle) { handle_table().remove(reinterpret_cast<uintptr_t>(handle)); }
+
+}  // namespace halyard
