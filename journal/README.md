@@ -62,7 +62,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
-| [ipv4](ipv4.md) | Why is there no IPv6? |
+| [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |

@@ -49,7 +49,7 @@ Connection& Network::connection(Rank rank, Time patient_until) {
       fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
     entry =
         std::make_unique<Entry>(shared_, rank, endpoint,
-                                is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.address_count()));
+                                is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.addresses.size()));
     entry->patient_until = now() + setup_.settings.first_contact_timeout;
   }
   entry->patient_until = std::max(entry->patient_until, patient_until);
@@ -230,7 +230,7 @@ Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
   try {
     Fd socket = is_local(endpoint)
                     ? connect_local(endpoint.token)
-                    : connect_tcp(endpoint.addresses[address % endpoint.address_count()], endpoint.stream_port);
+                    : connect_tcp(endpoint.addresses[address % endpoint.addresses.size()], endpoint.stream_port);
     short_since_ = kNever;
     return socket;
   } catch (const Error& error) {

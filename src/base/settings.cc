@@ -36,6 +36,11 @@ void parse_interfaces(Settings& settings, Text text) {
   settings.interfaces = {names.begin(), names.end()};
 }
 
+void parse_ip_version(Settings& settings, Text text) {
+  if (text != "auto" && text != "4" && text != "6") fail(HALYARD_BAD_SETTING, "'{}' is not auto, 4 or 6", text);
+  if (text != "auto") settings.ip_version = text == "4" ? IpVersion::k4 : IpVersion::k6;
+}
+
 void parse_ports(Settings& settings, Text text) {
   if (text == "any") return;
   const auto [first, last] = split_at(text, '-');
@@ -79,6 +84,10 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_INTERFACES", "",
      "names or CIDR blocks of the interfaces to use; by default, the one that reaches the rendezvous",
      parse_interfaces},
+    {"HALYARD_IP_VERSION", "auto",
+     "4 or 6: which to use where an interface or the rendezvous's name has both; auto follows the rendezvous, or "
+     "takes 4",
+     parse_ip_version},
     {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
     {"HALYARD_IMPAIR", "",
      "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7",

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/ip_address.h"
 #include "base/time.h"
 
 namespace halyard {
@@ -42,6 +44,7 @@ struct Settings {
   bool short_rto{};
   bool io_uring{};
   std::vector<std::string> interfaces;
+  std::optional<IpVersion> ip_version;  // to prefer
   PortRange ports;
   Impairment impairment;
   size_t heap_bytes{};

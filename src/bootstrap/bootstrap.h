@@ -33,6 +33,8 @@ struct Job {
 
 // The cards' tokens are random, so everyone who has a new job's cards can work out an id for it, with no leader.
 JobId job_id_of(std::span<const Endpoint> endpoints);
+// Throws unless every rank uses the same version of IP as `mine`.
+void check_ip_version(const Job& job, const Endpoint& mine);
 
 constexpr std::string_view kSecretNeeded =
     "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
@@ -45,7 +47,7 @@ class Bootstrap {
   virtual ~Bootstrap() = default;
 
   // Where to listen: only loopback for a job on one host.
-  virtual std::vector<Ipv4> addresses() = 0;
+  virtual AddressList addresses() = 0;
   // Gives this process's card, whose host and incarnation are ignored, and waits for everyone's.
   virtual Job exchange(const Endpoint& mine, Time deadline) = 0;
   // Whether a rank that fails may be replaced. Known once the cards have been swapped.

@@ -67,10 +67,10 @@ class Gathered final : public Bootstrap {
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
-    addresses_ = hosts.size() == 1 ? std::vector{loopback_address()} : select_addresses(settings.interfaces);
+    addresses_ = hosts.size() == 1 ? AddressList{loopback_address()} : select_addresses(settings);
   }
 
-  std::vector<Ipv4> addresses() override { return addresses_; }
+  AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Secret secret(passphrase_);
@@ -85,7 +85,9 @@ class Gathered final : public Bootstrap {
       endpoints_[rank].host = host;
       endpoints_[rank].incarnation = 0;
     }
-    return {.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
+    Job job{.id = job_id_of(endpoints_), .rank = allgather_->rank(), .secret = secret, .endpoints = endpoints_};
+    check_ip_version(job, mine);
+    return job;
   }
 
   void abort(int exit_status) override { allgather_->abort(exit_status); }
@@ -101,13 +103,23 @@ class Gathered final : public Bootstrap {
   std::shared_ptr<Allgather> allgather_;
   std::string passphrase_;
   Fd secret_file_;
-  std::vector<Ipv4> addresses_;
+  AddressList addresses_;
   std::vector<Endpoint> endpoints_;
 };
 
 }  // namespace
 
 JobId job_id_of(std::span<const Endpoint> endpoints) { return digest(std::as_bytes(endpoints)); }
+
+void check_ip_version(const Job& job, const Endpoint& mine) {
+  for (const Endpoint& other : job.endpoints)
+    if (other.addresses.version() != mine.addresses.version())
+      fail(HALYARD_BAD_SETTING,
+           "rank {} has the address {}, and rank {} on host {} has {}; a job uses one version of IP, so set "
+           "HALYARD_IP_VERSION or HALYARD_INTERFACES alike on every host",
+           job.rank, address_text(mine.addresses[0]), &other - job.endpoints.data(), other.host,
+           address_text(other.addresses[0]));
+}
 
 std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather) {
   return std::make_unique<Gathered>(settings, std::move(allgather));

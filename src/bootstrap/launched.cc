@@ -40,10 +40,10 @@ Fd pidfd_if_wrapped(const Fd& control) {
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
-      : secret_(settings.secret), addresses_(select_addresses(settings.interfaces)), control_(borrow(control)) {}
+      : secret_(settings.secret), addresses_(select_addresses(settings)), control_(borrow(control)) {}
 
   // The launcher has put its choice in HALYARD_INTERFACES.
-  std::vector<Ipv4> addresses() override { return addresses_; }
+  AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
@@ -53,6 +53,7 @@ class Launched final : public Bootstrap {
     job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
     if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
     replaces_ranks_ = welcome.replaces_ranks != 0;
+    check_ip_version(job, mine);
     return job;
   }
 
@@ -107,7 +108,7 @@ class Launched final : public Bootstrap {
   }
 
   Secret secret_;
-  std::vector<Ipv4> addresses_;
+  AddressList addresses_;
   Fd control_;
   Mapping table_;
   bool replaces_ranks_ = false;

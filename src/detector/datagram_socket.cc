@@ -32,13 +32,11 @@ DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostI
                                const Impairment& impairment)
     : socket_(std::move(socket)), secret_(secret), job_(job), own_host_(own_host), impairment_(impairment) {
   std::memcpy(&job_tag_, secret_.prove(kJobTagPurpose, {bytes_of(job_)}).data(), sizeof job_tag_);
-  sockaddr_in local{};
-  socklen_t size = sizeof local;
-  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
-  random_.seed(mix(impairment.seed, own_host, local.sin_port));
+  const SocketAddress local = SocketAddress::local_end(socket_);
+  random_.seed(mix(impairment.seed, own_host, htons(local.port())));
 
   prepare(socket_);
-  if (local.sin_port != 0) open_deferred_socket(local);
+  if (local.port() != 0) open_deferred_socket(local);
 }
 
 // All of this only helps, so it is no error if the system refuses some of it.
@@ -46,6 +44,7 @@ void DatagramSocket::prepare(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
   set_option(socket, SOL_SOCKET, SO_SNDBUF, kBufferBytes);  // datagrams for a lost host wait here for ARP to give up
   set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
 
   // A stranger's flood would crowd the beats out of the buffer.
   const auto halves = std::bit_cast<std::array<uint32_t, 2>>(job_tag_);
@@ -62,8 +61,8 @@ void DatagramSocket::prepare(const Fd& socket) {
 
 // The port was bound without SO_REUSEPORT, so no other process has it, and other ranks, which bind the same way,
 // cannot.
-void DatagramSocket::open_deferred_socket(const sockaddr_in& local) {
-  Fd quiet(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+void DatagramSocket::open_deferred_socket(const SocketAddress& local) {
+  Fd quiet(::socket(local.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   prepare(quiet);
   set_option(quiet, SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(socket_, SOL_SOCKET, SO_REUSEPORT, 1);
@@ -71,7 +70,7 @@ void DatagramSocket::open_deferred_socket(const sockaddr_in& local) {
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Preamble, can_wait)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
-  if (bind(quiet.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0 &&
+  if (bind(quiet.get(), local.get(), local.size()) == 0 &&
       attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
     deferred_ = std::move(quiet);
 }
@@ -82,9 +81,9 @@ void DatagramSocket::send(const Endpoint& to, ByteView body, bool urgent, Time n
   std::memcpy(packet.bytes.data(), &preamble, sizeof preamble);
   std::memcpy(packet.bytes.data() + sizeof preamble, body.data(), body.size());
 
-  const size_t addresses = std::min(to.address_count(), to.host == own_host_ ? 1 : Endpoint::kMaxAddresses);
+  const size_t addresses = std::min(to.addresses.size(), to.host == own_host_ ? 1 : SIZE_MAX);
   for (size_t index = 0; index < addresses; ++index) {
-    packet.address = socket_address(to.addresses[index], to.datagram_port);
+    packet.address = SocketAddress(to.addresses[index], to.datagram_port);
     impairment_.any() ? impair(packet, now) : transmit(packet);
   }
 }
@@ -109,9 +108,9 @@ void DatagramSocket::send_delayed(Time now) {
 // A datagram that cannot be sent is one more that was lost. Unless the kernel is told that a host answers, it asks
 // again for that host's hardware address now and then, and sends nothing for seconds if a full link loses the question.
 void DatagramSocket::transmit(const Packet& packet) {
-  const int confirm = heard_from_.erase(packet.address.sin_addr.s_addr) ? MSG_CONFIRM : 0;
+  const int confirm = heard_from_.erase(packet.address.ip()) ? MSG_CONFIRM : 0;
   sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm,
-         reinterpret_cast<const sockaddr*>(&packet.address), sizeof packet.address);
+         packet.address.get(), packet.address.size());
 }
 
 size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
@@ -120,13 +119,13 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
     std::array<std::byte, Datagram::kMaxBytes> body;
   };
   std::array<Buffer, kBatch> buffers;
-  std::array<sockaddr_in, kBatch> sources{};
+  std::array<SocketAddress, kBatch> sources{};
   std::array<iovec, kBatch> vectors{};
   std::array<mmsghdr, kBatch> messages{};
   for (size_t index = 0; index < kBatch; ++index) {
     vectors[index] = {&buffers[index], sizeof(Buffer)};
     messages[index].msg_hdr = {
-        .msg_name = &sources[index], .msg_namelen = sizeof(sockaddr_in), .msg_iov = &vectors[index], .msg_iovlen = 1};
+        .msg_name = sources[index].buffer(), .msg_namelen = SocketAddress::kCapacity, .msg_iov = &vectors[index], .msg_iovlen = 1};
   }
 
   size_t unproven = 0;
@@ -138,8 +137,8 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
       const ByteView body = std::span(buffer.body).first(size - std::min(size, sizeof(Preamble)));
       if (!body.empty() && buffer.preamble.job_tag == job_tag_ &&
           secret_.verify(buffer.preamble.proof, kProofPurpose, {bytes_of(job_), body})) {
-        heard_from_.insert(sources[index].sin_addr.s_addr);
-        handle(body, {.datagram_port = ntohs(sources[index].sin_port), .addresses = {sources[index].sin_addr.s_addr}});
+        heard_from_.insert(sources[index].ip());
+        handle(body, {.datagram_port = sources[index].port(), .addresses = {sources[index].ip()}});
       } else {
         ++unproven;
       }

@@ -1,8 +1,6 @@
 // The datagram socket under the watch: it proves what it sends, and lets in only what is proven.
 #pragma once
 
-#include <netinet/in.h>
-
 #include <map>
 #include <random>
 #include <set>
@@ -13,6 +11,7 @@
 #include "base/handles.h"
 #include "base/settings.h"
 #include "path/secret.h"
+#include "path/socket_address.h"
 #include "wire/datagram.h"
 
 namespace halyard {
@@ -44,12 +43,12 @@ class DatagramSocket {
     Proof proof;       // of the job's id and the body, which names both ends and the time
   };
   struct Packet {
-    sockaddr_in address;
+    SocketAddress address;
     Bytes bytes;
   };
 
   void prepare(const Fd& socket);
-  void open_deferred_socket(const sockaddr_in& local);
+  void open_deferred_socket(const SocketAddress& local);
   size_t drain(const Fd& socket, Handler handle);
   void impair(const Packet& packet, Time now);
   void transmit(const Packet& packet);
@@ -63,7 +62,7 @@ class DatagramSocket {
   Impairment impairment_;
   std::minstd_rand random_;
   std::multimap<Time, Packet> delayed_;
-  std::set<Ipv4> heard_from_;  // since a datagram last went there
+  std::set<IpAddress> heard_from_;  // since a datagram last went there
 };
 
 }  // namespace halyard

@@ -9,14 +9,14 @@
 namespace halyard {
 namespace {
 
-Fd open_datagram_socket() { return Fd::checked(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
+Fd open_datagram_socket(const Endpoint& to) { return Fd::checked(socket(family_of(to.addresses.version()), SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
 
 }  // namespace
 
 void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, Identity exited,
                    FunctionRef<bool(Rank)> failed) noexcept {
   try {
-    DatagramSocket socket(open_datagram_socket(), secret, job, endpoints[exited.rank].host, {});
+    DatagramSocket socket(open_datagram_socket(endpoints[exited.rank]), secret, job, endpoints[exited.rank].host, {});
     Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
     for (const Rank observer : observers_to_tell(endpoints, exited.rank, failed)) {
       notice.header.to = {observer, endpoints[observer].incarnation};
@@ -31,7 +31,7 @@ void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> en
 void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
                       const Endpoint& seed) noexcept {
   try {
-    DatagramSocket socket(open_datagram_socket(), secret, job, seed.host, {});
+    DatagramSocket socket(open_datagram_socket(seed), secret, job, seed.host, {});
     const Datagram join_request{
         .header = {.kind = Datagram::Kind::kJoinRequest, .from = {joiner.rank, 0}, .to = {rank, 0}},
         .admissions = {joiner}};

@@ -57,7 +57,7 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
   if (sent_at_.size() > kRemembered) sent_at_.pop_back();
   full_size_tried_ += full_size_;
   try {
-    Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.address_count()], endpoint_.stream_port);
+    Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.addresses.size()], endpoint_.stream_port);
     if (!socket) return;
     abort_on_close(socket);
     poller_.watch(socket, EPOLLOUT, *this);

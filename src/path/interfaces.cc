@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "base/error.h"
 #include "base/text.h"
@@ -15,20 +16,48 @@
 namespace halyard {
 namespace {
 
-bool matches(const Interface& interface, const std::string& selector) {
-  const size_t slash = selector.find('/');
-  in_addr network{};
-  if (inet_pton(AF_INET, selector.substr(0, slash).c_str(), &network) != 1) return interface.name == selector;
-  const uint64_t bits = slash == std::string::npos ? 32 : parse_integer(selector.substr(slash + 1), 0, 32);
-  return uint64_t{ntohl(interface.address ^ network.s_addr)} >> (32 - bits) == 0;
+bool share_prefix(const IpAddress& one, const IpAddress& other, uint64_t bits) {
+  for (size_t word = 0; bits > 0; ++word) {
+    const uint64_t compared = std::min<uint64_t>(bits, 32);
+    if (ntohl(one.words[word] ^ other.words[word]) >> (32 - compared) != 0) return false;
+    bits -= compared;
+  }
+  return true;
 }
 
-bool try_port(const Fd& socket, int type, Ipv4 address, uint16_t port) {
-  const sockaddr_in local = socket_address(address, port);
-  if (bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0 &&
+bool matches(const Interface& interface, const std::string& selector) {
+  const size_t slash = selector.find('/');
+  const std::optional<IpAddress> network = parse_address(selector.substr(0, slash));
+  if (!network) return interface.name == selector;
+  const uint64_t width = network->version() == IpVersion::k4 ? 32 : 128;
+  const uint64_t bits = slash == std::string::npos ? width : parse_integer(selector.substr(slash + 1), 0, width);
+  return interface.address.version() == network->version() &&
+         share_prefix(interface.address, *network, 128 - width + bits);
+}
+
+// An interface often has several IPv6 addresses. One stands for it, so that the list has room for a second interface.
+std::vector<IpAddress> addresses_where(const std::vector<Interface>& interfaces, auto wanted) {
+  std::vector<IpAddress> addresses;
+  std::set<std::string> has_v6;
+  for (const Interface& interface : interfaces)
+    if (wanted(interface) && (interface.address.version() == IpVersion::k4 || has_v6.insert(interface.name).second))
+      addresses.push_back(interface.address);
+  return addresses;
+}
+
+bool has_version(const std::vector<IpAddress>& addresses, IpVersion version) {
+  return std::ranges::count(addresses, version, &IpAddress::version) > 0;
+}
+
+std::vector<IpAddress> outward_addresses() {
+  return addresses_where(list_interfaces(), [](const Interface& interface) { return !interface.loopback; });
+}
+
+bool try_port(const Fd& socket, int type, const SocketAddress& local) {
+  if (bind(socket.get(), local.get(), local.size()) == 0 &&
       (type != SOCK_STREAM || listen(socket.get(), SOMAXCONN) == 0))
     return true;
-  if (errno != EADDRINUSE && errno != EACCES) fail_errno("listen on " + address_text(address));
+  if (errno != EADDRINUSE && errno != EACCES) fail_errno("listen on " + address_text(local.ip()));
   return false;
 }
 
@@ -39,58 +68,58 @@ std::vector<Interface> list_interfaces() {
   if (getifaddrs(&first) != 0) fail_errno("list the network interfaces");
   std::vector<Interface> interfaces;
   for (const ifaddrs* entry = first; entry; entry = entry->ifa_next) {
-    if (!entry->ifa_addr || entry->ifa_addr->sa_family != AF_INET || !(entry->ifa_flags & IFF_UP)) continue;
-    interfaces.push_back({entry->ifa_name, reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr,
-                          (entry->ifa_flags & IFF_LOOPBACK) != 0});
+    const int family = entry->ifa_addr ? entry->ifa_addr->sa_family : AF_UNSPEC;
+    if ((family != AF_INET && family != AF_INET6) || !(entry->ifa_flags & IFF_UP)) continue;
+    const IpAddress address = SocketAddress(entry->ifa_addr).ip();
+    if (!is_link_local(address)) interfaces.push_back({entry->ifa_name, address, (entry->ifa_flags & IFF_LOOPBACK) != 0});
   }
   freeifaddrs(first);
   return interfaces;
 }
 
-std::vector<Ipv4> select_addresses(std::span<const std::string> selectors) {
-  const std::vector<Interface> interfaces = list_interfaces();
-  std::vector<Ipv4> chosen;
-  const auto choose = [&](Ipv4 address) {
-    if (chosen.size() < Endpoint::kMaxAddresses && std::count(chosen.begin(), chosen.end(), address) == 0)
-      chosen.push_back(address);
-  };
-  for (const std::string& selector : selectors)
-    for (const Interface& interface : interfaces)
-      if (matches(interface, selector)) choose(interface.address);
-  for (const Interface& interface : interfaces)
-    if (selectors.empty() && !interface.loopback) choose(interface.address);
+AddressList select_addresses(const Settings& settings, IpVersion otherwise) {
+  std::vector<IpAddress> found;
+  if (settings.interfaces.empty()) found = outward_addresses();
+  for (const std::string& selector : settings.interfaces)
+    std::ranges::copy(addresses_where(list_interfaces(), [&](const Interface& each) { return matches(each, selector); }),
+                      std::back_inserter(found));
 
-  if (chosen.empty() && !selectors.empty())
+  if (found.empty() && !settings.interfaces.empty())
     fail(HALYARD_BAD_SETTING, "HALYARD_INTERFACES: no interface that is up matches '{}'; halyard info lists them",
-         selectors.front());
-  if (chosen.empty()) choose(loopback_address());
+         settings.interfaces.front());
+  if (found.empty()) return {loopback_address()};
+
+  const IpVersion preferred = settings.ip_version.value_or(otherwise);
+  const IpVersion version = has_version(found, preferred) ? preferred : found.front().version();
+  AddressList chosen;
+  for (const IpAddress& address : found)
+    if (address.version() == version) chosen.add(address);
   return chosen;
 }
 
-Ipv4 loopback_address() { return htonl(INADDR_LOOPBACK); }
-
-std::string address_text(Ipv4 address) {
-  char text[INET_ADDRSTRLEN];
-  return inet_ntop(AF_INET, &address, text, sizeof text);
+IpVersion preferred_version(const Settings& settings) {
+  if (settings.ip_version) return *settings.ip_version;
+  const std::vector<IpAddress> outward = outward_addresses();
+  return outward.empty() || has_version(outward, IpVersion::k4) ? IpVersion::k4 : IpVersion::k6;
 }
 
-sockaddr_in socket_address(Ipv4 address, uint16_t port) {
-  return {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {address}, .sin_zero = {}};
+IpAddress loopback_address() {
+  const auto own = addresses_where(list_interfaces(), [](const Interface& each) { return is_loopback(each.address); });
+  return own.empty() || has_version(own, IpVersion::k4) ? IpAddress::from_v4(htonl(INADDR_LOOPBACK)) : own.front();
 }
 
-BoundSocket bind_socket(int type, std::span<const Ipv4> addresses, PortRange ports) {
-  const Ipv4 address = addresses.size() == 1 ? addresses.front() : INADDR_ANY;
+BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports) {
   const uint32_t count = ports.last - ports.first + 1;
   const auto start = static_cast<uint32_t>(getpid());  // so that ranks on one host seldom try the same port
   for (uint32_t attempt = 0; attempt < count; ++attempt) {
-    Fd socket = Fd::checked(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
+    const SocketAddress local(address, ports.first + (start + attempt) % count);
+    Fd socket = Fd::checked(::socket(local.family(), type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
+    if (address.empty()) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (type == SOCK_STREAM && ports.first != 0)  // past an earlier job's TIME_WAIT
       set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-    if (!try_port(socket, type, address, ports.first + (start + attempt) % count)) continue;
-    sockaddr_in local{};
-    socklen_t size = sizeof local;
-    getsockname(socket.get(), reinterpret_cast<sockaddr*>(&local), &size);
-    return {std::move(socket), ntohs(local.sin_port)};
+    if (!try_port(socket, type, local)) continue;
+    const uint16_t port = SocketAddress::local_end(socket).port();
+    return {std::move(socket), port};
   }
   if (ports.first == 0) fail(HALYARD_NO_RESOURCES, "this machine has no free port; widen net.ipv4.ip_local_port_range");
   fail(HALYARD_NO_RESOURCES, "no port from {} to {} is free; widen HALYARD_PORTS", ports.first, ports.last);

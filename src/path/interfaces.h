@@ -1,33 +1,35 @@
-// This machine's IPv4 addresses, and binding to them.
+// This machine's IP addresses, and binding to them.
 #pragma once
 
-#include <netinet/in.h>
-
-#include <span>
 #include <string>
 #include <vector>
 
 #include "base/endpoint.h"
 #include "base/handles.h"
 #include "base/settings.h"
+#include "path/socket_address.h"
 
 namespace halyard {
 
+// One address of an interface.
 struct Interface {
   std::string name;
-  Ipv4 address = 0;
+  IpAddress address;
   bool loopback = false;
 };
 
-// Those that are up.
+// Those that are up, without their link-local IPv6 addresses.
 std::vector<Interface> list_interfaces();
 
-// The addresses that match each name or CIDR block, in that order. With no selectors, all but loopback.
-std::vector<Ipv4> select_addresses(std::span<const std::string> selectors);
+// The addresses that match each name or CIDR block of HALYARD_INTERFACES, in that order, and with none given, all but
+// loopback. If both IP versions match, only those of HALYARD_IP_VERSION are kept, or if that is not set, those of `otherwise`.
+AddressList select_addresses(const Settings& settings, IpVersion otherwise = IpVersion::k4);
 
-Ipv4 loopback_address();
-std::string address_text(Ipv4 address);
-sockaddr_in socket_address(Ipv4 address, uint16_t port);
+// The version to use where there is a choice: HALYARD_IP_VERSION, or else IPv4 unless only IPv6 can leave this host.
+IpVersion preferred_version(const Settings& settings);
+
+// 127.0.0.1, or ::1 on a host that has only that.
+IpAddress loopback_address();
 
 struct BoundSocket {
   Fd socket;
@@ -35,7 +37,7 @@ struct BoundSocket {
 };
 
 // A non-blocking socket of `type` on a free port of the range; a stream socket is also listening. It takes traffic to
-// all of `addresses`, and if there is only one, to no other.
-BoundSocket bind_socket(int type, std::span<const Ipv4> addresses, PortRange ports);
+// `address`, which may be any_address(). That of IPv6 takes IPv4 too.
+BoundSocket bind_socket(int type, const IpAddress& address, PortRange ports);
 
 }  // namespace halyard

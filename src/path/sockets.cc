@@ -66,20 +66,21 @@ LocalName::LocalName(uint64_t token, std::string_view use) {
   size_ = end - reinterpret_cast<const char*>(&address_);
 }
 
-Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) {
+Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
   endpoint.pid = getpid();
   endpoint.token = random_word();
   endpoint.status_port = settings.status_port;
-  std::copy_n(addresses.begin(), std::min(addresses.size(), endpoint.addresses.size()), endpoint.addresses.begin());
+  endpoint.addresses = addresses;
+  const IpAddress bound = addresses.size() == 1 ? addresses[0] : any_address(addresses.version());
 
-  BoundSocket stream = bind_socket(SOCK_STREAM, addresses, settings.ports);
+  BoundSocket stream = bind_socket(SOCK_STREAM, bound, settings.ports);
   tcp = std::move(stream.socket);
   endpoint.stream_port = stream.port;
   tune(tcp);
   set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT,
              kSilentCallerSeconds);  // a caller that says nothing costs no descriptor
 
-  BoundSocket datagram = bind_socket(SOCK_DGRAM, addresses, settings.ports);
+  BoundSocket datagram = bind_socket(SOCK_DGRAM, bound, settings.ports);
   datagrams = std::move(datagram.socket);
   endpoint.datagram_port = datagram.port;
 
@@ -89,13 +90,14 @@ Listeners::Listeners(const Settings& settings, std::span<const Ipv4> addresses) 
     fail_errno("listen for processes on this host");
 }
 
-Fd connect_tcp(Ipv4 to, uint16_t port) {
-  Fd socket = open_stream(AF_INET);
+Fd connect_tcp(const IpAddress& to, uint16_t port) {
+  const SocketAddress address(to, port);
+  Fd socket = open_stream(address.family());
   tune(socket);
-  const sockaddr_in address = socket_address(to, port);
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 || errno == EINPROGRESS)
+  if (connect(socket.get(), address.get(), address.size()) == 0 || errno == EINPROGRESS)
     return socket;
-  if (errno == EADDRNOTAVAIL)
+  // For IPv6 the same error also means that no source address is usable, as while an interface comes up.
+  if (errno == EADDRNOTAVAIL && to.version() == IpVersion::k4)
     fail(HALYARD_NO_RESOURCES, "this machine has no free port to dial from; widen net.ipv4.ip_local_port_range");
   return {};
 }

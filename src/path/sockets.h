@@ -26,7 +26,7 @@ class LocalName {
 
 // Where a process takes calls. It exists before the process knows its job, since its card names it.
 struct Listeners {
-  Listeners(const Settings& settings, std::span<const Ipv4> addresses);
+  Listeners(const Settings& settings, const AddressList& addresses);
 
   Endpoint endpoint;
   Fd tcp;
@@ -39,7 +39,7 @@ void set_option(const Fd& socket, int level, int name, int value);
 
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
 // throws.
-Fd connect_tcp(Ipv4 to, uint16_t port);
+Fd connect_tcp(const IpAddress& to, uint16_t port);
 Fd connect_local(uint64_t token);
 
 // Closing this socket will send a reset, and drop whatever it holds.

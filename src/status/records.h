@@ -110,10 +110,11 @@ struct VerdictRecord {
 
 // One host of the job, and where its launcher shows its ranks to the other hosts.
 struct HostRecord {
-  Ipv4 address = 0;
+  IpAddress address;
   uint32_t port = 0;  // 0 if nothing does
   Rank first_rank = 0;
   Rank ranks = 0;
+  uint32_t unused = 0;
 };
 
 }  // namespace halyard

@@ -101,7 +101,7 @@ struct Datagram {
   static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
 };
 
-static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 56 &&
+static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
               sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12);
 
 }  // namespace halyard

@@ -27,7 +27,7 @@ struct Exchange final : ConnectionManager::Client {
 
   Secret secret;
   Fd heap = make_memory_file("heap", 1);
-  Listeners listeners{Settings::parse(), std::vector{loopback_address()}};
+  Listeners listeners{Settings::parse(), AddressList{loopback_address()}};
   Counters counters;
   ConnectionManager board;
   std::vector<Hello> paths;

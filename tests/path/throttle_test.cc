@@ -56,8 +56,8 @@ class ThrottledPath : public testing::Test {
 
   // The far end's window closes, and the near socket is left with bytes that it cannot send, and with room for more.
   void SetUp() override {
-    const Ipv4 address = loopback_address();
-    const BoundSocket listener = bind_socket(SOCK_STREAM, std::span(&address, 1), {});
+    const IpAddress address = loopback_address();
+    const BoundSocket listener = bind_socket(SOCK_STREAM, address, {});
     set_option(listener.socket, SOL_SOCKET, SO_RCVBUF, 4 * kKiB);
     Fd socket = connect_tcp(address, listener.port);
     set_option(socket, SOL_SOCKET, SO_SNDBUF, 200 * kKiB);

@@ -89,7 +89,7 @@ class Pings : public testing::Test, Connection::Owner {
   void needs_service(Connection& /*connection*/) override {}
 
   Settings settings_ = Settings::parse();
-  Listeners machine_{settings_, std::vector{loopback_address()}};
+  Listeners machine_{settings_, AddressList{loopback_address()}};
   Poller poller_;
   Counters counters_;
   PathShared path_shared_{poller_, counters_};

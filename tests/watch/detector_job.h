@@ -98,8 +98,7 @@ class DetectorJob {
 
   // A process that has its card, and no watch yet.
   std::unique_ptr<Process> make(Rank rank) {
-    const std::array addresses{loopback_address()};
-    BoundSocket bound = bind_socket(SOCK_DGRAM, addresses, {});
+    BoundSocket bound = bind_socket(SOCK_DGRAM, loopback_address(), {});
     const Endpoint endpoint{.host = endpoints[rank].host,
                             .pid = static_cast<uint32_t>(getpid()),
                             .datagram_port = bound.port,

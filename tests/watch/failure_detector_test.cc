@@ -211,7 +211,7 @@ TEST(FailureDetector, AnotherJobOrAnotherSecretCannotCauseAVerdict) {
 TEST(FailureDetector, OneDeadAddressOfTwoIsNoFailure) {
   DetectorJob job(3, 1);
   for (Endpoint& endpoint : job.endpoints)
-    endpoint.addresses = {htonl(INADDR_LOOPBACK + 1), loopback_address()};  // bound to the last
+    endpoint.addresses = {*parse_address("127.0.0.2"), loopback_address()};  // bound to the last
   job.start_all();
   std::this_thread::sleep_for(3s);
   EXPECT_THAT(job[0].told.record().verdicts, IsEmpty());
@@ -222,13 +222,12 @@ TEST(FailureDetector, AStrangersFloodNeverReachesTheWatch) {
   DetectorJob job(2, 1, {kSilenceIsFine});
   job.start_all();
   const Fd stranger(socket(AF_INET, SOCK_DGRAM, 0));
-  const sockaddr_in target = socket_address(loopback_address(), job.endpoints[0].datagram_port);
+  const SocketAddress target(loopback_address(), job.endpoints[0].datagram_port);
   std::array<std::byte, 200> garbage{};
   for (size_t count = 0; count < 20000; ++count) {
     fill_random(garbage);
     garbage[8] = std::byte(count % 2);  // to each of the two sockets
-    sendto(stranger.get(), garbage.data(), count % garbage.size(), 0, reinterpret_cast<const sockaddr*>(&target),
-           sizeof target);
+    sendto(stranger.get(), garbage.data(), count % garbage.size(), 0, target.get(), target.size());
   }
   job[1].watch.reset();
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(1)));
@@ -246,9 +245,9 @@ TEST(DatagramSocket, RefusesADatagramWithAnyByteChanged) {
   ASSERT_EQ(poll(&readable, 1, 30000), 1);
   wire.resize(recv(tap.get(), wire.data(), wire.size(), 0));
 
-  const sockaddr_in target = socket_address(loopback_address(), job.endpoints[1].datagram_port);
+  const SocketAddress target(loopback_address(), job.endpoints[1].datagram_port);
   const auto pass_on = [&](const Bytes& bytes) {
-    sendto(tap.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&target), sizeof target);
+    sendto(tap.get(), bytes.data(), bytes.size(), 0, target.get(), target.size());
   };
   for (size_t index = 0; index < wire.size(); ++index) {
     Bytes changed = wire;

@@ -16,10 +16,10 @@ constexpr Duration kAfterShortage = 100ms;
 
 }  // namespace
 
-Server::Server(const Secret& secret, HostIndex host, Ipv4 address, PortRange ports)
+Server::Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports)
     : secret_(secret),
       host_(host),
-      listener_(bind_socket(SOCK_STREAM, {&address, 1}, ports)),
+      listener_(bind_socket(SOCK_STREAM, address, ports)),
       wake_event_(Fd::checked(eventfd(0, EFD_CLOEXEC), "make an eventfd")) {
   // A caller that says nothing takes nobody's place.
   set_option(listener_.socket, IPPROTO_TCP, TCP_DEFER_ACCEPT, kPatienceSeconds);

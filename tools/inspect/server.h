@@ -13,7 +13,7 @@ namespace halyard::inspect {
 
 class Server {
  public:
-  Server(const Secret& secret, HostIndex host, Ipv4 address, PortRange ports);
+  Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports);
   ~Server();
 
   uint16_t port() const { return listener_.port; }

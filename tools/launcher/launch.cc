@@ -29,7 +29,7 @@ void check_options(const JobOptions& options, const Settings& settings) {
     fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --host-index and --rendezvous ADDR:PORT");
   if (settings.secret.empty()) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
   if (!settings.use_tcp) fail(HALYARD_BAD_SETTING, "HALYARD_PATHS: a job on several hosts needs tcp");
-  if (!settings.interfaces.empty()) select_addresses(settings.interfaces);
+  if (!settings.interfaces.empty()) select_addresses(settings);
 }
 
 // A standard descriptor that was closed would be taken by one of ours.

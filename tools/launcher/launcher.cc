@@ -48,9 +48,10 @@ int Launcher::run() {
   return ending->exit_status;
 }
 
-void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
+void Launcher::on_begin(IpAddress address, std::optional<Offer> running) {
   if (options_.hosts == 1 || settings_.interfaces.empty())
     spawner_.set_variable("HALYARD_INTERFACES", address_text(address));
+  if (!settings_.ip_version && address.version() == IpVersion::k6) spawner_.set_variable("HALYARD_IP_VERSION", "6");
   serve_status(address);
   if (running) {
     output_.say(fmt::format("joining the running job in place of host {}", options_.host_index));
@@ -61,14 +62,14 @@ void Launcher::on_begin(Ipv4 address, std::optional<Offer> running) {
 }
 
 // On the ranks' first address, which is where a tool on another host will look. The job can run without it.
-void Launcher::serve_status(Ipv4 address) {
+void Launcher::serve_status(IpAddress address) {
   spawner_.set_variable("HALYARD_STATUS_PORT", "0");  // and not that of a job which this one was started from
   if (options_.hosts == 1) return;
   try {
     const PortRange ports = settings_.ports;
     if (ports.first != 0 && ports.last - ports.first < block_.count)
       fail(HALYARD_NO_RESOURCES, "the ranks need all of HALYARD_PORTS");
-    if (!settings_.interfaces.empty()) address = select_addresses(settings_.interfaces).front();
+    if (!settings_.interfaces.empty()) address = select_addresses(settings_, address.version())[0];
     status_server_.emplace(Secret(settings_.secret), options_.host_index, address, ports);
     spawner_.set_variable("HALYARD_STATUS_PORT", std::to_string(status_server_->port()));
   } catch (const Error& error) {

@@ -28,8 +28,8 @@ class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, 
   enum class Tell { kEveryHost, kNobody };
 
   // Starting, in launcher.cc.
-  void on_begin(Ipv4 address, std::optional<rendezvous::Offer> running) override;
-  void serve_status(Ipv4 address);
+  void on_begin(IpAddress address, std::optional<rendezvous::Offer> running) override;
+  void serve_status(IpAddress address);
   void start_some(Rank first);
   void start(RankRange ranks);
   void adopt(Spawned& spawned);

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "path/socket_address.h"
 #include "path/sockets.h"
 
 namespace halyard::launcher::rendezvous {
@@ -82,11 +83,6 @@ void Connection::flush() {
   if (finishing_ && outbox_.empty()) shutdown(socket_.get(), SHUT_WR);
 }
 
-Ipv4 Connection::local_address() const {
-  sockaddr_in local{};
-  socklen_t size = sizeof local;
-  getsockname(socket_.get(), reinterpret_cast<sockaddr*>(&local), &size);
-  return local.sin_addr.s_addr;
-}
+IpAddress Connection::local_address() const { return SocketAddress::local_end(socket_).ip(); }
 
 }  // namespace halyard::launcher::rendezvous

@@ -30,7 +30,7 @@ class Connection {
   bool proven() const { return state() == Handshake::State::kProven; }
   bool closed() const { return closed_; }
   int error() const { return error_; }  // the errno that closed it, if one did
-  Ipv4 local_address() const;
+  IpAddress local_address() const;
 
   // Counts a tick, and returns how many have passed since a byte last came.
   int count_silence() { return ++silent_ticks_; }

@@ -27,7 +27,7 @@ class Hub {
   Hub(JobOptions options, Token token);
 
   // A caller from another machine came to `address`.
-  void reached_at(Ipv4 address) { address_ = address; }
+  void reached_at(IpAddress address) { address_ = address; }
   void handle(ConnectionId id, Message message, Time time);
   void hang_up(ConnectionId id);
   void tick();
@@ -93,7 +93,7 @@ class Hub {
 
   JobOptions options_;
   Token token_;
-  Ipv4 address_ = 0;
+  IpAddress address_;
   std::map<ConnectionId, Caller> callers_;
   Session session_;
   HostIndex next_asked_ = 0;

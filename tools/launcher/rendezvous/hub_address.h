@@ -8,6 +8,7 @@
 
 #include "base/endpoint.h"
 #include "base/handles.h"
+#include "path/socket_address.h"
 
 namespace halyard::launcher::rendezvous {
 
@@ -17,14 +18,12 @@ struct HubAddress {
 
   std::string text() const;
   // Looks the name up on another thread, since a name server can take many seconds to fail.
-  std::future<std::optional<Ipv4>> resolve() const;
+  std::future<std::optional<IpAddress>> resolve() const;
   // A listening socket, if `address` is this machine's and the port is free.
-  Fd try_listen(Ipv4 address) const;
+  Fd try_listen(IpAddress address) const;
 };
 
-// Parses ADDR:PORT[,ADDR:PORT...].
+// Parses ADDR:PORT[,ADDR:PORT...]. An IPv6 address is written in brackets, as in [::1]:7000.
 std::vector<HubAddress> parse_hub_addresses(std::string_view text);
-
-bool is_loopback(Ipv4 address);
 
 }  // namespace halyard::launcher::rendezvous

@@ -51,7 +51,7 @@ void HubClient::dial() {
 
 void HubClient::await_address() {
   if (address_.wait_for(0s) != std::future_status::ready) return timer_.set(5ms, [this] { await_address(); });
-  const std::optional<Ipv4> address = address_.get();
+  const std::optional<IpAddress> address = address_.get();
   if (!address) return give_up(fmt::format("the name {} does not resolve", hub_address_.name));
   if (!server_ && now() >= serves_from_)
     if (Fd listener = hub_address_.try_listen(*address))
@@ -59,12 +59,12 @@ void HubClient::await_address() {
   connect_to(*address);
 }
 
-void HubClient::connect_to(Ipv4 address) {
-  Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+void HubClient::connect_to(IpAddress address) {
+  const SocketAddress hub(address, hub_address_.port);
+  Fd socket(::socket(hub.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // In case the kernel gives this socket the very port that a hub is about to want.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  const sockaddr_in hub = socket_address(address, hub_address_.port);
-  if (connect(socket.get(), reinterpret_cast<const sockaddr*>(&hub), sizeof hub) != 0 && errno != EINPROGRESS)
+  if (connect(socket.get(), hub.get(), hub.size()) != 0 && errno != EINPROGRESS)
     return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(errno)));
   connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
                       [this] { pump(); });

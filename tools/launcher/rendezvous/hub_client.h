@@ -50,13 +50,13 @@ class HubClient {
   // Why there is no hub, as a sentence.
   const std::string& trouble() const { return trouble_; }
   // The address from which this host reaches the hub.
-  Ipv4 local_address() const { return local_address_; }
+  IpAddress local_address() const { return local_address_; }
   Server* server() { return server_ ? &*server_ : nullptr; }
 
  private:
   void dial();
   void await_address();
-  void connect_to(Ipv4 address);
+  void connect_to(IpAddress address);
   void pump();
   void note(Message& message);
   void tick();
@@ -72,7 +72,7 @@ class HubClient {
   Time serves_from_;
   std::optional<Server> server_;
 
-  std::future<std::optional<Ipv4>> address_;
+  std::future<std::optional<IpAddress>> address_;
   std::optional<Connection> connection_;
   Duration backoff_{};
   unsigned ticks_ = 0;
@@ -80,7 +80,7 @@ class HubClient {
   std::optional<int> doubted_for_;  // ticks
   std::optional<Time> wrong_secret_since_;
   std::string trouble_;
-  Ipv4 local_address_ = 0;
+  IpAddress local_address_;
 
   bool attached_ = false;
   std::optional<HubStatus> hub_status_;

@@ -46,7 +46,7 @@ struct Ping {
 struct HubStatus {
   Token hub = 0;
   HostIndex hub_host = 0;
-  Ipv4 address = 0;  // at which other machines reach it, if any has
+  IpAddress address;  // at which other machines reach it, if any has
   SessionId session = 0;
   uint32_t missing = 0;
   std::vector<HostIndex> first_missing;

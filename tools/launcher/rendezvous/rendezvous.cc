@@ -107,9 +107,9 @@ void Rendezvous::begin(const HubClient& client, SessionId session, std::optional
   if (running) progress(Topic::kEndpoints).round = running->next_round;
   send(join());
   // A launcher on the hub's own machine may have come by loopback while the others could not.
-  const Ipv4 outside = client.hub_status().value_or(HubStatus{}).address;
-  const Ipv4 local = client.local_address();
-  listener_.on_begin(is_loopback(local) && outside != 0 ? outside : local, std::move(running));
+  const IpAddress outside = client.hub_status().value_or(HubStatus{}).address;
+  const IpAddress local = client.local_address();
+  listener_.on_begin(is_loopback(local) && !outside.empty() ? outside : local, std::move(running));
 }
 
 void Rendezvous::offer(HubClient& client, HostIndex host) {

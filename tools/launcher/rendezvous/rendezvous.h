@@ -16,7 +16,7 @@ class Rendezvous final : HubClient::Owner {
   class Listener {
    public:
     // Time to start the ranks. With `running`, they are replacements in that job. `address` reaches the other hosts.
-    virtual void on_begin(Ipv4 address, std::optional<Offer> running) = 0;
+    virtual void on_begin(IpAddress address, std::optional<Offer> running) = 0;
     virtual void on_gathered(Topic topic, ByteView bytes) = 0;
     // `absent` may have a new answer.
     virtual void on_absence() = 0;

@@ -1,0 +1,134 @@
+"""Jobs on hosts that have only IPv6. Each host is a network namespace, with two interfaces and no 127.0.0.1."""
+import json
+import os
+import re
+import secrets
+import subprocess
+import sys
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+HOSTS = 3
+PATIENCE = 120  # seconds; only a hang takes this long
+HALYARD, SEISMIC = (str(Path(os.environ["BINARIES"]) / name) for name in ("halyard", "halyard-seismic"))
+MEMBER = Path(os.environ["BINARIES"]).parent / "tests/bin/launch_member"
+SHOT = SEISMIC, "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 20
+
+
+def shell(script):
+    subprocess.run(["sh", "-ec", script], check=True)
+
+
+def enter_private_namespaces():
+    """Starts this program again inside them, or exits as skipped. The kernel removes them when it ends."""
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    if os.getpid() == 1:
+        return shell("mount -t tmpfs none /run")
+    unshare = ["unshare", "--net", "--pid", "--mount", "--fork", "--kill-child", "--mount-proc"]
+    probe = "ip link add probe type bridge && ip link add type veth && ip address add fd00::1/64 dev probe"
+    if subprocess.run([*unshare, "sh", "-c", probe], capture_output=True).returncode:
+        print("skipped: this needs root, network namespaces, IPv6 and iproute2")
+        sys.exit(77)
+    os.execvp("unshare", [*unshare, sys.executable, "-B", *sys.argv])
+
+
+def make_network():
+    for net in "ab":
+        shell(f"ip link add name {net} type bridge mcast_snooping 0; ip link set dev {net} up")
+    for host in range(HOSTS):
+        shell(f"ip netns add h{host}; ip -n h{host} link set lo up; ip -n h{host} address del 127.0.0.1/8 dev lo;"
+              f"ip netns exec h{host} sh -c 'echo 0 >/proc/sys/net/ipv6/conf/default/accept_dad'")
+        for net in "ab":
+            shell(f"ip link add {net}{host} type veth peer name net{net} netns h{host};"
+                  f"ip link set {net}{host} master {net} up; ip -n h{host} link set net{net} up;"
+                  f"ip -n h{host} address add fd00:{net}::{host + 1}/64 dev net{net} nodad")
+    Path("/run/hosts").write_text("fd00:a::1 first\n192.0.2.1 first\n")
+    shell("mount --bind /run/hosts /etc/hosts")
+
+
+class Launcher:
+    def __init__(self, host, *arguments, **settings):
+        self._output = tempfile.TemporaryFile("a+b")
+        self.process = subprocess.Popen(
+            map(str, ["ip", "netns", "exec", f"h{host}", HALYARD, *arguments]), stdin=subprocess.DEVNULL,
+            stdout=self._output, stderr=self._output,
+            env=os.environ | {f"HALYARD_{name}": value for name, value in settings.items()})
+
+    def __str__(self):
+        return os.pread(self._output.fileno(), 1 << 24, 0).decode()
+
+    def wait_for(self, text, times=1):
+        deadline = time.monotonic() + PATIENCE
+        while str(self).count(text) < times:
+            assert time.monotonic() < deadline and self.process.poll() is None, str(self)
+            time.sleep(0.01)
+
+    def finish(self, status=0):
+        assert self.process.wait(PATIENCE) == status, str(self)
+        return str(self)
+
+    def close(self):
+        self.process.kill()
+        self.process.wait()
+        self._output.close()
+
+
+class Jobs(unittest.TestCase):
+    def setUp(self):
+        self.secret = secrets.token_hex()
+        self.stop_file = Path(self.enterContext(tempfile.TemporaryDirectory())) / "stop"
+
+    def start(self, host, *arguments, **settings):
+        launcher = Launcher(host, *arguments, SECRET=self.secret, **settings)
+        self.addCleanup(launcher.close)
+        return launcher
+
+    def host(self, index, *program, rendezvous="[fd00:a::1]:7000", namespace=None, **settings):
+        return self.start(index if namespace is None else namespace, "run", "-n", 2 * HOSTS, "--hosts", HOSTS,
+                          "--host-index", index, "--rendezvous", rendezvous, "--restarts", 2, "--", *program, **settings)
+
+    def checksum(self, launchers):
+        return re.findall("checksum .*", "".join(launcher.finish() for launcher in launchers))
+
+    def test_a_shot_with_a_crash_gives_one_checksum_however_the_hosts_are_addressed(self):
+        wanted = self.checksum([self.start(0, "run", "-n", 2, "--", *SHOT, PATHS="tcp")])
+        self.assertEqual(len(wanted), 1)
+        for how in ({}, {"rendezvous": "first:7000", "INTERFACES": "neta,fd00:b::/64"},
+                    {"rendezvous": "[::1]:7000", "namespace": 0}):
+            launchers = [self.host(index, *SHOT, "--crash", "3@30", **how) for index in range(HOSTS)]
+            self.assertEqual(self.checksum(launchers), wanted, how)
+
+    def test_a_job_outlives_one_of_two_networks_and_is_seen_from_another_host(self):
+        launchers = [self.host(index, MEMBER, "steps", self.stop_file, rendezvous="[fd00:b::1]:7000", INTERFACES="neta,netb")
+                     for index in range(HOSTS)]
+        for launcher in launchers:
+            launcher.wait_for("is stepping", 2)
+        sample = json.loads(self.start(1, "why", "--json", "--pid", launchers[1].process.pid).finish())
+        self.assertEqual(sample["unseen_hosts"], [], sample)
+        shell("ip link set dev a down")
+        self.addCleanup(shell, "ip link set dev a up")
+        self.stop_file.touch()
+        for launcher in launchers:
+            self.assertNotIn("incarnation 1", launcher.finish())
+
+    def test_ranks_with_different_versions_are_told_so(self):
+        shell("ip -n h2 address add 192.0.2.3/24 dev neta")
+        self.addCleanup(shell, "ip -n h2 address del 192.0.2.3/24 dev neta")
+        # A host that has both versions follows the rendezvous, unless it is told otherwise.
+        for launcher in [self.host(index, MEMBER, "hello", INTERFACES="neta") for index in range(HOSTS)]:
+            launcher.finish()
+        launchers = [self.host(index, MEMBER, "hello", INTERFACES="neta", IP_VERSION="4") for index in range(HOSTS)]
+        launchers[0].wait_for("on host 2 has 192.0.2.3; a job uses one version of IP")
+
+    def test_a_malformed_rendezvous_is_explained(self):
+        for text, words in (("::1:7000", "in brackets"), ("[::1]", "not ADDR:PORT"), ("[first]:7000", "not an IPv6"),
+                            ("[fe80::1%neta]:7000", "link-local")):
+            self.assertIn(words, self.host(0, "true", rendezvous=text).finish(1))
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    make_network()
+    unittest.main()
