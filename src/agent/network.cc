@@ -47,9 +47,9 @@ Connection& Network::connection(Rank rank, Time patient_until) {
     const Endpoint endpoint = setup_.view.endpoint(rank);
     if (!is_local(endpoint) && !setup_.settings.use_tcp)
       fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
-    entry =
-        std::make_unique<Entry>(shared_, rank, endpoint,
-                                is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.addresses.size()));
+    entry = std::make_unique<Entry>(
+        shared_, rank, endpoint,
+        is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.addresses.size()));
     entry->patient_until = now() + setup_.settings.first_contact_timeout;
   }
   entry->patient_until = std::max(entry->patient_until, patient_until);

@@ -70,8 +70,7 @@ void DatagramSocket::open_deferred_socket(const SocketAddress& local) {
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(Preamble, can_wait)),
       BPF_STMT(BPF_RET | BPF_A, 0),
   }};
-  if (bind(quiet.get(), local.get(), local.size()) == 0 &&
-      attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
+  if (bind(quiet.get(), local.get(), local.size()) == 0 && attach(quiet, SO_ATTACH_REUSEPORT_CBPF, steering))
     deferred_ = std::move(quiet);
 }
 
@@ -109,8 +108,8 @@ void DatagramSocket::send_delayed(Time now) {
 // again for that host's hardware address now and then, and sends nothing for seconds if a full link loses the question.
 void DatagramSocket::transmit(const Packet& packet) {
   const int confirm = heard_from_.erase(packet.address.ip()) ? MSG_CONFIRM : 0;
-  sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm,
-         packet.address.get(), packet.address.size());
+  sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm, packet.address.get(),
+         packet.address.size());
 }
 
 size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
@@ -124,8 +123,10 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
   std::array<mmsghdr, kBatch> messages{};
   for (size_t index = 0; index < kBatch; ++index) {
     vectors[index] = {&buffers[index], sizeof(Buffer)};
-    messages[index].msg_hdr = {
-        .msg_name = sources[index].buffer(), .msg_namelen = SocketAddress::kCapacity, .msg_iov = &vectors[index], .msg_iovlen = 1};
+    messages[index].msg_hdr = {.msg_name = sources[index].buffer(),
+                               .msg_namelen = SocketAddress::kCapacity,
+                               .msg_iov = &vectors[index],
+                               .msg_iovlen = 1};
   }
 
   size_t unproven = 0;

@@ -9,7 +9,9 @@
 namespace halyard {
 namespace {
 
-Fd open_datagram_socket(const Endpoint& to) { return Fd::checked(socket(family_of(to.addresses.version()), SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"); }
+Fd open_datagram_socket(const Endpoint& to) {
+  return Fd::checked(socket(family_of(to.addresses.version()), SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket");
+}
 
 }  // namespace
 

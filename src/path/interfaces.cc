@@ -71,7 +71,8 @@ std::vector<Interface> list_interfaces() {
     const int family = entry->ifa_addr ? entry->ifa_addr->sa_family : AF_UNSPEC;
     if ((family != AF_INET && family != AF_INET6) || !(entry->ifa_flags & IFF_UP)) continue;
     const IpAddress address = SocketAddress(entry->ifa_addr).ip();
-    if (!is_link_local(address)) interfaces.push_back({entry->ifa_name, address, (entry->ifa_flags & IFF_LOOPBACK) != 0});
+    if (!is_link_local(address))
+      interfaces.push_back({entry->ifa_name, address, (entry->ifa_flags & IFF_LOOPBACK) != 0});
   }
   freeifaddrs(first);
   return interfaces;
@@ -81,8 +82,9 @@ AddressList select_addresses(const Settings& settings, IpVersion otherwise) {
   std::vector<IpAddress> found;
   if (settings.interfaces.empty()) found = outward_addresses();
   for (const std::string& selector : settings.interfaces)
-    std::ranges::copy(addresses_where(list_interfaces(), [&](const Interface& each) { return matches(each, selector); }),
-                      std::back_inserter(found));
+    std::ranges::copy(
+        addresses_where(list_interfaces(), [&](const Interface& each) { return matches(each, selector); }),
+        std::back_inserter(found));
 
   if (found.empty() && !settings.interfaces.empty())
     fail(HALYARD_BAD_SETTING, "HALYARD_INTERFACES: no interface that is up matches '{}'; halyard info lists them",

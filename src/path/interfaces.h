@@ -22,7 +22,8 @@ struct Interface {
 std::vector<Interface> list_interfaces();
 
 // The addresses that match each name or CIDR block of HALYARD_INTERFACES, in that order, and with none given, all but
-// loopback. If both IP versions match, only those of HALYARD_IP_VERSION are kept, or if that is not set, those of `otherwise`.
+// loopback. If both IP versions match, only those of HALYARD_IP_VERSION are kept, or if that is not set, those of
+// `otherwise`.
 AddressList select_addresses(const Settings& settings, IpVersion otherwise = IpVersion::k4);
 
 // The version to use where there is a choice: HALYARD_IP_VERSION, or else IPv4 unless only IPv6 can leave this host.

@@ -94,8 +94,7 @@ Fd connect_tcp(const IpAddress& to, uint16_t port) {
   const SocketAddress address(to, port);
   Fd socket = open_stream(address.family());
   tune(socket);
-  if (connect(socket.get(), address.get(), address.size()) == 0 || errno == EINPROGRESS)
-    return socket;
+  if (connect(socket.get(), address.get(), address.size()) == 0 || errno == EINPROGRESS) return socket;
   // For IPv6 the same error also means that no source address is usable, as while an interface comes up.
   if (errno == EADDRNOTAVAIL && to.version() == IpVersion::k4)
     fail(HALYARD_NO_RESOURCES, "this machine has no free port to dial from; widen net.ipv4.ip_local_port_range");

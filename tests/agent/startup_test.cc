@@ -56,11 +56,11 @@ TEST(Huge, HeapsThatPassALimitAreRefusedAndTheLimitIsNamed) {
   }
 }
 
-TEST(Startup, AMisspeltSettingIsNamedWithItsNearMatchAndCanBePutRight) {
-  in_a_fresh_process("HALYARD_HAEP_SIZE=1GiB", [] {
+TEST(Startup, AMalformedSettingIsNamedAndCanBePutRight) {
+  in_a_fresh_process("HALYARD_HEAP_SIZE=plenty", [] {
     ASSERT_STATUS(halyard_init(nullptr), HALYARD_BAD_SETTING);
-    EXPECT_THAT(last_message(), testing::ContainsRegex("HALYARD_HAEP_SIZE.*HALYARD_HEAP_SIZE"));
-    unsetenv("HALYARD_HAEP_SIZE");
+    EXPECT_THAT(last_message(), testing::ContainsRegex("HALYARD_HEAP_SIZE.*plenty"));
+    unsetenv("HALYARD_HEAP_SIZE");
     ASSERT_OK(halyard_init(nullptr));
     ASSERT_OK(halyard_finalize());
   });

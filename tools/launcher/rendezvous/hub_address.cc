@@ -42,7 +42,8 @@ HubAddress parse_hub_address(std::string_view entry) {
     name = name.substr(1, name.size() - 2);
     const std::optional<IpAddress> address = parse_address(name.substr(0, name.find('%')));
     if (!address) fail(HALYARD_BAD_SETTING, "'{}' is not an IPv6 address", name);
-    if (is_link_local(*address)) fail(HALYARD_BAD_SETTING, "{} is link-local; use a global or unique local address", name);
+    if (is_link_local(*address))
+      fail(HALYARD_BAD_SETTING, "{} is link-local; use a global or unique local address", name);
   } else if (name.find(':') != std::string::npos) {
     fail(HALYARD_BAD_SETTING, "'{}' is not ADDR:PORT; write an IPv6 address in brackets, as in [::1]:7000", entry);
   }
