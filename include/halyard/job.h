@@ -52,8 +52,13 @@ HALYARD_API halyard_status halyard_size(int* ranks);
  * allocations, groups and halo objects, which then need nobody else, and calls halyard_recover. */
 HALYARD_API halyard_status halyard_incarnation(uint32_t* incarnation);
 
-/* The host that `rank` runs on. Hosts are numbered from 0. */
+/* The host that `rank` started on. Hosts are numbered from 0, and a spare has the number of the host that it replaced.
+ * The answer never changes, so a replacement that builds groups from it builds the same ones as its predecessor. */
 HALYARD_API halyard_status halyard_host_of(int rank, int* host);
+
+/* The host that `rank` runs on now, as far as this process has heard. It differs from halyard_host_of while a surviving
+ * host runs the ranks of one that was lost. A group's members agree on it for each other after the group recovers. */
+HALYARD_API halyard_status halyard_current_host_of(int rank, int* host);
 
 /* Opens the paths to these ranks under the start-up deadline, and keeps them warm. Never required. */
 HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);

@@ -27,7 +27,10 @@ class Agent {
 
   Identity self() const { return core_.self; }
   Rank size() const { return core_.job.size(); }
+  // Where the rank's newest known incarnation runs. This changes when a replacement starts on another host.
   HostIndex host_of(Rank rank) const { return view_.endpoint(rank).host; }
+  // Where the rank started. Every process gets the same answer at all times, so shared layouts are built from this.
+  HostIndex home_of(Rank rank) const { return core_.job.endpoints[rank].home(); }
   const Settings& settings() const { return core_.settings; }
   Bootstrap& bootstrap() const { return *core_.bootstrap; }
   Counters& counters() const { return core_.counters; }

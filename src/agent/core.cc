@@ -14,11 +14,13 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
       own_memory(segment, regions, listeners.endpoint.token) {
   regions.add(segment.region(Address::kHeap));
   regions.add(segment.region(Address::kArena));
-  listeners.endpoint.host = job.endpoints[job.rank].host;
+  listeners.endpoint = job.locate(listeners.endpoint);
 }
 
 size_t Core::local_ranks_below(Rank end) const {
-  return std::ranges::count(std::span(job.endpoints).first(end), job.endpoints[job.rank].host, &Endpoint::host);
+  size_t count = 0;
+  for (Rank rank = 0; rank < end; ++rank) count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
+  return count;
 }
 
 }  // namespace halyard

@@ -25,7 +25,6 @@ size_t descriptor_limit() {
 
 Network::Network(Setup setup)
     : setup_(std::move(setup)),
-      host_(setup_.job.endpoints[setup_.self.rank].host),
       max_paths_(descriptor_limit() / 2),
       link_shared_(setup_.counters),
       path_shared_{setup_.poller, setup_.counters},
@@ -33,13 +32,15 @@ Network::Network(Setup setup)
               setup_.mailbox, setup_.settings, setup_.self.rank, poll_began_},
       connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                           setup_.listeners, setup_.poller, setup_.counters, *this),
-      stalls_(setup_.settings, host_, setup_.poller, descriptor_limit() / 8),
+      stalls_(setup_.settings, setup_.listeners.endpoint.host, setup_.poller, descriptor_limit() / 8),
       send_batch_(setup_.settings.io_uring),
       entries_(setup_.job.size()) {
   if (setup_.settings.impairment.any()) link_shared_.lossy_until = kNever;
 }
 
-bool Network::is_local(const Endpoint& endpoint) const { return setup_.settings.use_shm && endpoint.host == host_; }
+bool Network::is_local(const Endpoint& endpoint) const {
+  return setup_.settings.use_shm && same_machine(endpoint, setup_.listeners.endpoint);
+}
 
 Connection& Network::connection(Rank rank, Time patient_until) {
   std::unique_ptr<Entry>& entry = entries_[rank];

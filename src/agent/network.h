@@ -101,7 +101,6 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void show_arrears(Time now);
 
   Setup setup_;
-  HostIndex host_;
   size_t max_paths_;
   Time poll_began_{};
   LinkShared link_shared_;

@@ -13,7 +13,7 @@ Routes::Routes(Core& core, const MembershipView& view, Progress& progress, Compl
 
 // HALYARD_IMPAIR acts on frames, so with it everything goes as frames.
 bool Routes::allows_direct(const Endpoint& endpoint) const {
-  return core_.settings.use_shm && !core_.settings.impairment.any() && endpoint.host == core_.endpoint().host;
+  return core_.settings.use_shm && !core_.settings.impairment.any() && same_machine(endpoint, core_.endpoint());
 }
 
 LocalPeer* Routes::route_slowly(Context& context, Rank rank) {
@@ -96,7 +96,7 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
 
 std::byte* Routes::pointer_to(Rank rank, Address address) {
   const bool mappable =
-      core_.settings.use_shm && core_.segment.holds(address) && view_.endpoint(rank).host == core_.endpoint().host;
+      core_.settings.use_shm && core_.segment.holds(address) && same_machine(view_.endpoint(rank), core_.endpoint());
   if (rank != core_.self.rank && !mappable) return nullptr;
   view_.check_rank(rank);
   if (!routes_[rank].mapped) reach({&rank, 1}, true);

@@ -107,7 +107,7 @@ void Transfers::put_as_frames(Context& context, Rank rank, Address target, ByteV
 
 // Within one host a shared system call showed no gain, and a put of several fragments would hold the lock too long.
 bool Transfers::may_go_together(const BorrowedPut& put) const {
-  return view_.endpoint(put.rank).host != core_.endpoint().host && put.source.size() <= kMaxPayload;
+  return !same_machine(view_.endpoint(put.rank), core_.endpoint()) && put.source.size() <= kMaxPayload;
 }
 
 void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts) {

@@ -25,6 +25,13 @@ halyard_status halyard_incarnation(uint32_t* incarnation) {
 halyard_status halyard_host_of(int rank, int* host) {
   return guarded([&] {
     const Agent& agent = process().agent();
+    required(host, "host") = static_cast<int>(agent.home_of(checked_rank(agent, rank)));
+  });
+}
+
+halyard_status halyard_current_host_of(int rank, int* host) {
+  return guarded([&] {
+    const Agent& agent = process().agent();
     required(host, "host") = static_cast<int>(agent.host_of(checked_rank(agent, rank)));
   });
 }

@@ -11,16 +11,32 @@ namespace halyard {
 // How to reach one process. Cards cross the network as they are.
 struct Endpoint {
   Incarnation incarnation = 0;
-  HostIndex host = 0;
+  HostIndex host = 0;          // the index of the launcher that runs the process
   uint32_t pid = 0;            // meaningful on that host only
   uint16_t stream_port = 0;    // TCP, for paths
   uint16_t datagram_port = 0;  // UDP, for watching
   uint64_t token = 0;          // random: names the process's local sockets, and tells two claimants to a rank apart
   AddressList addresses;
-  uint64_t status_port = 0;  // TCP, at the first address: where its launcher shows the host to tools; 0 for nowhere
+  uint16_t status_port = 0;    // TCP, at the first address: where its launcher shows the host to tools; 0 for nowhere
+  uint16_t home_plus_one = 0;  // see `home`; zero if the rank runs under the index that it started with
+  // Random for each launcher, and zero without one. It tells a spare from the machine whose index the spare took.
+  uint32_t launcher_id = 0;
+
+  // The host index that the rank had when the job started. Unlike `host`, it is the same for every incarnation.
+  HostIndex home() const { return home_plus_one == 0 ? host : home_plus_one - 1; }
+  void set_host(HostIndex new_host, HostIndex home) {
+    host = new_host;
+    home_plus_one = new_host == home ? 0 : home + 1;
+  }
 
   bool operator==(const Endpoint&) const = default;
 };
 static_assert(sizeof(Endpoint) == 64);
+
+// Whether two processes can share memory and see each other's pids. Equal host indices do not show that, because a
+// spare can take over an index while processes on the old machine still run.
+inline bool same_machine(const Endpoint& one, const Endpoint& other) {
+  return one.host == other.host && one.launcher_id == other.launcher_id;
+}
 
 }  // namespace halyard

@@ -27,6 +27,20 @@ struct Job {
   bool replacement = false;
   // The predecessor, if this host's launcher saw it exit. Replacing it then needs no majority.
   std::optional<Incarnation> seen_exit;
+  // Where this process runs. A replacement can be on a spare, or on a host that has ranks of its own.
+  struct Machine {
+    HostIndex host = 0;
+    uint32_t launcher_id = 0;
+  };
+  std::optional<Machine> machine;  // if empty, as in `endpoints[rank]`
+
+  // Returns `mine` with the fields filled in that say where this process runs.
+  Endpoint locate(Endpoint mine = {}) const {
+    const Endpoint& listed = endpoints[rank];
+    mine.set_host(machine ? machine->host : listed.host, listed.home());
+    mine.launcher_id = machine ? machine->launcher_id : listed.launcher_id;
+    return mine;
+  }
 
   Rank size() const { return static_cast<Rank>(endpoints.size()); }
 };

@@ -37,6 +37,8 @@ struct Welcome {
   halyard_status status = HALYARD_OK;
   Rank rank = kNoRank;
   JobId job = 0;
+  HostIndex host = 0;        // the launcher's own index
+  uint32_t launcher_id = 0;  // see Endpoint; if zero, this and `host` are taken from the table
   uint16_t replaces_ranks = 0;
   uint8_t replacement = 0;
   uint8_t saw_exit = 0;

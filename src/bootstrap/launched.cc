@@ -52,6 +52,7 @@ class Launched final : public Bootstrap {
     Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
     job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
     if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
+    if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
     replaces_ranks_ = welcome.replaces_ranks != 0;
     check_ip_version(job, mine);
     return job;

@@ -39,7 +39,7 @@ bool Members::covers(const Members& others) const {
 
 std::vector<HostIndex> Members::hosts(const Agent& agent) const {
   std::vector<HostIndex> hosts(ranks_.size());
-  std::ranges::transform(ranks_, hosts.begin(), [&](Rank rank) { return agent.host_of(rank); });
+  std::ranges::transform(ranks_, hosts.begin(), [&](Rank rank) { return agent.home_of(rank); });
   return hosts;
 }
 

@@ -52,7 +52,7 @@ class FailureDetector::Running {
                settings.startup_timeout},
         counters_(counters),
         listener_(listener),
-        socket_(std::move(socket), job.secret, job.id, job.endpoints[job.rank].host, settings.impairment),
+        socket_(std::move(socket), job.secret, job.id, mine.host, settings.impairment),
         liveness_(job.id),
         wake_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 

@@ -81,11 +81,8 @@ bool Evaluator::quorum_has_answered(Time last_heard) const { return vector_.quor
 // they miss it, unless they are on a new machine that has taken over its host's index.
 bool Evaluator::host_confirms_alive(Rank rank, Time last_heard) const {
   const HostIndex host = view_.host_of(rank);
-  const auto local = [&](Rank other) {
-    return !view_.living(other) || view_.endpoint(other).addresses == view_.endpoint(rank).addresses;
-  };
   return host != view_.host_of(own_rank_) && vector_.host_alive(host) >= answerable_from(last_heard) &&
-         !reports_.any_within(host) && std::ranges::all_of(view_.ranks_on(host), local);
+         !reports_.any_within(host) && view_.on_one_machine(host);
 }
 
 bool Evaluator::host_is_silent(const PeerState& peer, Time now) const {
@@ -132,7 +129,8 @@ Evaluator::Decision Evaluator::decide(Time now) const {
   for (const auto& [rank, peer] : peers_) {
     if (host_is_silent(peer, now)) {
       for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
-        if (view_.living(lost)) verdicts.push_back({view_.holder(lost), HALYARD_CAUSE_SILENT});
+        if (view_.living(lost) && same_machine(view_.endpoint(lost), view_.endpoint(rank)))
+          verdicts.push_back({view_.holder(lost), HALYARD_CAUSE_SILENT});
     } else if (rank_is_silent(peer, now)) {
       verdicts.push_back({peer.id, HALYARD_CAUSE_SILENT});
     } else if (partition_is_confirmed(peer, now)) {

@@ -29,7 +29,7 @@ bool HeartbeatVector::quorum_since(Time since) const {
   const HostIndex own = view_.host_of(own_rank_);
   Rank present = 0;
   for (HostIndex host = 0; host < hosts_.size(); ++host)
-    if (host_alive(host) >= since || host == own) present += view_.living_on(host);
+    if (host_alive(host) >= since || host == own) present += view_.votes_of(host);
   return present > view_.living_count() / 2;
 }
 

@@ -14,16 +14,25 @@ constexpr size_t kExitsAtOnce = 8;
 
 }  // namespace
 
-// The rank's watchers come first, because this host is already in touch with theirs.
 Joiner::Joiner(const Timing& timing, const View& view, Rank rank, const Endpoint& endpoint, Time now)
     : timing_(timing),
       view_(view),
       rank_(rank),
       endpoint_(endpoint),
-      untried_(fixed_observers(view, rank)),
+      untried_(nearest_seeds()),
       next_seed_(rank),
       next_distant_seed_at_(now + timing.leave_period),
       quiet_until_(now) {}
+
+// A large network is slow to open the route between a new pair of hosts. A rank that is replaced on a host with ranks
+// of its own can ask those, and any other asks its predecessor's observers. The best seed is last.
+std::vector<Rank> Joiner::nearest_seeds() const {
+  std::vector<Rank> seeds = fixed_observers(view_, rank_);
+  if (endpoint_.host == endpoint_.home()) return seeds;
+  for (const Rank rank : view_.ranks_on(endpoint_.host))
+    if (rank != rank_ && view_.living(rank)) seeds.push_back(rank);
+  return seeds;
+}
 
 std::vector<Joiner::Seed> Joiner::take_seeds(Time now) {
   if (now < quiet_until_) return {};
@@ -52,7 +61,7 @@ std::vector<Joiner::Seed> Joiner::take_seeds(Time now) {
 // A large network pays dearly for each new pair of hosts, and a host that was cut off must not swamp it when the cut
 // heals. So the claimants of a host keep to their watchers, and try one strange host a second, all the same one.
 std::vector<Rank> Joiner::seeds_in_large_job(Time now) {
-  std::vector<Rank> ranks = fixed_observers(view_, rank_);
+  std::vector<Rank> ranks = nearest_seeds();
   if (now < next_distant_seed_at_) return ranks;
   next_distant_seed_at_ = now + timing_.leave_period;
   const std::span<const Rank> distant =

@@ -39,6 +39,7 @@ class Joiner {
   bool must_admit_itself(Time now);
 
  private:
+  std::vector<Rank> nearest_seeds() const;
   std::vector<Rank> seeds_in_large_job(Time now);
   bool is_mine() const { return view_.endpoint(rank_).token == endpoint_.token; }
   // The rank's holder was admitted, but lost its sponsor and is knocking again.

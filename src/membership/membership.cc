@@ -15,8 +15,7 @@ bool may_still_run(const std::optional<Verdict>& verdict) {
   return verdict && verdict->cause != HALYARD_CAUSE_EXITED && verdict->cause != HALYARD_CAUSE_PAUSED;
 }
 
-Endpoint with_host(Endpoint endpoint, HostIndex host) {
-  endpoint.host = host;
+Endpoint before_admission(Endpoint endpoint) {
   endpoint.incarnation = 0;
   return endpoint;
 }
@@ -26,7 +25,7 @@ Endpoint with_host(Endpoint endpoint, HostIndex host) {
 Membership::Membership(const Setup& setup, Time now)
     : view_(setup.endpoints, setup.rank),
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
-      mine_(with_host(setup.mine, setup.endpoints[setup.rank].host)),
+      mine_(before_admission(setup.mine)),
       replacement_(setup.replacement),
       started_at_(now),
       grace_until_(now + setup.startup_timeout),
@@ -125,8 +124,7 @@ std::vector<Identity> Membership::exits_to_monitor() const {
   std::vector<Identity> monitored;
   if (is_member()) monitored = exit_observers_;
   if (phase_ == Phase::kRequesting && joiner_) monitored = joiner_->exits_to_monitor();
-  // A new machine can take over a host's index while the old one still runs, and pids there mean nothing here.
-  std::erase_if(monitored, [&](Identity process) { return view_.endpoint(process.rank).addresses != mine_.addresses; });
+  std::erase_if(monitored, [&](Identity process) { return !shares_machine(process.rank); });
   return monitored;
 }
 
@@ -134,12 +132,15 @@ std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
   std::vector<Identity> unheard;
   if (!is_member() || !vector_.alerted(now)) return unheard;
   for (const auto& [rank, peer] : peers_) {
-    const Endpoint& endpoint = view_.endpoint(rank);
-    if (peer.fixed && peer.counts_from > peer.heard_at && endpoint.host == mine_.host &&
-        endpoint.addresses == mine_.addresses)
-      unheard.push_back(peer.id);
+    if (peer.fixed && peer.counts_from > peer.heard_at && shares_machine(rank)) unheard.push_back(peer.id);
   }
   return unheard;
+}
+
+// The addresses tell machines apart where there is no launcher id.
+bool Membership::shares_machine(Rank rank) const {
+  const Endpoint& endpoint = view_.endpoint(rank);
+  return same_machine(endpoint, mine_) && endpoint.addresses == mine_.addresses;
 }
 
 // Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.

@@ -24,7 +24,7 @@ class Membership {
   struct Setup {
     std::span<const Endpoint> endpoints;  // outlive the membership
     Rank rank = 0;
-    Endpoint mine;
+    Endpoint mine;  // says which host and machine this process is on
     bool replacement = false;
     std::optional<Incarnation> seen_exit;
     Duration failure_timeout{};  // zero when silence is never a failure
@@ -93,6 +93,7 @@ class Membership {
   bool is_member() const { return phase_ == Phase::kStarting || phase_ == Phase::kRunning; }
 
   // membership.cc
+  bool shares_machine(Rank rank) const;
   void wake(Time now);
   void follow_view(Time now);
   void evaluate_suspicions(Time now);

@@ -108,7 +108,7 @@ void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
     // them.
     if (header.kind != Kind::kFailureNotice || now >= leave_until_) return;
     for (const Verdict& verdict : datagram.verdicts) {
-      if (view_.host_of(verdict.process.rank) != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||
+      if (view_.endpoint(verdict.process.rank).host != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||
           leave_verdicts_.size() >= Datagram::kMostVerdicts ||
           std::ranges::count(leave_verdicts_, verdict.process, &Verdict::process))
         continue;

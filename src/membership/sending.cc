@@ -128,8 +128,9 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std
 // Some ranks watch no other host, so when their whole host is condemned only their neighbours can tell them.
 std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
   std::vector<Verdict> verdicts{first};
-  for (const Rank rank : view_.ranks_on(view_.host_of(first.process.rank))) {
-    if (view_.living(rank) || rank == first.process.rank || verdicts.size() == Datagram::kMostVerdicts) continue;
+  const Endpoint& machine = view_.endpoint(first.process.rank);
+  for (Rank rank = 0; rank < view_.size() && verdicts.size() < Datagram::kMostVerdicts; ++rank) {
+    if (view_.living(rank) || rank == first.process.rank || view_.endpoint(rank).host != machine.host) continue;
     if (const auto verdict = view_.verdict_on(view_.holder(rank))) verdicts.push_back(*verdict);
   }
   return verdicts;

@@ -1,8 +1,10 @@
 #include "membership/view.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 
+#include "base/assert.h"
 #include "base/digest.h"
 
 namespace halyard {
@@ -10,21 +12,41 @@ namespace halyard {
 View::View(std::span<const Endpoint> endpoints, Rank own_rank)
     : endpoints_(endpoints),
       own_rank_(own_rank),
-      by_host_(endpoints.size()),
+      by_home_(endpoints.size()),
       living_(endpoints.size(), true),
       living_count_(size()) {
   for (const Endpoint& endpoint : endpoints) {
-    if (endpoint.host >= living_on_.size()) living_on_.resize(endpoint.host + 1);
-    ++living_on_[endpoint.host];
+    living_on_.resize(std::max<size_t>({living_on_.size(), endpoint.home() + 1, endpoint.host + 1}));
+    ++living_on_[endpoint.home()];
   }
-  host_starts_.resize(host_count() + 1);
-  std::partial_sum(living_on_.begin(), living_on_.end(), host_starts_.begin() + 1);
-  std::vector<uint32_t> next = host_starts_;
-  for (Rank rank = 0; rank < size(); ++rank) by_host_[next[host_of(rank)]++] = rank;
+  home_starts_.resize(host_count() + 1);
+  std::partial_sum(living_on_.begin(), living_on_.end(), home_starts_.begin() + 1);
+  std::vector<uint32_t> next = home_starts_;
+  for (Rank rank = 0; rank < size(); ++rank) by_home_[next[endpoints[rank].home()]++] = rank;
+
+  // The endpoints that a replacement starts with may already show ranks that have moved.
+  for (Rank rank = 0; rank < size(); ++rank) {
+    const Endpoint& endpoint = endpoints[rank];
+    if (endpoint.host == endpoint.home()) continue;
+    --living_on_[endpoint.home()];
+    ++living_on_[endpoint.host];
+    relocate(rank, endpoint.home(), endpoint.host);
+  }
+}
+
+HostIndex View::host_of(Rank rank) const {
+  const auto found = away_from_home_.find(rank);
+  return found == away_from_home_.end() ? endpoints_[rank].home() : found->second;
 }
 
 std::span<const Rank> View::ranks_on(HostIndex host) const {
-  return std::span(by_host_).subspan(host_starts_[host], host_starts_[host + 1] - host_starts_[host]);
+  if (const auto found = changed_hosts_.find(host); found != changed_hosts_.end()) return found->second;
+  return std::span(by_home_).subspan(home_starts_[host], home_starts_[host + 1] - home_starts_[host]);
+}
+
+Rank View::votes_of(HostIndex host) const {
+  const auto found = split_host_votes_.find(host);
+  return found == split_host_votes_.end() ? living_on_[host] : found->second;
 }
 
 Identity View::holder(Rank rank) const {
@@ -84,15 +106,46 @@ void View::add_updates_of(const Datagram& datagram) {
 }
 
 void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living) {
-  const int change = int{living} - int{living_[rank]};
-  living_on_[host_of(rank)] += change;
-  living_count_ += change;
+  const HostIndex old_host = host_of(rank);
+  const HostIndex new_host = living ? endpoint.host : endpoints_[rank].home();
+  living_on_[old_host] -= int{living_[rank]};
+  living_on_[new_host] += int{living};
+  living_count_ += int{living} - int{living_[rank]};
+  HALYARD_ASSERT(living_on_[old_host] >= 0 && living_on_[new_host] <= living_count_);
+  if (new_host != old_host) relocate(rank, old_host, new_host);
 
   digest_ ^= digest_of(rank);
   living_[rank] = living;
   records_[rank] = {endpoint, cause, log_size()};
   digest_ ^= digest_of(rank);
   log_.push_back({false, static_cast<uint64_t>(rank)});
+  if (living || split_host_votes_.contains(old_host)) count_votes(living ? new_host : old_host);
+}
+
+void View::relocate(Rank rank, HostIndex from, HostIndex to) {
+  const auto editable = [&](HostIndex host) -> std::vector<Rank>& {
+    const std::span<const Rank> ranks = ranks_on(host);
+    return changed_hosts_.try_emplace(host, ranks.begin(), ranks.end()).first->second;
+  };
+  const size_t removed = std::erase(editable(from), rank);
+  HALYARD_ASSERT(removed == 1);
+  std::vector<Rank>& ranks = editable(to);
+  ranks.insert(std::ranges::lower_bound(ranks, rank), rank);
+  if (to == endpoints_[rank].home())
+    away_from_home_.erase(rank);
+  else
+    away_from_home_[rank] = to;
+}
+
+void View::count_votes(HostIndex host) {
+  std::map<uint32_t, Rank> by_launcher;
+  for (const Rank rank : ranks_on(host))
+    if (living(rank)) ++by_launcher[endpoint(rank).launcher_id];
+  if (by_launcher.size() > 1)
+    split_host_votes_[host] =
+        std::ranges::min_element(by_launcher, {}, [](auto& entry) { return entry.second; })->second;
+  else
+    split_host_votes_.erase(host);
 }
 
 uint64_t View::digest_of(Rank rank) const {

@@ -21,16 +21,21 @@ class View {
   // Starts with incarnation 0 of every rank alive. The cards outlive the view.
   View(std::span<const Endpoint> endpoints, Rank own_rank);
 
-  // A rank stays under its host's index for the whole job.
   Rank size() const { return static_cast<Rank>(endpoints_.size()); }
   HostIndex host_count() const { return living_on_.size(); }
-  HostIndex host_of(Rank rank) const { return endpoints_[rank].host; }
+  // A living rank is on its holder's host. A failed rank counts under its home (see Endpoint::home), since views that
+  // agree on who is alive may disagree on where the last holder ran.
+  HostIndex host_of(Rank rank) const;
   std::span<const Rank> ranks_on(HostIndex host) const;  // ascending
 
   bool living(Rank rank) const { return living_[rank]; }
   bool living(Identity process) const { return living(process.rank) && holder(process.rank) == process; }
   Rank living_count() const { return living_count_; }
   Rank living_on(HostIndex host) const { return living_on_[host]; }
+  // How many living ranks a sign of life from `host` counts for in a quorum. While a spare and the machine that it
+  // replaces both have living ranks, a partition could come between them, so only the smaller share counts.
+  Rank votes_of(HostIndex host) const;
+  bool on_one_machine(HostIndex host) const { return votes_of(host) == living_on(host); }
   Identity holder(Rank rank) const;  // the newest incarnation, alive or not
   const Endpoint& endpoint(Rank rank) const;
   const Endpoint& first_endpoint(Rank rank) const {
@@ -72,12 +77,18 @@ class View {
   };
 
   void record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living);
+  void relocate(Rank rank, HostIndex from, HostIndex to);
+  void count_votes(HostIndex host);
   uint64_t digest_of(Rank rank) const;
 
   std::span<const Endpoint> endpoints_;
   Rank own_rank_;
-  std::vector<Rank> by_host_;
-  std::vector<uint32_t> host_starts_;  // into by_host_
+  std::vector<Rank> by_home_;
+  std::vector<uint32_t> home_starts_;  // into by_home_
+  // The exceptions are kept apart, so that a job of 1,000 hosts in which nothing has moved pays nothing for them.
+  std::unordered_map<Rank, HostIndex> away_from_home_;
+  std::unordered_map<HostIndex, std::vector<Rank>> changed_hosts_;  // those that a rank has moved to or from
+  std::unordered_map<HostIndex, Rank> split_host_votes_;            // of hosts whose ranks are on several machines
 
   std::vector<bool> living_;
   std::vector<Rank> living_on_;

@@ -7,7 +7,7 @@
 namespace halyard {
 namespace {
 
-HostIndex count_hosts(const Job& job) { return std::ranges::max(job.endpoints, {}, &Endpoint::host).host + 1; }
+HostIndex count_hosts(const Job& job) { return std::ranges::max(job.endpoints, {}, &Endpoint::home).home() + 1; }
 
 }  // namespace
 
@@ -18,7 +18,7 @@ Recorder::Recorder(const Job& job, const Fd& segment_file, const void* segment)
   page_.facts = {.job = job.id,
                  .rank = job.rank,
                  .ranks = job.size(),
-                 .host = job.endpoints[job.rank].host,
+                 .host = job.locate().host,
                  .hosts = count_hosts(job),
                  .pid = getpid(),
                  .segment_file = segment_file.get(),
@@ -29,7 +29,7 @@ Recorder::Recorder(const Job& job, const Fd& segment_file, const void* segment)
   for (Rank rank = job.size(); rank-- > 0;) {
     const Endpoint& endpoint = job.endpoints[rank];
     Cell<HostRecord>& host = page_.hosts()[endpoint.host];
-    host.store({endpoint.addresses[0], static_cast<uint16_t>(endpoint.status_port), rank, host.load().ranks + 1});
+    host.store({endpoint.addresses[0], endpoint.status_port, rank, host.load().ranks + 1});
   }
   page_.ready.store(StatusPage::layout(), std::memory_order_release);  // pairs with a tool's load
 }
@@ -44,7 +44,7 @@ void Recorder::note_host(const Endpoint& endpoint) {
   if (endpoint.host >= page_.facts.hosts) return;
   Cell<HostRecord>& host = page_.hosts()[endpoint.host];
   const HostRecord old = host.load();
-  host.store({endpoint.addresses[0], static_cast<uint16_t>(endpoint.status_port), old.first_rank, old.ranks});
+  host.store({endpoint.addresses[0], endpoint.status_port, old.first_rank, old.ranks});
 }
 
 void Recorder::note_verdict(const Verdict& verdict, bool caused_eviction) {

@@ -49,7 +49,7 @@ struct Limits {
   bool allow(const PartitionReport& report) const { return allow(report.reporter) && allow(report.target); }
   bool allow(const Admission& admission) const {
     return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
-           admission.endpoint.host < hosts;
+           admission.endpoint.host < hosts && admission.endpoint.home() < hosts;
   }
   bool allow(const Datagram::Header& header) const {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;

@@ -34,7 +34,8 @@ Time Process::told_of(Identity process) const {
 World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
     : dice_(dice), failure_timeout_(failure_timeout) {
   for (const HostIndex host : placement) {
-    endpoints_.push_back({.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word()});
+    endpoints_.push_back(
+        {.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word(), .launcher_id = host});
     processes.push_back({.rank = static_cast<Rank>(processes.size()), .endpoint = endpoints_.back()});
   }
   report_flows();
@@ -76,9 +77,12 @@ void World::start(Process& process) {
   wake(process, now_);
 }
 
-Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints) {
-  const Endpoint endpoint{
-      .host = endpoints_[rank].host, .pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
+Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints,
+                                  std::optional<Site> site) {
+  const HostIndex home = endpoints_[rank].host;
+  Endpoint endpoint{.pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
+  endpoint.set_host(site ? site->host : home, home);
+  endpoint.launcher_id = site ? site->machine : home;
   Process& process =
       processes.emplace_back(Process{.rank = rank, .endpoint = endpoint, .endpoints = std::move(endpoints)});
   process.membership = std::make_unique<Membership>(
@@ -90,7 +94,7 @@ Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exi
 void World::kill(Process& process) {
   process.dead = true;
   for (Process& other : processes)
-    if (other.endpoint.host == process.endpoint.host &&
+    if (other.machine() == process.machine() &&
         std::ranges::count(other.exits_monitored, process.rank, &Identity::rank))
       wake(other, now_);
 }
@@ -163,16 +167,17 @@ void World::run(Process& process) {
 
 void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoing) {
   const auto& [to, datagram, urgent] = outgoing;
-  const HostIndex from = source.host;
+  const Machine from = source.launcher_id;
   ++traffic.datagrams;
   traffic.bytes += datagram.size();
   Time leaves = now_;
-  if (from != to.host) {
+  if (from != to.launcher_id) {
     const auto kind = static_cast<Datagram::Kind>(datagram[offsetof(Datagram::Header, kind)]);
-    if (is_cut(from, to.host) || (kind == Datagram::Kind::kHeartbeat && loses_heartbeats(from, to.host))) return;
-    const auto [keep_warm, is_new] = warm_from_.try_emplace(pair_of(from, to.host));
+    if (is_cut(from, to.launcher_id) || (kind == Datagram::Kind::kHeartbeat && loses_heartbeats(from, to.launcher_id)))
+      return;
+    const auto [keep_warm, is_new] = warm_from_.try_emplace(pair_of(from, to.launcher_id));
     if (is_new) keep_warm->second = now_ + dice_.up_to(conditions.cold_hold);
-    leaves = std::max(now_, keep_warm->second) + queueing(from, to.host);
+    leaves = std::max(now_, keep_warm->second) + queueing(from, to.launcher_id);
   }
   if (dice_.chance(conditions.loss)) return;
   for (int copies = dice_.chance(conditions.duplication) ? 2 : 1; copies > 0; --copies)
@@ -231,14 +236,14 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
 // The way between the two is warm, as it is after a set-up call.
 void World::start_flow(Process& one, Process& other) {
   flows_.push_back({&one, &other, now_});
-  if (one.endpoint.host != other.endpoint.host) warm_from_[pair_of(one.endpoint.host, other.endpoint.host)] = now_;
+  if (one.machine() != other.machine()) warm_from_[pair_of(one.machine(), other.machine())] = now_;
 }
 
 // Fewer than agent/stall_detector.cc sends.
 void World::ping(size_t index) {
   const DataFlow& flow = flows_[index];
-  const HostIndex here = flow.one->endpoint.host;
-  const HostIndex there = flow.other->endpoint.host;
+  const HostIndex here = flow.one->machine();
+  const HostIndex there = flow.other->machine();
   const Duration silence = now_ - std::max(flow.flowed_at, flow.answered_at);
   const int pings = silence < failure_timeout_ / 4 ? 0 : silence < failure_timeout_ * 3 / 4 ? 1 : 10;
   for (int ping = 0; ping < pings; ++ping) {
@@ -254,8 +259,8 @@ void World::report_flows() {
   for (DataFlow& flow : flows_) {
     Process& one = *flow.one;
     Process& other = *flow.other;
-    const HostIndex here = one.endpoint.host;
-    const HostIndex there = other.endpoint.host;
+    const HostIndex here = one.machine();
+    const HostIndex there = other.machine();
     const bool open = !black_holes.contains(std::minmax(one.rank, other.rank)) &&
                       (here == there || (!is_cut(here, there) && !is_cut(there, here)));
     const bool backs_off = backed_off.contains(std::minmax(one.rank, other.rank));
@@ -272,7 +277,7 @@ void World::report_flows() {
       const bool proven = std::max(since + failure_timeout_ / 2, end->paused_until) <= half_ago;
       if (since <= half_ago && !flows)
         end->membership->stalled(peer->identity(), {since, proven ? half_ago : kNever}, now_);
-      if (finds_congestion(end->endpoint.host)) end->membership->found_congestion(now_ + 5 * failure_timeout_);
+      if (finds_congestion(end->machine())) end->membership->found_congestion(now_ + 5 * failure_timeout_);
     }
     flow.engaged = true;
   }

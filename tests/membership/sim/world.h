@@ -30,6 +30,16 @@ struct Packet {
   bool urgent;
 };
 
+// The job's first machines have their hosts' indices as their numbers, and spares have higher ones. The network, and
+// so every cut, is between machines.
+using Machine = uint32_t;
+
+// Where a replacement runs.
+struct Site {
+  HostIndex host;
+  Machine machine;
+};
+
 struct Process {
   struct Told {
     Verdict verdict;
@@ -60,6 +70,7 @@ struct Process {
   bool gone = false;
 
   bool in_job() const { return !dead && incarnation && !out; }
+  Machine machine() const { return endpoint.launcher_id; }
   Identity identity() const { return {rank, incarnation.value_or(0)}; }
   // When it was first told that `process`, or a successor, had failed.
   Time told_of(Identity process) const;
@@ -90,7 +101,8 @@ class World {
   // The first processes are the job's original ranks, in order.
   std::deque<Process> processes;
   void start(Process& process);
-  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints);
+  Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints,
+                             std::optional<Site> site = {});
   const std::vector<Endpoint>& first_endpoints() const { return endpoints_; }
 
   void kill(Process& process);
@@ -103,11 +115,11 @@ class World {
   void start_flow(Process& one, Process& other);
 
   Conditions conditions;
-  std::function<bool(HostIndex from, HostIndex to)> is_cut = [](HostIndex, HostIndex) { return false; };
-  std::function<Duration(HostIndex from, HostIndex to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
+  std::function<bool(Machine from, Machine to)> is_cut = [](HostIndex, HostIndex) { return false; };
+  std::function<Duration(Machine from, Machine to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
   std::set<std::pair<Rank, Rank>> backed_off;   // TCP sends these no data for now, but their pings are as any packet
-  std::function<bool(HostIndex from, HostIndex to)> loses_heartbeats = [](HostIndex, HostIndex) { return false; };
+  std::function<bool(Machine from, Machine to)> loses_heartbeats = [](HostIndex, HostIndex) { return false; };
   std::function<bool(HostIndex)> finds_congestion = [](HostIndex) { return false; };  // by its processes' pings
   std::function<void(Process&)> on_ready = [](Process&) {};
 
