@@ -40,7 +40,9 @@ check-format:
 	@clang-format --dry-run --Werror $(SOURCES)
 
 tidy:
-	@run-clang-tidy -quiet -p $(BUILD) -j $(JOBS) \
+	@mkdir -p $(BUILD)/tidy # clang cannot read GCC's precompiled headers, and without them a missing include is an error
+	@sed -E 's/-include [^ ]*cmake_pch\.hxx//' $(BUILD)/compile_commands.json >$(BUILD)/tidy/compile_commands.json
+	@run-clang-tidy -quiet -p $(BUILD)/tidy -j $(JOBS) \
 	  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-ignored-optimization-argument \
 	  '$(CURDIR)/(src|tools|examples)/.*\.cc?$$' >$(BUILD)/tidy.log 2>&1 || { grep -A3 'error:' $(BUILD)/tidy.log; false; }
 

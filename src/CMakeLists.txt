@@ -6,28 +6,42 @@ file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_layers})
 
 add_library(halyard_objects OBJECT ${inner_sources})
 target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
-target_include_directories(halyard_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})  # the library is loaded on demand
 target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::sodium PkgConfig::uring Threads::Threads
-                                             ${CMAKE_DL_LIBS})
+target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
+halyard_precompile_headers(halyard_objects fmt/core.h)
+
+if(HALYARD_WITH_LIBURING AND uring_FOUND)
+  target_link_libraries(halyard_objects PUBLIC PkgConfig::uring)
+  set_source_files_properties(path/send_batch.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_LIBURING)
+endif()
+if(HALYARD_WITH_PMIX AND pmix_FOUND) # only its header is needed, since the library is loaded on demand
+  target_include_directories(halyard_objects SYSTEM PRIVATE ${pmix_INCLUDE_DIRS})
+  set_source_files_properties(bootstrap/pmix.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_PMIX)
+endif()
 
 # Not an archive: the index of one made from these objects lists inline functions that their plain code lacks, and the
 # linker may then load a member twice.
 add_library(halyard_layers INTERFACE)
-target_link_libraries(halyard_layers INTERFACE halyard_objects $<TARGET_OBJECTS:halyard_objects>)
+target_link_libraries(halyard_layers INTERFACE halyard_objects "$<FILTER:$<TARGET_OBJECTS:halyard_objects>,EXCLUDE,cmake_pch>")
 
 file(GLOB api_sources CONFIGURE_DEPENDS api/*.cc)
 add_library(halyard SHARED ${api_sources})
 target_link_libraries(halyard PRIVATE halyard_layers)
 target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                           $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
+halyard_reuse_headers(halyard halyard_objects)
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
-if(HALYARD_LTO) # only the shared library is linked that way; the objects' other users take their plain code
-  target_compile_options(halyard_objects PRIVATE -flto=auto -ffat-lto-objects)
-  target_link_options(halyard_layers INTERFACE $<$<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,halyard>>:-fno-lto>)
+if(HALYARD_LTO)
   set_target_properties(halyard PROPERTIES INTERPROCEDURAL_OPTIMIZATION ON)
+  target_compile_options(halyard_objects PRIVATE -flto=auto)
+  if(HALYARD_TESTS) # dozens of programs link the objects, so those take plain code, which is compiled alongside
+    target_compile_options(halyard_objects PRIVATE -ffat-lto-objects)
+    target_link_options(halyard_layers INTERFACE $<$<NOT:$<STREQUAL:$<TARGET_PROPERTY:NAME>,halyard>>:-fno-lto>)
+  else()
+    target_link_options(halyard_layers INTERFACE -flto=auto)
+  endif()
 endif()
 
 install(TARGETS halyard EXPORT halyard)

@@ -1,3 +1,8 @@
+# The command's stack traces need only its symbols, and line tables would be most of its size.
+if(NOT HALYARD_TESTS)
+  add_compile_options($<$<CONFIG:RelWithDebInfo>:-g0>)
+endif()
+
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 pkg_check_modules(hwloc REQUIRED IMPORTED_TARGET hwloc)
@@ -15,10 +20,27 @@ halyard_tool(inspect PUBLIC halyard_common)
 halyard_tool(launcher PUBLIC halyard_inspect PRIVATE PkgConfig::hwloc)
 halyard_tool(bench PUBLIC halyard halyard_launcher)
 halyard_tool(check PUBLIC halyard halyard_launcher PRIVATE nlohmann_json::nlohmann_json)
+halyard_precompile_headers(halyard_common filesystem fmt/format.h set)
+halyard_reuse_headers(halyard_inspect halyard_common)
+halyard_reuse_headers(halyard_launcher halyard_common)
+halyard_precompile_headers(halyard_bench filesystem fmt/format.h set)
+halyard_reuse_headers(halyard_check halyard_bench)
 
 file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(halyard_command ${command_sources})
 set_target_properties(halyard_command PROPERTIES OUTPUT_NAME halyard)
 target_link_libraries(halyard_command PRIVATE halyard_bench halyard_check CLI11::CLI11)
+halyard_precompile_headers(halyard_command CLI/CLI.hpp fmt/format.h)
+
+# These spend their time in system calls, and compile much faster with less optimisation. The ranks of `bench` and
+# `check` fill and verify every byte that they send, so those keep the build's own level.
+if(NOT CMAKE_BUILD_TYPE STREQUAL Debug)
+  # At these levels GCC 12 reports overflows in std::string that cannot happen.
+  set(false_alarms "$<$<CXX_COMPILER_ID:GNU>:-Wno-array-bounds;-Wno-stringop-overflow;-Wno-maybe-uninitialized>")
+  foreach(target halyard_common halyard_inspect halyard_launcher)
+    target_compile_options(${target} PRIVATE -O1 "${false_alarms}")
+  endforeach()
+  target_compile_options(halyard_command PRIVATE -Og "${false_alarms}")
+endif()
 
 install(TARGETS halyard_command)

@@ -1,12 +1,14 @@
 // A client of PMIx, which Open MPI's mpirun and Slurm's --mpi=pmix serve. The library is loaded only under them.
+#include "bootstrap/sources.h"
+
+#ifdef HALYARD_HAS_PMIX
+
 #include <dlfcn.h>
 #include <pmix.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <future>
-
-#include "bootstrap/sources.h"
 
 namespace halyard {
 namespace {
@@ -117,3 +119,13 @@ std::shared_ptr<Allgather> pmix_session() {
 }
 
 }  // namespace halyard
+
+#else
+
+std::shared_ptr<halyard::Allgather> halyard::pmix_session() {
+  fail(HALYARD_LAUNCH_FAILED,
+       "the launcher speaks PMIx, but Halyard was built without it; install PMIx's headers and build again, or start "
+       "the job with halyard run, MPICH's mpiexec or srun --mpi=pmi2");
+}
+
+#endif

@@ -1,13 +1,17 @@
 #include "path/send_batch.h"
 
-#include <liburing.h>
 #include <unistd.h>
+#ifdef HALYARD_HAS_LIBURING
+#include <liburing.h>
+#endif
 
 #include <array>
 
 #include "base/sanitizer.h"
 
 namespace halyard {
+
+#ifdef HALYARD_HAS_LIBURING
 
 class SendBatch::Ring {
  public:
@@ -57,6 +61,17 @@ class SendBatch::Ring {
   std::array<Path::Unsent, kMostAtOnce> parts_{};
   std::array<msghdr, kMostAtOnce> messages_{};
 };
+
+#else
+
+// Built without liburing, it acts as a ring that the kernel has refused: each path is left to send for itself.
+class SendBatch::Ring {
+ public:
+  static constexpr size_t kMostAtOnce = 1;
+  size_t send(std::span<Path* const>) { return 0; }
+};
+
+#endif
 
 SendBatch::SendBatch(bool allowed) : possible_(allowed) {}
 SendBatch::~SendBatch() = default;
