@@ -13,6 +13,10 @@ HALYARD_BEGIN
 
 typedef struct halyard_halo_s* halyard_halo;
 
+/* An edge's member at an open end of a grid, like MPI_PROC_NULL. Nothing is sent along such an edge. Its outbox may be
+ * written, and its inbox holds zeros. */
+#define HALYARD_NO_MEMBER (-1)
+
 /* One neighbour. Its edge back to this member has the two tags, and the two sizes, swapped. Tags tell apart several
  * edges between the same two members. Either size may be zero, and a member may be its own neighbour. */
 typedef struct halyard_edge {
@@ -27,15 +31,32 @@ typedef struct halyard_edge {
  * at every member. */
 HALYARD_API halyard_status halyard_halo_create(halyard_group group, const halyard_edge* edges, size_t count,
                                                halyard_halo* halo);
+
+/* What an edge's strips hold. A complex number is two reals. */
+typedef enum halyard_strip_type { HALYARD_STRIP_BYTES = 0, HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE } halyard_strip_type;
+
+/* The same, with one of `types` for each edge, on which its two ends agree. Strips of floats and doubles may then be
+ * compressed between hosts, which changes no bit: see HALYARD_COMPRESS. Each value is predicted from the values that
+ * were at its place in the edge's earlier strips, so keep each cell at one place. */
+HALYARD_API halyard_status halyard_halo_create_typed(halyard_group group, const halyard_edge* edges,
+                                                     const halyard_strip_type* types, size_t count, halyard_halo* halo);
 /* Collective over the group. The object is gone whatever the status. */
 HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 
-/* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait. */
+/* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait.
+ *
+ * A program may instead ask only once, as with MPI's persistent requests, and keep the pointer. The library then
+ * copies the strip at each start. Asking at several steps and then not at another makes that step's start an error. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
-/* Returns when every neighbour's strip of this step has arrived. */
+/* Returns when every neighbour's strip of this step has arrived. It returns HALYARD_MISMATCH if a neighbour has
+ * destroyed the object, or called halyard_finalize, without starting this step. */
 HALYARD_API halyard_status halyard_halo_wait(halyard_halo halo);
-/* The strip that the latest wait received along `edge`. It may be read until the next start. */
+/* If every neighbour's strip has arrived, it completes the step as a wait does, and sets `done` to 1. Otherwise it sets
+ * `done` to 0. It does not block. From a 1 until the next start, a test or a wait returns at once. */
+HALYARD_API halyard_status halyard_halo_test(halyard_halo halo, int* done);
+/* The strip that the latest wait received along `edge`. It may be read until the next start. If a program asks only
+ * once, each later wait copies its strip to the same place. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */

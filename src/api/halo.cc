@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "api/boundary.h"
+#include "api/checks.h"
 #include "api/process.h"
 #include "halo/placement.h"
 #include "halyard/halo.h"
@@ -19,13 +20,33 @@ Halo& object(halyard_halo handle) {
   return object_of<Halo>(handle);
 }
 
+// `types` is empty if every edge holds bytes.
+std::vector<HaloEdge> halo_edges(std::span<const halyard_edge> edges, std::span<const halyard_strip_type> types) {
+  static_assert(int{HALYARD_STRIP_FLOAT} == int(Element::kFloat32) && int{HALYARD_STRIP_DOUBLE} == int(Element::kFloat64));
+  std::vector<HaloEdge> result;
+  for (const auto& [member, send_tag, receive_tag, send_bytes, receive_bytes] : edges) {
+    const halyard_strip_type type =
+        types.empty() ? HALYARD_STRIP_BYTES : checked_choice(types[result.size()], HALYARD_STRIP_DOUBLE, "a strip type");
+    result.push_back({member, send_tag, receive_tag, {{send_bytes, receive_bytes, static_cast<Element>(type)}}});
+  }
+  return result;
+}
+
 }  // namespace
 
 halyard_status halyard_halo_create(halyard_group handle, const halyard_edge* edges, size_t count, halyard_halo* halo) {
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_halo& result = required(halo, "halo");
-    result = make_handle<halyard_halo>(Halo::create(group, items(edges, count, "edges")), &group);
+    result = make_handle<halyard_halo>(Halo::create(group, halo_edges(items(edges, count, "edges"), {})), &group);
+  });
+}
+
+halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edge* edges, const halyard_strip_type* types, size_t count, halyard_halo* halo) {
+  return guarded([&] {
+    Group& group = process().group(handle);
+    halyard_halo& result = required(halo, "halo");
+    result = make_handle<halyard_halo>(Halo::create(group, halo_edges(items(edges, count, "edges"), items(types, count, "types"))), &group);
   });
 }
 
@@ -38,7 +59,7 @@ halyard_status halyard_halo_destroy(halyard_halo halo) {
 }
 
 halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip) {
-  return guarded([&] { required(strip, "strip") = object(halo).outbox(edge); });
+  return guarded([&] { required(strip, "strip") = object(halo).program_outbox(edge); });
 }
 
 halyard_status halyard_halo_start(halyard_halo halo) {
@@ -49,12 +70,19 @@ halyard_status halyard_halo_wait(halyard_halo halo) {
   return guarded([&] { object(halo).wait(); });
 }
 
+halyard_status halyard_halo_test(halyard_halo halo, int* done) {
+  return guarded([&] {
+    int& result = required(done, "done");
+    result = object(halo).test();
+  });
+}
+
 halyard_status halyard_halo_quiet(halyard_halo halo) {
   return guarded([&] { object(halo).quiet(); });
 }
 
 halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip) {
-  return guarded([&] { required(strip, "strip") = object(halo).inbox(edge); });
+  return guarded([&] { required(strip, "strip") = object(halo).program_inbox(edge); });
 }
 
 halyard_status halyard_grid_propose(halyard_group handle, int shape[3], int* members) {

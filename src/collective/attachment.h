@@ -12,6 +12,8 @@ class Attachment {
   // Resets the object and exchanges addresses with the other members. Every member opens the group's attachments in
   // the order of their creation. No earlier write to the object can still land.
   virtual void open(ControlExchange& control) = 0;
+  // Called as this process enters halyard_finalize. It must not wait for the other members' programs.
+  virtual void on_finalize() {}
 };
 
 }  // namespace halyard

@@ -134,6 +134,8 @@ void FinalizeBarrier::refuse_recoveries() const {
 }  // namespace
 
 void finalize_barrier(Groups& groups, bool replacements_expected) {
+  groups.announce_finalize();
+
   FinalizeBarrier(groups).run(replacements_expected);
 }
 

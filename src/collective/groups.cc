@@ -33,13 +33,22 @@ void Groups::destroy(Group* group) {
   group->close();
 }
 
-void Groups::wait_until_idle() const {
+std::vector<std::shared_ptr<Group>> Groups::living_groups() const {
   std::vector<std::shared_ptr<Group>> groups;
-  {
-    const std::lock_guard lock(mutex_);
-    for (const auto& [key, living] : living_) groups.push_back(living.group);
+  const std::lock_guard lock(mutex_);
+  for (const auto& [key, living] : living_) groups.push_back(living.group);
+  return groups;
+}
+
+void Groups::wait_until_idle() const {
+  for (const auto& group : living_groups()) group->wait_until_idle();
+}
+
+void Groups::announce_finalize() const {
+  for (const auto& group : living_groups()) {
+    const std::lock_guard lock(group->attachments().mutex);
+    for (const auto& attachment : group->attachments().living) attachment->on_finalize();
   }
-  for (const auto& group : groups) group->wait_until_idle();
 }
 
 std::vector<GroupState*> Groups::states() {

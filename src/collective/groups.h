@@ -23,6 +23,8 @@ class Groups {
 
   // Settles every group that is broken.
   void wait_until_idle() const;
+  // Tells every group's attachments that this process is entering halyard_finalize.
+  void announce_finalize() const;
 
   // Of every group that there has been.
   std::vector<GroupState*> states();
@@ -39,6 +41,7 @@ class Groups {
               const GroupState* parent = nullptr);
   std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal,
                               const Incarnations& incarnations, const GroupState* parent);
+  std::vector<std::shared_ptr<Group>> living_groups() const;
   const Members& intern(Members&& members);
   std::optional<Incarnations> incarnations_for(const Members& members);
   uint64_t next_ordinal(uint64_t name) const;

@@ -13,36 +13,58 @@ constexpr uint64_t kBuckets = 64;
 uint64_t word(int value) { return static_cast<uint32_t>(value); }
 
 // An edge's term and that of its mirror image cancel.
-uint64_t term(const halyard_edge& edge, Member self) {
-  const auto& [member, send_tag, receive_tag, send_bytes, receive_bytes] = edge;
-  return mix(word(self), word(member), word(send_tag), word(receive_tag), send_bytes, receive_bytes) -
-         mix(word(member), word(self), word(receive_tag), word(send_tag), receive_bytes, send_bytes);
+uint64_t term(const HaloEdge& edge, Member self) {
+  uint64_t forward = mix(word(self), word(edge.member), word(edge.send_tag), word(edge.receive_tag));
+  uint64_t mirrored = mix(word(edge.member), word(self), word(edge.receive_tag), word(edge.send_tag));
+  for (const auto& [send_bytes, receive_bytes, element] : edge.sections) {
+    forward = mix(forward, send_bytes, receive_bytes, element);
+    mirrored = mix(mirrored, receive_bytes, send_bytes, element);
+  }
+  return forward - mirrored;
 }
 
-[[noreturn]] void throw_fault(std::span<const halyard_edge> edges, Member self, Member low, Member high) {
+std::string describe(const HaloEdge& edge) {
+  size_t send_bytes = 0, receive_bytes = 0;
+  for (const Section& section : edge.sections) send_bytes += section.send_bytes, receive_bytes += section.receive_bytes;
+  const Element element = edge.sections.size() == 1 ? edge.sections[0].element : Element::kOpaque;
+  const char* type = element == Element::kFloat32 ? " of floats" : element == Element::kFloat64 ? " of doubles" : "";
+  return fmt::format(" (sends {} bytes{} with tag {}, receives {} with tag {})", send_bytes, type, edge.send_tag,
+                     receive_bytes, edge.receive_tag);
+}
+
+void check_section(const Section& section, size_t most_bytes) {
+  for (const size_t bytes : {section.send_bytes, section.receive_bytes}) {
+    if (bytes > most_bytes)
+      fail(HALYARD_INVALID_ARGUMENT, "a strip of {} bytes is longer than the limit of {}", bytes, most_bytes);
+    if (bytes % size_of(section.element) != 0)
+      fail(HALYARD_INVALID_ARGUMENT, "a strip of {} bytes is not a whole number of values of {} bytes", bytes,
+           size_of(section.element));
+  }
+}
+
+[[noreturn]] void throw_mismatch(std::span<const HaloEdge> edges, Member self, Member low, Member high) {
   const std::string who = low == high ? fmt::format("member {}'s edges to itself do not match", low)
                                       : fmt::format("the edges between members {} and {} do not match", low, high);
   std::string listed;
   if (self == low || self == high) {
     const Member other = self == low ? high : low;
-    for (const halyard_edge& edge : edges)
-      if (edge.member == other)
-        listed += fmt::format(" (sends {} bytes with tag {}, receives {} with tag {})", edge.send_bytes, edge.send_tag,
-                              edge.receive_bytes, edge.receive_tag);
+    for (const HaloEdge& edge : edges)
+      if (edge.member == other) listed += describe(edge);
     listed = fmt::format("; member {} lists{}", self, listed.empty() ? " none" : listed);
   }
-  fail(HALYARD_MISMATCH, "{}: each needs one back, with the tags and sizes swapped{}", who, listed);
+  fail(HALYARD_MISMATCH, "{}: each needs one back, of the same type, with the tags and sizes swapped{}", who, listed);
 }
 
 }  // namespace
 
-void check_edges(std::span<const halyard_edge> edges, const Members& members, size_t most_bytes) {
+void check_edges(std::span<const HaloEdge> edges, const Members& members, size_t most_bytes) {
   std::set<std::pair<Member, int>> sent;
   std::set<std::pair<Member, int>> received;
-  for (const halyard_edge& edge : edges) {
+  for (const HaloEdge& edge : edges) {
+    HALYARD_ASSERT(edge.sections.size() == edges[0].sections.size());
+    for (const Section& section : edge.sections) check_section(section, most_bytes);
+    if (edge.member == HALYARD_NO_MEMBER) continue;
     members.require(edge.member, "an edge's member");
-    if (const size_t bytes = std::max(edge.send_bytes, edge.receive_bytes); bytes > most_bytes)
-      fail(HALYARD_INVALID_ARGUMENT, "a strip of {} bytes is longer than the limit of {}", bytes, most_bytes);
     if (!sent.emplace(edge.member, edge.send_tag).second || !received.emplace(edge.member, edge.receive_tag).second)
       fail(HALYARD_INVALID_ARGUMENT, "two edges to member {} share a send tag or a receive tag; give each its own",
            edge.member);
@@ -51,7 +73,7 @@ void check_edges(std::span<const halyard_edge> edges, const Members& members, si
 
 // Each pair of members has a number. Everyone sums the terms by ranges of those numbers, and then looks more closely
 // into a range whose sum is not zero. When all is well that is one round.
-void match_edges(std::span<const halyard_edge> edges, const Members& members, ControlExchange& control) {
+void match_edges(std::span<const HaloEdge> edges, const Members& members, ControlExchange& control) {
   const Member self = members.self();
   const uint64_t size = members.size();
   uint64_t first = 0;
@@ -59,7 +81,8 @@ void match_edges(std::span<const halyard_edge> edges, const Members& members, Co
   do {
     width = (width + kBuckets - 1) / kBuckets;
     std::array<uint64_t, kBuckets> sums{};
-    for (const halyard_edge& edge : edges) {
+    for (const HaloEdge& edge : edges) {
+      if (edge.member == HALYARD_NO_MEMBER) continue;
       const uint64_t pair = std::min(self, edge.member) * size + std::max(self, edge.member);
       if (pair >= first && (pair - first) / width < kBuckets) sums[(pair - first) / width] += term(edge, self);
     }
@@ -68,7 +91,7 @@ void match_edges(std::span<const halyard_edge> edges, const Members& members, Co
     if (wrong == sums.end()) return;
     first += (wrong - sums.begin()) * width;
   } while (width > 1);
-  throw_fault(edges, self, static_cast<Member>(first / size), static_cast<Member>(first % size));
+  throw_mismatch(edges, self, static_cast<Member>(first / size), static_cast<Member>(first % size));
 }
 
 }  // namespace halyard

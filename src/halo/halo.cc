@@ -1,167 +1,166 @@
+// The steps of a halo object.
 #include "halo/halo.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/digest.h"
-#include "collective/operations.h"
-#include "collective/set_up.h"
-#include "halo/edges.h"
+#include "memory/words.h"
 
 namespace halyard {
 
-Halo& Halo::create(Group& group, std::span<const halyard_edge> edges) {
-  std::unique_ptr<Halo> halo;
-  const auto make = [&] { halo = std::make_unique<Halo>(group, edges); };
-  std::optional<Group::UseGuard> use;  // until the object is listed, so that no recovery overlooks it
-  const auto make_together = [&] {
-    use.emplace(group);
-    const std::exception_ptr fault = capture_error(make);
-    Rank failed_rank = fault ? group.agent().self().rank : kNoRank;
-    const ByteSpan note = writable_bytes_of(failed_rank);
-    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
-    throw_if_any_failed(fault, failed_rank, "halyard_halo_create");
-    halo->open_first();
-  };
-  try {
-    if (!group.is_unjoined()) try_collectively(group.agent(), make_together);
-  } catch (...) {
-    // A neighbour for whom the call ended well may be sending already.
-    if (halo && group.state().fault()) halo->retire();
-    throw;
-  }
-  if (!halo) make();  // the recovery will open it
-  const std::lock_guard lock(group.attachments().mutex);
-  return static_cast<Halo&>(*group.attachments().living.emplace_back(std::move(halo)));
+void Halo::select(Selection selection) {
+  if (is_started()) refuse("an exchange was started while the one before it was not complete");
+  phase_ = Phase::kIdle;
+  if (selection_digest_ != 0 && std::ranges::equal(selection, selection_)) return;
+  HALYARD_ASSERT(std::ranges::adjacent_find(selection, std::greater_equal()) == selection.end());
+  selection_.assign(selection.begin(), selection.end());
+  selection_digest_ = digest(std::as_bytes(selection));
+  for (Edge& edge : edges_) edge.buffers.select(selection);
 }
 
-void Halo::destroy(Halo& halo) {
-  Group& group = halo.group_;
-  Group::Attachments& attachments = group.attachments();
-  std::unique_lock lock(attachments.mutex);
-  const auto place =
-      std::ranges::find(attachments.living, static_cast<Attachment*>(&halo), &std::unique_ptr<Attachment>::get);
-  const uint64_t ordinal = std::distance(attachments.living.begin(), place);
-  const std::unique_ptr<Attachment> owned = std::move(*place);
-  attachments.living.erase(place);
-  lock.unlock();
-
-  try {
-    if (group.is_unjoined()) return;
-    group.agent().completion().quiet(group.context(), group.abort_check());
-    group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
-  } catch (...) {
-    halo.retire();
-    throw;
-  }
+ByteSpan Halo::outbox(size_t edge, size_t section) const {
+  if (is_started()) refuse("the next outbox is not free until halyard_halo_wait has returned");
+  const EdgeBuffers& buffers = checked_edge(edge).buffers;
+  return buffers.sent_section(buffers.outgoing(step_ % 2), section);
 }
 
-Halo::Halo(Group& group, std::span<const halyard_edge> edges)
-    : group_(group), edges_(edges.begin(), edges.end()), topic_(mix(group.state().id(), group.attachments().made++)) {
-  check_edges(edges, group.members(), group.arena().capacity() / 2);
-  size_t total = sizeof(Alternating<SignalCounter>);
-  for (const halyard_edge& edge : edges)
-    total += 2 * (round_up(edge.send_bytes, kCacheLine) + round_up(edge.receive_bytes, kCacheLine));
-  block_ = group.arena().allocate(total);
-
-  std::byte* next = block_.get() + sizeof(Alternating<SignalCounter>);
-  const auto carve = [&](size_t bytes) { return std::exchange(next, next + round_up(bytes, kCacheLine)); };
-  for (const halyard_edge& edge : edges) {
-    sends_.push_back({boxes_.size(), group.members().rank_of(edge.member)});
-    boxes_.push_back(
-        {{carve(edge.send_bytes), carve(edge.send_bytes)}, {carve(edge.receive_bytes), carve(edge.receive_bytes)}});
-  }
-  const Agent& agent = group.agent();
-  std::ranges::sort(sends_, {}, [&](const Send& send) {
-    return std::tuple(agent.host_of(send.rank) == agent.host_of(agent.self().rank), send.rank,
-                      edges_[send.edge].send_tag);
-  });
-  for (const Send& send : sends_)
-    if (send.rank != agent.self().rank && (neighbours_.empty() || neighbours_.back() != send.rank))
-      neighbours_.push_back(send.rank);
+ByteView Halo::inbox(size_t edge, size_t section) const {
+  if (phase_ != Phase::kWaited && phase_ != Phase::kTested)
+    refuse("an inbox may be read only from halyard_halo_wait until the next start");
+  const EdgeBuffers& buffers = checked_edge(edge).buffers;
+  return buffers.received_section(buffers.incoming((step_ - 1) % 2), section);
 }
 
-void Halo::open(ControlExchange& control) {
-  for (SignalCounter& counter : arrivals()) counter.reset();
-  step_ = 0;
-  group_.agent().recorder().note_progress({topic_, 0});
-  started_ = false;
-  match_edges(edges_, group_.members(), control);
-
-  const Rank self = group_.agent().self().rank;
-  control.connect(neighbours_);
-
-  // Landings are told in the order of their receive tags, and so are heard in the order of the send tags.
-  std::vector<size_t> receiving(edges_.size());
-  std::iota(receiving.begin(), receiving.end(), 0);
-  std::ranges::sort(receiving, {}, [&](size_t edge) { return edges_[edge].receive_tag; });
-  std::vector<Landing> own;
-  for (const size_t edge : receiving) {
-    const Rank rank = group_.members().rank_of(edges_[edge].member);
-    if (rank == self)
-      own.push_back(landing(edge));
-    else
-      control.send_value(rank, landing(edge));
-  }
-  auto next_own = own.begin();
-  Alternating<Puts> puts;
-  for (const auto& [edge, rank] : sends_) {
-    const Landing there = rank == self ? *next_own++ : control.receive_value<Landing>(rank);
-    for (const size_t set : {0, 1}) {
-      const ByteView strip{boxes_[edge].out[set], edges_[edge].send_bytes};
-      const BorrowedPut put{rank, there.inbox[set], strip, {there.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
-      (group_.agent().transfers().may_go_together(put) ? puts[set].together : puts[set].apart).push_back(put);
-    }
-  }
-  puts_ = std::move(puts);
+std::byte* Halo::program_outbox(size_t edge) {
+  const ByteSpan strip = outbox(edge, 0);
+  return edges_[edge].kept_outbox.on_request(strip, false);
 }
 
-void Halo::open_first() {
-  const GroupState& state = group_.state();
-  group_.collectively([&](AbortCheck abort_check) {
-    const Incarnations incarnations = state.incarnations().value_or(Incarnations());
-    const uint64_t subject = mix(state.id(), state.round(), CollectiveCall::kHaloCreate);
-    ControlExchange control(group_.agent(), group_.members(), incarnations, subject, abort_check);
-    open(control);
-    control.sync();
-  });
-}
-
-void Halo::retire() {
-  const std::lock_guard lock(group_.attachments().mutex);
-  group_.attachments().retired.push_back(std::move(block_));
-}
-
-std::byte* Halo::outbox(size_t edge) const {
-  if (started_) refuse("the next outbox is not free until halyard_halo_wait has returned");
-  return boxes(edge).out[step_ % 2];
+const std::byte* Halo::program_inbox(size_t edge) {
+  const ByteView strip = inbox(edge, 0);
+  return edges_[edge].kept_inbox.on_request({const_cast<std::byte*>(strip.data()), strip.size()}, true);
 }
 
 void Halo::start() {
+  if (!is_started())
+    for (const size_t edge : send_order_)
+      if (edges_[edge].kept_outbox.is_stale())
+        refuse(fmt::format(
+            "halyard_halo_outbox was not called for edge {} at this step; its buffers alternate, so call it at every "
+            "step, or only once",
+            edge));
+  start([&](size_t edge) { edges_[edge].kept_outbox.copy_to(outbox(edge, 0).data()); });
+}
+
+void Halo::start(Pack pack) {
   const Group::UseGuard use(group_);
-  if (started_) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
-  started_ = true;
+  if (is_started()) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
   Recorder& recorder = group_.agent().recorder();
   recorder.note_halo_start(now(), step_);
+  phase_ = Phase::kPacking;
   try {
-    const auto& [together, apart] = puts_[step_ % 2];
-    group_.agent().transfers().put_together(group_.context(), together);
-    for (const auto& [rank, target, strip, signal] : apart)
-      group_.agent().transfers().put(group_.context(), rank, target, strip, &signal, Buffer::kBorrowed);
+    send_strips(pack);
   } catch (...) {
-    if (!group_.state().fault()) group_.state().request_recovery();  // or the rest would wait for ever
+    phase_ = Phase::kStarted;
+    if (!group_.state().fault()) group_.state().request_recovery();  // or the other members would wait for ever
     throw;
   }
+  phase_ = Phase::kStarted;
   recorder.note_progress({topic_, step_ + 1});
+}
+
+// The strips to other hosts are packed first and leave together, so that they travel while the rest are packed.
+void Halo::send_strips(Pack pack) {
+  Transfers& transfers = group_.agent().transfers();
+  const auto send_batch = [&] {
+    transfers.put_together(group_.context(), batch_);
+    batch_.clear();
+  };
+  batch_.clear();
+  for (const size_t edge : send_order_) {
+    if (!transfers.may_go_together({edges_[edge].rank})) send_batch();
+    pack(edge);
+    const BorrowedPut put = finish_strip(edge);
+    if (transfers.may_go_together(put))
+      batch_.push_back(put);
+    else
+      transfers.put(group_.context(), put.rank, put.target, put.source, &put.signal, Buffer::kBorrowed);
+  }
+  send_batch();
+}
+
+BorrowedPut Halo::finish_strip(size_t index) {
+  const Edge& edge = edges_[index];
+  const size_t set = step_ % 2;
+  const ByteSpan strip = edge.buffers.outgoing(set);
+  if (edge.buffers.has_header()) header_of(strip) = {.selection = selection_digest_};
+  return {edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
 }
 
 void Halo::wait() {
   const Group::UseGuard use(group_);
-  if (!started_) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
-  const halyard_condition complete = arrivals()[step_ % 2].at_least((step_ / 2 + 1) * edges_.size());
-  group_.agent().waits().wait_any({&complete, 1}, group_.abort_check(),
-                                  {Activity::kHalo, neighbours_, {topic_, step_ + 1}});
-  started_ = false;
+  if (phase_ == Phase::kTested) return;
+  if (!is_started()) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
+  await_strips(true);
+  accept_strips();
+  phase_ = Phase::kWaited;
+}
+
+bool Halo::test() {
+  const Group::UseGuard use(group_);
+  if (phase_ == Phase::kTested) return true;
+  if (!is_started()) refuse("halyard_halo_test was called with no halyard_halo_start before it");
+  if (!await_strips(false)) return false;
+  accept_strips();
+  phase_ = Phase::kTested;
+  return true;
+}
+
+// The counter's low bits count strips, and its high bits count notices of departure.
+bool Halo::await_strips(bool block) {
+  Waits& waits = group_.agent().waits();
+  const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}};
+  const uint64_t strips = (step_ / 2 + 1) * send_order_.size();
+  for (uint64_t departures = 0;;) {
+    const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
+    const std::optional<Waits::Met> met = block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason)
+                                                : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+    if (!met) return false;
+    if (met->value % kDepartureSignal >= strips) return true;
+    check_departures();
+    departures = met->value / kDepartureSignal;
+  }
+}
+
+void Halo::check_departures() const {
+  for (const size_t index : send_order_) {
+    const Edge& edge = edges_[index];
+    const uint64_t notice = peek_word(edge.buffers.departure_word(), HALYARD_WORD_U64);
+    if (notice == 0 || notice - 1 > step_) continue;
+    group_.check();  // if a failure made it leave, report that instead
+    fail(HALYARD_MISMATCH,
+         "rank {} has destroyed the halo object or called halyard_finalize after {} exchanges, and this rank is waiting "
+         "in exchange {}; every member must make the same number",
+         edge.rank, notice - 1, step_ + 1);
+  }
+}
+
+void Halo::accept_strips() {
+  const size_t set = step_ % 2;
+  for (const size_t index : send_order_) {
+    Edge& edge = edges_[index];
+    const ByteSpan strip = edge.buffers.incoming(set);
+    if (edge.buffers.has_header() && header_of(strip).selection != selection_digest_) {
+      group_.state().request_recovery();  // members that are further away would wait for ever
+      fail(HALYARD_MISMATCH, "rank {} listed other fields than this rank in exchange {}; every member must list the same",
+           edge.rank, step_ + 1);
+    }
+    if (selection_.size() == 1) edge.kept_inbox.fill_from(edge.buffers.received_section(strip, selection_[0]));
+  }
+  for (Edge& edge : edges_) {
+    edge.kept_outbox.on_next_step();
+    edge.kept_inbox.on_next_step();
+  }
   ++step_;
 }
 
@@ -170,25 +169,14 @@ void Halo::quiet() {
   group_.agent().completion().quiet(group_.context(), group_.abort_check());
 }
 
-const std::byte* Halo::inbox(size_t edge) const {
-  if (started_ || step_ == 0) refuse("an inbox may be read only from halyard_halo_wait until the next start");
-  return boxes(edge).in[(step_ - 1) % 2];
+const Halo::Edge& Halo::checked_edge(size_t edge) const {
+  if (edge >= edges_.size())
+    fail(HALYARD_INVALID_ARGUMENT, "there is no edge {}: the halo object has {}", edge, edges_.size());
+  return edges_[edge];
 }
 
-Halo::Landing Halo::landing(size_t edge) const {
-  const Arena& arena = group_.arena();
-  return {{arena.address_of(boxes_[edge].in[0]), arena.address_of(boxes_[edge].in[1])},
-          {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])}};
-}
-
-const Halo::Boxes& Halo::boxes(size_t edge) const {
-  if (edge >= boxes_.size())
-    fail(HALYARD_INVALID_ARGUMENT, "there is no edge {}: the halo object has {}", edge, boxes_.size());
-  return boxes_[edge];
-}
-
-void Halo::refuse(const char* message) const {
-  group_.check();  // if a failure is what upset the order, that is the news
+void Halo::refuse(const std::string& message) const {
+  group_.check();  // if a failure upset the order of the calls, report that instead
   throw Error(HALYARD_INVALID_ARGUMENT, message);
 }
 

@@ -1,74 +1,117 @@
-// The halo exchange. Everything comes in two sets, one for even steps and one for odd.
+// The halo exchange. Buffers and counters come in two sets, one for even steps and one for odd.
 //
 // A neighbour starts step s + 1 only after its wait for step s. So its strip of step s + 1 proves that it has received
 // mine of step s, which frees my outbox, and that it has stopped reading that of step s - 1, which frees its inbox.
 // That is why every edge signals both ways at each step, and why a step needs no copy, quiet or acknowledgement.
 #pragma once
 
+#include <functional>
+
 #include "collective/group.h"
-#include "halyard/halo.h"
+#include "halo/edge_buffers.h"
+#include "halo/kept_pointer.h"
 
 namespace halyard {
 
 class Halo final : public Attachment {
  public:
-  // Collective. The group owns the object.
-  static Halo& create(Group& group, std::span<const halyard_edge> edges);
+  // Compares what an object that is built on the halo, such as a grid, was told at each member. It runs at every member
+  // before the edges are matched, at creation and at each recovery, and throws at all of them or at none.
+  using CompareDescriptions = std::function<void(ControlExchange&)>;
+  // Fills the selected sections of one edge's outbox.
+  using Pack = FunctionRef<void(size_t edge)>;
+
+  // Collective. The group owns the object. At first all the sections are selected.
+  static Halo& create(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare = {});
   // Collective. The object is gone even if it throws.
   static void destroy(Halo& halo);
 
-  // It needs nobody else.
-  Halo(Group& group, std::span<const halyard_edge> edges);
-  // Starts afresh at step 0, and swaps addresses with the neighbours. Nothing may be on its way here.
+  // It needs no communication.
+  Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare);
+  // Starts afresh at step 0.
   void open(ControlExchange& control) override;
+  void on_finalize() override { announce_departure(); }
 
-  std::byte* outbox(size_t edge) const;
+  // Chooses the sections that later exchanges carry, which ends the reading of the inboxes. A neighbour that has
+  // selected others makes the wait fail.
+  void select(Selection selection);
+  // Where to write a selected section for the next start.
+  ByteSpan outbox(size_t edge, size_t section) const;
+  // Calls `pack` for each edge that has a neighbour, and sends the strips.
+  void start(Pack pack);
   void start();
   void wait();
+  // Completes the exchange if it can do so without waiting. From then until the next start, `wait` does nothing.
+  bool test();
+  // A section that the latest exchange received.
+  ByteView inbox(size_t edge, size_t section) const;
   void quiet();
-  const std::byte* inbox(size_t edge) const;
+
+  // Whether an exchange has been started and not completed.
+  bool is_started() const { return phase_ == Phase::kStarted; }
+
+  // For the C API, whose edges have one section, and whose callers may keep the pointer.
+  std::byte* program_outbox(size_t edge);
+  const std::byte* program_inbox(size_t edge);
 
  private:
-  template <typename T>
-  using Alternating = std::array<T, 2>;
+  enum class Phase {
+    kIdle,     // there is nothing to read
+    kPacking,  // in `start`
+    kStarted,
+    kWaited,  // the exchange is complete, and the inboxes may be read
+    kTested,  // the same, after a test
+  };
 
-  // Where one edge's strips go, at its receiving end.
-  struct Landing {
+  // Where one edge's strips and signals go, at its receiving end.
+  struct Destination {
     Alternating<Address> inbox;
     Alternating<Address> arrivals;
+    Address departure_word;
   };
-  struct Boxes {
-    Alternating<std::byte*> out;
-    Alternating<std::byte*> in;
-  };
-  struct Send {
-    size_t edge;
-    Rank rank;
-  };
-  struct Puts {
-    std::vector<BorrowedPut> together;
-    std::vector<BorrowedPut> apart;
+  struct Edge {
+    EdgeBuffers buffers;
+    Rank rank;  // kNoRank if there is no neighbour
+    Destination destination;
+    KeptPointer kept_outbox;
+    KeptPointer kept_inbox;
   };
 
+  // halo_set_up.cc
   void open_first();
+  void check_kinds_agree(ControlExchange& control) const;
+  void exchange_destinations(ControlExchange& control);
+  Destination own_destination(size_t edge) const;
+  void announce_departure();
   // Keeps the memory out of use until the group has recovered.
   void retire();
 
+  // halo.cc
+  void send_strips(Pack pack);
+  BorrowedPut finish_strip(size_t edge);
+  bool await_strips(bool block);
+  void check_departures() const;
+  void accept_strips();
   Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }
-  Landing landing(size_t edge) const;
-  const Boxes& boxes(size_t edge) const;
-  [[noreturn]] void refuse(const char* message) const;
+  const Edge& checked_edge(size_t edge) const;
+  [[noreturn]] void refuse(const std::string& message) const;
+
+  // A neighbour's notice of departure adds this to both counters, which is more than strips will ever add.
+  static constexpr uint64_t kDepartureSignal = uint64_t{1} << 46;
 
   Group& group_;
-  const std::vector<halyard_edge> edges_;
+  const std::vector<HaloEdge> descriptions_;
+  const CompareDescriptions compare_;
   Arena::Block block_;
-  std::vector<Boxes> boxes_;      // by edge
-  std::vector<Send> sends_;       // those that cross the network first
-  Alternating<Puts> puts_;        // in that order
-  std::vector<Rank> neighbours_;  // each once, and not this rank
-  const uint64_t topic_;          // under which the members show how many steps they have started
-  uint64_t step_ = 0;             // the number of waits that have returned
-  bool started_ = false;
+  std::vector<Edge> edges_;
+  std::vector<size_t> send_order_;  // the edges that have a neighbour, those to other hosts first
+  std::vector<Rank> neighbours_;    // each once, and not this rank
+  std::vector<BorrowedPut> batch_;  // kept between steps only for its capacity
+  std::vector<uint32_t> selection_;
+  uint64_t selection_digest_ = 0;
+  const uint64_t topic_;  // under which the members show how many steps they have started
+  uint64_t step_ = 0;     // the number of completed exchanges
+  Phase phase_ = Phase::kIdle;
 };
 
 }  // namespace halyard

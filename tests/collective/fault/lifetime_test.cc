@@ -79,6 +79,17 @@ TEST(Finalize, WaitsForTheReplacementOfARankThatFellSilentInIt) {
   EXPECT_OK(halyard_finalize());
 }
 
+TEST(Finalize, AnswersAHaloWaitForAStepThatItWillNeverStart) {
+  join();
+  Exchange exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 100));
+  for (int step = 0; step < 5; ++step) ASSERT_OK(exchange.step(step));
+  if (my_rank() != 1) {
+    EXPECT_STATUS(exchange.step(5), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), testing::HasSubstr("rank 1 has destroyed the halo object or called halyard_finalize"));
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(Finalize, AnswersACollectiveCallThatItWillNeverMake) {
   join();
   if (my_rank() != 1) {

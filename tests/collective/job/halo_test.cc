@@ -99,6 +99,94 @@ TEST(Halo, RefusesCallsOutOfOrder) {
   EXPECT_OK(halyard_halo_destroy(halo));
 }
 
+// The neighbour on the left sends (step, rank) to the right.
+uint64_t ring_value(int step, int rank) { return 1000 * step + (rank + job_size()) % job_size(); }
+
+TEST(Halo, SendsWhatIsWrittenThroughPointersThatWereAskedForOnce) {
+  const Exchange exchange(HALYARD_WORLD, ring(8, 0));
+  void* out = nullptr;
+  const void* in = nullptr;
+  ASSERT_OK(halyard_halo_outbox(exchange.halo(), 0, &out));
+  for (int step = 1; step <= 12; ++step) {
+    if (step == 8) {
+      ASSERT_OK(halyard_sync(HALYARD_WORLD));
+      ASSERT_OK(halyard_recover(HALYARD_WORLD));
+    }
+    *static_cast<uint64_t*>(out) = ring_value(step, my_rank());
+    ASSERT_OK(halyard_halo_start(exchange.halo()));
+    ASSERT_OK(halyard_halo_wait(exchange.halo()));
+    if (!in) {
+      ASSERT_OK(halyard_halo_inbox(exchange.halo(), 1, &in));
+    }
+    EXPECT_EQ(*static_cast<const uint64_t*>(in), ring_value(step, my_rank() - 1));
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, RefusesToStartWhenAProgramStopsAskingForItsOutbox) {
+  Exchange exchange(HALYARD_WORLD, ring(8, 8));
+  for (int step = 0; step < 3; ++step) ASSERT_OK(exchange.step(step));
+  EXPECT_STATUS(halyard_halo_start(exchange.halo()), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), HasSubstr("at every step"));
+  EXPECT_OK(exchange.step(3));
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, SendsNothingAlongAnEdgeWithNoNeighbour) {
+  const int left = my_rank() > 0 ? my_rank() - 1 : HALYARD_NO_MEMBER;
+  const int right = my_rank() + 1 < job_size() ? my_rank() + 1 : HALYARD_NO_MEMBER;
+  const Exchange exchange(HALYARD_WORLD, {{right, 0, 1, 8, 8}, {left, 1, 0, 8, 8}});
+  for (int step = 1; step <= 4; ++step) {
+    for (const size_t edge : {0, 1}) {
+      void* out = nullptr;
+      ASSERT_OK(halyard_halo_outbox(exchange.halo(), edge, &out));
+      *static_cast<uint64_t*>(out) = ring_value(step, my_rank());
+    }
+    ASSERT_OK(halyard_halo_start(exchange.halo()));
+    ASSERT_OK(halyard_halo_wait(exchange.halo()));
+    for (const auto& [edge, member] : {std::pair(0, right), {1, left}}) {
+      const void* in = nullptr;
+      ASSERT_OK(halyard_halo_inbox(exchange.halo(), edge, &in));
+      EXPECT_EQ(*static_cast<const uint64_t*>(in), member == HALYARD_NO_MEMBER ? 0 : ring_value(step, member));
+    }
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+TEST(Halo, ATestCompletesAStepOnlyOnceTheNeighboursHaveStarted) {
+  Exchange exchange(HALYARD_WORLD, ring(5000, 300));
+  for (int step = 0; step < 6; ++step) {
+    int done = 1;
+    const bool early = my_rank() == step % job_size();
+    if (early) {
+      ASSERT_OK(exchange.start(step));
+      ASSERT_OK(halyard_halo_test(exchange.halo(), &done));
+      EXPECT_EQ(done, job_size() == 1);
+    }
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    if (!early) {
+      ASSERT_OK(exchange.start(step));
+    }
+    for (done = 0; !done;) ASSERT_OK(halyard_halo_test(exchange.halo(), &done));
+    exchange.check(step);
+    EXPECT_OK(halyard_halo_wait(exchange.halo()));
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
+// Each member learns it one step after its neighbour does, so the error reaches a member at distance d in step 3 + d.
+TEST(Halo, AWaitFailsIfANeighbourDestroyedTheObjectAStepEarly) {
+  if (job_size() == 1) GTEST_SKIP();
+  Exchange exchange(HALYARD_WORLD, ring(8, 8));
+  const int distance = std::min(my_rank(), job_size() - my_rank());
+  for (int step = 0; step < 3 + std::max(distance - 1, 0); ++step) ASSERT_OK(exchange.step(step));
+  if (distance > 0) {
+    EXPECT_STATUS(exchange.step(2 + distance), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), HasSubstr("every member must make the same number"));
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
 TEST(Halo, EdgesThatDoNotMatchAreAnErrorEverywhere) {
   if (job_size() == 1) GTEST_SKIP();
   using Edges = std::vector<halyard_edge>;
@@ -123,7 +211,7 @@ TEST(Halo, EdgesThatDoNotMatchAreAnErrorEverywhere) {
 TEST(Halo, OneMembersBadEdgeIsAnErrorEverywhere) {
   constexpr size_t kHuge = size_t{3} << 29;
   const std::array<std::pair<std::vector<halyard_edge>, halyard_status>, 5> mistakes{{
-      {{{-1, 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
+      {{{-2, 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
       {{{job_size(), 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
       {{{0, 0, 0, SIZE_MAX, 8}}, HALYARD_INVALID_ARGUMENT},
       {{{0, 0, 1, 8, 8}, {0, 0, 2, 8, 8}}, HALYARD_INVALID_ARGUMENT},

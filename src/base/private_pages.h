@@ -1,0 +1,39 @@
+// Zeroed private memory that costs nothing until it is touched, and goes back to the kernel when it is destroyed.
+#pragma once
+
+#include <sys/mman.h>
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace halyard {
+
+class PrivatePages {
+ public:
+  PrivatePages() = default;
+  explicit PrivatePages(size_t bytes) : pages_(map(bytes), Unmap{bytes}) {}
+
+  explicit operator bool() const { return pages_ != nullptr; }
+  std::byte* data() const { return pages_.get(); }
+  size_t size() const { return pages_ ? pages_.get_deleter().bytes : 0; }
+  ByteSpan span() const { return {data(), size()}; }
+
+ private:
+  struct Unmap {
+    size_t bytes;
+    void operator()(std::byte* pages) const { munmap(pages, bytes); }
+  };
+
+  static std::byte* map(size_t bytes) {
+    if (bytes == 0) return nullptr;
+    void* pages = mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED) fail_errno("allocate private memory");
+    return static_cast<std::byte*>(pages);
+  }
+
+  std::unique_ptr<std::byte, Unmap> pages_{nullptr, Unmap{0}};
+};
+
+}  // namespace halyard

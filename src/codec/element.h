@@ -1,0 +1,16 @@
+// What a strip holds, as far as compression needs to know.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace halyard {
+
+// Complex numbers count as pairs of reals. Opaque bytes are never compressed.
+enum class Element : uint8_t { kOpaque, kFloat32, kFloat64 };
+
+constexpr size_t size_of(Element element) {
+  return element == Element::kFloat64 ? 8 : element == Element::kFloat32 ? 4 : 1;
+}
+
+}  // namespace halyard

@@ -1,0 +1,177 @@
+// A halo object's creation, its reset by a recovery, and its end.
+#include <algorithm>
+#include <numeric>
+
+#include "base/digest.h"
+#include "collective/grace_period.h"
+#include "collective/operations.h"
+#include "collective/set_up.h"
+#include "halo/halo.h"
+
+namespace halyard {
+
+Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare) {
+  std::unique_ptr<Halo> halo;
+  const auto make = [&] { halo = std::make_unique<Halo>(group, edges, compare); };
+  std::optional<Group::UseGuard> use;  // until the object is listed, so that no recovery overlooks it
+  const auto make_together = [&] {
+    use.emplace(group);
+    const std::exception_ptr fault = capture_error(make);
+    Rank failed_rank = fault ? group.agent().self().rank : kNoRank;
+    const ByteSpan note = writable_bytes_of(failed_rank);
+    allreduce(group, {CollectiveCall::kHaloCreate}, built_in_reduction(HALYARD_INT32, HALYARD_MAX), note, note);
+    throw_if_any_failed(fault, failed_rank, "halyard_halo_create");
+    halo->open_first();
+  };
+  try {
+    if (!group.is_unjoined()) try_collectively(group.agent(), make_together);
+  } catch (...) {
+    // A neighbour for whom the call ended well may be sending already.
+    if (halo && group.state().fault()) halo->retire();
+    throw;
+  }
+  if (!halo) make();  // the recovery will open it
+  const std::lock_guard lock(group.attachments().mutex);
+  return static_cast<Halo&>(*group.attachments().living.emplace_back(std::move(halo)));
+}
+
+void Halo::destroy(Halo& halo) {
+  Group& group = halo.group_;
+  Group::Attachments& attachments = group.attachments();
+  std::unique_lock lock(attachments.mutex);
+  const auto place =
+      std::ranges::find(attachments.living, static_cast<Attachment*>(&halo), &std::unique_ptr<Attachment>::get);
+  const uint64_t ordinal = std::distance(attachments.living.begin(), place);
+  const std::unique_ptr<Attachment> owned = std::move(*place);
+  attachments.living.erase(place);
+  lock.unlock();
+
+  try {
+    if (group.is_unjoined()) return;
+    halo.announce_departure();
+    group.agent().completion().quiet(group.context(), group.abort_check());
+    group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
+  } catch (...) {
+    halo.retire();
+    throw;
+  }
+}
+
+Halo::Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare)
+    : group_(group),
+      descriptions_(std::move(edges)),
+      compare_(std::move(compare)),
+      topic_(mix(group.state().id(), group.attachments().made++)) {
+  check_edges(descriptions_, group.members(), group.arena().capacity() / 2);
+  size_t total = sizeof(Alternating<SignalCounter>);
+  for (const HaloEdge& edge : descriptions_) total += EdgeBuffers::memory_needed(edge);
+  block_ = group.arena().allocate(total);
+
+  std::byte* next = block_.get() + sizeof(Alternating<SignalCounter>);
+  for (const HaloEdge& edge : descriptions_) {
+    const Rank rank = edge.member == HALYARD_NO_MEMBER ? kNoRank : group.members().rank_of(edge.member);
+    if (rank != kNoRank) send_order_.push_back(edges_.size());
+    if (rank != kNoRank && rank != group.agent().self().rank && std::ranges::count(neighbours_, rank) == 0)
+      neighbours_.push_back(rank);
+    edges_.push_back({EdgeBuffers(edge, std::exchange(next, next + EdgeBuffers::memory_needed(edge))), rank});
+  }
+  batch_.reserve(edges_.size());
+  std::vector<uint32_t> all(descriptions_.empty() ? 0 : descriptions_[0].sections.size());
+  std::iota(all.begin(), all.end(), 0);
+  select(all);
+}
+
+void Halo::open(ControlExchange& control) {
+  for (SignalCounter& counter : arrivals()) counter.reset();
+  for (Edge& edge : edges_) {
+    std::atomic_ref(*edge.buffers.departure_word()).store(0, std::memory_order_relaxed);  // as the counters are
+    edge.kept_outbox.on_recovery();
+    edge.kept_inbox.on_recovery();
+  }
+  step_ = 0;
+  phase_ = Phase::kIdle;
+  Agent& agent = group_.agent();
+  agent.recorder().note_progress({topic_, 0});
+
+  check_kinds_agree(control);
+  if (compare_) compare_(control);
+  match_edges(descriptions_, group_.members(), control);
+
+  // A replacement may be on another host than its predecessor.
+  std::ranges::sort(send_order_, {}, [&](size_t edge) {
+    const Rank rank = edges_[edge].rank;
+    return std::tuple(agent.host_of(rank) == agent.host_of(agent.self().rank), rank, descriptions_[edge].send_tag);
+  });
+  control.connect(neighbours_);
+  exchange_destinations(control);
+}
+
+void Halo::check_kinds_agree(ControlExchange& control) const {
+  std::array<uint64_t, 2> kinds{compare_ != nullptr, compare_ == nullptr};
+  control.maximum(kinds);
+  if (kinds[0] && kinds[1])
+    fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
+}
+
+// Each member sends its destinations in the order of their receive tags, which is the order of the sender's send tags.
+void Halo::exchange_destinations(ControlExchange& control) {
+  const Rank self = group_.agent().self().rank;
+  std::vector<size_t> receive_order = send_order_;
+  std::ranges::sort(receive_order, {}, [&](size_t edge) { return descriptions_[edge].receive_tag; });
+  std::vector<Destination> own;
+  for (const size_t edge : receive_order) {
+    if (edges_[edge].rank == self)
+      own.push_back(own_destination(edge));
+    else
+      control.send_value(edges_[edge].rank, own_destination(edge));
+  }
+  auto next_own = own.begin();
+  for (const size_t index : send_order_) {
+    Edge& edge = edges_[index];
+    edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
+  }
+}
+
+Halo::Destination Halo::own_destination(size_t edge) const {
+  const Arena& arena = group_.arena();
+  const EdgeBuffers& buffers = edges_[edge].buffers;
+  return {{arena.address_of(buffers.incoming(0).data()), arena.address_of(buffers.incoming(1).data())},
+          {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])},
+          arena.address_of(buffers.departure_word())};
+}
+
+// Without this, a neighbour that makes more steps than this member would wait for ever. In a broken group its wait
+// fails anyway.
+void Halo::announce_departure() {
+  if (group_.is_unjoined()) return;
+  completes_without_failure([&] {
+    const Group::UseGuard use(group_);
+    const uint64_t notice = step_ + is_started() + 1;
+    for (const size_t index : send_order_) {
+      const Edge& edge = edges_[index];
+      for (const Address counter : edge.destination.arrivals) {
+        const Signal signal{counter, kDepartureSignal, HALYARD_SIGNAL_ADD};
+        group_.agent().transfers().put(group_.context(), edge.rank, edge.destination.departure_word, bytes_of(notice),
+                                       &signal, Buffer::kCopied);
+      }
+    }
+  });
+}
+
+void Halo::open_first() {
+  const GroupState& state = group_.state();
+  group_.collectively([&](AbortCheck abort_check) {
+    const Incarnations incarnations = state.incarnations().value_or(Incarnations());
+    const uint64_t subject = mix(state.id(), state.round(), CollectiveCall::kHaloCreate);
+    ControlExchange control(group_.agent(), group_.members(), incarnations, subject, abort_check);
+    open(control);
+    control.sync();
+  });
+}
+
+void Halo::retire() {
+  const std::lock_guard lock(group_.attachments().mutex);
+  group_.attachments().retired.push_back(std::move(block_));
+}
+
+}  // namespace halyard
