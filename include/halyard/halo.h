@@ -33,7 +33,11 @@ HALYARD_API halyard_status halyard_halo_create(halyard_group group, const halyar
                                                halyard_halo* halo);
 
 /* What an edge's strips hold. A complex number is two reals. */
-typedef enum halyard_strip_type { HALYARD_STRIP_BYTES = 0, HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE } halyard_strip_type;
+typedef enum halyard_strip_type {
+  HALYARD_STRIP_BYTES = 0,
+  HALYARD_STRIP_FLOAT,
+  HALYARD_STRIP_DOUBLE
+} halyard_strip_type;
 
 /* The same, with one of `types` for each edge, on which its two ends agree. Strips of floats and doubles may then be
  * compressed between hosts, which changes no bit: see HALYARD_COMPRESS. Each value is predicted from the values that

@@ -22,11 +22,13 @@ Halo& object(halyard_halo handle) {
 
 // `types` is empty if every edge holds bytes.
 std::vector<HaloEdge> halo_edges(std::span<const halyard_edge> edges, std::span<const halyard_strip_type> types) {
-  static_assert(int{HALYARD_STRIP_FLOAT} == int(Element::kFloat32) && int{HALYARD_STRIP_DOUBLE} == int(Element::kFloat64));
+  static_assert(int{HALYARD_STRIP_FLOAT} == int(Element::kFloat32) &&
+                int{HALYARD_STRIP_DOUBLE} == int(Element::kFloat64));
   std::vector<HaloEdge> result;
   for (const auto& [member, send_tag, receive_tag, send_bytes, receive_bytes] : edges) {
-    const halyard_strip_type type =
-        types.empty() ? HALYARD_STRIP_BYTES : checked_choice(types[result.size()], HALYARD_STRIP_DOUBLE, "a strip type");
+    const halyard_strip_type type = types.empty()
+                                        ? HALYARD_STRIP_BYTES
+                                        : checked_choice(types[result.size()], HALYARD_STRIP_DOUBLE, "a strip type");
     result.push_back({member, send_tag, receive_tag, {{send_bytes, receive_bytes, static_cast<Element>(type)}}});
   }
   return result;
@@ -42,11 +44,13 @@ halyard_status halyard_halo_create(halyard_group handle, const halyard_edge* edg
   });
 }
 
-halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edge* edges, const halyard_strip_type* types, size_t count, halyard_halo* halo) {
+halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edge* edges,
+                                         const halyard_strip_type* types, size_t count, halyard_halo* halo) {
   return guarded([&] {
     Group& group = process().group(handle);
     halyard_halo& result = required(halo, "halo");
-    result = make_handle<halyard_halo>(Halo::create(group, halo_edges(items(edges, count, "edges"), items(types, count, "types"))), &group);
+    result = make_handle<halyard_halo>(
+        Halo::create(group, halo_edges(items(edges, count, "edges"), items(types, count, "types"))), &group);
   });
 }
 

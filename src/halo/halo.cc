@@ -138,10 +138,11 @@ void Halo::check_departures() const {
     const uint64_t notice = peek_word(edge.buffers.departure_word(), HALYARD_WORD_U64);
     if (notice == 0 || notice - 1 > step_) continue;
     group_.check();  // if a failure made it leave, report that instead
-    fail(HALYARD_MISMATCH,
-         "rank {} has destroyed the halo object or called halyard_finalize after {} exchanges, and this rank is waiting "
-         "in exchange {}; every member must make the same number",
-         edge.rank, notice - 1, step_ + 1);
+    fail(
+        HALYARD_MISMATCH,
+        "rank {} has destroyed the halo object or called halyard_finalize after {} exchanges, and this rank is waiting "
+        "in exchange {}; every member must make the same number",
+        edge.rank, notice - 1, step_ + 1);
   }
 }
 
@@ -152,8 +153,9 @@ void Halo::accept_strips() {
     const ByteSpan strip = edge.buffers.incoming(set);
     if (edge.buffers.has_header() && header_of(strip).selection != selection_digest_) {
       group_.state().request_recovery();  // members that are further away would wait for ever
-      fail(HALYARD_MISMATCH, "rank {} listed other fields than this rank in exchange {}; every member must list the same",
-           edge.rank, step_ + 1);
+      fail(HALYARD_MISMATCH,
+           "rank {} listed other fields than this rank in exchange {}; every member must list the same", edge.rank,
+           step_ + 1);
     }
     if (selection_.size() == 1) edge.kept_inbox.fill_from(edge.buffers.received_section(strip, selection_[0]));
   }

@@ -8,7 +8,7 @@ import subprocess
 import threading
 import unittest
 
-from jobs import Job, program
+from harness import LoopbackJob as Job, program
 from seismic_test import WithFolder, checksum, checksum_of, read_traces, start
 
 X, Y, Z = 9, 4, 7
