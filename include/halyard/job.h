@@ -18,7 +18,7 @@ typedef struct halyard_init_options {
   void* allgather_argument;
   int rank;
   int ranks;
-  /* Global variables that will be passed to halyard_register. If they take at most 64 MiB and the process has one
+  /* Global variables that will be passed to halyard_register. If the process has one
    * thread, their pages move to shared memory for good, where ranks on this host reach them as fast as the heap. A
    * child of fork() gets a copy as usual; one made by _Fork() or a bare system call gets none, and crashes if it
    * uses them. Do not protect, remap or discard those pages afterwards, nor fork on a stack that lies in them. */

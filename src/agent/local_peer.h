@@ -8,6 +8,7 @@
 #include "base/threads.h"
 #include "memory/copy_trial.h"
 #include "memory/segment.h"
+#include "memory/thresholds.h"
 #include "memory/words.h"
 #include "path/doorbell.h"
 
@@ -15,14 +16,14 @@ namespace halyard {
 
 class LocalPeer {
  public:
-  LocalPeer(Identity identity, const Fd& heap, uint32_t writer_guard, uint64_t token)
+  LocalPeer(Identity identity, const Fd& segment_file, uint32_t writer_guard, uint64_t token)
       : identity_(identity),
-        mapped_(std::in_place, heap),
+        mapped_(std::in_place, segment_file),
         wait_queue_(mapped_->wait_queue()),
         writer_guard_(mapped_->writer_guard(writer_guard)),
         token_(token),
         guard_index_(writer_guard) {}
-  // This process itself, where registered regions can be reached too.
+  // This process itself, all of whose registered regions can be reached.
   LocalPeer(const Segment& own, const Regions& regions, uint64_t token)
       : own_regions_(&regions), wait_queue_(own.wait_queue()), writer_guard_(own_guard_), token_(token) {}
   ~LocalPeer() {
@@ -39,39 +40,42 @@ class LocalPeer {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
   }
 
-  // Wakes the sleepers whose words may now hold what they wait for; and, if asked, those who wait for the agent.
-  void wake(const Doorbell& doorbell, bool agent_too) const {
-    if (wait_queue_.any()) wake_some(doorbell, agent_too);
+  // Wakes the peer's threads whose words may now hold what they wait for. After a poll of this process's own network,
+  // it also wakes those that wait for an acknowledgement or a message.
+  void wake(const Doorbell& doorbell, bool after_poll) const {
+    if (wait_queue_.any()) wake_some(doorbell, after_poll);
   }
 
-  // It has failed. Closing our own gate tells any thread that is still inside that what it read is worthless.
+  // For a peer that has failed. Closing the guard first tells a thread that is still inside that what it read is
+  // invalid.
   void detach() {
     writer_guard_.close();
     mapped_->detach();
   }
-  // Frees its memory, for its replacement's sake. Neither the watch nor the loop can spare the time.
+  // After `detach`: frees the peer's pages, which its replacement may need. That can take seconds, so it has a thread.
   void release_in_background() {
     releasing_ = true;
     const auto work = [this] {
-      while (writer_guard_.occupied())
-        std::this_thread::sleep_for(1ms);  // or it would stay so for an owner that wakes up
+      // A thread that left the guard after the release would leave the copy, and an owner that was only paused would
+      // find the real guard occupied for ever.
+      while (writer_guard_.occupied()) std::this_thread::sleep_for(thresholds::kGuardPollPeriod);
       mapped_->release(guard_index_);
       releasing_ = false;
     };
     try {
-      start_thread("halyard-bury", work).detach();
+      start_thread("halyard-release", work).detach();
     } catch (const std::system_error&) {
-      releasing_ = false;  // it is freed when the library ends
+      releasing_ = false;  // the pages are then freed at halyard_finalize
     }
   }
 
  private:
-  [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool agent_too) const {
-    const bool ring = wait_queue_.wake([&](const WakeCondition& interest) {
-      if (interest.kind != WakeCondition::Kind::kWord)
-        return agent_too || interest.kind == WakeCondition::Kind::kAnyWrite;
-      const std::byte* word = locate(interest.address, width_of(interest.condition.type));
-      return word && satisfies(peek_word(word, interest.condition.type), interest.condition);
+  [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool after_poll) const {
+    const bool ring = wait_queue_.wake([&](const WakeCondition& wake_on) {
+      if (wake_on.kind != WakeCondition::Kind::kWord)
+        return after_poll || wake_on.kind == WakeCondition::Kind::kAnyWrite;
+      const std::byte* word = locate(wake_on.address, width_of(wake_on.condition.type));
+      return word && satisfies(peek_word(word, wake_on.condition.type), wake_on.condition);
     });
     if (ring) doorbell.ring(token_);
   }

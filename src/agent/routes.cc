@@ -1,5 +1,7 @@
 #include "agent/routes.h"
 
+#include <cstdio>
+
 #include "agent/thresholds.h"
 
 namespace halyard {
@@ -60,7 +62,7 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
   const auto all_reached = [&](Progress::Locked& locked) {
     std::erase_if(missing, [&](Identity peer) {
       view_.check(peer);
-      if (needs_segment(peer)) return routes_[peer.rank].mapped != nullptr;
+      if (needs_segment(peer)) return routes_[peer.rank].mapped || routes_[peer.rank].unmappable;
       const Connection* connection = locked.network().find(peer.rank);
       return connection && connection->path_count() != 0;
     });
@@ -101,7 +103,7 @@ std::byte* Routes::pointer_to(Rank rank, Address address) {
   view_.check_rank(rank);
   if (!routes_[rank].mapped) reach({&rank, 1}, true);
   LocalPeer* peer = routes_[rank].mapped;
-  if (!peer) return nullptr;  // it has just failed
+  if (!peer) return nullptr;  // it has just failed, or cannot be mapped
   // Stores through the pointer wake nobody, so the peer's sleeping threads must change to timed sleeps.
   if (peer->wait_queue().expose() && peer->wait_queue().wake([](const WakeCondition&) { return true; }))
     progress_.doorbell().ring(view_.endpoint(rank).token);
@@ -109,8 +111,27 @@ std::byte* Routes::pointer_to(Rank rank, Address address) {
 }
 
 void Routes::map(Identity owner, const Fd& segment_file, uint32_t guard) {
-  local_peers_.push_back(std::make_unique<LocalPeer>(owner, segment_file, guard, view_.endpoint(owner.rank).token));
+  if (const std::optional<uint64_t> needed = Segment::address_limit_needed(segment_file))
+    return fall_back_to_frames(owner.rank, "with the present sizes, ulimit -v would have to be " +
+                                               std::to_string(*needed / kKiB + 1) + " KiB");
+  try {
+    local_peers_.push_back(std::make_unique<LocalPeer>(owner, segment_file, guard, view_.endpoint(owner.rank).token));
+  } catch (const Error& error) {
+    if (error.status() != HALYARD_NO_RESOURCES) throw;
+    return fall_back_to_frames(owner.rank, "the address space is full");
+  }
   routes_[owner.rank].mapped = local_peers_.back().get();
+}
+
+void Routes::fall_back_to_frames(Rank rank, const std::string& cause) {
+  routes_[rank].direct = false;
+  routes_[rank].unmappable = true;
+  if (!std::exchange(warned_of_address_space_, true))
+    std::fprintf(stderr,
+                 "halyard: warning: rank %d has no address space for the heap of rank %d, and reaches it more slowly, "
+                 "through a socket; lower HALYARD_HEAP_SIZE (%zu MiB) or HALYARD_ARENA_SIZE (%zu MiB): %s\n",
+                 core_.self.rank, rank, core_.segment.region(Address::kHeap).size() / kMiB,
+                 core_.segment.region(Address::kArena).size() / kMiB, cause.c_str());
 }
 
 LocalPeer* Routes::unmap(Progress::Locked& /*locked*/, Rank rank) {
@@ -121,6 +142,7 @@ LocalPeer* Routes::unmap(Progress::Locked& /*locked*/, Rank rank) {
 }
 
 void Routes::on_replaced(Progress::Locked& /*locked*/, Rank rank, const Endpoint& replacement) {
+  routes_[rank].unmappable = false;
   routes_[rank].direct = allows_direct(replacement);
 }
 

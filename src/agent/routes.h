@@ -27,7 +27,8 @@ class Routes {
   // Call this before sending frames to `rank`. It throws if the rank's failure is unacknowledged.
   void note_frames(Progress::Locked& locked, Rank rank);
 
-  // With the lock held: `owner` has sent its segment's file, and the index of this process's writer guard in it.
+  // With the lock held: `owner` has sent its segment's file, and the index of this process's writer guard in it. If
+  // there is no address space for the segment, that rank is reached by frames instead.
   void map(Identity owner, const Fd& segment_file, uint32_t guard);
   // Detaches from the rank's segment, if it is mapped. Returns the local peer, which stays valid, or null.
   LocalPeer* unmap(Progress::Locked& locked, Rank rank);
@@ -39,11 +40,13 @@ class Routes {
   // These are written with the lock held, and read without it.
   struct Route {
     std::atomic<LocalPeer*> mapped{nullptr};
-    std::atomic<bool> direct{false};   // the rank shares this host, and the settings allow direct stores
-    std::atomic<bool> blocked{false};  // its failure is unacknowledged, or this process has stopped
-    std::atomic<bool> framed{false};   // frames to it may be in flight, which a direct store must not overtake
+    std::atomic<bool> direct{false};      // the rank shares this host, and the settings allow direct stores
+    std::atomic<bool> unmappable{false};  // there was no address space for its segment, so it is reached by frames
+    std::atomic<bool> blocked{false};     // its failure is unacknowledged, or this process has stopped
+    std::atomic<bool> framed{false};      // frames to it may be in flight, which a direct store must not overtake
   };
 
+  void fall_back_to_frames(Rank rank, const std::string& cause);
   bool allows_direct(const Endpoint& endpoint) const;
   [[gnu::noinline]] LocalPeer* route_slowly(Context& context, Rank rank);
   void reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check = kNoAbortCheck);
@@ -52,6 +55,7 @@ class Routes {
   const MembershipView& view_;
   Progress& progress_;
   Completion& completion_;
+  bool warned_of_address_space_ = false;
   std::vector<Route> routes_;  // by rank
   // None is freed before the agent ends, since a thread may still be storing into a peer that has failed.
   std::vector<std::unique_ptr<LocalPeer>> local_peers_;

@@ -1,5 +1,7 @@
 #include "api/process.h"
 
+#include <pthread.h>
+
 #include <cstring>
 #include <mutex>
 
@@ -13,6 +15,18 @@ namespace {
 
 std::mutex lifetime;
 std::atomic<bool> finalized{false};
+bool forked_from_rank = false;  // written only in a new child, which has one thread
+
+// A child has none of the library's threads, and shares its parent's sockets and heap. A call would hang, or would act
+// for the parent. If `lifetime` is held, a thread of the parent was joining or leaving, and nothing will unlock it.
+void after_fork_in_child() {
+  const bool was_idle = lifetime.try_lock();
+  if (was_idle) lifetime.unlock();
+  forked_from_rank |= running_process.exchange(nullptr) != nullptr || !was_idle;
+}
+
+// Registered at load time, this runs before the program's own fork handlers.
+[[gnu::constructor]] void handle_forks() { pthread_atfork(nullptr, nullptr, after_fork_in_child); }
 
 // A program that was built against an older header has a shorter struct.
 halyard_init_options complete(const halyard_init_options& given) {
@@ -28,7 +42,15 @@ halyard_init_options complete(const halyard_init_options& given) {
 
 std::atomic<Process*> running_process{nullptr};
 
+void fail_if_forked() {
+  if (forked_from_rank)
+    fail(HALYARD_NOT_STARTED,
+         "this process was forked from a rank, and cannot use Halyard; end it with _exit, which runs no exit handlers, "
+         "or exec another program");
+}
+
 void fail_not_started() {
+  fail_if_forked();
   fail(HALYARD_NOT_STARTED, "{}", finalized ? "halyard_finalize has been called" : "call halyard_init first");
 }
 
@@ -64,6 +86,7 @@ using namespace halyard;
 
 halyard_status halyard_init(const halyard_init_options* given) {
   return guarded([&] {
+    fail_if_forked();
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
 
@@ -71,11 +94,12 @@ halyard_status halyard_init(const halyard_init_options* given) {
     Settings settings = Settings::from_environment();
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
     settings.set_up_despite_failure = options.set_up_despite_failure != 0;
-    Fd heap = Segment::make_file(settings.heap_bytes);
-    const ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
-    // Before the bootstrap, which may start threads.
-    const SharedData shared_data =
-        settings.use_shm && settings.share_variables ? Segment::make_shared_data(variables, heap) : SharedData();
+    ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
+    if (!settings.use_shm || !settings.share_variables) variables = {};
+    Fd heap =
+        Segment::make_file({SharedData::pages_around(variables).size(), settings.arena_bytes, settings.heap_bytes});
+    // The variables can be moved only while there is one thread, and the bootstrap may start more.
+    const SharedData shared_data = Segment::make_shared_data(variables, heap);
     std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
     running_process.store(new Process(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
                           std::memory_order_release);
@@ -84,6 +108,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
 
 halyard_status halyard_finalize() {
   return guarded([] {
+    fail_if_forked();
     const std::lock_guard lock(lifetime);
     const std::unique_ptr<Process> leaving(&process());
     finalized = true;

@@ -34,6 +34,8 @@ class Process {
 // It is never destroyed at exit, when the program's other threads may still be inside a call.
 extern std::atomic<Process*> running_process;
 
+// Throws in a child process that a rank has forked.
+void fail_if_forked();
 [[noreturn]] void fail_not_started();
 
 inline Process& process() {

@@ -2,15 +2,29 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdint>
 
 #include "base/error.h"
+#include "base/limits.h"
 
 namespace halyard {
+namespace {
+
+[[noreturn]] void fail_to_reserve(size_t bytes) {
+  if (ResourceLimits::of_this_process().address_bytes == UINT64_MAX)
+    fail(HALYARD_NO_RESOURCES, "cannot reserve {} bytes of addresses for shared memory; use a larger address space",
+         bytes);
+  fail(HALYARD_NO_RESOURCES,
+       "cannot reserve {} bytes of addresses for shared memory; raise the limit with ulimit -v to more than {} KiB",
+       bytes, (address_bytes_in_use() + bytes) / kKiB);
+}
+
+}  // namespace
 
 Fd::~Fd() {
   if (descriptor_ >= 0) close(descriptor_);
@@ -22,13 +36,27 @@ Fd Fd::checked(long result, const char* doing) {
 }
 
 Fd make_memory_file(const char* name, size_t bytes) {
-  // The kernel would not return an error, but kill the process.
-  if (rlimit limit{}; getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes)
-    fail(HALYARD_NO_RESOURCES, "cannot make {} bytes of shared memory; raise the limit with ulimit -f", bytes);
+  // Past this limit the kernel would kill the process with SIGXFSZ. Bash counts the limit in KiB.
+  if (ResourceLimits::of_this_process().file_bytes < bytes)
+    fail(HALYARD_NO_RESOURCES, "cannot make {} bytes of shared memory; raise the limit with ulimit -f to {} KiB", bytes,
+         round_up(bytes, kKiB) / kKiB);
   Fd file = Fd::checked(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING), "create shared memory");
   if (ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) fail_errno("size shared memory");
   fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW);
   return file;
+}
+
+void for_each_extent(int file, size_t start, size_t bytes, FunctionRef<void(size_t, size_t)> visit) {
+  const auto first = static_cast<off_t>(start);
+  const auto last = static_cast<off_t>(start + bytes);
+  for (off_t end = first; end < last;) {
+    off_t begin = lseek(file, end, SEEK_DATA);
+    if (begin >= last || (begin < 0 && errno == ENXIO)) return;
+    begin = std::max(begin, end);  // after any other error, the whole rest counts as data
+    end = lseek(file, begin, SEEK_HOLE);
+    if (end <= begin || end > last) end = last;
+    visit(begin - first, end - begin);
+  }
 }
 
 Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned_offset) {
@@ -38,11 +66,7 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
   const size_t pages = round_up(size, getpagesize());
 
   void* room = mmap(nullptr, pages + alignment, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (room == MAP_FAILED)
-    fail(HALYARD_NO_RESOURCES,
-         "cannot reserve {} bytes of addresses for shared memory; raise the limit with ulimit -v, or lower "
-         "HALYARD_HEAP_SIZE",
-         size);
+  if (room == MAP_FAILED) fail_to_reserve(pages + alignment);
   const auto start = reinterpret_cast<uintptr_t>(room) + aligned_offset;
   const size_t before = alignment ? round_up(start, alignment) - start : 0;
   std::byte* place = static_cast<std::byte*>(room) + before;

@@ -1,9 +1,10 @@
-// Owners of descriptors and mappings.
+// RAII owners of file descriptors and memory mappings.
 #pragma once
 
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/function_ref.h"
 
 namespace halyard {
 
@@ -28,8 +29,12 @@ class Fd {
   int descriptor_ = -1;
 };
 
-// A sparse file in memory whose size is sealed, so that no sharer can make the others fault.
+// A sparse file in memory. Its size is sealed, so no process that shares it can truncate it and make the others fault.
 Fd make_memory_file(const char* name, size_t bytes);
+
+// Calls `visit` for each part of the `bytes` at `start` in a sparse file that is not a hole. Offsets count from
+// `start`.
+void for_each_extent(int file, size_t start, size_t bytes, FunctionRef<void(size_t offset, size_t bytes)> visit);
 
 class Mapping {
  public:

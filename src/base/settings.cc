@@ -92,8 +92,17 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_IMPAIR", "",
      "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7",
      parse_impairment},
-    {"HALYARD_HEAP_SIZE", "8GiB", "the size of the symmetric heap; only the pages that are touched cost memory",
-     [](Settings& s, Text text) { s.heap_bytes = parse_size(text); }},
+    {"HALYARD_HEAP_SIZE", "auto",
+     "the size of the symmetric heap, of which only touched pages cost memory; auto is 8GiB, or less under ulimit -v "
+     "or "
+     "-f",
+     [](Settings& s, Text text) { s.heap_bytes = text == "auto" ? 0 : parse_size(text); }},
+    {"HALYARD_ARENA_SIZE", "auto",
+     "the same for the memory that groups, halo objects and checkpoints share; auto is 16GiB, or less under those "
+     "limits",
+     [](Settings& s, Text text) { s.arena_bytes = text == "auto" ? 0 : parse_size(text); }},
+    {"HALYARD_DUMP_HEAP", "off", "put what has been allocated from the symmetric heap into core files",
+     [](Settings& s, Text text) { s.dump_heap = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     {"HALYARD_FIRST_CONTACT_TIMEOUT", "0",

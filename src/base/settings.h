@@ -47,7 +47,9 @@ struct Settings {
   std::optional<IpVersion> ip_version;  // to prefer
   PortRange ports;
   Impairment impairment;
-  size_t heap_bytes{};
+  size_t heap_bytes{};   // zero for auto
+  size_t arena_bytes{};  // likewise
+  bool dump_heap{};
   Duration failure_timeout{};  // zero when silence is never a failure
   Duration first_contact_timeout{};
   Duration startup_timeout{};

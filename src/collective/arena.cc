@@ -14,8 +14,10 @@ Arena::Block Arena::allocate(size_t bytes) {
   const std::lock_guard lock(mutex_);
   const std::optional<size_t> offset = allocator_.find(pages, kPage);
   if (!offset)
-    fail(HALYARD_NO_RESOURCES, "groups and halo objects share {} MiB, and there is no room for {} more bytes",
-         capacity() / kMiB, bytes);
+    fail(HALYARD_NO_RESOURCES,
+         "groups, halo objects and checkpoints share {} MiB, and there is no room for {} more bytes; raise "
+         "HALYARD_ARENA_SIZE to {}MiB or more",
+         capacity() / kMiB, bytes, round_up(capacity() + pages, kMiB) / kMiB);
   allocator_.take(*offset, pages);
   return Block(region_.data() + *offset, Release{this});
 }

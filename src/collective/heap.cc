@@ -41,6 +41,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
     fail(HALYARD_HEAP_FULL, "the heap of {} bytes has no room for {} more, its largest gap being {}; raise {}",
          region_.size(), bytes, allocator_.largest_gap(), "HALYARD_HEAP_SIZE");
   allocator_.take(*offset, bytes);
+  if (world_.agent().settings().dump_heap) include_in_core_dumps(region_.first(*offset + bytes));
   return region_.data() + *offset;
 }
 
@@ -85,7 +86,8 @@ uint64_t Heap::layout() const {
   for (const auto& [offset, bytes] : allocator_.blocks()) layout = mix(layout, offset, bytes);
   const Regions& regions = world_.agent().regions();
   for (uint32_t index = 0; index < regions.count(); ++index)
-    layout = mix(layout, regions.region(index).size(), Regions::skew(regions.region(index)));
+    if (index != Address::kArena)  // its size need not be the same at every rank
+      layout = mix(layout, regions.region(index).size(), Regions::skew(regions.region(index)));
   return layout;
 }
 

@@ -1,4 +1,4 @@
-// Who may store straight into this process's heap, and how one of them is shut out for good.
+// Gives each local peer a writer guard in this process's segment, and revokes a failed peer's access for good.
 #pragma once
 
 #include <sys/types.h>
@@ -13,26 +13,26 @@
 
 namespace halyard {
 
-// It has a lock of its own, since shutting a writer out can take a while.
+// It has a lock of its own, since revoking a writer can take a while.
 class GuardTable {
  public:
   // `file` is what `own` maps.
   GuardTable(Segment& own, const Fd& file) : own_(own), file_(file) {}
 
-  // The index of the writer's gate, unless it has been shut out.
+  // The index of the writer's guard, unless that writer has been revoked.
   std::optional<uint32_t> admit(Identity writer, pid_t pid);
 
   // Returns once `writer`, and every earlier incarnation of its rank, will never store here again. One that is caught
   // in the middle of a write is killed.
   void revoke(Identity writer);
-  // The same for everyone, killing nobody: for a process that is out.
+  // The same for everyone, killing nobody: for a process that has been evicted.
   void revoke_all();
 
  private:
   struct Writer {
     uint32_t writer_guard;
     pid_t pid;
-    uint64_t start_ticks;  // tells it from a later process with the same pid
+    uint64_t start_ticks;  // its start time, which tells it from a later process with the same pid
   };
 
   bool empties_by(const Writer& writer, Time deadline) const;
@@ -42,7 +42,7 @@ class GuardTable {
   const Fd& file_;
   std::mutex lock_;
   std::map<Identity, Writer> writers_;
-  std::map<Rank, Incarnation> revoked_;  // up to and including
+  std::map<Rank, Incarnation> revoked_;  // each rank's incarnations up to and including this one
   uint32_t guards_used_ = 0;
   bool all_revoked_ = false;
   bool made_private_ = false;

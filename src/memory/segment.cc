@@ -1,10 +1,12 @@
 #include "memory/segment.h"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include "base/error.h"
+#include "memory/thresholds.h"
 
 namespace halyard {
 namespace {
@@ -14,36 +16,70 @@ constexpr long kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 
 }  // namespace
 
-Fd Segment::make_file(size_t heap_bytes) {
-  if (heap_bytes >> Address::kOffsetBits) fail(HALYARD_NO_RESOURCES, "no heap can have {} bytes", heap_bytes);
-  return make_memory_file("halyard-heap", kHeapOffset + round_up(heap_bytes, getpagesize()));
+Fd Segment::make_file(SegmentSizes wanted) {
+  const SegmentSizes sizes = SegmentSizes::choose(wanted, kControlBytes, ResourceLimits::of_this_process());
+  Fd file;
+  try {
+    file = make_memory_file("halyard-heap", kControlBytes + sizes.total());
+    // A trial mapping finds a lack of address space while halyard_init can still be called again.
+    const Mapping trial(file, Mapping::Access::kRead, kOwnHeapAlignment);
+  } catch (const Error& error) {
+    fail(error.status(), "{}, or lower HALYARD_HEAP_SIZE ({} MiB) or HALYARD_ARENA_SIZE ({} MiB)", error.what(),
+         sizes.heap / kMiB, sizes.arena / kMiB);
+  }
+  if (pwrite(file.get(), &sizes, sizeof sizes, 0) != sizeof sizes) fail_errno("write to shared memory");
+  return file;
+}
+
+SegmentSizes Segment::read_sizes(const Fd& file) {
+  SegmentSizes sizes;
+  struct stat facts {};
+  if (pread(file.get(), &sizes, sizeof sizes, 0) != sizeof sizes || fstat(file.get(), &facts) != 0 ||
+      (sizes.shared_data | sizes.arena | sizes.heap) >> Address::kOffsetBits ||
+      std::cmp_not_equal(facts.st_size, kControlBytes + sizes.total()))
+    fail(HALYARD_MISMATCH, "a peer's shared memory has another layout; use one version of Halyard for all ranks");
+  return sizes;
+}
+
+SharedData Segment::make_shared_data(ByteSpan variables, const Fd& file) {
+  if (read_sizes(file).shared_data < SharedData::pages_around(variables).size()) return {};
+  return {variables, file, kControlBytes};
+}
+
+std::optional<uint64_t> Segment::address_limit_needed(const Fd& file) {
+  const uint64_t limit = ResourceLimits::of_this_process().address_bytes;
+  if (limit == UINT64_MAX) return std::nullopt;
+  const uint64_t used = address_bytes_in_use() + kControlBytes + read_sizes(file).total() + kAlignment;
+  const uint64_t needed = used + used / (thresholds::kSpareAddressDivisor - 1);
+  return needed <= limit ? std::nullopt : std::optional(needed);
 }
 
 Segment::Segment(const Fd& file, size_t heap_alignment, const SharedData& shared_data)
-    : mapping_(file, Mapping::Access::kReadWrite, heap_alignment, kHeapOffset), shared_data_(shared_data) {
-  if (mapping_.size() < kHeapOffset) fail(HALYARD_MISMATCH, "a peer's heap has another layout");
-  regions_[Address::kArena] = contents().subspan(SharedData::kMostBytes, kArenaBytes);
-  regions_[Address::kHeap] = contents().subspan(SharedData::kMostBytes + kArenaBytes);
-  madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);  // a core dump would fill in every hole
+    : sizes_(read_sizes(file)),
+      mapping_(file, Mapping::Access::kReadWrite, heap_alignment, kControlBytes + sizes_.shared_data + sizes_.arena),
+      shared_data_(shared_data) {
+  regions_[Address::kArena] = contents().subspan(sizes_.shared_data, sizes_.arena);
+  regions_[Address::kHeap] = contents().last(sizes_.heap);
+  madvise(mapping_.data(), mapping_.size(), MADV_DONTDUMP);
 }
 
 void Segment::on_registered(uint32_t index, ByteView memory) const {
-  const uint64_t at =
-      reinterpret_cast<uintptr_t>(memory.data()) - reinterpret_cast<uintptr_t>(shared_data_.pages().data());
-  if (memory.empty() || !Regions::fits(shared_data_.pages(), at, memory.size()) || control().shared_data_region != 0)
-    return;
+  const ByteSpan pages = shared_data_.pages();
+  const uint64_t at = reinterpret_cast<uintptr_t>(memory.data()) - reinterpret_cast<uintptr_t>(pages.data());
+  if (memory.empty() || !Regions::fits(pages, at, memory.size()) || control().shared_data_region != 0) return;
   control().shared_data_offset = at - Regions::skew(memory);
   control().shared_data_region = index;
 }
 
-// The kernel swaps the pages safely under a thread that is using them. The thread sanitizer would take the C library's
-// mmap for a write that races with that thread.
+// The kernel swaps the pages safely under a thread that is using them. This bypasses the C library's mmap, which the
+// thread sanitizer would report as a write that races with that thread.
 void Segment::detach() {
   syscall(SYS_mmap, contents().data(), contents().size(), kReadWrite, kZeros | MAP_FIXED, -1L, 0L);
 }
 
-// A thread may still be on its way to the gate, and must find there what it would have before.
+// A thread may have chosen this segment and not yet have entered its guard. The copy keeps what that thread will read.
 void Segment::release(uint32_t own_guard) {
+  HALYARD_ASSERT(!writer_guard(own_guard).is_open());
   auto* copy = static_cast<Control*>(mmap(nullptr, kControlBytes, kReadWrite, kZeros, -1, 0));
   if (copy == MAP_FAILED) return;
   copy->shared_data_region = control().shared_data_region.load();
@@ -54,15 +90,20 @@ void Segment::release(uint32_t own_guard) {
 
 void Segment::make_private(const Fd& file) {
   shared_data_.make_private(file);
-  auto* copy = static_cast<std::byte*>(mmap(nullptr, contents().size(), kReadWrite, kZeros, -1, 0));
-  if (copy == MAP_FAILED) fail_errno("copy the heap");
-  for (off_t from = kControlBytes, to = 0; (from = lseek(file.get(), from, SEEK_DATA)) >= 0; from = to) {
-    to = lseek(file.get(), from, SEEK_HOLE);
-    std::copy(mapping_.data() + from, mapping_.data() + to, copy + (from - kControlBytes));
+  for (size_t at = kControlBytes + sizes_.shared_data; at < mapping_.size(); at += thresholds::kPrivateCopyPieceBytes) {
+    const size_t bytes = std::min(thresholds::kPrivateCopyPieceBytes, mapping_.size() - at);
+    auto* copy = static_cast<std::byte*>(mmap(nullptr, bytes, kReadWrite, kZeros, -1, 0));
+    if (copy == MAP_FAILED) fail_errno("copy the heap");
+    std::byte* const piece = mapping_.data() + at;
+    for_each_extent(file.get(), at, bytes,
+                    [&](size_t offset, size_t length) { std::copy_n(piece + offset, length, copy + offset); });
+    if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, piece) == MAP_FAILED) fail_errno("move the heap");
   }
-  if (mremap(copy, contents().size(), contents().size(), MREMAP_MAYMOVE | MREMAP_FIXED, contents().data()) ==
-      MAP_FAILED)
-    fail_errno("move the heap");
+}
+
+void include_in_core_dumps(ByteSpan memory) {
+  const ByteSpan pages = SharedData::pages_around(memory);
+  madvise(pages.data(), pages.size(), MADV_DODUMP);
 }
 
 }  // namespace halyard

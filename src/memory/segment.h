@@ -1,8 +1,8 @@
-// The one file that holds everything a process shares with others on its host:
+// The one file in memory that holds everything a process shares with the others on its host:
 //
-//   | sleepers, gates | the annex | the arena | the symmetric heap |
+//   | control: sizes, wait queue, writer guards | shared data | arena | symmetric heap |
 //
-// It is sparse, and all zeros is a valid start for every part.
+// The file is sparse, and apart from the sizes, all zeros is a valid start for every part.
 #pragma once
 
 #include <array>
@@ -10,33 +10,42 @@
 #include "base/handles.h"
 #include "memory/address.h"
 #include "memory/regions.h"
+#include "memory/segment_sizes.h"
 #include "memory/shared_data.h"
 #include "memory/wait_queue.h"
 #include "memory/writer_guard.h"
 
 namespace halyard {
 
+// A mapping of that file, by its owner or by a local peer.
 class Segment {
  public:
   static constexpr size_t kAlignment = 2 * kMiB;
-  static constexpr size_t kOwnHeapAlignment = kGiB;  // the most that an allocation may ask for
-  static constexpr size_t kArenaBytes = 4 * kGiB;
-  static constexpr uint32_t kWriterGuards = 1 << 17;  // one for each incarnation on this host that ever writes here
+  static constexpr size_t kOwnHeapAlignment = kGiB;   // the most that an allocation may ask for
+  static constexpr uint32_t kWriterGuards = 1 << 17;  // one for each local incarnation that ever writes here
 
-  static Fd make_file(size_t heap_bytes);
-  static SharedData make_shared_data(ByteSpan memory, const Fd& file) { return {memory, file, kControlBytes}; }
-  // Only the owner has an `shared_data` to give.
+  // See SegmentSizes::choose for `wanted`.
+  static Fd make_file(SegmentSizes wanted);
+  // Moves `variables` into the file, if it has room for them and they can be moved.
+  static SharedData make_shared_data(ByteSpan variables, const Fd& file);
+  // Nothing if this process can map a peer's `file` and keep enough address space for the program. Otherwise, the limit
+  // on address space that would be enough.
+  static std::optional<uint64_t> address_limit_needed(const Fd& file);
+
+  // Only the owner passes its `shared_data`.
   explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const SharedData& shared_data = {});
 
   const std::byte* start() const { return mapping_.data(); }
   WaitQueue& wait_queue() const { return control().wait_queue; }
   WriterGuard& writer_guard(uint32_t index) const { return control().writer_guards[index]; }
+  // The heap or the arena.
   ByteSpan region(uint32_t index) const { return regions_[index]; }
 
-  // The owner has registered `memory` as region `index`. Others can reach the first such that lies in the annex.
+  // The owner has registered `memory` as region `index`. Peers can map the first such region that lies in the shared
+  // data.
   void on_registered(uint32_t index, ByteView memory) const;
   bool holds(Address address) const {
-    // Pairs with the store in on_registered.
+    // The load pairs with the store in on_registered.
     return address.shareable() || address.region() == control().shared_data_region.load(std::memory_order_acquire);
   }
 
@@ -45,37 +54,44 @@ class Segment {
     if (address.shareable()) [[likely]]
       return within(region(address.region()), address.offset(), bytes);
     if (!holds(address)) return nullptr;
-    return within(contents().first(SharedData::kMostBytes),
+    return within(contents().first(sizes_.shared_data),
                   control().shared_data_offset.load(std::memory_order_relaxed) + address.offset(), bytes);
   }
 
-  // Stores into a peer's memory go nowhere after this. The addresses stay valid, since another thread may be half way
-  // through a copy.
+  // For a failed peer's segment: replaces its contents by private zeros, so that no store reaches the peer. The
+  // addresses stay valid, since another thread may be half way through a copy.
   void detach();
-  // Then lets go of the rest of its file, and so of its pages, which can take seconds. `own_guard` stays closed.
+  // After `detach`: replaces the control part too, which frees the file's pages and can take seconds. This process's
+  // writer guard stays closed.
   void release(uint32_t own_guard);
-  // Moves this process's own heap, arena and annex to private memory, out of reach of a writer that cannot be stopped.
+  // For the owner: moves the heap, the arena and the shared data to private memory, out of reach of a writer that
+  // cannot be stopped.
   void make_private(const Fd& file);
 
  private:
   struct Control {
+    SegmentSizes sizes;
     WaitQueue wait_queue;
     std::atomic<uint32_t> shared_data_region;  // 0 for none
-    std::atomic<uint32_t> shared_data_offset;  // where in the annex its addresses count from
+    std::atomic<uint64_t> shared_data_offset;  // where that region's offsets count from, within the shared data
     std::array<WriterGuard, kWriterGuards> writer_guards;
   };
   static constexpr size_t kControlBytes = round_up(sizeof(Control), kAlignment);
-  static constexpr size_t kHeapOffset = kControlBytes + SharedData::kMostBytes + kArenaBytes;
 
+  static SegmentSizes read_sizes(const Fd& file);
   static std::byte* within(ByteSpan part, uint64_t offset, uint64_t bytes) {
     return Regions::fits(part, offset, bytes) ? part.data() + offset : nullptr;
   }
   Control& control() const { return *reinterpret_cast<Control*>(mapping_.data()); }
   ByteSpan contents() const { return {mapping_.data() + kControlBytes, mapping_.size() - kControlBytes}; }
 
+  SegmentSizes sizes_;
   Mapping mapping_;
   SharedData shared_data_;
   std::array<ByteSpan, Address::kFirstRegistered> regions_;
 };
+
+// Core dumps leave a segment out, since the kernel would fill in every hole of the file. This puts `memory` back in.
+void include_in_core_dumps(ByteSpan memory);
 
 }  // namespace halyard

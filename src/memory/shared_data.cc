@@ -1,5 +1,6 @@
 #include "memory/shared_data.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -7,8 +8,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstdint>
 #include <fstream>
+#include <optional>
 #include <string>
 
 #include "base/error.h"
@@ -19,101 +23,157 @@ namespace {
 
 constexpr long kReadWrite = PROT_READ | PROT_WRITE;
 
-ByteSpan shared_pages;  // written only while the process has one thread
+// What the fork handlers need. It is written only while the process has one thread.
+struct Moved {
+  ByteSpan pages;
+  int file = -1;  // a descriptor of its own, since the pages stay shared after halyard_finalize
+  ino_t inode = 0;
+  size_t offset = 0;
+};
+Moved moved;
+std::atomic<bool> made_private{false};  // and so the file no longer shows which pages hold data
 thread_local void* copy_for_child;
 thread_local sigset_t signals_before_fork;
 
 bool is_the_only_thread() {
   struct stat threads {};
-  return stat("/proc/self/task", &threads) == 0 && threads.st_nlink == 3;  // one for each thread, and two more
+  return stat("/proc/self/task", &threads) == 0 && threads.st_nlink == 3;  // one link for each thread, and two more
 }
 
-ByteSpan pages_around(ByteSpan memory) {
-  const size_t before = reinterpret_cast<uintptr_t>(memory.data()) % getpagesize();
-  return {memory.data() - before, round_up(before + memory.size(), getpagesize())};
+ino_t inode_of(int file) {
+  struct stat facts {};
+  return fstat(file, &facts) == 0 ? facts.st_ino : 0;
 }
 
-// Not so if the program has protected a page, or has mapped something shared there, or is running on one as its stack.
-bool are_plain_variables(ByteView pages) {
+// The number of bytes of `pages` up to the last that is backed by a file, as initialized variables are. The rest is
+// anonymous. Nothing if the program has protected a page, has mapped something shared there, or is using one as its
+// stack.
+std::optional<size_t> file_backed_bytes(ByteView pages) {
   const auto first = reinterpret_cast<uintptr_t>(pages.data());
-  if (reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - first < pages.size()) return false;
+  if (reinterpret_cast<uintptr_t>(__builtin_frame_address(0)) - first < pages.size()) return std::nullopt;
 
   std::ifstream maps("/proc/self/maps");
   maps.imbue(std::locale::classic());
   uintptr_t plain_until = first;
+  uintptr_t backed_until = first;
   uintptr_t begin = 0;
   uintptr_t end = 0;
-  for (std::string rest; (maps >> std::hex >> begin).ignore() >> end && std::getline(maps, rest);)
-    if (begin <= plain_until && rest.starts_with(" rw-p")) plain_until = std::max(plain_until, end);
-  return plain_until - first >= pages.size();
+  for (std::string rest; (maps >> std::hex >> begin).ignore() >> end && std::getline(maps, rest);) {
+    if (begin > plain_until || end <= plain_until || !rest.starts_with(" rw-p")) continue;
+    plain_until = end;
+    if (!rest.starts_with(" rw-p 00000000 00:00 0 ")) backed_until = end;
+    if (plain_until - first >= pages.size()) return std::min(backed_until - first, pages.size());
+  }
+  return std::nullopt;
 }
 
-// Fills `fresh`, which is zeros, from `pages`, and touches only what it must. The sanitizers would object to reading
-// between variables, and beside other threads.
-[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void copy_pages(void* fresh, ByteView pages) {
-  const auto* words = reinterpret_cast<const volatile uint64_t*>(pages.data());
-  for (size_t index = 0, count = pages.size() / 8; index < count; ++index)
-    if (const uint64_t word = words[index]) static_cast<uint64_t*>(fresh)[index] = word;
+// Copies `from` to memory that is all zeros, and writes only the words that are not zero, so that pages of zeros take
+// no memory. The sanitizers would object to reading between variables, and beside other threads.
+[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void copy_pages(std::byte* zeros, ByteView from) {
+  const auto* words = reinterpret_cast<const volatile uint64_t*>(from.data());
+  for (size_t index = 0, count = from.size() / 8; index < count; ++index)
+    if (const uint64_t word = words[index]) reinterpret_cast<uint64_t*>(zeros)[index] = word;
+}
+
+// The same for anonymous memory. A page that is neither present nor swapped out has never been written, and is skipped,
+// so an array of many GiB costs no time. If the kernel does not say which those are, every page is read.
+void copy_anonymous_pages(std::byte* zeros, ByteView from) {
+  constexpr uint64_t kPresentOrSwapped = uint64_t{3} << 62;
+  const size_t page = getpagesize();
+  const Fd pagemap(open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC));
+  std::array<uint64_t, 512> entries{};
+  for (size_t at = 0; at < from.size();) {
+    const size_t count = std::min(entries.size(), (from.size() - at) / page);
+    const auto position = static_cast<off_t>(reinterpret_cast<uintptr_t>(&from[at]) / page * sizeof(uint64_t));
+    if (std::cmp_not_equal(pread(pagemap.get(), entries.data(), count * sizeof(uint64_t), position),
+                           count * sizeof(uint64_t)))
+      entries.fill(kPresentOrSwapped);
+    for (size_t index = 0; index < count; ++index, at += page)
+      if (entries[index] & kPresentOrSwapped) copy_pages(zeros + at, from.subspan(at, page));
+  }
 }
 
 [[gnu::no_sanitize_address]] bool put_in_place(void* fresh, ByteSpan pages) {
   return syscall(SYS_mremap, fresh, pages.size(), pages.size(), MREMAP_MAYMOVE | MREMAP_FIXED, pages.data()) != -1;
 }
 
-// Writes a word back as it is, which gives a private mapping its own copy of that page.
-[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void claim_page(std::byte* page) {
+// Writes a word back unchanged, which makes a private mapping take its own copy of that page.
+[[gnu::no_sanitize_address, gnu::no_sanitize_thread]] void copy_on_write(std::byte* page) {
   auto* word = reinterpret_cast<volatile uint64_t*>(page);
   for (uint64_t seen = *word; !__sync_bool_compare_and_swap(word, seen, seen);) seen = *word;
 }
 
-// Signals are held back, or a handler could run in the child while it still shared its parent's variables.
+// Signals are blocked until the fork is over, or a handler could run in the child before it had its variables.
 void before_fork() {
-  if (shared_pages.empty()) return;
+  if (moved.pages.empty()) return;
   signals_before_fork = block_signals();
-  copy_for_child = mmap(nullptr, shared_pages.size(), kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (copy_for_child != MAP_FAILED) copy_pages(copy_for_child, shared_pages);
+  copy_for_child = mmap(nullptr, moved.pages.size(), kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  if (copy_for_child == MAP_FAILED) return;
+  const auto copy = [](size_t offset, size_t bytes) {
+    copy_pages(static_cast<std::byte*>(copy_for_child) + offset, moved.pages.subspan(offset, bytes));
+  };
+  // Reading a hole of a shared file would allocate it. But the program may have closed the descriptor.
+  if (!made_private && inode_of(moved.file) == moved.inode)
+    for_each_extent(moved.file, moved.offset, moved.pages.size(), copy);
+  else
+    copy(0, moved.pages.size());
 }
 
 void after_fork_in_parent() {
-  if (shared_pages.empty()) return;
-  if (copy_for_child != MAP_FAILED) munmap(copy_for_child, shared_pages.size());
+  if (moved.pages.empty()) return;
+  if (copy_for_child != MAP_FAILED) munmap(copy_for_child, moved.pages.size());
   restore_signals(signals_before_fork);
 }
 
-// If there was no room for a copy, the child is left with a hole, and will crash. The address sanitizer's checks read
-// one of the program's variables, so there can be none until the hole is filled.
+// If there was no room for a copy, the child has no variables, and will crash. The address sanitizer's checks read one
+// of the program's variables, so none may run before the copy is in place.
 [[gnu::no_sanitize_address]] void after_fork_in_child() {
-  if (shared_pages.empty()) return;
-  put_in_place(copy_for_child, shared_pages);
-  shared_pages = {};
+  if (moved.pages.empty()) return;
+  put_in_place(copy_for_child, moved.pages);
+  if (inode_of(moved.file) == moved.inode) close(moved.file);
+  moved = {};
+  made_private = false;
   restore_signals(signals_before_fork);
 }
 
-// Being ahead of the program's own handlers, these run nearest to the fork on both sides of it.
+// Handlers that are registered first run nearest to the fork, on both sides of it. So the program's own handlers see
+// its variables in place.
 [[gnu::constructor]] void handle_forks() { pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child); }
 
 }  // namespace
 
-SharedData::SharedData(ByteSpan memory, const Fd& file, size_t offset) : offset_(offset) {
-  const ByteSpan pages = pages_around(memory);
-  if (memory.empty() || pages.size() > kMostBytes || !is_the_only_thread() || !shared_pages.empty()) return;
-  if (!are_plain_variables(pages)) return;
-  void* fresh = mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset));
-  if (fresh == MAP_FAILED || madvise(fresh, pages.size(), MADV_DONTFORK) != 0) fail_errno("map shared memory");
-
-  const SignalsBlocked blocked;  // a handler's writes would be lost too
-  copy_pages(fresh, pages);
-  if (!put_in_place(fresh, pages)) fail_errno("move the program's variables to shared memory");
-  shared_pages = pages_ = pages;
+ByteSpan SharedData::pages_around(ByteSpan memory) {
+  if (memory.empty()) return {};
+  const size_t before = reinterpret_cast<uintptr_t>(memory.data()) % getpagesize();
+  return {memory.data() - before, round_up(before + memory.size(), getpagesize())};
 }
 
-// Copying and then swapping, as for the heap, would lose what the program's threads wrote in between.
+SharedData::SharedData(ByteSpan memory, const Fd& file, size_t offset) : offset_(offset) {
+  const ByteSpan pages = pages_around(memory);
+  if (pages.empty() || !is_the_only_thread() || !moved.pages.empty()) return;
+  const std::optional<size_t> backed = file_backed_bytes(pages);
+  if (!backed) return;
+  auto* fresh = static_cast<std::byte*>(
+      mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset)));
+  if (fresh == MAP_FAILED || madvise(fresh, pages.size(), MADV_DONTFORK) != 0) fail_errno("map shared memory");
+
+  const SignalsBlocked blocked;  // a handler's writes during the move would be lost too
+  copy_pages(fresh, pages.first(*backed));
+  copy_anonymous_pages(fresh + *backed, pages.subspan(*backed));
+  if (!put_in_place(fresh, pages)) fail_errno("move the program's variables to shared memory");
+  pages_ = pages;
+  moved = {pages, fcntl(file.get(), F_DUPFD_CLOEXEC, 0), inode_of(file.get()), offset};
+}
+
+// Copying and then swapping, as for the heap, would lose what the program's threads wrote in between. Mapping the same
+// file privately is atomic.
 void SharedData::make_private(const Fd& file) const {
   if (pages_.empty()) return;
-  if (syscall(SYS_mmap, pages_.data(), pages_.size(), kReadWrite, long{MAP_PRIVATE | MAP_FIXED}, long{file.get()},
-              offset_) == -1)
+  made_private = true;
+  if (syscall(SYS_mmap, pages_.data(), pages_.size(), kReadWrite, long{MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE},
+              long{file.get()}, offset_) == -1)
     fail_errno("take the program's variables out of shared memory");
-  for (size_t at = 0; at < pages_.size(); at += getpagesize()) claim_page(&pages_[at]);
+  for (size_t at = 0; at < pages_.size(); at += getpagesize()) copy_on_write(&pages_[at]);
 }
 
 }  // namespace halyard

@@ -1,8 +1,8 @@
 // Memory that the program already has, such as its global variables, moved into a shared file without changing its
-// address. A process can have one annex, and keeps it to its end.
+// address. A process can move only one range, and keeps it shared until it exits.
 //
-// A child must not share it, so none inherits it. For fork, a copy is made just before, and takes its place in the
-// child. One that is made without fork's handlers has a hole there.
+// A child process must not share the range, so it is never inherited. Just before a fork a private copy is made, which
+// takes its place in the child. A child that is made without fork's handlers has no memory at those addresses.
 #pragma once
 
 #include "base/handles.h"
@@ -11,15 +11,15 @@ namespace halyard {
 
 class SharedData {
  public:
-  static constexpr size_t kMostBytes = 64 * kMiB;  // each fork copies all of it
+  static ByteSpan pages_around(ByteSpan memory);
 
   SharedData() = default;
-  // Moves the pages that hold `memory` to `offset` in `file`, where there must be zeros. It stays empty if they are too
-  // many or not plain private memory, or if there is another thread, whose writes during the move would be lost.
+  // Moves the pages that hold `memory` to `offset` in `file`, where there must be a hole. It stays empty if the pages
+  // are not plain private memory, or if the process has another thread, whose writes during the move would be lost.
   SharedData(ByteSpan memory, const Fd& file, size_t offset);
 
   ByteSpan pages() const { return pages_; }
-  // Makes it private again, out of reach of whoever maps the file. Other threads may be using it.
+  // Makes the pages private again, out of reach of whoever maps the file. Other threads may be using them.
   void make_private(const Fd& file) const;
 
  private:

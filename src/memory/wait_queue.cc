@@ -4,31 +4,23 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "memory/thresholds.h"
+
 namespace halyard {
-namespace {
 
-constexpr Duration kSleepWithNoSlot = 1ms;
-// A store through a raw pointer is seen late by at most a 32nd of the wait, within these bounds.
-constexpr int kSleepsInAWait = 32;
-constexpr Duration kShortestTimedSleep = 500us;
-constexpr Duration kLongestTimedSleep = 50ms;
-
-}  // namespace
-
-WaitQueue::Entry::Entry(WaitQueue& wait_queue, const WakeCondition& interest, SleepState state)
+WaitQueue::Entry::Entry(WaitQueue& wait_queue, const WakeCondition& wake_on, SleepState state)
     : wait_queue_(wait_queue) {
   for (uint64_t taken = wait_queue.occupied_.load(); slot_ < 0;) {
     const int free = std::countr_one(taken);
     if (free == kSlots) return;
     if (wait_queue.occupied_.compare_exchange_weak(taken, taken | uint64_t{1} << free)) slot_ = free;
   }
-  // The store to `state` releases these to wake.
+  // The store to `state` releases these fields, and pairs with the load in `wake`.
   Slot& slot = wait_queue.slots_[slot_];
-  slot.shape.store(
-      static_cast<uint32_t>(interest.kind) | interest.condition.compare << 8 | interest.condition.type << 16,
-      std::memory_order_relaxed);
-  slot.address.store(interest.address.bits(), std::memory_order_relaxed);
-  slot.value.store(interest.condition.value, std::memory_order_relaxed);
+  slot.shape.store(static_cast<uint32_t>(wake_on.kind) | wake_on.condition.compare << 8 | wake_on.condition.type << 16,
+                   std::memory_order_relaxed);
+  slot.address.store(wake_on.address.bits(), std::memory_order_relaxed);
+  slot.value.store(wake_on.condition.value, std::memory_order_relaxed);
   slot.state.store(state);
 }
 
@@ -39,15 +31,16 @@ WaitQueue::Entry::~Entry() {
 }
 
 std::optional<Duration> WaitQueue::Entry::sleep_limit(Duration waited) const {
-  if (slot_ < 0) return kSleepWithNoSlot;
+  if (slot_ < 0) return thresholds::kSleepWithNoSlot;
   if (!wait_queue_.exposed_.load()) return std::nullopt;
-  return std::clamp(waited / kSleepsInAWait, kShortestTimedSleep, kLongestTimedSleep);
+  return std::clamp(waited / thresholds::kTimedSleepDivisor, thresholds::kShortestTimedSleep,
+                    thresholds::kLongestTimedSleep);
 }
 
 void WaitQueue::Entry::sleep_on_futex(Time deadline) {
   const timespec until = to_timespec(deadline.time_since_epoch());
-  std::atomic<SleepState> alone{SleepState::kOnFutex};
-  syscall(SYS_futex, slot_ < 0 ? &alone : &wait_queue_.slots_[slot_].state, FUTEX_WAIT_BITSET, SleepState::kOnFutex,
+  std::atomic<SleepState> unshared{SleepState::kOnFutex};
+  syscall(SYS_futex, slot_ < 0 ? &unshared : &wait_queue_.slots_[slot_].state, FUTEX_WAIT_BITSET, SleepState::kOnFutex,
           deadline == kNever ? nullptr : &until, nullptr, FUTEX_BITSET_MATCH_ANY);
 }
 
@@ -56,15 +49,15 @@ bool WaitQueue::wake(FunctionRef<bool(const WakeCondition&)> due) {
   for (uint64_t taken = occupied_.load(); taken != 0; taken &= taken - 1) {
     Slot& slot = slots_[std::countr_zero(taken)];
     if (slot.state.load() == SleepState::kAwake) continue;
-    // If the bed changes hands meanwhile, these may be a mixture. But the newcomer then looks at its word after our
-    // write.
+    // If another thread takes over the slot meanwhile, these fields may be a mixture of two conditions. That does no
+    // harm, since the new thread looks at its word after the caller's write.
     const uint32_t shape = slot.shape.load(std::memory_order_relaxed);
-    const WakeCondition interest{
+    const WakeCondition wake_on{
         static_cast<WakeCondition::Kind>(shape & 0xff),
         Address(slot.address.load(std::memory_order_relaxed)),
         {nullptr, slot.value.load(std::memory_order_relaxed), static_cast<halyard_compare>(shape >> 8 & 7),
          static_cast<halyard_word_type>(shape >> 16 & 7)}};
-    if (!due(interest)) continue;
+    if (!due(wake_on)) continue;
     const SleepState was = slot.state.exchange(SleepState::kAwake);
     if (was == SleepState::kOnFutex) syscall(SYS_futex, &slot.state, FUTEX_WAKE, 1, nullptr, nullptr, 0);
     ring |= was == SleepState::kPolling;

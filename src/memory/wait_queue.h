@@ -1,8 +1,8 @@
 // A process's sleeping threads, and what each waits for. It lives in shared memory, so that a writer on this host can
-// tell whether its write is the one that ends a wait: six strips cost one wake-up.
+// tell whether its write is the one that ends a wait: six strips then cost one wake-up.
 //
-// No wake-up is lost. A sleeper lies down and then looks at its word; a writer writes and then looks at the beds. All
-// four steps are sequentially consistent, so at least one of the two sees the other.
+// No wake-up is lost. A sleeper takes a slot and then looks at its word; a writer writes and then looks at the slots.
+// All four steps are sequentially consistent, so at least one of the two sees the other.
 #pragma once
 
 #include <array>
@@ -21,8 +21,8 @@ namespace halyard {
 struct WakeCondition {
   enum class Kind : uint8_t {
     kWord,      // `condition`, whose word is at `address`
-    kAnyWrite,  // several words
-    kAgent,     // something that only this process's agent brings about
+    kAnyWrite,  // any direct store, since the thread waits for one of several words
+    kAgent,     // a poll of this process's network, or a change of membership
   };
   Kind kind = Kind::kAgent;
   Address address;
@@ -31,16 +31,16 @@ struct WakeCondition {
 
 class WaitQueue {
  public:
-  enum class SleepState : uint32_t { kAwake, kOnFutex, kPolling };
+  enum class SleepState : uint32_t { kAwake, kOnFutex, kPolling };  // the last is asleep in epoll
 
-  // One thread's place, from lying down to getting up. When every bed is taken it has none, and can only nap.
+  // Holds a slot for one thread while it sleeps. If all are taken, the thread cannot be woken, and uses timed sleeps.
   class Entry {
    public:
-    Entry(WaitQueue& wait_queue, const WakeCondition& interest, SleepState state);
+    Entry(WaitQueue& wait_queue, const WakeCondition& wake_on, SleepState state);
     Entry(const Entry&) = delete;
     ~Entry();
 
-    // How long a thread that has waited so long may sleep, if it must look again although nobody has woken it.
+    // How long the thread may sleep before it must look again unwoken. Nothing if it can rely on being woken.
     std::optional<Duration> sleep_limit(Duration waited) const;
     void sleep_on_futex(Time deadline);
 
@@ -51,13 +51,14 @@ class WaitQueue {
 
   bool any() const { return occupied_.load() != 0; }
 
-  // Wakes those whom `due` picks. Returns true if one of them is polling sockets, and so needs the doorbell rung.
+  // Wakes the threads that `due` picks. Returns true if one sleeps in epoll, for which the caller must ring the
+  // doorbell.
   [[nodiscard]] bool wake(FunctionRef<bool(const WakeCondition&)> due);
-  // Wakes everyone, even one who is marked awake: the writer that marked it may have died before it could wake it.
+  // Wakes every thread, even one that is marked awake: the writer that marked it may have died before the system call.
   // Returns true if the doorbell must be rung.
   [[nodiscard]] bool wake_all();
 
-  // Someone holds a raw pointer into this heap, and will store through it without waking anyone. True the first time.
+  // Notes that a peer has a raw pointer into this heap, through which stores wake nobody. Returns true the first time.
   bool expose() { return !exposed_.exchange(true); }
 
  private:
@@ -70,7 +71,7 @@ class WaitQueue {
     std::atomic<uint64_t> value;
   };
 
-  alignas(kCacheLine) std::atomic<uint64_t> occupied_;  // a bit for each bed
+  alignas(kCacheLine) std::atomic<uint64_t> occupied_;  // a bit for each slot
   std::atomic<bool> exposed_;
   std::array<Slot, kSlots> slots_;
 };

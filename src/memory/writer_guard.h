@@ -3,16 +3,19 @@
 #include <atomic>
 #include <cstdint>
 
+#include "base/assert.h"
 #include "base/bytes.h"
 
 namespace halyard {
 
-// Stands between one writer process and the heap that it stores into, and lives beside that heap. A writer enters and
-// then looks whether the gate is closed; the owner closes it and then looks whether anyone is inside. All four steps
-// are sequentially consistent, so at least one of the two sees the other.
+// Lets the owner of a segment stop one writer process from storing into it, and lives in that segment. A writer enters
+// and then looks whether the guard is closed; the owner closes it and then looks whether anyone is inside. All four
+// steps are sequentially consistent, so at least one of the two sees the other. A guard that has been closed never
+// reopens.
 class alignas(kCacheLine) WriterGuard {
  public:
-  // A thread that finds the seat free can give it up with a plain store, which spares a put one locked instruction.
+  // The first thread inside takes a flag, which it can clear with a plain store. That spares a put one locked
+  // instruction. Further threads use a count.
   enum class Entry { kByFlag, kByCount };
 
   // Nothing may be written unless `is_open` holds after this.
@@ -22,8 +25,11 @@ class alignas(kCacheLine) WriterGuard {
     count_.fetch_add(1);
     return Entry::kByCount;
   }
-  void leave(Entry place) {
-    if (place == Entry::kByFlag) [[likely]]
+  void leave(Entry entry) {
+    // An unmatched `leave` would hide another thread that is inside. But Segment::release may have replaced a closed
+    // guard by an empty one.
+    HALYARD_SLOW_ASSERT((entry == Entry::kByFlag ? flag_.load() : count_.load() != 0) || !is_open());
+    if (entry == Entry::kByFlag) [[likely]]
       flag_.store(false, std::memory_order_release);  // pairs with the load in `occupied`
     else
       count_.fetch_sub(1);
@@ -31,7 +37,7 @@ class alignas(kCacheLine) WriterGuard {
   bool is_open() const { return !closed_.load(); }
 
   void close() { closed_.store(true); }
-  // Once this is false for a closed gate, that writer will never store again.
+  // Once this is false for a closed guard, that writer will never store again.
   bool occupied() const { return flag_.load() || count_.load() != 0; }
 
  private:

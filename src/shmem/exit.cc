@@ -14,7 +14,6 @@ namespace {
 constexpr uint64_t kFarewellTimeoutNs = 1'000'000'000;
 constexpr uint64_t kGlobalExitCalled = uint64_t{1} << 32;
 
-pid_t member_process = 0;  // a child that it forks inherits the exit handler, but not the duty
 std::atomic_flag exiting_globally;
 thread_local bool is_the_exiting_thread = false;
 
@@ -36,7 +35,7 @@ bool exit_barrier(const Pe& pe) {
 // Many programs never call shmem_finalize. If their PEs end together that is harmless, but one that ends alone has
 // failed.
 void leave_job(int status, void*) {
-  if (member_process != getpid() || is_exiting_globally()) return;
+  if (is_forked_child() || is_exiting_globally()) return;
   const Pe& pe = this_pe();
   std::fflush(stdout);
   if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || exit_barrier(pe)))) halyard_finalize();
@@ -63,10 +62,9 @@ void notify_everyone(int status) {
 
 }  // namespace
 
-void leave_job_at_exit() {
-  member_process = getpid();
-  on_exit(leave_job, nullptr);
-}
+void leave_job_at_exit() { on_exit(leave_job, nullptr); }
+
+bool is_forked_child() { return this_pe().process != 0 && this_pe().process != getpid(); }
 
 bool is_exiting_globally() { return exiting_globally.test(); }
 

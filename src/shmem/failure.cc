@@ -21,7 +21,7 @@ std::atomic<int> failed_pe{-1};
 }  // namespace
 
 void fatal(const char* format, ...) {
-  // Never unlocked: of several threads that fail together, one speaks.
+  // It is never unlocked, so if several threads fail together, only the first prints its message.
   static std::mutex speaking;
   speaking.lock();
 
@@ -37,16 +37,16 @@ void fatal(const char* format, ...) {
   } else {
     dprintf(STDERR_FILENO, "halyard: %s\n", text.data());
   }
-  // Not fflush(nullptr), which would wait for a thread that is blocked reading standard input.
+  // Flushing every stream would wait for a thread that is blocked reading standard input.
   std::fflush(stdout);
   if (variable("DEBUG")) std::abort();
-  // Not exit: the program's exit handlers may make collective calls, and its other threads are still running.
+  // This skips the program's exit handlers, which may make collective calls while its other threads are still running.
   _exit(EXIT_FAILURE);
 }
 
 void handle_error() {
   const halyard_error& error = *halyard_last_error();
-  if (error.status == HALYARD_NOT_STARTED) fatal("an OpenSHMEM call was made before shmem_init");
+  if (error.status == HALYARD_NOT_STARTED && !is_forked_child()) fatal("an OpenSHMEM call was made before shmem_init");
   if (error.status != HALYARD_PEER_FAILED) fatal("%s: %s", halyard_status_name(error.status), error.message);
   if (follow_global_exit()) return;
   if (failure_mode == SHMEMX_FAILURE_EXITS) {

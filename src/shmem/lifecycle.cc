@@ -65,6 +65,7 @@ bool start(Pe& pe) {
   pe.carries_on = is_to_carry_on();
   if (!pe.is_guest && !join_job(image)) return false;
 
+  pe.process = getpid();
   uint32_t incarnation = 0;
   halyard_rank(&pe.rank);
   halyard_size(&pe.size);
@@ -138,6 +139,12 @@ SHMEMI_CALL(void, start_pes, (int)) {
 
 SHMEMI_CALL(void, shmem_finalize, ()) {
   if (is_exiting_globally()) return;
+  // This is usually an exit handler that the child has inherited. Returning keeps the child's own exit status.
+  if (is_forked_child()) {
+    dprintf(STDERR_FILENO, "halyard: shmem_finalize does nothing in a child of PE %d; end the child with _exit\n",
+            this_pe().rank);
+    return;
+  }
   const std::lock_guard lock(lifecycle_mutex);
   Pe& pe = this_pe();
   if (pe.initializations == 0) return;

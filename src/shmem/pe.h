@@ -1,6 +1,8 @@
 // What this process holds as a PE. It outlives shmem_finalize, since the program may initialize again.
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -18,6 +20,7 @@ struct Anchor {
 };
 
 struct Pe {
+  pid_t process = 0;  // the one that joined the job
   int rank = -1;
   int size = -1;
   int incarnation = 0;

@@ -3,12 +3,13 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(agent_test ${sources})
 target_link_libraries(agent_test PRIVATE halyard GTest::gmock GTest::gtest_main)
 
-foreach(suite Startup Race Waiting Flow WriterGuard SharedData Stall SlowPeer Descriptors Huge)
+foreach(suite Startup Race Waiting Flow WriterGuard SharedData Stall SlowPeer Descriptors Huge Limits)
   string(TOLOWER ${suite} name)
   add_test(NAME agent.${name} COMMAND agent_test --gtest_filter=${suite}.*:*/${suite}.*)
   set_tests_properties(agent.${name} PROPERTIES PROCESSORS 3 TIMEOUT 600)
 endforeach()
 set_tests_properties(agent.huge PROPERTIES LABELS unsanitized) # shadow memory for 4 GiB
+set_tests_properties(agent.limits PROPERTIES LABELS unsanitized) # shadow memory passes any limit on addresses
 if(HALYARD_SANITIZE MATCHES thread) # it starts a thread in each child, which then makes no shared data segment
   set_tests_properties(agent.shareddata PROPERTIES LABELS unsanitized)
 endif()

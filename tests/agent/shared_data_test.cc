@@ -6,6 +6,7 @@
 #include <ucontext.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "agent/forked_job.h"
 
@@ -61,6 +62,43 @@ TEST(SharedData, IsNotMadeByARankThatHasAnotherThreadAndFramesStillReachThatOne)
       [](int rank) {
         if (rank == 1) std::thread(pause).detach();
       });
+}
+
+long resident_mebibytes() {
+  long pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;
+  return pages * getpagesize() >> 20;
+}
+
+TEST(SharedData, OfManyGibibytesCostsOnlyThePagesThatAreWrittenEvenAtAFork) {
+  constexpr size_t kBytes = size_t{5} << 30;
+  constexpr size_t kWritten[] = {0, 70'000'001, kBytes - 4096 - 1};
+  auto* array = static_cast<uint8_t*>(
+      mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  ASSERT_NE(array, MAP_FAILED);
+  for (const size_t at : kWritten) array[at] = 7;
+  ForkedJob job(2, kShm.settings, {array, kBytes});
+  job.run([&](int rank) {
+    ASSERT_OK(halyard_register(array, kBytes));
+    auto* word = reinterpret_cast<uint64_t*>(array + kBytes - 8);
+    signal_to(1 - rank, word);
+    await(word, 1);
+    void* pointer = nullptr;
+    ASSERT_OK(halyard_pointer_to(word, 1 - rank, &pointer));
+    EXPECT_NE(pointer, nullptr);
+
+    const long before = resident_mebibytes();
+    const auto intact = [&] { return std::ranges::all_of(kWritten, [&](size_t at) { return array[at] == 7; }); };
+    const pid_t child = fork();
+    if (child == 0) _exit(intact() && *word == 1 && array[kBytes / 2] == 0 ? 0 : 1);
+    int status = -1;
+    ASSERT_EQ(waitpid(child, &status, 0), child);
+    EXPECT_EQ(status, 0);
+    EXPECT_TRUE(intact());
+    EXPECT_LT(resident_mebibytes(), before + 100);
+    EXPECT_LT(before, 2000);
+  });
+  munmap(array, kBytes);
 }
 
 TEST(SharedData, CanBeSwitchedOff) {

@@ -1,4 +1,4 @@
-#include <sys/resource.h>
+#include <sys/wait.h>
 
 #include "agent/forked_job.h"
 
@@ -45,13 +45,27 @@ TEST(Startup, ACallBeforeInitOrAfterFinalizeIsRefused) {
   });
 }
 
-TEST(Huge, HeapsThatPassALimitAreRefusedAndTheLimitIsNamed) {
-  for (const auto& limit : {std::pair{RLIMIT_FSIZE, "ulimit -f"}, std::pair{RLIMIT_AS, "ulimit -v"}}) {
-    in_a_fresh_process("", [&] {
-      const rlimit four_gib{rlim_t{4} << 30, rlim_t{4} << 30};
-      ASSERT_EQ(setrlimit(limit.first, &four_gib), 0);
-      ASSERT_STATUS(halyard_init(nullptr), HALYARD_NO_RESOURCES);
-      EXPECT_THAT(last_message(), testing::HasSubstr(limit.second));
+// An exit handler that calls halyard_finalize is the usual way for this to happen.
+TEST(Startup, ACallInAForkedChildIsRefusedAndLeavesTheParentsJobAlone) {
+  for (const Route& route : {kShm, kTcp}) {
+    ForkedJob job(2, route.settings);
+    job.run([](int rank) {
+      auto* word = allocate<uint64_t>(1);
+      const pid_t child = fork();
+      if (child == 0) {
+        alarm(20);
+        ASSERT_STATUS(halyard_put_signal(kDefault, nullptr, nullptr, 0, word, 10, HALYARD_SIGNAL_ADD, 1 - rank),
+                      HALYARD_NOT_STARTED);
+        expect_every_call_refused("forked from a rank");
+        EXPECT_STATUS(halyard_init(nullptr), HALYARD_NOT_STARTED);
+        _exit(0);
+      }
+      int status = -1;
+      ASSERT_EQ(waitpid(child, &status, 0), child);
+      EXPECT_EQ(status, 0);
+      signal_to(1 - rank, word);
+      ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+      EXPECT_EQ(std::atomic_ref(*word).load(), 1U);
     });
   }
 }

@@ -25,7 +25,7 @@ class SharedSegment : public testing::Test {
     return child;
   }
 
-  Fd file = Segment::make_file(1 * kMiB);
+  Fd file = Segment::make_file({.heap = 1 * kMiB});
   Segment own{file};
   Segment theirs{file};
   GuardTable guard_table{own, file};

@@ -58,6 +58,11 @@ class Lifecycle(Case):
     def test_a_forked_child_has_its_own_variables_and_may_exit(self):
         self.ends(Job(2, "lifecycle", "forks", ASAN_OPTIONS="detect_leaks=0", TSAN_OPTIONS="report_thread_leaks=0"), 0)
 
+    def test_a_forked_childs_exit_handler_does_not_finalize_its_parent(self):
+        job = Job(2, "lifecycle", "forks-with-exit-handler", ASAN_OPTIONS="detect_leaks=0",
+                  TSAN_OPTIONS="report_thread_leaks=0")
+        self.ends(job, 0, "shmem_finalize does nothing in a child of PE 1")
+
     def test_static_variables_are_in_shared_memory(self):
         self.ends(Job(2, "lifecycle", "maps-variables"), 0)
 

@@ -5,7 +5,7 @@
 
 namespace audit {
 
-// As many peer areas as fit in the 64 MiB that halyard_init will move to shared memory.
+// As many peer areas as fit in 64 MiB, which halyard_init will move to shared memory.
 struct Variables {
   uint64_t private_word;  // no other process writes it
   PeerArea areas[24];

@@ -209,7 +209,7 @@ TEST(Halo, EdgesThatDoNotMatchAreAnErrorEverywhere) {
 }
 
 TEST(Halo, OneMembersBadEdgeIsAnErrorEverywhere) {
-  constexpr size_t kHuge = size_t{3} << 29;
+  constexpr size_t kHuge = size_t{6} << 30;  // less than the arena, which cannot hold the four buffers
   const std::array<std::pair<std::vector<halyard_edge>, halyard_status>, 5> mistakes{{
       {{{-2, 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
       {{{job_size(), 0, 0, 8, 8}}, HALYARD_INVALID_ARGUMENT},
@@ -224,7 +224,7 @@ TEST(Halo, OneMembersBadEdgeIsAnErrorEverywhere) {
 
 TEST(Halo, GivesItsMemoryBack) {
   for (int round = 0; round < 4; ++round) {
-    const Exchange exchange(HALYARD_WORLD, ring(size_t{1} << 28, size_t{1} << 28));
+    const Exchange exchange(HALYARD_WORLD, ring(size_t{1} << 30, size_t{1} << 30));
     EXPECT_OK(halyard_halo_destroy(exchange.halo()));
   }
 }

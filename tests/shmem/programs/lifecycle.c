@@ -77,6 +77,16 @@ static void forks(void) {
   shmem_finalize();
 }
 
+static void forks_with_exit_handler(void) {
+  shmem_init();
+  atexit(shmem_finalize);
+  const pid_t child = fork();
+  if (child == 0) exit(7);
+  int status = -1;
+  CHECK(waitpid(child, &status, 0) == child && WIFEXITED(status) && WEXITSTATUS(status) == 7);
+  pass_round(1);
+}
+
 static void maps_variables(void) {
   shmem_init();
   pass_round(1);
@@ -132,6 +142,8 @@ int main(int argc, char** argv) {
     shmem_barrier_all();
   } else if (strcmp(how, "late-to-a-set") == 0) {
     late_to_a_set();
+  } else if (strcmp(how, "forks-with-exit-handler") == 0) {
+    forks_with_exit_handler();
   } else if (strcmp(how, "forks") == 0) {
     forks();
   } else if (strcmp(how, "maps-variables") == 0) {
