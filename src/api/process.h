@@ -13,6 +13,10 @@ namespace halyard {
 template <>
 inline constexpr HandleKind kHandleKind<Group>{"group"};
 
+class Grid;
+template <>
+inline constexpr HandleKind kHandleKind<Grid>{"grid"};
+
 class Process {
  public:
   Process(Settings settings, Fd heap, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap);
@@ -23,12 +27,20 @@ class Process {
   // `group(handle).concern()` is what a wait on that group depends on.
   Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
 
+  // The grids that the program has not destroyed. They end with the process.
+  struct Grids {
+    std::mutex mutex;
+    std::vector<std::shared_ptr<Grid>> living;
+  };
+  Grids& grids() { return grids_; }
+
   void leave();
 
  private:
   Agent agent_;
   Groups groups_;
   Heap heap_;
+  Grids grids_;
 };
 
 // It is never destroyed at exit, when the program's other threads may still be inside a call.

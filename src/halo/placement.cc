@@ -1,4 +1,4 @@
-// The grid is cut into parallel columns, one path winds through them layer by layer, and each host takes the next
+// The grid is cut into parallel columns, a serpentine path visits them layer by layer, and each host takes the next
 // stretch of it. Four members on a host and columns of 2 x 2 give blocks of 2 x 2 x 1, and hosts of any other size get
 // something nearly as compact. The columns' direction and section are found by trying the likely ones.
 #include "halo/placement.h"
@@ -18,7 +18,7 @@ struct Columns {
   std::array<int, 2> section;  // on the next two axes
 };
 
-// The `step`th of `count` places, from one end or from the other.
+// The index of the `step`th of `count` places, counted from the far end if `backwards`.
 int index_from_end_if(int step, int count, bool backwards) { return backwards ? count - 1 - step : step; }
 
 Shape strides_of(Shape shape) { return {1, shape[0], shape[0] * shape[1]}; }
@@ -49,24 +49,6 @@ std::vector<int> serpentine_path(Shape shape, Columns columns) {
     }
   }
   return path;
-}
-
-// A face on the outside of the grid counts only to break ties, since the grid may or may not wrap around.
-std::pair<int, int> faces_between_hosts(Shape shape, std::span<const Member> cells, std::span<const HostIndex> hosts) {
-  const Shape stride = strides_of(shape);
-  const int count = static_cast<int>(cells.size());
-  int inner = 0;
-  int outer = 0;
-  for (int axis = 0; axis < 3; ++axis) {
-    const int slab = stride[axis] * shape[axis];
-    const int last = slab - stride[axis];
-    for (int base = 0; base < count; base += slab) {
-      const auto differ = [&](int a, int b) { return hosts[cells[base + a]] != hosts[cells[base + b]]; };
-      for (int at = 0; at < last; ++at) inner += differ(at, at + stride[axis]);
-      for (int at = 0; at < stride[axis]; ++at) outer += differ(at, at + last);
-    }
-  }
-  return {inner, outer};
 }
 
 std::vector<Columns> likely_columns(Shape shape, int largest_host) {
@@ -104,7 +86,32 @@ Shape complete_shape(Shape wanted, int cells) {
   return best;
 }
 
+int64_t cost_between_hosts(Shape shape, const FaceCosts& costs, std::span<const Member> cells,
+                           std::span<const HostIndex> hosts) {
+  const Shape stride = strides_of(shape);
+  const int count = static_cast<int>(cells.size());
+  int64_t cost = 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const int slab = stride[axis] * shape[axis];
+    const int last = slab - stride[axis];
+    int inner = 0;
+    int wrapping = 0;
+    for (int base = 0; base < count; base += slab) {
+      const auto differ = [&](int a, int b) { return hosts[cells[base + a]] != hosts[cells[base + b]]; };
+      for (int at = 0; at < last; ++at) inner += differ(at, at + stride[axis]);
+      for (int at = 0; at < stride[axis]; ++at) wrapping += differ(at, at + last);
+    }
+    cost += inner * costs.inner[axis] + wrapping * costs.wrapping[axis];
+  }
+  return cost;
+}
+
 std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts) {
+  const int64_t inner = 3 * std::ssize(hosts) + 1;  // more than all the wrapping faces together
+  return place_on_grid(shape, {{inner, inner, inner}, {1, 1, 1}}, hosts);
+}
+
+std::vector<Member> place_on_grid(Shape shape, const FaceCosts& costs, std::span<const HostIndex> hosts) {
   std::vector<Member> best(hosts.size());
   std::iota(best.begin(), best.end(), 0);
   std::map<HostIndex, int> sizes;
@@ -117,7 +124,7 @@ std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts)
   for (const Member member : best) queue.emplace_back(sizes[hosts[member]], hosts[member], member);
   std::ranges::sort(queue);
 
-  auto fewest = faces_between_hosts(shape, best, hosts);
+  int64_t least = cost_between_hosts(shape, costs, best, hosts);
   std::vector<Member> cells(hosts.size());
   const int count = static_cast<int>(cells.size());
   for (const Columns columns : likely_columns(shape, std::get<0>(queue.back()))) {
@@ -125,9 +132,9 @@ std::vector<Member> place_on_grid(Shape shape, std::span<const HostIndex> hosts)
     for (const bool largest_first : {false, true}) {
       for (int at = 0; at < count; ++at)
         cells[path[at]] = std::get<2>(queue[index_from_end_if(at, count, largest_first)]);
-      const auto faces = faces_between_hosts(shape, cells, hosts);
-      if (faces >= fewest) continue;
-      fewest = faces;
+      const int64_t cost = cost_between_hosts(shape, costs, cells, hosts);
+      if (cost >= least) continue;
+      least = cost;
       best = cells;
     }
   }

@@ -7,7 +7,7 @@
 #include <random>
 
 #include "base/error.h"
-#include "hosts.h"
+#include "collective/unit/hosts.h"
 
 namespace halyard {
 namespace {
@@ -37,7 +37,7 @@ int proposed_faces(Shape shape, const std::vector<HostIndex>& hosts) {
   return faces_inside_hosts(shape, cells, hosts);
 }
 
-TEST(Grid, ShapeIsNearACube) {
+TEST(Placement, ShapeIsNearACube) {
   EXPECT_EQ(complete_shape({}, 1), (Shape{1, 1, 1}));
   EXPECT_EQ(complete_shape({}, 7), (Shape{7, 1, 1}));
   EXPECT_EQ(complete_shape({}, 12), (Shape{3, 2, 2}));
@@ -47,25 +47,25 @@ TEST(Grid, ShapeIsNearACube) {
   EXPECT_EQ(complete_shape({1, 2, 6}, 12), (Shape{1, 2, 6}));
 }
 
-TEST(Grid, RefusesAShapeThatCannotHoldTheGroup) {
+TEST(Placement, RefusesAShapeThatCannotHoldTheGroup) {
   EXPECT_THROW(complete_shape({5, 0, 0}, 12), Error);
   EXPECT_THROW(complete_shape({2, 2, 2}, 12), Error);
   EXPECT_THROW(complete_shape({-2, -6, 0}, 12), Error);
 }
 
 // No 4 cells share more than 4 faces, no 5 more than 5, no 8 more than 12, and no 64 more than 144.
-TEST(Grid, EvenHostsGetTheBestBlocks) {
+TEST(Placement, EvenHostsGetTheBestBlocks) {
   EXPECT_EQ(proposed_faces({20, 20, 10}, spread_over(4000, 1000)), 1000 * 4);
   EXPECT_EQ(proposed_faces({4, 4, 4}, spread_over(64, 8)), 8 * 12);
   EXPECT_EQ(proposed_faces({16, 16, 16}, spread_over(4096, 64)), 64 * 144);
   EXPECT_EQ(proposed_faces({6, 1, 6}, spread_over(36, 9)), 9 * 4);
 }
 
-TEST(Grid, UnevenHostsComeWithinAHundredthOfTheBest) {
+TEST(Placement, UnevenHostsComeWithinAHundredthOfTheBest) {
   EXPECT_GE(proposed_faces({16, 16, 16}, spread_over(4096, 1000)), 0.99 * (904 * 4 + 96 * 5));
 }
 
-TEST(Grid, IsNeverWorseThanTheMembersOwnOrder) {
+TEST(Placement, IsNeverWorseThanTheMembersOwnOrder) {
   std::mt19937 random(1);
   for (int members = 1; members < 200; ++members) {
     std::vector<HostIndex> hosts = spread_over(members, 1 + random() % members);

@@ -1,0 +1,171 @@
+#include "halo/grid.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/digest.h"
+#include "halo/grid_description.h"
+
+namespace halyard {
+namespace {
+
+Element element_of(halyard_field_type type) {
+  if (type == HALYARD_FIELD_FLOAT || type == HALYARD_FIELD_FLOAT_COMPLEX) return Element::kFloat32;
+  if (type == HALYARD_FIELD_DOUBLE || type == HALYARD_FIELD_DOUBLE_COMPLEX) return Element::kFloat64;
+  return Element::kOpaque;
+}
+
+std::vector<HaloEdge> edges_of(const ExchangePlan& plan, std::span<const Field> fields) {
+  std::vector<HaloEdge> edges;
+  for (const auto& [member, sections] : plan.neighbours) {
+    HaloEdge& edge = edges.emplace_back(HaloEdge{.member = member});
+    for (size_t field = 0; field < fields.size(); ++field)
+      edge.sections.push_back(
+          {sections[field].send_bytes, sections[field].receive_bytes, element_of(fields[field].type())});
+  }
+  return edges;
+}
+
+}  // namespace
+
+Grid::Grid(Group& group, const halyard_grid_options& options)
+    : group_(group),
+      decomposition_(options, group.members().hosts(group.agent())),
+      block_(decomposition_.block_at(decomposition_.place_of(group.members().self()))) {}
+
+size_t Grid::add_field(const halyard_field& description) {
+  require_uncommitted();
+  fields_.emplace_back(description, fields_.size(), decomposition_, block_.lengths());
+  return fields_.size() - 1;
+}
+
+void Grid::commit() {
+  require_uncommitted();
+  const Member self = group_.members().self();
+  plan_ = plan_exchange(decomposition_, self, fields_);
+  chosen_.reserve(fields_.size());
+  const auto compare = [self, description = GridDescription(decomposition_, fields_)](ControlExchange& control) {
+    description.require_agreement(control, self);
+  };
+  halo_ = &Halo::create(group_, edges_of(plan_, fields_), compare);
+}
+
+void Grid::close() {
+  if (halo_) Halo::destroy(*std::exchange(halo_, nullptr));
+}
+
+halyard_block Grid::block_of(Member member) const {
+  group_.members().require(member, "the member");
+  const Place place = decomposition_.place_of(member);
+  const CellBox box = decomposition_.block_at(place);
+  halyard_block block{};
+  for (int axis = 0; axis < kAxes; ++axis) {
+    block.first[axis] = box.low[axis];
+    block.cells[axis] = box.length(axis);
+    block.place[axis] = place[axis];
+    block.blocks[axis] = decomposition_.shape()[axis];
+    for (const int side : {0, 1})
+      block.neighbour[axis][side] = decomposition_.neighbour(place, step_to(axis, side)).value_or(HALYARD_NO_MEMBER);
+  }
+  return block;
+}
+
+uint64_t Grid::block_digest() const {
+  uint64_t result = mix(digest(bytes_of(decomposition_.cells())), digest(bytes_of(block_)), decomposition_.order());
+  for (const Field& field : fields_) result = mix(result, field.layout_digest());
+  return result;
+}
+
+halyard_regions Grid::regions(FieldList fields) const {
+  std::vector<uint32_t> chosen;
+  choose(fields, chosen);
+  return split_block(decomposition_, group_.members().self(), fields_, chosen);
+}
+
+void Grid::bind(int field, void* data, size_t bytes) {
+  require_no_exchange("halyard_grid_bind");
+  fields_[checked_field(field)].bind(data, bytes);
+}
+
+void Grid::start(FieldList fields) {
+  if (!halo_) fail(HALYARD_INVALID_ARGUMENT, "call halyard_grid_commit before the first exchange");
+  require_no_exchange("halyard_grid_start");
+  choose(fields, chosen_);
+  completed_by_test_ = false;
+  halo_->select(chosen_);
+  halo_->start([this](size_t edge) { pack(edge); });
+  for (const uint32_t field : chosen_)
+    for (const BoxCopy& copy : plan_.wraps[field]) copy(fields_[field].data(), fields_[field].data());
+}
+
+void Grid::wait() {
+  require_exchange("halyard_grid_wait");
+  halo_->wait();
+  if (!completed_by_test_) unpack();
+}
+
+bool Grid::test() {
+  require_exchange("halyard_grid_test");
+  if (!halo_->test()) return false;
+  if (!std::exchange(completed_by_test_, true)) unpack();
+  return true;
+}
+
+void Grid::pack(size_t edge) const {
+  for (const uint32_t field : chosen_) {
+    const SectionPlan& plan = plan_.neighbours[edge].sections[field];
+    const ByteSpan section = halo_->outbox(edge, field);
+    HALYARD_ASSERT(section.size() == plan.send_bytes);
+    for (const BoxCopy& copy : plan.pack) copy(section.data(), fields_[field].data());
+  }
+}
+
+// It goes field by field, so that cache lines that two faces share are still in the cache for the second.
+void Grid::unpack() const {
+  for (const uint32_t field : chosen_) {
+    for (size_t edge = 0; edge < plan_.neighbours.size(); ++edge) {
+      const SectionPlan& plan = plan_.neighbours[edge].sections[field];
+      const ByteView section = halo_->inbox(edge, field);
+      HALYARD_ASSERT(section.size() == plan.receive_bytes);
+      for (const BoxCopy& copy : plan.unpack) copy(fields_[field].data(), section.data());
+    }
+  }
+}
+
+size_t Grid::checked_field(int index) const {
+  if (index < 0 || index >= std::ssize(fields_))
+    fail(HALYARD_INVALID_ARGUMENT, "there is no such field: the grid has {}", fields_.size());
+  return index;
+}
+
+void Grid::choose(FieldList fields, std::vector<uint32_t>& chosen) const {
+  chosen.clear();
+  if (!fields) {
+    chosen.resize(fields_.size());
+    std::iota(chosen.begin(), chosen.end(), 0);
+    return;
+  }
+  for (const int index : *fields) chosen.push_back(checked_field(index));
+  std::ranges::sort(chosen);
+  if (const auto twice = std::ranges::adjacent_find(chosen); twice != chosen.end())
+    fail(HALYARD_INVALID_ARGUMENT, "{} is listed twice", fields_[*twice].label());
+}
+
+void Grid::require_uncommitted() const {
+  if (halo_) fail(HALYARD_INVALID_ARGUMENT, "the grid is already committed; add every field first, and commit it once");
+}
+
+// In these two, a failure may be what upset the order of the calls. The group's check then reports that instead.
+void Grid::require_no_exchange(const char* call) const {
+  if (!halo_ || !halo_->is_started()) return;
+  group_.check();
+  fail(HALYARD_INVALID_ARGUMENT, "{} was called during an exchange; complete that first, with halyard_grid_wait", call);
+}
+
+void Grid::require_exchange(const char* call) const {
+  if (halo_ && (halo_->is_started() || completed_by_test_)) return;
+  group_.check();
+  fail(HALYARD_INVALID_ARGUMENT, "{} was called with no halyard_grid_start before it", call);
+}
+
+}  // namespace halyard

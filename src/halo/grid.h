@@ -1,0 +1,57 @@
+// The grid object. It is a halo object with one edge for each neighbour and one section for each field, and the
+// copies between those sections and the program's arrays.
+#pragma once
+
+#include "halo/exchange_plan.h"
+#include "halo/halo.h"
+
+namespace halyard {
+
+class Grid {
+ public:
+  // The indices that a caller lists. With no list it means every field.
+  using FieldList = std::optional<std::span<const int>>;
+
+  // These two need no communication.
+  Grid(Group& group, const halyard_grid_options& options);
+  size_t add_field(const halyard_field& description);
+
+  // These two are collective. After `close`, which may throw, the object can only be destroyed.
+  void commit();
+  void close();
+
+  Group& group() const { return group_; }
+  halyard_block block_of(Member member) const;
+  std::span<const Field> fields() const { return fields_; }
+  // Identifies the grid, its fields, and which cells this member holds. A member of another job, on other hosts, may
+  // hold other cells of the same grid.
+  uint64_t block_digest() const;
+  halyard_regions regions(FieldList fields) const;
+
+  void bind(int field, void* data, size_t bytes);
+  void start(FieldList fields);
+  void wait();
+  bool test();
+
+ private:
+  size_t checked_field(int index) const;
+  void choose(FieldList fields, std::vector<uint32_t>& chosen) const;
+  void require_uncommitted() const;
+  void require_no_exchange(const char* call) const;
+  void require_exchange(const char* call) const;
+  void pack(size_t edge) const;
+  void unpack() const;
+
+  Group& group_;
+  const Decomposition decomposition_;
+  const CellBox block_;
+  std::vector<Field> fields_;
+
+  // From the commit on.
+  ExchangePlan plan_;  // its neighbours are the halo's edges, in order
+  Halo* halo_ = nullptr;
+  std::vector<uint32_t> chosen_;  // the fields of the latest exchange, in ascending order
+  bool completed_by_test_ = false;
+};
+
+}  // namespace halyard
