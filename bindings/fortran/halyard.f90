@@ -2,6 +2,7 @@
 !
 ! Each takes an optional `stat`, as ALLOCATE does. Without it, a failure stops the program with its message.
 module halyard
+  use halyard_grids
   use halyard_groups
   use halyard_halos
   use halyard_job
@@ -9,5 +10,5 @@ module halyard
   use halyard_statuses
   use halyard_transfers
   implicit none
-  private :: report, refuse, is_made, handle_of
+  private :: report, refuse, is_made, handle_of, grid_handle
 end module

@@ -159,10 +159,11 @@ module halyard_c
       import
       integer(c_int), intent(out) :: out
     end function
-    integer(c_int) function c_halo_create(group, edges, count, halo) bind(c, name='halyard_fortran_halo_create')
+    integer(c_int) function c_halo_create(group, edges, types, count, halo) bind(c, name='halyard_fortran_halo_create')
       import
       type(c_ptr), value :: group
       type(halyard_edge), intent(in) :: edges(*)
+      integer(c_int), intent(in) :: types(*)
       integer(c_size_t), value :: count
       type(c_ptr), intent(out) :: halo
     end function
@@ -178,17 +179,24 @@ module halyard_c
       import
       type(c_ptr), value :: halo
     end function
-    integer(c_int) function c_halo_pack(halo, edges, edge, data) bind(c, name='halyard_fortran_halo_pack')
+    integer(c_int) function c_halo_test(halo, done) bind(c, name='halyard_halo_test')
+      import
+      type(c_ptr), value :: halo
+      integer(c_int), intent(inout) :: done
+    end function
+    integer(c_int) function c_halo_pack(halo, edges, types, edge, data) bind(c, name='halyard_fortran_halo_pack')
       import
       type(c_ptr), value :: halo
       type(halyard_edge), intent(in) :: edges(*)
+      integer(c_int), intent(in) :: types(*)
       integer(c_int), value :: edge
       type(*), intent(in) :: data(..)
     end function
-    integer(c_int) function c_halo_unpack(halo, edges, edge, data) bind(c, name='halyard_fortran_halo_unpack')
+    integer(c_int) function c_halo_unpack(halo, edges, types, edge, data) bind(c, name='halyard_fortran_halo_unpack')
       import
       type(c_ptr), value :: halo
       type(halyard_edge), intent(in) :: edges(*)
+      integer(c_int), intent(in) :: types(*)
       integer(c_int), value :: edge
       type(*), intent(inout) :: data(..)
     end function

@@ -8,22 +8,35 @@ module halyard_halos
 
   public :: halyard_edge, halyard_halo_create, halyard_halo_destroy, halyard_halo_pack, halyard_halo_start
   public :: halyard_halo_wait, halyard_halo_unpack, halyard_grid_propose
+  public :: halyard_halo_test
+
+  integer, parameter, public :: HALYARD_NO_MEMBER = -1
+  integer, parameter, public :: HALYARD_STRIP_BYTES = 0, HALYARD_STRIP_FLOAT = 1, HALYARD_STRIP_DOUBLE = 2
 
   type, public :: halyard_halo
     type(c_ptr), private :: handle = c_null_ptr
     type(halyard_edge), allocatable, private :: edges(:)
+    integer(c_int), allocatable, private :: types(:)
   end type
 
 contains
 
-  subroutine halyard_halo_create(group, edges, halo, stat)
+  ! `types` has one of the HALYARD_STRIP constants for each edge. It lets strips of reals be compressed.
+  subroutine halyard_halo_create(group, edges, halo, stat, types)
     type(halyard_group), intent(in) :: group
     type(halyard_edge), intent(in) :: edges(:)
     type(halyard_halo), intent(out) :: halo
     integer, intent(out), optional :: stat
+    integer, intent(in), optional :: types(:)
     if (.not. is_made(group, stat)) return
     halo%edges = edges
-    call report(c_halo_create(handle_of(group), edges, size(edges, kind=c_size_t), halo%handle), stat)
+    halo%types = spread(HALYARD_STRIP_BYTES, 1, size(edges))
+    if (present(types)) halo%types = types
+    if (size(halo%types) /= size(edges)) then
+      call refuse(HALYARD_BAD_ARRAY, 'types needs one element for each edge', stat)
+    else
+      call report(c_halo_create(handle_of(group), edges, halo%types, size(edges, kind=c_size_t), halo%handle), stat)
+    end if
   end subroutine
 
   subroutine halyard_halo_destroy(halo, stat)
@@ -39,7 +52,7 @@ contains
     integer, intent(in) :: edge
     type(*), intent(in) :: data(..)
     integer, intent(out), optional :: stat
-    call report(c_halo_pack(halo%handle, halo%edges, edge, data), stat)
+    call report(c_halo_pack(halo%handle, halo%edges, halo%types, edge, data), stat)
   end subroutine
 
   subroutine halyard_halo_start(halo, stat)
@@ -54,13 +67,23 @@ contains
     call report(c_halo_wait(halo%handle), stat)
   end subroutine
 
-  ! Copies the inbox of edges(edge) into `data`.
+  subroutine halyard_halo_test(halo, done, stat)
+    type(halyard_halo), intent(in) :: halo
+    logical, intent(out) :: done
+    integer, intent(out), optional :: stat
+    integer(c_int) :: flag
+    flag = 0
+    call report(c_halo_test(halo%handle, flag), stat)
+    done = flag /= 0
+  end subroutine
+
+  ! Copies the inbox of edges(edge) into `data`. If the edge has no neighbour, `data` keeps its values.
   subroutine halyard_halo_unpack(halo, edge, data, stat)
     type(halyard_halo), intent(in) :: halo
     integer, intent(in) :: edge
     type(*), intent(inout) :: data(..)
     integer, intent(out), optional :: stat
-    call report(c_halo_unpack(halo%handle, halo%edges, edge, data), stat)
+    call report(c_halo_unpack(halo%handle, halo%edges, halo%types, edge, data), stat)
   end subroutine
 
   ! Zeros in `shape` are filled in, and `members` comes back in that shape.

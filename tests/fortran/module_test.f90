@@ -29,6 +29,7 @@ program module_test
   call complex_numbers_are_put_and_summed()
   call counts_may_have_64_bits()
   call groups_have_their_own_members()
+  call typed_edges_may_have_no_neighbour_and_be_tested()
   call bad_arrays_are_refused()
   call an_array_of_unknown_size_is_refused(signals)
   call a_huge_timeout_is_none()
@@ -149,6 +150,35 @@ contains
     call halyard_recover(pair)
     call halyard_barrier(pair)
     call halyard_group_destroy(pair)
+  end subroutine
+
+  subroutine typed_edges_may_have_no_neighbour_and_be_tested()
+    type(halyard_halo) :: halo
+    real(real64) :: u(0:2, 50)
+    integer :: below, above, step
+    logical :: done
+    below = merge(rank - 1, HALYARD_NO_MEMBER, rank > 0)
+    above = merge(rank + 1, HALYARD_NO_MEMBER, rank < ranks - 1)
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(below, 1, 2, 400, 400), halyard_edge(above, 2, 1, 400, 400)], &
+                             halo, types=[HALYARD_STRIP_DOUBLE, HALYARD_STRIP_DOUBLE])
+    u = -1
+    do step = 1, 10
+      u(1, :) = 100 * step + rank
+      call halyard_halo_pack(halo, 1, u(1, :))
+      call halyard_halo_pack(halo, 2, u(1, :))
+      call halyard_halo_start(halo)
+      done = .false.
+      do while (.not. done)
+        call halyard_halo_test(halo, done)
+      end do
+      call halyard_halo_unpack(halo, 1, u(0, :))
+      call halyard_halo_unpack(halo, 2, u(2, :))
+      call expect(all(u(0, :) == merge(100 * step + below, -1, below >= 0)) .and. &
+                  all(u(2, :) == merge(100 * step + above, -1, above >= 0)), 'an open end keeps its ghost cells')
+    end do
+    call halyard_halo_pack(halo, 1, spread(1.0, 1, 100), stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an edge of doubles refuses singles')
+    call halyard_halo_destroy(halo)
   end subroutine
 
   subroutine bad_arrays_are_refused()

@@ -1,0 +1,178 @@
+// Turns the Fortran module's arguments into the grid object's descriptions.
+#include <halyard.h>
+#include <stdlib.h>
+#include <string.h>
+
+#include "arrays.h"
+#include "errors.h"
+
+enum { AXES = 3 };
+
+// Reads up to `most` integers of 4 or 8 bytes from a scalar or an array, in array element order. An argument that is
+// absent has none.
+static int read_integers(const CFI_cdesc_t* given, const char* name, size_t most, int64_t* values, size_t* count) {
+  *count = 0;
+  if (!given) return HALYARD_OK;
+  if (given->type != CFI_type_int32_t && given->type != CFI_type_int64_t)
+    return refuse(BAD_ARRAY, "%s must be integers of kind 4 or 8", name);
+  Layout layout;
+  const int status = read_layout(given, &layout);
+  if (status) return status;
+  *count = layout.bytes / given->elem_len;
+  if (*count > most) return refuse(BAD_ARRAY, "%s has %zu elements, and may have %zu at most", name, *count, most);
+  pack(&layout, (char*)values);
+  for (size_t i = *count; given->type == CFI_type_int32_t && i-- > 0;) {
+    int32_t narrow = 0;
+    memcpy(&narrow, (char*)values + i * sizeof narrow, sizeof narrow);
+    values[i] = narrow;
+  }
+  return HALYARD_OK;
+}
+
+// `lengths` lists the blocks along the first axis, then those along the second, and then those along the third.
+static int point_at_lengths(halyard_grid_options* options, const int64_t* lengths, size_t count) {
+  size_t used = 0;
+  for (int axis = 0; axis < options->dimensions; axis++) {
+    if (options->blocks[axis] < 1) return refuse(HALYARD_INVALID_ARGUMENT, "with block_cells, also give blocks");
+    options->block_cells[axis] = used < count ? lengths + used : NULL;
+    used += options->blocks[axis];
+  }
+  if (used == count) return HALYARD_OK;
+  return refuse(BAD_ARRAY, "block_cells has %zu elements, and needs sum(blocks), which is %zu", count, used);
+}
+
+// `options` already has the arguments that are of fixed kinds.
+int halyard_fortran_grid_create(halyard_group group, halyard_grid_options* options, const CFI_cdesc_t* cells,
+                                const CFI_cdesc_t* block_cells, halyard_grid* grid) {
+  int members = 0;
+  size_t dimensions = 0, count = 0;
+  int status = halyard_group_size(group, &members);
+  if (!status) status = read_integers(cells, "cells", AXES, options->cells, &dimensions);
+  if (status) return status;
+  options->dimensions = (int)dimensions;
+
+  const size_t most = (size_t)members + AXES;
+  int64_t* lengths = calloc(most, sizeof *lengths);
+  if (!lengths) return refuse(HALYARD_NO_RESOURCES, "there is no memory for the blocks' lengths");
+  status = read_integers(block_cells, "block_cells", most, lengths, &count);
+  if (!status && block_cells) status = point_at_lengths(options, lengths, count);
+  if (!status) status = halyard_grid_create(group, options, grid);
+  free(lengths);
+  return status;
+}
+
+static int field_type_of(const CFI_cdesc_t* array) {
+  const CFI_type_t type = array->type;
+  return type == CFI_type_float            ? HALYARD_FIELD_FLOAT
+         : type == CFI_type_double         ? HALYARD_FIELD_DOUBLE
+         : type == CFI_type_float_Complex  ? HALYARD_FIELD_FLOAT_COMPLEX
+         : type == CFI_type_double_Complex ? HALYARD_FIELD_DOUBLE_COMPLEX
+         : type == CFI_type_int8_t         ? HALYARD_FIELD_INT8
+         : type == CFI_type_int16_t        ? HALYARD_FIELD_INT16
+         : type == CFI_type_int32_t        ? HALYARD_FIELD_INT32
+         : type == CFI_type_int64_t        ? HALYARD_FIELD_INT64
+                                           : 0;
+}
+
+// What a field's array must keep when it is bound to another. The module stores it as plain integers.
+typedef struct {
+  int64_t type, components, extent[AXES], stride[AXES];
+} ArrayShape;
+
+// An array may have one more dimension than the grid. That is its first, and it holds each cell's components.
+static int read_shape(const CFI_cdesc_t* array, int dimensions, ArrayShape* shape) {
+  Layout layout;
+  const int status = read_layout(array, &layout);
+  if (status) return status;
+  *shape = (ArrayShape){.type = field_type_of(array), .components = 1};
+  if (!shape->type) return refuse(BAD_ARRAY, "a field holds integers, or reals or complex numbers of kind 4 or 8");
+  const int extra = array->rank - dimensions;
+  if (extra != 0 && extra != 1)
+    return refuse(BAD_ARRAY, "an array of rank %d cannot be a field of a %d-D grid", (int)array->rank, dimensions);
+  if (layout.bytes == 0) return refuse(BAD_ARRAY, "a field's array must not be empty");
+  if (extra) {
+    shape->components = array->dim[0].extent;
+    if (shape->components > 1 && array->dim[0].sm != (CFI_index_t)array->elem_len)
+      return refuse(BAD_ARRAY, "a cell's components, along the array's first dimension, must be contiguous");
+  }
+  for (int axis = 0; axis < dimensions; axis++) {
+    shape->extent[axis] = array->dim[extra + axis].extent;
+    shape->stride[axis] = array->dim[extra + axis].sm;
+  }
+  return HALYARD_OK;
+}
+
+// One width for every side, one for each axis, or an array (side, axis).
+static int read_ghosts(const CFI_cdesc_t* ghost, int dimensions, halyard_field* field) {
+  int64_t widths[2 * AXES];
+  size_t count = 0;
+  const int status = read_integers(ghost, "ghost", 2 * AXES, widths, &count);
+  if (status) return status;
+  if (ghost->rank > 2 || (ghost->rank > 0 && ghost->dim[ghost->rank - 1].extent != dimensions) ||
+      (ghost->rank == 2 && ghost->dim[0].extent != 2))
+    return refuse(BAD_ARRAY, "ghost must be a scalar, or have the shape (%d) or (2, %d)", dimensions, dimensions);
+  for (int axis = 0; axis < dimensions; axis++) {
+    for (int side = 0; side < 2; side++) {
+      const int64_t width = widths[ghost->rank == 0 ? 0 : ghost->rank == 1 ? axis : 2 * axis + side];
+      if (width != (int)width) return refuse(HALYARD_INVALID_ARGUMENT, "a ghost width is too large");
+      field->ghost[axis][side] = (int)width;
+    }
+  }
+  return HALYARD_OK;
+}
+
+// An assumed-type array loses its bounds. So if it is longer than the block with its ghost cells, only the caller
+// knows where the block is, and a guess would exchange the wrong cells.
+static int read_origin(const CFI_cdesc_t* lower_bounds, const halyard_block* block, int dimensions,
+                       halyard_field* field) {
+  int64_t bounds[AXES];
+  size_t count = 0;
+  const int status = read_integers(lower_bounds, "lower_bounds", AXES, bounds, &count);
+  if (status) return status;
+  if (lower_bounds && count != (size_t)dimensions)
+    return refuse(BAD_ARRAY, "lower_bounds needs one element for each of the grid's %d axes", dimensions);
+  for (int axis = 0; axis < dimensions; axis++) {
+    const long long needed = block->cells[axis] + field->ghost[axis][0] + field->ghost[axis][1];
+    if (!lower_bounds && field->extent[axis] > needed)
+      return refuse(BAD_ARRAY,
+                    "an array has %lld elements along axis %d, where the block and its ghost cells need %lld; give "
+                    "lower_bounds, counted so that the block's first cell has index 1",
+                    (long long)field->extent[axis], axis + 1, needed);
+    if (!lower_bounds) continue;
+    if (bounds[axis] > 1 - field->ghost[axis][0] || bounds[axis] < -field->extent[axis])
+      return refuse(BAD_ARRAY, "an array that starts at index %lld along axis %d cannot hold the cells from %d to %lld",
+                    (long long)bounds[axis], axis + 1, 1 - field->ghost[axis][0], needed - field->ghost[axis][0]);
+    field->origin[axis] = 1 - bounds[axis];
+  }
+  return HALYARD_OK;
+}
+
+int halyard_fortran_grid_add_field(halyard_grid grid, int dimensions, const CFI_cdesc_t* array,
+                                   const CFI_cdesc_t* ghost, const CFI_cdesc_t* lower_bounds, const char* name,
+                                   int fill, ArrayShape* shape) {
+  halyard_block block;
+  int status = halyard_grid_block(grid, &block);
+  if (!status) status = read_shape(array, dimensions, shape);
+  if (status) return status;
+  halyard_field field = {.size = sizeof field,
+                         .name = name,
+                         .type = shape->type,
+                         .components = (int)shape->components,
+                         .fill = fill,
+                         .data = array->base_addr};
+  memcpy(field.extent, shape->extent, sizeof field.extent);
+  memcpy(field.stride, shape->stride, sizeof field.stride);
+  status = read_ghosts(ghost, dimensions, &field);
+  if (!status) status = read_origin(lower_bounds, &block, dimensions, &field);
+  return status ? status : (int)halyard_grid_add_field(grid, &field, NULL);
+}
+
+int halyard_fortran_grid_bind(halyard_grid grid, int dimensions, int field, const CFI_cdesc_t* array,
+                              const ArrayShape* before) {
+  ArrayShape shape;
+  const int status = read_shape(array, dimensions, &shape);
+  if (status) return status;
+  if (memcmp(&shape, before, sizeof shape) != 0)
+    return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
+  return halyard_grid_bind(grid, field, array->base_addr, 0);
+}

@@ -1,0 +1,229 @@
+! The grid object. Cells, axes, sides and fields count from 1. Members, and the places of blocks, count from 0, as in MPI.
+module halyard_grids
+  use halyard_c, only: c_group_size
+  use halyard_grids_c
+  use halyard_groups
+  use halyard_statuses
+  implicit none
+  private
+
+  public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_add_field, halyard_grid_commit
+  public :: halyard_grid_bind, halyard_grid_start, halyard_grid_wait, halyard_grid_test, halyard_grid_exchange
+  public :: halyard_grid_regions, grid_handle
+
+  integer, parameter, public :: HALYARD_PLACE_BY_HOST = 0, HALYARD_PLACE_LAST_FASTEST = 1, &
+                                HALYARD_PLACE_FIRST_FASTEST = 2
+  integer, parameter, public :: HALYARD_FILL_FACES = 0, HALYARD_FILL_EDGES = 1, HALYARD_FILL_CORNERS = 2
+
+  type, public :: halyard_grid
+    type(c_ptr), private :: handle = c_null_ptr
+    integer, private :: dimensions = 0
+    type(array_shape), allocatable, private :: shapes(:)  ! by field
+  end type
+
+  ! One member's part of the grid. An axis that the grid does not have is given one block of one cell.
+  type, public :: halyard_block
+    integer(c_int64_t) :: first(3), last(3)  ! the global indices of its first and last cells
+    integer(c_int64_t) :: cells(3)
+    integer :: place(3), blocks(3)
+    integer :: neighbour(2, 3)  ! by side and axis: a member, or HALYARD_NO_MEMBER at an open end
+  end type
+
+  ! The cells from `first` to `last`, where index 1 is the block's first cell.
+  type, public :: halyard_box
+    integer(c_int64_t) :: first(3), last(3)
+  end type
+
+contains
+
+  ! `cells` has one element for each axis, and so do `periodic` and `blocks`. `block_cells` lists the lengths of the
+  ! blocks along the first axis, then the second, then the third. `cells` and `block_cells` are of kind 4 or 8.
+  subroutine halyard_grid_create(group, cells, grid, periodic, blocks, min_block_cells, block_cells, placement, &
+                                 members, stat)
+    type(halyard_group), intent(in) :: group
+    type(*), intent(in) :: cells(..)
+    type(halyard_grid), intent(out) :: grid
+    logical, intent(in), optional :: periodic(:)
+    integer, intent(in), optional :: blocks(:), min_block_cells, placement, members(:)
+    type(*), intent(in), optional :: block_cells(..)
+    integer, intent(out), optional :: stat
+    type(grid_options) :: options
+    integer(c_int), allocatable, target :: listed(:)
+    integer :: group_size, status
+
+    if (.not. is_made(group, stat)) return
+    options%size = c_sizeof(options)
+    if (present(periodic)) then
+      if (.not. has_size(size(periodic), min(size(cells), 3), 'periodic needs one element for each axis', stat)) return
+      options%periodic(:size(periodic)) = merge(1, 0, periodic)
+    end if
+    if (present(blocks)) then
+      if (.not. has_size(size(blocks), min(size(cells), 3), 'blocks needs one element for each axis', stat)) return
+      options%blocks(:size(blocks)) = blocks
+    end if
+    if (present(min_block_cells)) options%min_block_cells = min_block_cells
+    if (present(placement)) options%placement = placement
+    status = c_group_size(handle_of(group), group_size)
+    if (present(members) .and. status == HALYARD_OK) then
+      if (.not. has_size(size(members), group_size, 'members must list the whole group', stat)) return
+      listed = members
+      options%members = c_loc(listed)
+    end if
+    if (status == HALYARD_OK) status = c_grid_create(handle_of(group), options, cells, block_cells, grid%handle)
+    grid%dimensions = options%dimensions
+    allocate (grid%shapes(0))
+    call report(status, stat)
+  end subroutine
+
+  subroutine halyard_grid_destroy(grid, stat)
+    type(halyard_grid), intent(inout) :: grid
+    integer, intent(out), optional :: stat
+    type(c_ptr) :: handle
+    handle = grid%handle
+    grid%handle = c_null_ptr
+    if (allocated(grid%shapes)) deallocate (grid%shapes)
+    call report(c_grid_destroy(handle), stat)
+  end subroutine
+
+  ! The caller's block, or that of `member`.
+  subroutine halyard_grid_block(grid, block, member, stat)
+    type(halyard_grid), intent(in) :: grid
+    type(halyard_block), intent(out) :: block
+    integer, intent(in), optional :: member
+    integer, intent(out), optional :: stat
+    type(c_block) :: found
+    integer :: status
+    if (present(member)) then
+      status = c_grid_block_of(grid%handle, member, found)
+    else
+      status = c_grid_block(grid%handle, found)
+    end if
+    if (status == HALYARD_OK) block = halyard_block(found%first + 1, found%first + found%cells, found%cells, &
+                                                    found%place, found%blocks, found%neighbour)
+    call report(status, stat)
+  end subroutine
+
+  ! The grid keeps the address of `array`, so that must be a target or a pointer. `ghost` is one width, one for each
+  ! axis, or an array (side, axis). An array that is longer than the block with its ghost cells needs `lower_bounds`:
+  ! its lowest index along each axis, counted so that the block's first cell has index 1.
+  subroutine halyard_grid_add_field(grid, array, ghost, name, fill, lower_bounds, field, stat)
+    type(halyard_grid), intent(inout) :: grid
+    type(*), intent(inout), target :: array(..)
+    type(*), intent(in) :: ghost(..)
+    character(*), intent(in), optional :: name
+    integer, intent(in), optional :: fill
+    type(*), intent(in), optional :: lower_bounds(..)
+    integer, intent(out), optional :: field, stat
+    type(array_shape) :: shape
+    character(:), allocatable :: c_name
+    integer :: c_fill, status
+    c_name = c_null_char
+    if (present(name)) c_name = trim(name)//c_null_char
+    c_fill = HALYARD_FILL_FACES
+    if (present(fill)) c_fill = fill
+    status = c_grid_add_field(grid%handle, grid%dimensions, array, ghost, lower_bounds, c_name, c_fill, shape)
+    if (status == HALYARD_OK) grid%shapes = [grid%shapes, shape]
+    if (status == HALYARD_OK .and. present(field)) field = size(grid%shapes)
+    call report(status, stat)
+  end subroutine
+
+  subroutine halyard_grid_commit(grid, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(out), optional :: stat
+    call report(c_grid_commit(grid%handle), stat)
+  end subroutine
+
+  subroutine halyard_grid_bind(grid, field, array, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in) :: field
+    type(*), intent(inout), target :: array(..)
+    integer, intent(out), optional :: stat
+    integer :: fields
+    fields = 0
+    if (allocated(grid%shapes)) fields = size(grid%shapes)
+    if (field < 1 .or. field > fields) then
+      call refuse(HALYARD_INVALID_ARGUMENT, 'the grid has no such field; fields count from 1', stat)
+    else
+      call report(c_grid_bind(grid%handle, grid%dimensions, field - 1, array, grid%shapes(field)), stat)
+    end if
+  end subroutine
+
+  ! Without `fields`, it exchanges all of them.
+  subroutine halyard_grid_start(grid, fields, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in), optional :: fields(:)
+    integer, intent(out), optional :: stat
+    call report(start_status(grid, fields), stat)
+  end subroutine
+
+  subroutine halyard_grid_wait(grid, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(out), optional :: stat
+    call report(c_grid_wait(grid%handle), stat)
+  end subroutine
+
+  subroutine halyard_grid_test(grid, done, stat)
+    type(halyard_grid), intent(in) :: grid
+    logical, intent(out) :: done
+    integer, intent(out), optional :: stat
+    integer(c_int) :: flag
+    flag = 0
+    call report(c_grid_test(grid%handle, flag), stat)
+    done = flag /= 0
+  end subroutine
+
+  subroutine halyard_grid_exchange(grid, fields, stat)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in), optional :: fields(:)
+    integer, intent(out), optional :: stat
+    integer :: status
+    status = start_status(grid, fields)
+    if (status == HALYARD_OK) status = c_grid_wait(grid%handle)
+    call report(status, stat)
+  end subroutine
+
+  subroutine halyard_grid_regions(grid, interior, boundary, fields, stat)
+    type(halyard_grid), intent(in) :: grid
+    type(halyard_box), intent(out) :: interior
+    type(halyard_box), allocatable, intent(out) :: boundary(:)
+    integer, intent(in), optional :: fields(:)
+    integer, intent(out), optional :: stat
+    type(c_regions) :: found
+    integer :: status, i
+    if (present(fields)) then
+      status = c_grid_regions(grid%handle, [fields - 1, 0], size(fields, kind=c_size_t), found)
+    else
+      status = c_grid_regions(grid%handle, count=0_c_size_t, regions=found)
+    end if
+    if (status == HALYARD_OK) then
+      interior = halyard_box(found%interior%low + 1, found%interior%high)
+      boundary = [(halyard_box(found%boundary(i)%low + 1, found%boundary(i)%high), i=1, found%boundary_count)]
+    end if
+    call report(status, stat)
+  end subroutine
+
+  ! For the module's other parts.
+  type(c_ptr) function grid_handle(grid)
+    type(halyard_grid), intent(in) :: grid
+    grid_handle = grid%handle
+  end function
+
+  ! The extra 0 keeps an empty list from being passed as NULL, which would mean every field.
+  integer function start_status(grid, fields)
+    type(halyard_grid), intent(in) :: grid
+    integer, intent(in), optional :: fields(:)
+    if (present(fields)) then
+      start_status = c_grid_start(grid%handle, [fields - 1, 0], size(fields, kind=c_size_t))
+    else
+      start_status = c_grid_start(grid%handle, count=0_c_size_t)
+    end if
+  end function
+
+  logical function has_size(found, wanted, message, stat)
+    integer, intent(in) :: found, wanted
+    character(*), intent(in) :: message
+    integer, intent(out), optional :: stat
+    has_size = found == wanted
+    if (.not. has_size) call refuse(HALYARD_BAD_ARRAY, message, stat)
+  end function
+end module

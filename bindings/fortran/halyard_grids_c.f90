@@ -1,0 +1,108 @@
+! halyard/grid.h and grids.c, as Fortran sees them. Programs use the module `halyard` instead.
+module halyard_grids_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  type, bind(c) :: grid_options
+    integer(c_size_t) :: size = 0
+    integer(c_int) :: dimensions = 0
+    integer(c_int64_t) :: cells(3) = 0
+    integer(c_int) :: periodic(3) = 0
+    integer(c_int) :: order = 1  ! HALYARD_ORDER_FORTRAN
+    integer(c_int) :: blocks(3) = 0
+    integer(c_int64_t) :: min_block_cells = 0
+    type(c_ptr) :: block_cells(3) = c_null_ptr
+    integer(c_int) :: placement = 0
+    type(c_ptr) :: members = c_null_ptr
+  end type
+
+  type, bind(c) :: c_block
+    integer(c_int64_t) :: first(3), cells(3)
+    integer(c_int) :: place(3), blocks(3), neighbour(2, 3)
+  end type
+
+  type, bind(c) :: c_box
+    integer(c_int64_t) :: low(3), high(3)
+  end type
+
+  type, bind(c) :: c_regions
+    type(c_box) :: interior
+    integer(c_int) :: boundary_count
+    type(c_box) :: boundary(6)
+  end type
+
+  type, bind(c) :: array_shape
+    integer(c_int64_t) :: type, components, extent(3), stride(3)
+  end type
+
+  interface
+    integer(c_int) function c_grid_create(group, options, cells, block_cells, grid) &
+        bind(c, name='halyard_fortran_grid_create')
+      import
+      type(c_ptr), value :: group
+      type(grid_options), intent(inout) :: options
+      type(*), intent(in) :: cells(..)
+      type(*), intent(in), optional :: block_cells(..)
+      type(c_ptr), intent(inout) :: grid
+    end function
+    integer(c_int) function c_grid_destroy(grid) bind(c, name='halyard_grid_destroy')
+      import
+      type(c_ptr), value :: grid
+    end function
+    integer(c_int) function c_grid_block(grid, block) bind(c, name='halyard_grid_block')
+      import
+      type(c_ptr), value :: grid
+      type(c_block), intent(out) :: block
+    end function
+    integer(c_int) function c_grid_block_of(grid, member, block) bind(c, name='halyard_grid_block_of')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: member
+      type(c_block), intent(out) :: block
+    end function
+    integer(c_int) function c_grid_add_field(grid, dimensions, array, ghost, lower_bounds, name, fill, shape) &
+        bind(c, name='halyard_fortran_grid_add_field')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: dimensions, fill
+      type(*), intent(inout), target :: array(..)
+      type(*), intent(in) :: ghost(..)
+      type(*), intent(in), optional :: lower_bounds(..)
+      character(kind=c_char), intent(in) :: name(*)
+      type(array_shape), intent(out) :: shape
+    end function
+    integer(c_int) function c_grid_commit(grid) bind(c, name='halyard_grid_commit')
+      import
+      type(c_ptr), value :: grid
+    end function
+    integer(c_int) function c_grid_bind(grid, dimensions, field, array, shape) bind(c, name='halyard_fortran_grid_bind')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), value :: dimensions, field
+      type(*), intent(inout), target :: array(..)
+      type(array_shape), intent(in) :: shape
+    end function
+    integer(c_int) function c_grid_start(grid, fields, count) bind(c, name='halyard_grid_start')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), intent(in), optional :: fields(*)
+      integer(c_size_t), value :: count
+    end function
+    integer(c_int) function c_grid_wait(grid) bind(c, name='halyard_grid_wait')
+      import
+      type(c_ptr), value :: grid
+    end function
+    integer(c_int) function c_grid_test(grid, done) bind(c, name='halyard_grid_test')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), intent(inout) :: done
+    end function
+    integer(c_int) function c_grid_regions(grid, fields, count, regions) bind(c, name='halyard_grid_regions')
+      import
+      type(c_ptr), value :: grid
+      integer(c_int), intent(in), optional :: fields(*)
+      integer(c_size_t), value :: count
+      type(c_regions), intent(out) :: regions
+    end function
+  end interface
+end module
