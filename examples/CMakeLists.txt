@@ -2,14 +2,22 @@ find_package(CLI11 REQUIRED)
 find_package(PNG REQUIRED)
 find_library(segyio_library segyio REQUIRED)
 
-file(GLOB seismic_sources CONFIGURE_DEPENDS seismic/*.cc)
-add_executable(halyard-seismic ${seismic_sources})
-target_link_libraries(halyard-seismic PRIVATE halyard fmt::fmt CLI11::CLI11 PNG::PNG ${segyio_library})
-target_compile_definitions(halyard-seismic PRIVATE XXH_INLINE_ALL)
-halyard_precompile_headers(halyard-seismic fmt/core.h)
+# Only these files call Halyard. The rest is physics and files, which the MPI twin in bench/ shares.
+file(GLOB seismic_parallel CONFIGURE_DEPENDS seismic/main.cc seismic/solver.cc seismic/agreement.cc seismic/checkpoint*.cc)
+file(GLOB seismic_serial CONFIGURE_DEPENDS seismic/*.cc)
+list(REMOVE_ITEM seismic_serial ${seismic_parallel})
+
+add_library(seismic_physics STATIC ${seismic_serial})
+target_include_directories(seismic_physics PUBLIC seismic ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(seismic_physics PUBLIC fmt::fmt PRIVATE CLI11::CLI11 PNG::PNG ${segyio_library})
+target_compile_definitions(seismic_physics PRIVATE XXH_INLINE_ALL)
+halyard_precompile_headers(seismic_physics fmt/core.h)
 # A fused multiply-add rounds differently, and a compiler may use it for some cells and not for others.
-target_compile_options(halyard-seismic PRIVATE -ffp-contract=off)
+target_compile_options(seismic_physics PRIVATE -ffp-contract=off)
 # The stencil must vectorise. It runs on one thread, and the thread sanitizer would only make it a hundred times slower.
 set_source_files_properties(seismic/wave.cc PROPERTIES COMPILE_OPTIONS
                             "-O3;-fopenmp-simd;-fno-trapping-math;-fno-sanitize=thread")
+
+add_executable(halyard-seismic ${seismic_parallel})
+target_link_libraries(halyard-seismic PRIVATE halyard seismic_physics)
 install(TARGETS halyard-seismic)

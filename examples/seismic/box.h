@@ -30,36 +30,13 @@ struct Box {
     return {{low[0] - by, low[1] - by, low[2] - by}, {high[0] + by, high[1] + by, high[2] + by}};
   }
 
-  // Cuts a slab off one side, or all that is left if that is thinner, and returns it.
-  Box peel(int side, int thickness) {
-    const int axis = side / 2;
-    thickness = std::min(thickness, length(axis));
-    Box slab = *this;
-    if (side % 2)
-      slab.low[axis] = high[axis] -= thickness;
-    else
-      slab.high[axis] = low[axis] += thickness;
-    return slab;
-  }
-
-  // The slabs that touch one side, from within and from without.
-  Box inside(int side, int thickness) const { return Box(*this).peel(side, thickness); }
+  // The slab that touches one side from without.
   Box outside(int side, int thickness) const {
-    Box slab = inside(side, thickness);
-    const int shift = side % 2 ? thickness : -thickness;
-    slab.low[side / 2] += shift;
-    slab.high[side / 2] += shift;
+    const int axis = side / 2;
+    Box slab = *this;
+    slab.low[axis] = side % 2 ? high[axis] : low[axis] - thickness;
+    slab.high[axis] = slab.low[axis] + thickness;
     return slab;
-  }
-
-  // The block at `place` when the box is cut into `shape` blocks.
-  Box block(Point shape, Point place) const {
-    Box part;
-    for (int axis = 0; axis < 3; ++axis) {
-      part.low[axis] = low[axis] + length(axis) * place[axis] / shape[axis];
-      part.high[axis] = low[axis] + length(axis) * (place[axis] + 1) / shape[axis];
-    }
-    return part;
   }
 
   // Calls `visit` with the top cell of each column.

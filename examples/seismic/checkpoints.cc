@@ -45,11 +45,13 @@ Checkpoints::Checkpoints(const Survey& survey, const Team& team, std::span<float
   int shelves = 0;
   for (int shot = 0; shot < survey.shots; ++shot)
     for (const Shelf shelf : choose_keepers(shot * team.size, team.size)) shelves = std::max(shelves, shelf.index + 1);
-  const Point shape = survey.shape;
-  Box{{}, shape}.for_each_column([&](Point place) {
-    for (; place[2] < shape[2]; ++place[2])
-      capacity_ = std::max(capacity_, Wave::state_size(survey, survey.grid().block(shape, place)));
-  });
+  const Box grid = survey.grid();
+  for (int x = 1; x <= team.size; ++x)
+    for (int y = 1; team.size % x == 0 && x * y <= team.size; ++y)
+      if (const int z = team.size / x / y; x * y * z == team.size) {
+        const Box largest{{}, {grid.length(0) / x + 1, grid.length(1) / y + 1, grid.length(2) / z + 1}};
+        capacity_ = std::max(capacity_, Wave::state_size(survey, largest) + survey.receivers.size() * survey.steps);
+      }
   labels_ = allocate<uint64_t>(2 * shelves);
   copies_ = allocate<float>(2 * shelves * capacity_);
 }

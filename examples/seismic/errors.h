@@ -19,6 +19,11 @@ struct Disagreement : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The grid is too small for the ranks. All of them find that out at once, so only one should say it.
+struct TooManyRanks : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Anything else ends this rank, with one sentence.
 template <typename... Arguments>
 [[noreturn]] void fail(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

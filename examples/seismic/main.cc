@@ -8,6 +8,7 @@
 #include "picture.h"
 #include "segy_traces.h"
 #include "solver.h"
+#include "stopwatch.h"
 
 namespace seismic {
 namespace {
@@ -20,7 +21,7 @@ struct Process {
 
 class Shot {
  public:
-  // A replacement makes the same group, halo and allocations as its predecessor did, and needs nobody for that.
+  // A replacement makes the same group, grid and allocations as its predecessor did, and needs nobody for that.
   Shot(const Survey& survey, const Process& self, bool agreed)
       : survey_(survey),
         self_(self),
@@ -28,6 +29,8 @@ class Shot {
         agreement_(survey, team_, agreed),
         solver_(survey, team_),
         checkpoints_(survey, team_, solver_.wave().state()) {}
+
+  Point blocks() const { return solver_.blocks(); }
 
   void run() {
     for (bool broken = self_.incarnation > 0;; broken = true) {
@@ -70,11 +73,13 @@ class Shot {
   void step_from(int step) {
     while (step < survey_.steps) {
       if (self_.incarnation == 0 && std::ranges::count(survey_.crashes, Crash{self_.rank, step})) raise(SIGKILL);
+      stopwatch_.begin_step(step);
       solver_.step(step++);
       if (step % survey_.checkpoint_every == 0) checkpoints_.save(step);
       if (const int tenths = 10L * step / survey_.steps; tenths > 10L * (step - 1) / survey_.steps)
         say(fmt::format("[{:.<20}] step {} of {}", std::string(2 * tenths, '#'), step, survey_.steps));
     }
+    if (stopwatch_.running()) say(stopwatch_.report());
   }
 
   // Each sample is zero in every share but one, so the sums are exact.
@@ -110,6 +115,7 @@ class Shot {
   Agreement agreement_;
   Solver solver_;
   Checkpoints checkpoints_;
+  Stopwatch stopwatch_{survey_};
 };
 
 // Every rank reads the command line and the model. If some find fault with them, the lowest of those says why.
@@ -145,11 +151,18 @@ int run(int argc, char** argv, const Process& self) {
     return 2;
   }
 
+  std::optional<Shot> shot;
+  try {
+    shot.emplace(*survey, self, agreed);
+  } catch (const TooManyRanks& error) {
+    if (speaks) fmt::print(stderr, "halyard-seismic: with its absorbing edges, {}\n", error.what());
+    return 2;
+  }
   if (speaks) {
     for (const std::string& warning : survey->warnings) fmt::print(stderr, "halyard-seismic: warning: {}\n", warning);
-    fmt::print("{}", describe(*survey));
+    fmt::print("{}", describe(*survey, shot->blocks()));
   }
-  Shot(*survey, self, agreed).run();
+  shot->run();
   return 0;
 }
 

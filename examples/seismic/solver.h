@@ -1,7 +1,5 @@
-// One rank's block of the wave, and the halo exchange that joins it to its neighbours'.
+// One rank's block of the wave, and the grid object that joins it to its neighbours'.
 #pragma once
-
-#include <vector>
 
 #include "team.h"
 #include "wave.h"
@@ -15,16 +13,18 @@ class Solver {
 
   void step(int step);
   Wave& wave() { return wave_; }
+  halyard_grid grid() const { return grid_; }
+  Point blocks() const { return {block_.blocks[0], block_.blocks[1], block_.blocks[2]}; }
 
  private:
-  Point shape_;
-  std::vector<int> members_;  // who is at each place of that shape
-  Point place_;
-  Box block_;
-  Wave wave_;
+  Box in_model(const halyard_box& box) const;
+  Box whole_block() const { return in_model({{}, {block_.cells[0], block_.cells[1], block_.cells[2]}}); }
 
-  std::vector<int> sides_;  // the side of the block that each edge of the halo crosses
-  halyard_halo halo_ = nullptr;
+  const Survey& survey_;
+  halyard_grid grid_;
+  halyard_block block_;
+  Wave wave_;
+  halyard_regions regions_{};
 };
 
 }  // namespace seismic

@@ -28,27 +28,6 @@ std::string cell_text(const Model& model) {
   return dx == dy && dx == dz ? fmt::format("{:g}", dx) : fmt::format("{:g}x{:g}x{:g}", dx, dy, dz);
 }
 
-// The cut with the least area to exchange, among those whose blocks are as thick as the stencil's reach.
-Point choose_shape(const Box& grid, int ranks) {
-  Point best{};
-  double least = INFINITY;
-  for (int x = 1; x <= grid.length(0) / kReach; ++x) {
-    for (int y = 1; y <= grid.length(1) / kReach; ++y) {
-      const int z = ranks / (x * y);
-      if (x * y * z != ranks || z > grid.length(2) / kReach) continue;
-      // A cut across the columns counts double, since it also shortens the inner loop.
-      const double area = 1.0 * x / grid.length(0) + 1.0 * y / grid.length(1) + 2.0 * z / grid.length(2);
-      if (area < least) least = area, best = {x, y, z};
-    }
-  }
-  if (least == INFINITY)
-    fail(
-        "the grid, {}x{}x{} with its absorbing edges, is too small to cut into {} blocks at least {} cells thick; "
-        "use a larger --size or another number of ranks",
-        grid.length(0), grid.length(1), grid.length(2), ranks, kReach);
-  return best;
-}
-
 double choose_time_step(const Survey& survey, double wanted) {
   // The edge of the cubic cell that has the same limit.
   const auto [dx, dy, dz] = survey.model.spacing;
@@ -105,8 +84,8 @@ void check_outputs(const Survey& survey, int shot, std::initializer_list<std::st
 uint64_t digest_of(const Survey& survey) {
   const Model& model = survey.model;
   const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest, model.fastest,
-                  model.digest, survey.time_step, survey.frequency, survey.steps, survey.sources, survey.receivers);
+      fmt::format("{} {} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest, model.fastest,
+                  model.digest, survey.time_step, survey.frequency, survey.steps, survey.sources, survey.receivers, survey.noise_sources);
   return XXH3_64bits(text.data(), text.size()) | 1;
 }
 
@@ -172,6 +151,19 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
   app.option_defaults()->always_capture_default(false);
 }
 
+void add_measuring_options(CLI::App& app, Survey& survey) {
+  app.option_defaults()->group("Measuring");
+  app.add_option("--noise-sources", survey.noise_sources, "Scatter N sources that keep firing, to fill the model")
+      ->check(CLI::Range(0, 1'000'000))
+      ->option_text("N");
+  app.add_option("--time-from", survey.time_from, "Print the steps a second from this step to the last")
+      ->check(CLI::NonNegativeNumber)
+      ->option_text("STEP");
+  app.add_option("--exchange-every", survey.exchange_every, "With 2, exchange twice as many cells half as often")
+      ->check(CLI::Range(1, 2))
+      ->option_text("STEPS=1");
+}
+
 Model make_model(Arguments& given, std::vector<std::string>& warnings) {
   ModelOptions& file = given.file;
   std::ranges::copy(given.size, file.size.begin());
@@ -199,6 +191,7 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
   app.footer("Example:\n  halyard run -n 8 --restarts 3 -- halyard-seismic --image shot.png --traces shot.sgy");
   add_run_options(app, given, survey);
   add_model_options(app, given);
+  add_measuring_options(app, survey);
   try {
     app.parse(argc, argv);
   } catch (const CLI::CallForHelp&) {
@@ -215,17 +208,16 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
   survey.receivers = place_receivers(survey.model, given.receivers_file);
   survey.time_step = choose_time_step(survey, given.milliseconds / 1e3);
   survey.digest = digest_of(survey);
-  survey.shape = choose_shape(survey.grid(), ranks / survey.shots);
   warn_if_coarse(survey);
   for (int shot = 0; shot < survey.shots; ++shot) check_outputs(survey, shot, {given.file.path, given.receivers_file});
   if (!survey.traces_file.empty()) check_traces_fit(survey);
   return survey;
 }
 
-std::string describe(const Survey& survey) {
+std::string describe(const Survey& survey, Point blocks) {
   const Model& model = survey.model;
   return fmt::format("{} cells of {} m in {} blocks, {:g} to {:g} m/s, a source of {:g} Hz, {} steps of {:g} ms\n",
-                     fmt::join(model.size, "x"), cell_text(model), fmt::join(survey.shape, "x"), model.slowest,
+                     fmt::join(model.size, "x"), cell_text(model), fmt::join(blocks, "x"), model.slowest,
                      model.fastest, survey.frequency, survey.steps, survey.time_step * 1e3);
 }
 

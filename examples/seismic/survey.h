@@ -27,9 +27,11 @@ struct Survey {
   int shots = 1;
   std::vector<Point> sources;    // one for each shot
   std::vector<Point> receivers;  // the same for every shot
+  int noise_sources = 0;         // scattered through the model, each firing again and again
   uint64_t digest = 0;           // of all the above, which decide the result; never 0
-  Point shape{};                 // the blocks that one shot's grid is cut into, one for each rank
 
+  int exchange_every = 1;  // steps
+  int time_from = -1;      // the first step that is timed, if any is
   int checkpoint_every = 100;
   std::vector<Crash> crashes;
   std::string image_file;
@@ -40,6 +42,7 @@ struct Survey {
   // The model starts at the origin, and the sponge is around it.
   Box grid() const { return Box{{}, model.size}.grown(kSponge); }
 
+  int ghost_width() const { return kReach * exchange_every; }
   double peak_time() const { return 1.2 / frequency; }
   int snapshot_step() const { return steps * 3 / 8; }
 
@@ -50,7 +53,7 @@ struct Survey {
 // Throws one sentence if the survey cannot be run by this many ranks. Returns nothing, but `help`, after --help.
 std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string& help);
 
-std::string describe(const Survey& survey);
+std::string describe(const Survey& survey, Point blocks);
 
 // What a shot records.
 struct Recording {

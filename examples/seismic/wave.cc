@@ -2,7 +2,6 @@
 
 #include <bit>
 #include <cmath>
-#include <numbers>
 
 namespace seismic {
 namespace {
@@ -13,21 +12,10 @@ constexpr float kStencil[kReach + 1] = {-205.f / 72, 8.f / 5, -1.f / 5, 8.f / 31
 // Ahead of the wave the field fades towards denormal numbers, which are very slow on some processors.
 float flushed(float value) { return std::abs(value) < 1e-20f ? 0 : value; }
 
-double ricker(double time, double frequency) {
-  const double phase = std::pow(std::numbers::pi * frequency * time, 2);
-  return (1 - 2 * phase) * std::exp(-phase);
-}
-
 // It rises as a square, to leave a hundredth of a wave that crosses the sponge and comes back.
 float damping(int at, int model_length) {
   const double depth = 1.0 * std::max({0, -at, at + 1 - model_length}) / kSponge;
   return 1.5 * std::log(100) / kSponge * depth * depth;
-}
-
-uint64_t mix_bits(uint64_t x) {
-  x = (x ^ x >> 31) * 0x9e3779b97f4a7c15;
-  x = (x ^ x >> 29) * 0xd6e8feb86659fd93;
-  return x ^ x >> 32;
 }
 
 std::vector<size_t> receivers_in(const Survey& survey, const Box& block) {
@@ -43,28 +31,31 @@ Wave::Wave(const Survey& survey, int shot, const Box& block)
     : survey_(survey),
       source_(survey.sources[shot]),
       block_(block),
-      padded_(block.grown(kReach)),
+      computed_(block.grown(survey.ghost_width() - kReach)),
+      padded_(block.grown(survey.ghost_width())),
       receivers_(receivers_in(survey, block)),
       state_(state_size(survey, block)) {
   const Point size = survey.model.size;
   const Metres spacing = survey.model.spacing;
   const auto nearest = [&](int at, int axis) { return std::clamp(at, 0, size[axis] - 1); };
-  courant_.reserve(block.cells());
-  block.for_each_column([&](Point top) {
+  courant_.reserve(computed_.cells());
+  computed_.for_each_column([&](Point top) {
     const std::vector<float> speeds = survey.model.column(nearest(top[0], 0), nearest(top[1], 1));
-    for (int z = block.low[2]; z < block.high[2]; ++z)
+    for (int z = computed_.low[2]; z < computed_.high[2]; ++z)
       courant_.push_back(speeds[nearest(z, 2)] * survey.time_step / spacing[0]);
   });
   for (int axis = 0; axis < 3; ++axis) {
     const float ratio = spacing[0] / spacing[axis];
     weight_[axis] = ratio * ratio;
-    for (int at = block.low[axis]; at < block.high[axis]; ++at)
+    for (int at = computed_.low[axis]; at < computed_.high[axis]; ++at)
       sponge_[axis].push_back(ratio * damping(at, size[axis]));
   }
+  for (int index = 0; index < survey.noise_sources; ++index)
+    if (const NoiseSource source(survey, index); computed_.contains(source.cell())) noise_sources_.push_back(source);
 }
 
 size_t Wave::state_size(const Survey& survey, const Box& block) {
-  return 2 * block.grown(kReach).cells() + receivers_in(survey, block).size() * survey.steps +
+  return 2 * block.grown(survey.ghost_width()).cells() + receivers_in(survey, block).size() * survey.steps +
          size_t{1} * block.length(0) * survey.model.size[2];
 }
 
@@ -85,9 +76,9 @@ void Wave::advance(const Box& part, int step, Weight wy, Weight wz) {
   part.for_each_column([&](Point top) {
     const float* now = field(step, top);
     float* other = field(step + 1, top);  // the step before, until it is overwritten by the step after
-    const float* courant = &courant_[block_.index(top)];
-    const float* sponge_z = &sponge_[2][top[2] - block_.low[2]];
-    const float sponge_xy = sponge_[0][top[0] - block_.low[0]] + sponge_[1][top[1] - block_.low[1]];
+    const float* courant = &courant_[computed_.index(top)];
+    const float* sponge_z = &sponge_[2][top[2] - computed_.low[2]];
+    const float sponge_xy = sponge_[0][top[0] - computed_.low[0]] + sponge_[1][top[1] - computed_.low[1]];
 #pragma omp simd
     for (ptrdiff_t z = 0; z < length; ++z) {
       const float* u = now + z;
@@ -100,26 +91,21 @@ void Wave::advance(const Box& part, int step, Weight wy, Weight wz) {
   });
 }
 
+void Wave::inject(int step, Point source, double amplitude) {
+  const auto [dx, dy, dz] = survey_.model.spacing;
+  float& cell = *field(step + 1, source);
+  cell = flushed(cell + std::pow(courant_[computed_.index(source)], 2) * amplitude / (dy * (dz / dx)));
+}
+
 void Wave::finish(int step) {
-  if (block_.contains(source_)) {
-    const double wavelet = ricker(step * survey_.time_step - survey_.peak_time(), survey_.frequency);
-    const auto [dx, dy, dz] = survey_.model.spacing;
-    float& cell = *field(step + 1, source_);
-    cell = flushed(cell + std::pow(courant_[block_.index(source_)], 2) * wavelet / (dy * (dz / dx)));
-  }
+  const double time = step * survey_.time_step;
+  if (computed_.contains(source_)) inject(step, source_, ricker(time - survey_.peak_time(), survey_.frequency));
+  for (const NoiseSource& source : noise_sources_) inject(step, source.cell(), source.amplitude(time));
   for (size_t i = 0; i < receivers_.size(); ++i) trace(i)[step] = *field(step, survey_.receivers[receivers_[i]]);
   if (step != survey_.snapshot_step()) return;
   for (int x = block_.low[0]; x < block_.high[0]; ++x)
     for (Point p{x, source_[1], 0}; p[2] < survey_.model.size[2]; ++p[2])
       if (block_.contains(p)) snapshot(x)[p[2]] = *field(step, p);
-}
-
-void Wave::pack(const Box& part, int step, float* strip) {
-  part.for_each_column([&](Point top) { std::copy_n(field(step, top), part.length(2), strip + part.index(top)); });
-}
-
-void Wave::unpack(const Box& part, int step, const float* strip) {
-  part.for_each_column([&](Point top) { std::copy_n(strip + part.index(top), part.length(2), field(step, top)); });
 }
 
 Recording Wave::recording() {

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "sources.h"
 #include "survey.h"
 
 namespace seismic {
@@ -21,12 +22,11 @@ class Wave {
 
   // Computes the field of step + 1 within `part`, from that of `step` within kReach of it.
   void advance(const Box& part, int step);
-  // Once the whole block has advanced: fires the source, and listens.
+  // Once the whole block has advanced: fires the sources, and listens.
   void finish(int step);
 
-  // These copy the field of `step` to and from a strip.
-  void pack(const Box& part, int step, float* strip);
-  void unpack(const Box& part, int step, const float* strip);
+  // The field of `step`: an array in C order of the block's cells, with ghost cells on every side.
+  std::span<float> level(int step) { return {field(step, padded_.low), padded_.cells()}; }
 
   // All that changes from step to step. It is zero at step 0.
   std::span<float> state() { return state_; }
@@ -39,6 +39,7 @@ class Wave {
  private:
   template <typename Weight>
   void advance(const Box& part, int step, Weight wy, Weight wz);
+  void inject(int step, Point source, double amplitude);
 
   // The state is two fields, taking turns, a trace for each receiver in the block, and a snapshot column for each x.
   float* field(int step, Point p) { return &state_[step % 2 * padded_.cells() + padded_.index(p)]; }
@@ -49,11 +50,13 @@ class Wave {
   const Survey& survey_;
   Point source_;
   Box block_;
-  Box padded_;                                // with room for the neighbours' cells
+  Box computed_;  // the block, and the ghost cells that are computed here in a step that has no exchange after it
+  Box padded_;                                // the block and all its ghost cells
+  std::vector<NoiseSource> noise_sources_;
   std::vector<size_t> receivers_;             // the indices of those that lie in the block
   std::array<float, 3> weight_{};             // of each axis's second derivative, relative to that along x
   std::vector<float> courant_;                // for each cell, the part of it that a wave crosses along x in a step
-  std::array<std::vector<float>, 3> sponge_;  // along each axis of the block, the damping for each cell crossed
+  std::array<std::vector<float>, 3> sponge_;  // along each axis, the damping for each cell crossed
   std::vector<float> state_;
 };
 

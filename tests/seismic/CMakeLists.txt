@@ -1,3 +1,6 @@
 halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults KillsDuringCheckpoints SetUp)
 halyard_python_tests(seismic files_test.py Models Positions Outputs DifferingModels)
 set_tests_properties(seismic.SetUp PROPERTIES LABELS unsanitized) # it preloads a library
+if(TARGET seismic-mpi)
+  halyard_python_tests(seismic seismic_test.py MpiTwin)
+endif()

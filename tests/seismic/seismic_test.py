@@ -88,6 +88,14 @@ class Answers(WithFolder):
         self.assertEqual(checksum(4, *SMALL, HALYARD_PATHS="tcp", HALYARD_IMPAIR="drop=0.01,dup=0.01,jitter=1ms,seed=7"),
                          undisturbed(*SMALL))
 
+    def test_exchanging_every_second_step_changes_nothing_even_across_a_crash(self):
+        noisy = *SMALL, "--noise-sources", 40
+        self.assertNotEqual(undisturbed(*noisy), undisturbed(*SMALL))
+        self.assertEqual(checksum(8, *noisy, "--exchange-every", 2), undisturbed(*noisy))
+        # The checkpoint is of an odd step, which has no exchange.
+        self.assertEqual(checksum(8, *noisy[:4], *noisy[6:], "--exchange-every", 2, "--checkpoint-every", 25, "--crash", "3@90",
+                                  restarts=1), undisturbed(*noisy))
+
     def test_the_checksum_follows_the_wavefield(self):
         self.assertNotEqual(checksum(2, *SMALL, "--frequency", 18.001), undisturbed(*SMALL))
 
@@ -110,6 +118,16 @@ class Answers(WithFolder):
             self.assertIn("17x5x8 cells", job.lines[0])
         traces = [samples for _, _, samples in read_traces(self.folder / "out.sgy")[1]]
         self.assertEqual(traces, traces[::-1])
+
+
+class MpiTwin(unittest.TestCase):
+    def test_it_has_the_same_checksum_and_reports_its_rate(self):
+        arguments = *SMALL, "--noise-sources", 40
+        for ranks, hosts in (1, 1), (12, 1), (8, 2):
+            with LoopbackJob(["run"], ["-n", ranks, "--", program("seismic-mpi"), *arguments, "--time-from", 20], hosts=hosts,
+                             UCX_TLS="sm,self,tcp", UCX_NET_DEVICES="lo") as job:
+                self.assertEqual(checksum_of(job), undisturbed(*arguments))
+                self.assertRegex(job.lines[-2], r"^[\d.]+ steps/s from step 20$")
 
 
 class Physics(WithFolder):
