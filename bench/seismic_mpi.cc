@@ -59,7 +59,9 @@ MPI_Comm make_cartesian(const Box& grid, Point shape) {
   MPI_Allreduce(MPI_IN_PLACE, extremes, 2, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
   MPI_Bcast(&host, 1, MPI_INT, 0, local);
 
-  const auto divides = [&](Point hosts) { return !(shape[0] % hosts[0] || shape[1] % hosts[1] || shape[2] % hosts[2]); };
+  const auto divides = [&](Point hosts) {
+    return !(shape[0] % hosts[0] || shape[1] % hosts[1] || shape[2] % hosts[2]);
+  };
   const auto hosts = extremes[0] == -extremes[1] ? least_area(grid, ranks / local_ranks, divides) : std::nullopt;
   int position = rank;
   if (hosts) {

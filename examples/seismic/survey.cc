@@ -83,9 +83,9 @@ void check_outputs(const Survey& survey, int shot, std::initializer_list<std::st
 
 uint64_t digest_of(const Survey& survey) {
   const Model& model = survey.model;
-  const std::string text =
-      fmt::format("{} {} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest, model.fastest,
-                  model.digest, survey.time_step, survey.frequency, survey.steps, survey.sources, survey.receivers, survey.noise_sources);
+  const std::string text = fmt::format("{} {} {} {} {} {} {} {} {} {} {}", model.size, model.spacing, model.slowest,
+                                       model.fastest, model.digest, survey.time_step, survey.frequency, survey.steps,
+                                       survey.sources, survey.receivers, survey.noise_sources);
   return XXH3_64bits(text.data(), text.size()) | 1;
 }
 
@@ -217,8 +217,8 @@ std::optional<Survey> read_survey(int argc, char** argv, int ranks, std::string&
 std::string describe(const Survey& survey, Point blocks) {
   const Model& model = survey.model;
   return fmt::format("{} cells of {} m in {} blocks, {:g} to {:g} m/s, a source of {:g} Hz, {} steps of {:g} ms\n",
-                     fmt::join(model.size, "x"), cell_text(model), fmt::join(blocks, "x"), model.slowest,
-                     model.fastest, survey.frequency, survey.steps, survey.time_step * 1e3);
+                     fmt::join(model.size, "x"), cell_text(model), fmt::join(blocks, "x"), model.slowest, model.fastest,
+                     survey.frequency, survey.steps, survey.time_step * 1e3);
 }
 
 }  // namespace seismic

@@ -51,7 +51,7 @@ class Wave {
   Point source_;
   Box block_;
   Box computed_;  // the block, and the ghost cells that are computed here in a step that has no exchange after it
-  Box padded_;                                // the block and all its ghost cells
+  Box padded_;    // the block and all its ghost cells
   std::vector<NoiseSource> noise_sources_;
   std::vector<size_t> receivers_;             // the indices of those that lie in the block
   std::array<float, 3> weight_{};             // of each axis's second derivative, relative to that along x

@@ -25,7 +25,7 @@ typedef enum halyard_order { HALYARD_ORDER_C = 0, HALYARD_ORDER_FORTRAN } halyar
 
 /* Which member gets which block. */
 typedef enum halyard_placement {
-  HALYARD_PLACE_BY_HOST = 0, /* the library chooses, so that few bytes pass between hosts */
+  HALYARD_PLACE_BY_HOST = 0,  /* the library chooses, so that few bytes pass between hosts */
   HALYARD_PLACE_LAST_FASTEST, /* in the members' order, with the last axis varying fastest, as in MPI_Cart_create */
   HALYARD_PLACE_FIRST_FASTEST /* the same, with the first axis varying fastest */
 } halyard_placement;

@@ -27,7 +27,8 @@ template <typename CopyRun>
 // more than the copy. These two kernels copy with a size that the compiler knows.
 template <size_t kBytes>
 void copy_exactly(const Loops& loops, std::byte* to, const std::byte* from) {
-  for_each_run(loops, to, from, [](std::byte* target, const std::byte* source) { std::memcpy(target, source, kBytes); });
+  for_each_run(loops, to, from,
+               [](std::byte* target, const std::byte* source) { std::memcpy(target, source, kBytes); });
 }
 
 // For runs of between kBytes and twice that: copies the head and the tail, which overlap.

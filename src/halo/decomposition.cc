@@ -43,7 +43,8 @@ std::vector<Shape> allowed_shapes(const halyard_grid_options& options, int membe
   for (int x = 1; x <= members; ++x) {
     if (members % x != 0 || !allowed(0, x)) continue;
     for (int y = 1; y <= members / x; ++y)
-      if (members / x % y == 0 && allowed(1, y) && allowed(2, members / x / y)) shapes.push_back({x, y, members / x / y});
+      if (members / x % y == 0 && allowed(1, y) && allowed(2, members / x / y))
+        shapes.push_back({x, y, members / x / y});
   }
   return shapes;
 }
@@ -56,7 +57,8 @@ std::vector<Shape> allowed_shapes(const halyard_grid_options& options, int membe
   };
   if (std::ranges::any_of(options.blocks, [](int blocks) { return blocks != 0; }))
     fail(HALYARD_INVALID_ARGUMENT,
-         "a grid of {} cells cannot be cut into {} blocks, where 0 is any number, so that each of the group's {} members "
+         "a grid of {} cells cannot be cut into {} blocks, where 0 is any number, so that each of the group's {} "
+         "members "
          "has one",
          joined(options.cells), joined(options.blocks), members);
   fail(HALYARD_INVALID_ARGUMENT,
@@ -133,11 +135,13 @@ Shape Decomposition::choose_shape(const halyard_grid_options& options, std::span
   const auto surface = [&](Shape shape) {
     int64_t cells = 0;
     for (int axis = 0; axis < kAxes; ++axis)
-      if (shape[axis] > 1) cells += (shape[axis] - !periodic_[axis]) * (cells_[(axis + 1) % 3] * cells_[(axis + 2) % 3]);
+      if (shape[axis] > 1)
+        cells += (shape[axis] - !periodic_[axis]) * (cells_[(axis + 1) % 3] * cells_[(axis + 2) % 3]);
     return cells;
   };
   const AxisOrder order = axis_order();
-  std::ranges::sort(shapes, {}, [&](Shape shape) { return std::tuple(surface(shape), shape[order[0]], shape[order[1]]); });
+  std::ranges::sort(shapes, {},
+                    [&](Shape shape) { return std::tuple(surface(shape), shape[order[0]], shape[order[1]]); });
   if (options.placement != HALYARD_PLACE_BY_HOST || shapes.size() == 1) return shapes.front();
 
   shapes.resize(std::min(shapes.size(), thresholds::kShapesToPlace));
@@ -148,7 +152,8 @@ Shape Decomposition::choose_shape(const halyard_grid_options& options, std::span
   }
   // The costs are rounded, so a shape must win by more than that to be worth its larger surface.
   const int64_t least = std::ranges::min(between_hosts);
-  const auto good = std::ranges::find_if(between_hosts, [&](int64_t cost) { return cost <= least + least / thresholds::kShapeTieDivisor; });
+  const auto good = std::ranges::find_if(
+      between_hosts, [&](int64_t cost) { return cost <= least + least / thresholds::kShapeTieDivisor; });
   return shapes[good - between_hosts.begin()];
 }
 
@@ -156,7 +161,8 @@ std::vector<Member> Decomposition::place_members(const halyard_grid_options& opt
                                                  std::span<const HostIndex> hosts) const {
   if (options.placement == HALYARD_PLACE_BY_HOST) {
     if (options.members)
-      fail(HALYARD_INVALID_ARGUMENT, "with a list of members, set the placement to say which axis varies fastest in it");
+      fail(HALYARD_INVALID_ARGUMENT,
+           "with a list of members, set the placement to say which axis varies fastest in it");
     return place_on_grid(shape_, face_cells(shape_), hosts);
   }
   if (options.members) check_each_member_once({options.members, hosts.size()});

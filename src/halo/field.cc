@@ -113,9 +113,10 @@ void Field::read_strides(const halyard_field& description, const Decomposition& 
     // Nothing steps along an axis of length 1, and array libraries give it any stride.
     if (dense || extent_[axis] == 1) stride_[axis] = array_bytes_;
     if (stride_[axis] < array_bytes_)
-      fail(HALYARD_INVALID_ARGUMENT,
-           "the array of {} runs backwards or overlaps itself: its stride along {} is {} bytes, and must be at least {}",
-           label_, axis_name(axis), stride_[axis], array_bytes_);
+      fail(
+          HALYARD_INVALID_ARGUMENT,
+          "the array of {} runs backwards or overlaps itself: its stride along {} is {} bytes, and must be at least {}",
+          label_, axis_name(axis), stride_[axis], array_bytes_);
     int64_t to_last = 0;
     if (__builtin_mul_overflow(stride_[axis], extent_[axis] - 1, &to_last) || to_last > INT64_MAX / 2 - array_bytes_)
       fail(HALYARD_INVALID_ARGUMENT, "the array of {} is larger than any memory", label_);
@@ -183,7 +184,8 @@ std::vector<ByteSpan> Field::memory() const {
 }
 
 uint64_t Field::layout_digest() const {
-  return mix(type_, components_, digest(bytes_of(extent_)), digest(bytes_of(origin_)), digest(bytes_of(axes_by_stride())));
+  return mix(type_, components_, digest(bytes_of(extent_)), digest(bytes_of(origin_)),
+             digest(bytes_of(axes_by_stride())));
 }
 
 }  // namespace halyard

@@ -17,7 +17,8 @@ GridDescription::Properties GridDescription::describe(const Decomposition& decom
                         {"the order of the arrays", decomposition.order(), Format::kOrder}};
   const auto for_each_axis = [&](const char* subject, Format format, const auto& value) {
     for (int axis = 0; axis < kAxes; ++axis)
-      properties.push_back({fmt::format("{} {}", subject, axis_name(axis)), static_cast<uint64_t>(value(axis)), format});
+      properties.push_back(
+          {fmt::format("{} {}", subject, axis_name(axis)), static_cast<uint64_t>(value(axis)), format});
   };
   // Each can follow from those before it, so the first that differs is the cause.
   for_each_axis("the number of cells along", Format::kNumber, [&](int axis) { return decomposition.cells()[axis]; });
@@ -33,12 +34,11 @@ GridDescription::Properties GridDescription::describe(const Decomposition& decom
 GridDescription::Properties GridDescription::describe(const Field& field, size_t index) {
   const std::string& label = field.label();
   const std::string here = field.name().empty() ? "" : fmt::format(", which is '{}' here,", field.name());
-  Properties properties{
-      {fmt::format("the name of {}{}", field_ordinal(index), here),
-       halyard::digest(std::as_bytes(std::span(field.name()))), Format::kDigest},
-      {"the type of " + label, field.type(), Format::kType},
-      {"the number of components of " + label, static_cast<uint64_t>(field.components())},
-      {"the fill of " + label, field.fill(), Format::kFill}};
+  Properties properties{{fmt::format("the name of {}{}", field_ordinal(index), here),
+                         halyard::digest(std::as_bytes(std::span(field.name()))), Format::kDigest},
+                        {"the type of " + label, field.type(), Format::kType},
+                        {"the number of components of " + label, static_cast<uint64_t>(field.components())},
+                        {"the fill of " + label, field.fill(), Format::kFill}};
   for (int axis = 0; axis < kAxes; ++axis)
     for (const int side : {0, 1})
       properties.push_back(

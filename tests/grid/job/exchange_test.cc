@@ -106,9 +106,7 @@ TEST(GridExchange, KeepsStaggeredRotatingFieldsApart) {
   for (int field = 0; field < 3; ++field) ASSERT_OK(grid.add(field_of(HALYARD_FIELD_FLOAT, 3, 2)));
   ASSERT_OK(halyard_grid_commit(grid.handle()));
   for (uint64_t step = 0; step < 30; ++step) {
-    const std::vector<int> chosen = step % 7 == 6 ? grid.all_fields()
-                                    : step % 2    ? std::vector{0, 2}
-                                                  : std::vector{1};
+    const std::vector<int> chosen = step % 7 == 6 ? grid.all_fields() : step % 2 ? std::vector{0, 2} : std::vector{1};
     grid.rotate(chosen[0]);
     grid.write(step);
     ASSERT_OK(halyard_grid_exchange(grid.handle(), chosen.data(), chosen.size()));
@@ -123,7 +121,8 @@ TEST(GridExchange, SendsOnePutToEachNeighbour) {
   halyard_grid_options options = grid_options({2 * job_size(), 5, 5}, true);
   options.blocks[0] = job_size();
   CheckedGrid grid(HALYARD_WORLD, options);
-  for (int field = 0; field < 4; ++field) ASSERT_OK(grid.add(field_of(HALYARD_FIELD_INT32, 3, 1, HALYARD_FILL_CORNERS)));
+  for (int field = 0; field < 4; ++field)
+    ASSERT_OK(grid.add(field_of(HALYARD_FIELD_INT32, 3, 1, HALYARD_FILL_CORNERS)));
   ASSERT_OK(halyard_grid_commit(grid.handle()));
   const uint64_t before = counter("direct_writes");
   ASSERT_OK(grid.step(0));
@@ -184,9 +183,9 @@ TEST(GridRegions, CoverTheBlockOnceAndKeepTheInteriorClearOfGhostCells) {
       const Index cell{at % block.cells[0], at / block.cells[0] % block.cells[1], at / block.cells[0] / block.cells[1]};
       bool needs_ghosts = false;
       for (int axis = 0; axis < 3; ++axis)
-        needs_ghosts |= (block.neighbour[axis][0] != HALYARD_NO_MEMBER && cell[axis] < chosen.ghost[axis][0]) ||
-                        (block.neighbour[axis][1] != HALYARD_NO_MEMBER &&
-                         cell[axis] + chosen.ghost[axis][1] >= block.cells[axis]);
+        needs_ghosts |=
+            (block.neighbour[axis][0] != HALYARD_NO_MEMBER && cell[axis] < chosen.ghost[axis][0]) ||
+            (block.neighbour[axis][1] != HALYARD_NO_MEMBER && cell[axis] + chosen.ghost[axis][1] >= block.cells[axis]);
       const auto covering = std::count_if(regions.boundary, regions.boundary + regions.boundary_count,
                                           [&](const halyard_box& box) { return inside(box, cell); });
       ASSERT_EQ(inside(regions.interior, cell), !needs_ghosts) << seed;

@@ -98,7 +98,8 @@ TEST(GridMistakes, InTheOptionsAreRefused) {
   const std::vector<int64_t> lengths(job_size(), 2);
   const std::vector<int> members(job_size(), job_size());
   EXPECT_REFUSED(create([&](auto& o) { o.block_cells[0] = lengths.data(); }), "also give the number of blocks");
-  EXPECT_REFUSED(create([&](auto& o) { o.blocks[0] = job_size(), o.block_cells[0] = lengths.data(); }), "do not add up");
+  EXPECT_REFUSED(create([&](auto& o) { o.blocks[0] = job_size(), o.block_cells[0] = lengths.data(); }),
+                 "do not add up");
   const auto list_members = [&](halyard_placement placement) {
     return create([&](auto& o) {
       o.blocks[0] = job_size(), o.blocks[1] = 1;
