@@ -28,14 +28,16 @@ void Evaluator::suspect(Time now) {
     const Time since = trouble_since(peer, now);
     if (since <= now - timing_.suspect_after)
       follow_suspicion(peer, since, now);
-    else
-      peer.suspicion.reset();
+    else if (std::exchange(peer.suspicion, std::nullopt))
+      pending_.note_heard(peer.id);
     const HostIndex host = view_.host_of(rank);
     if (!peer.fixed || host == own_host) continue;
     ++remote;
     // A watcher that has gone deaf is still heard, but has no word of the others to pass on.
     lost_remote += peer.suspicion || reports_.any_between(own_host, host);
   }
+
+  pending_.update(now);
 
   const bool majority = vector_.alerted(now) && vector_.quorum_since(now - timing_.recent);
   quorum_since_ = majority ? std::min(quorum_since_, now) : kNever;
@@ -57,9 +59,11 @@ void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
     vector_.probe_indirectly(rank, now);
     suspicion.probed_indirectly = std::min(suspicion.probed_indirectly, now);
   }
-  const bool partitioned = last_alive(peer) >= since + timing_.partition_after;
+  const bool needed = local || peers_.needs_host(view_.host_of(rank), now) || stalled_since(peer, now) != kNever;
+  const bool partitioned = needed && last_alive(peer) >= since + timing_.partition_after;
   suspicion.partitioned = partitioned ? std::min(suspicion.partitioned, now) : kNever;
   follow_pauses(peer, suspicion);
+  if (peer.ever_heard()) pending_.note_own_suspicion(peer.id, std::max(peer.quiet_since(), last_alive(peer)), now);
 }
 
 void Evaluator::follow_pauses(const PeerState& peer, Suspicion& suspicion) const {
@@ -141,6 +145,29 @@ Evaluator::Decision Evaluator::decide(Time now) const {
     }
   }
   return decision;
+}
+
+void Evaluator::note_reports(const Datagram& heartbeat) {
+  const Tick sent = clock_.tick_of(heartbeat.header.stamp);
+  for (const PartitionReport& report : heartbeat.reports)
+    if (report.target != report.reporter && view_.host_of(report.target) != view_.host_of(own_rank_))
+      pending_.note_report(report.target, clock_.start_of(sent - report.made));
+}
+
+// The evidence must be direct, because in a large job that is short of processor time every verdict is late and every
+// heartbeat vector is old. Observers that fell silent together with the suspect belong to the first fault.
+std::optional<Identity> Evaluator::verdict_out_of_reach(Time now) const {
+  const Time lately = now - timing_.deaf_after;
+  const std::optional<PendingVerdicts::Overdue> overdue = pending_.overdue(now);
+  if (!overdue || awake_since_ > lately || vector_.quorum_since(lately)) return std::nullopt;
+  int outlived = 0;
+  int heard = 0;
+  for (const auto& [rank, peer] : peers_) {
+    if (!peer.fixed || view_.host_of(rank) == view_.host_of(own_rank_)) continue;
+    outlived += peer.heard_at > overdue->silent_since + timing_.heartbeat;
+    heard += peer.heard_at > lately;
+  }
+  return 2 * heard < outlived ? std::optional(overdue->process) : std::nullopt;
 }
 
 bool Evaluator::troubled_for(Duration span, Time now) const {

@@ -6,6 +6,7 @@
 
 #include "membership/partition_reports.h"
 #include "membership/peer_table.h"
+#include "membership/pending_verdicts.h"
 
 namespace halyard {
 
@@ -19,7 +20,8 @@ class Evaluator {
         peers_(peers),
         vector_(vector),
         reports_(reports),
-        own_rank_(own_rank) {}
+        own_rank_(own_rank),
+        pending_(timing, view, vector) {}
 
   // Looks over every edge, raising the alarm and asking after the peers that it misses.
   void suspect(Time now);
@@ -34,6 +36,11 @@ class Evaluator {
   bool troubled_for(Duration span, Time now) const;
   // If a roll call has found no majority alive within `span`, one of the ranks that it missed.
   std::optional<Identity> missing_from_quorum(Duration span, Time now) const;
+  // If a verdict is overdue and this process has stopped hearing the job, the process that the verdict is about.
+  std::optional<Identity> verdict_out_of_reach(Time now) const;
+
+  void note_reports(const Datagram& heartbeat);
+  void note_own_pause(Time now) { awake_since_ = now; }
 
  private:
   Time stalled_since(const PeerState& peer, Time now) const;
@@ -56,6 +63,8 @@ class Evaluator {
   HeartbeatVector& vector_;
   PartitionReports& reports_;
   Rank own_rank_;
+  PendingVerdicts pending_;
+  Time awake_since_ = kLongAgo;
   Time quorum_since_ = kNever;  // without a break
 };
 

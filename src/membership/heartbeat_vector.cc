@@ -66,9 +66,4 @@ void HeartbeatVector::copy_to(std::vector<Datagram>& datagrams, const Datagram& 
         .indirect_probes.push_back({rank, age_at(reference, missed.asked), age_at(reference, missed.alive)});
 }
 
-Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes) {
-  if (datagrams.empty() || datagrams.back().room() < bytes) datagrams.push_back(blank);
-  return datagrams.back();
-}
-
 }  // namespace halyard

@@ -60,7 +60,4 @@ class HeartbeatVector {
   std::map<Rank, ProbedRank> probed_;
 };
 
-// The last of `datagrams` if it has `bytes` of room, or else a new copy of `blank`.
-Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes);
-
 }  // namespace halyard

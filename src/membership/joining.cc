@@ -67,9 +67,11 @@ void Membership::handle_join_request(const Datagram& join_request, Time now) {
 void Membership::handle_join_reply(const Datagram& answer, Time now) {
   if (phase_ != Phase::kRequesting || !joiner_ || answer.header.to.rank != self_.rank) return;
   const Identity introducer = answer.header.from;
+  const Incarnation asked_for = joiner_->request().endpoint.incarnation;
   view_.add_updates_of(answer);
   if (!view_.living(introducer) || introducer.rank == self_.rank) return;
   joiner_->answered_by(introducer.rank, now);
+  if (joiner_->request().endpoint.incarnation != asked_for) next_heartbeat_ = now;  // it now knows what to ask for
   clock_.catch_up(answer.header.stamp, now);
 
   // This process may remember an admission that only a sponsor that has since failed ever knew of.
@@ -103,12 +105,11 @@ bool Membership::observers_have_answered() const {
   return unheard <= (timing_.large_network && awake_at_ >= started_at_ + timing_.stragglers ? remote / 2 : 0);
 }
 
-void Membership::finish_starting() {
+void Membership::finish_starting(Time now) {
+  if (replacement_) barrier_.keep_active(clock_.stamp(now) + timing_.alert);
   if (view_.has_changes()) return;
   if (replacement_) {
-    if (depth_ < std::min(view_.living_count(), 2)) return;  // too soon to be worth walking the graph
-    if (!farthest_) farthest_ = farthest_hops(view_, self_.rank);
-    if (depth_ <= *farthest_) return;
+    if (!barrier_.complete()) return;
     for (auto& [rank, peer] : peers_) peer.gossip_until = std::min(peer.gossip_until, awake_at_ + timing_.linger);
   } else {
     // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.

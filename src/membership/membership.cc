@@ -37,6 +37,7 @@ Membership::Membership(const Setup& setup, Time now)
       vector_(timing_, view_, clock_, setup.rank),
       reports_(timing_, view_, clock_, vector_),
       evaluator_(timing_, view_, clock_, peers_, vector_, reports_, setup.rank),
+      barrier_(view_, clock_),
       formed_(setup.replacement),
       awake_at_(now),
       advanced_at_(now),
@@ -82,7 +83,8 @@ void Membership::advance(Time now) {
   if (!is_member()) pursue_join(now);
   if (is_member()) evaluate_suspicions(now);
   const bool forming = is_member() && measure_depth();
-  if (phase_ == Phase::kStarting) finish_starting();
+  if (is_member() && !view_.has_changes() && (joiner_ || barrier_.active(now))) barrier_.arrive(self_.rank);
+  if (phase_ == Phase::kStarting) finish_starting(now);
 
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return send_leave_messages(now);
   const bool alerted = vector_.alerted(now);
@@ -102,7 +104,7 @@ Time Membership::next_wake() const {
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return next_heartbeat_;
   Time due = kNever;
   for (const auto& [rank, peer] : peers_) {
-    if (peer.owed_answer) due = kLongAgo;
+    if (peer.owed_answer || lacks_barrier_bits(peer, awake_at_)) due = kLongAgo;
     if (peer.gossips(awake_at_)) due = std::min(due, peer.log_sync.due(view_));
   }
   return std::min({next_heartbeat_, next_fast_probe_, next_makeup_probe_, std::max(due, next_flush_)});
@@ -146,7 +148,10 @@ bool Membership::shares_machine(Rank rank) const {
 // Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.
 void Membership::wake(Time now) {
   const Duration gap = now - std::exchange(awake_at_, now);
-  if (gap > 2 * timing_.heartbeat) vector_.discount(gap, now);
+  if (gap > 2 * timing_.heartbeat) {
+    vector_.discount(gap, now);
+    evaluator_.note_own_pause(now);
+  }
   if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
@@ -162,7 +167,6 @@ void Membership::follow_view(Time now) {
     if (may_still_run(view_.verdict_on(failed))) failed_peers_.push_back({failed, now + timing_.leave_period});
   if (!is_member() || graph_digest_ == view_.digest()) return;
   graph_digest_ = view_.digest();
-  farthest_.reset();
   depth_ = 0;
   peers_.follow_graph(now, formed_ ? now : std::max(now, grace_until_));
   exit_observers_.clear();
@@ -182,8 +186,9 @@ void Membership::evaluate_suspicions(Time now) {
   }
   // While the job is still starting, a majority may simply not be there yet.
   if (!is_member() || !(formed_ || evaluator_.troubled_for(timing_.no_quorum_after, now))) return;
-  if (const auto silent = evaluator_.missing_from_quorum(timing_.no_quorum_after, now))
-    exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  std::optional<Identity> silent = evaluator_.missing_from_quorum(timing_.no_quorum_after, now);
+  if (!silent) silent = evaluator_.verdict_out_of_reach(now);
+  if (silent) exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
 }
 
 // Returns whether the neighbours are waiting to hear of the change, as they are while the job is forming.

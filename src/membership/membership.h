@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "membership/evaluator.h"
+#include "membership/fence_barrier.h"
 #include "membership/gossip_limiter.h"
 #include "membership/joiner.h"
 
@@ -108,7 +109,7 @@ class Membership {
   void handle_join_reply(const Datagram& answer, Time now);
   void restart_join(Time now);
   bool observers_have_answered() const;
-  void finish_starting();
+  void finish_starting(Time now);
 
   // receiving.cc
   void handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now);
@@ -126,6 +127,7 @@ class Membership {
   void repeat_outgoing();
   void send_fast_probes(Time now);
   void send_makeup_probes(Time now);
+  bool lacks_barrier_bits(const PeerState& peer, Time now) const;
   void send_due(bool heartbeat, bool urgent, Time now);
   void send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data, Time now);
   std::vector<Datagram> draft_alert_data(Time now);
@@ -148,10 +150,10 @@ class Membership {
   HeartbeatVector vector_;
   PartitionReports reports_;
   Evaluator evaluator_;
+  FenceBarrier barrier_;
 
   std::optional<Joiner> joiner_;
   int admissions_ = 0;
-  std::optional<int> farthest_;  // hops, in the wired view
 
   std::optional<uint64_t> graph_digest_;
   std::vector<Identity> exit_observers_;

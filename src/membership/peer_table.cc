@@ -41,7 +41,7 @@ void PeerTable::follow_graph(Time now, Time grace_until) {
   for (const Rank rank : observers) {
     PeerState& peer = to(rank, now);
     if (!peer.monitored(now)) peer.counts_from = now;
-    if (!peer.fixed && !peer.ever_heard()) {
+    if (!peer.fixed && !peer.ever_heard() && !peer.route_is_cut) {
       peer.counts_from = std::max(now, grace_until);
       peer.first_contact.await(now + timing_.startup, now);
     }
@@ -93,20 +93,40 @@ bool PeerTable::room_to_engage(Rank rank, Time now) const {
   return engaged < kMostEngaged;
 }
 
+// Whether another peer on the same machine used to be heard, and is now suspected.
+bool PeerTable::has_lost_route_to(Rank rank, Time now) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const auto& [other, peer] = entry;
+    return peer.suspicion && peer.ever_heard() && peer.first_contact.deadline() <= now &&
+           same_machine(view_.endpoint(other), view_.endpoint(rank));
+  });
+}
+
 void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time now) {
   if (!is_peer(process)) return;
   const Rank rank = process.rank;
+  const bool route_is_cut = has_lost_route_to(rank, now);
+  if (route_is_cut) grace_until = now;
   if (!frame_seen_[rank] && grace_until > now) first_frames_[rank].await(grace_until, now);
   if (lasting && view_.host_of(rank) != view_.host_of(own_rank_)) kept_warm_[view_.host_of(rank)] = rank;
+  const Time until = lasting ? kNever : now + timing_.linger;
+  Time& needed_until = needed_until_[view_.host_of(rank)];
+  needed_until = std::max(needed_until, until);
   if (!room_to_engage(rank, now)) return;
 
   PeerState& peer = to(rank, now);
+  peer.route_is_cut = peer.route_is_cut || route_is_cut;
   if (!peer.monitored(now)) peer.counts_from = now;
   if (!peer.observes(now) && !peer.ever_heard() && !frame_seen_[rank]) {
     peer.counts_from = std::max(peer.counts_from, grace_until);
     peer.first_contact.await(grace_until, now);
   }
-  peer.engaged_until = std::max(peer.engaged_until, lasting ? kNever : now + timing_.linger);
+  peer.engaged_until = std::max(peer.engaged_until, until);
+}
+
+bool PeerTable::needs_host(HostIndex host, Time now) const {
+  const auto found = needed_until_.find(host);
+  return found != needed_until_.end() && now < found->second;
 }
 
 void PeerTable::heard(Identity process, Time when) {

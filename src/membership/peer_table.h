@@ -41,6 +41,7 @@ struct PeerState {
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this is nobody's fault
   FirstContact first_contact;   // silence evicts nobody before its deadline
+  bool route_is_cut = false;  // it was engaged across a standing cut, so it gets no grace for a first contact
   Stall stall;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a sign of life, since the last one
@@ -51,6 +52,7 @@ struct PeerState {
   Time read_at = kLongAgo;
   uint64_t digest = 0;
   uint8_t depth = 0;
+  Rank barrier_bits_sent = 0;  // how many bits were set in the last bitmap that it was sent for `digest`
   bool owed_answer = false;
   bool knows_job_is_over = false;
   LogSync log_sync;
@@ -100,11 +102,16 @@ class PeerTable {
   // This process was away for so long, and what other hosts sent it may have been lost.
   void discount_own_pause(Duration pause_gap);
 
+  // Whether this process has used, or has said that it will use, a connection to that host. A partial partition between
+  // two hosts that exchange no data holds up no call, so it evicts nobody.
+  bool needs_host(HostIndex host, Time now) const;
+
   // The peers that are due a datagram only so that the network does not forget the way to their hosts.
   std::vector<Rank> take_keep_warm_due(Time now);
 
  private:
   bool is_peer(Identity process) const { return process.rank != own_rank_ && view_.living(process); }
+  bool has_lost_route_to(Rank rank, Time now) const;
   bool room_to_engage(Rank rank, Time now) const;
 
   const Timing& timing_;
@@ -114,6 +121,7 @@ class PeerTable {
   std::vector<bool> frame_seen_;                         // by rank: a frame has come from it since it last failed
   std::unordered_map<Rank, FirstContact> first_frames_;  // of engaged peers
   std::map<HostIndex, Rank> kept_warm_;
+  std::unordered_map<HostIndex, Time> needed_until_;
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;
 };

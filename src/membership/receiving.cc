@@ -69,13 +69,17 @@ void Membership::handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bo
   const Datagram::Header& header = heartbeat.header;
   peer.log_sync.receive(heartbeat, newest, view_, limiter_.resend(now), now);
   if (newest) {
-    peer.digest = header.digest;
+    if (std::exchange(peer.digest, header.digest) != header.digest) peer.barrier_bits_sent = 0;
     peer.depth = header.depth;
     peer.owed_answer = peer.owed_answer || header.log_next > header.log_first;
   }
   if (header.alert_until > clock_.stamp(now)) vector_.raise_alert(header.alert_until, now);
   vector_.merge(heartbeat);
   reports_.merge(heartbeat, now);
+  evaluator_.note_reports(heartbeat);
+  barrier_.keep_active(header.joining_until);
+  barrier_.merge(heartbeat);
+  if (newest && header.fenced_count == barrier_.arrived()) peer.barrier_bits_sent = header.fenced_count;
 
   if (phase_ == Phase::kCatchingUp && header.depth > 0 && peer.log_sync.received() >= header.log_size)
     phase_ = Phase::kStarting;

@@ -16,6 +16,7 @@ Datagram Membership::draft(Kind kind, Time now) const {
                      .stamp = clock_.stamp(now),
                      .alert_until = vector_.alert_until(),
                      .congested_until = vector_.congested_until(),
+                     .joining_until = barrier_.active_until(),
                      .digest = view_.digest(),
                      .log_size = view_.log_size()}};
 }
@@ -69,10 +70,22 @@ void Membership::send_makeup_probes(Time now) {
   }
 }
 
+// A peer with another view would ignore the bitmap. It gets the updates first, and its answer shows its new view.
+bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
+  return barrier_.active(now) && peer.gossips(now) && peer.digest == view_.digest() &&
+         peer.barrier_bits_sent < barrier_.arrived();
+}
+
 void Membership::send_due(bool heartbeat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   const std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
-  for (auto& [rank, peer] : peers_) send_to_peer(peer, heartbeat, urgent, alert_data, now);
+  std::vector<Datagram> with_bitmap = alert_data;
+  if (barrier_.active(now)) barrier_.copy_to(with_bitmap, draft(Kind::kHeartbeat, now));
+  for (auto& [rank, peer] : peers_) {
+    // Each heartbeat repeats the bitmap, in case it was lost, unless the peer has updates to learn first.
+    const bool bitmap = lacks_barrier_bits(peer, now) || (heartbeat && peer.log_sync.due(view_) > now);
+    send_to_peer(peer, heartbeat, urgent, bitmap ? with_bitmap : alert_data, now);
+  }
   for (const Rank rank : peers_.take_keep_warm_due(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
   if (heartbeat) notify_failed_peers(now);
   if (!heartbeat && outgoing_.size() > sent_before) next_flush_ = limiter_.after_flush(now);
@@ -85,9 +98,11 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
   const uint8_t ask = missed ? Datagram::kAnswerMe : 0;
   peer.unanswered += missed && peer.suspicion;
   const bool gossips = peer.gossips(now);
-  const bool due = gossips ? heartbeat || peer.log_sync.due(view_) <= now : missed && timing_.enforced;
+  const bool new_bits = lacks_barrier_bits(peer, now);
+  const bool due = gossips ? heartbeat || new_bits || peer.log_sync.due(view_) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
-  gossips ? send_heartbeat(peer, ask, urgent || owed || missed, alert_data, now) : send_probe(peer.id, ask, now);
+  if (new_bits) peer.barrier_bits_sent = barrier_.arrived();
+  gossips ? send_heartbeat(peer, ask, urgent || owed || missed || new_bits, alert_data, now) : send_probe(peer.id, ask, now);
 }
 
 // The roll and the disputes, which are the same for every edge.
@@ -122,7 +137,7 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std
     peer.log_sync.fill(heartbeat, view_, timing_, limiter_.resend(now), now);
     post(heartbeat);
   }
-  for (Datagram note : alert_data) post(note);
+  for (Datagram datagram : alert_data) post(datagram);
 }
 
 // Some ranks watch no other host, so when their whole host is condemned only their neighbours can tell them.

@@ -6,7 +6,7 @@
 namespace halyard {
 namespace {
 
-using Counts = std::array<uint16_t, 6>;
+using Counts = std::array<uint16_t, 7>;
 
 constexpr size_t kFixedBytes = sizeof(Datagram::Header) + sizeof(Counts);
 constexpr Duration kLatestStamp = Duration::max() / 4;  // so that no sum of stamps overflows
@@ -20,6 +20,7 @@ void for_each_list(AnyDatagram& datagram, Visit visit) {
   visit(3, datagram.hosts);
   visit(4, datagram.indirect_probes);
   visit(5, datagram.reports);
+  visit(6, datagram.fenced);
 }
 
 size_t encoded_size(const Datagram& datagram) {
@@ -55,7 +56,7 @@ struct Limits {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
     return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
-           allow(header.alert_until) && allow(header.congested_until) && header.log_first <= header.log_next &&
+           allow(header.alert_until) && allow(header.congested_until) && allow(header.joining_until) && header.log_first <= header.log_next &&
            header.log_next <= header.log_size;
   }
 };
@@ -98,7 +99,13 @@ std::optional<Datagram> Datagram::parse(ByteView bytes, Rank ranks, HostIndex ho
     valid = std::ranges::all_of(list, [&](const Entry& entry) { return limits.allow(entry); });
   });
   if (!valid || !bytes.empty() || datagram.header.first_host + datagram.hosts.size() > hosts) return std::nullopt;
+  if (datagram.header.first_fenced + datagram.fenced.size() > (static_cast<size_t>(ranks) + 7) / 8) return std::nullopt;
   return datagram;
+}
+
+Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes) {
+  if (datagrams.empty() || datagrams.back().room() < bytes) datagrams.push_back(blank);
+  return datagrams.back();
 }
 
 }  // namespace halyard

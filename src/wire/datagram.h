@@ -65,7 +65,7 @@ struct Datagram {
   };
 
   struct Header {
-    uint8_t version = 1;
+    uint8_t version = 2;
     Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
     uint8_t depth = 0;        // everyone fewer than this many hops from the sender has fenced the view in `digest`
@@ -76,11 +76,14 @@ struct Datagram {
     Duration stamp{};            // the job's clock when this was sent; it only rises, so it exposes a replay
     Duration alert_until{};      // on the job's clock
     Duration congested_until{};  // the same: somebody's pings have found a full link
+    Duration joining_until{};    // the same: a joiner is waiting, so heartbeats should carry `fenced`
     uint64_t digest = 0;         // of the sender's view
     uint32_t log_first = 0;      // the facts here are the entries of the sender's log from this one...
     uint32_t log_next = 0;       // ...up to but not including this one
     uint32_t log_size = 0;       // of the sender's log
     uint32_t log_acked = 0;      // how much of the receiver's log the sender has, with no gap
+    uint32_t first_fenced = 0;   // the byte of the whole bitmap that `fenced` starts with
+    Rank fenced_count = 0;       // the bits that are set in the whole bitmap
   };
 
   Header header;
@@ -90,6 +93,7 @@ struct Datagram {
   std::vector<Age> hosts;  // since anybody last heard from each host
   std::vector<IndirectProbe> indirect_probes;
   std::vector<PartitionReport> reports;
+  std::vector<uint8_t> fenced;  // a bit for each rank that has acted on every update in the view in `digest`
 
   bool has(Flag flag) const { return header.flags & flag; }
   // How many more bytes of entries fit.
@@ -101,7 +105,10 @@ struct Datagram {
   static std::optional<Datagram> parse(ByteView bytes, Rank ranks, HostIndex hosts);
 };
 
-static_assert(sizeof(Datagram::Header) == 80 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
+// The last of `datagrams` if it has `bytes` of room, or else a new copy of `blank`.
+Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes);
+
+static_assert(sizeof(Datagram::Header) == 96 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
               sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12);
 
 }  // namespace halyard

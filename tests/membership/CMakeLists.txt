@@ -1,4 +1,5 @@
-add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc)
+add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc sim/spares.cc
+                                    sim/large_losses.cc)
 target_link_libraries(membership_world PUBLIC halyard_layers)
 
 add_executable(membership_sim sim/main.cc)
@@ -9,9 +10,11 @@ target_link_libraries(membership_test PRIVATE membership_world)
 
 if(HALYARD_SANITIZE)
   add_test(NAME membership_sim COMMAND membership_sim 0 60)
+  add_test(NAME membership_spares COMMAND membership_sim spares 0 18)
 else()
   add_test(NAME membership_sim COMMAND membership_sim 0 1000)
+  add_test(NAME membership_spares COMMAND membership_sim spares 0 300)
 endif()
 add_test(NAME membership_scale COMMAND membership_sim scale)
 set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
-set_tests_properties(membership_sim membership_scale PROPERTIES TIMEOUT 600)
+set_tests_properties(membership_sim membership_spares membership_scale PROPERTIES TIMEOUT 600)

@@ -22,6 +22,12 @@ class ColdStart : public testing::Test {
   }
   void open_all_ways(Duration span) { shut_way_from(kHosts, span); }
 
+  // A cut evicts one of two hosts only if they exchange data. This says that they will, without sending any, so that
+  // the verdict rests on heartbeats alone.
+  void declare_traffic_with(Rank rank) {
+    world_.processes[0].membership->engage({rank, 0}, true, world_.now(), world_.now());
+  }
+
   Rank stranger() const {
     Rank rank = 1;
     while (std::ranges::count(watchers_, rank)) ++rank;
@@ -48,6 +54,7 @@ TEST_F(ColdStart, WaitsWhileMostOfAHostsWatchersCannotBeHeard) {
 }
 
 TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgain) {
+  declare_traffic_with(watchers_[0]);
   for (int flaps = 0; flaps < 3; ++flaps) {
     shut_way_from(watchers_[0], 7s);
     open_all_ways(500ms);
@@ -67,12 +74,14 @@ TEST_F(ColdStart, EvictsNobodyIfASlowWayStallsAgainUnderData) {
 }
 
 TEST_F(ColdStart, AnswersACutOfAWayThatOpenedAtOnce) {
+  declare_traffic_with(watchers_[0]);
   open_all_ways(500ms);
   shut_way_from(watchers_[0], 3s);
   EXPECT_EQ(in_job(), kHosts - 1);
 }
 
 TEST_F(ColdStart, AnswersACutOfASlowWayOnceItHasSettled) {
+  declare_traffic_with(watchers_[0]);
   shut_way_from(watchers_[0], 7s);
   open_all_ways(5500ms);
   shut_way_from(watchers_[0], 3s);
@@ -80,6 +89,7 @@ TEST_F(ColdStart, AnswersACutOfASlowWayOnceItHasSettled) {
 }
 
 TEST_F(ColdStart, AnswersACutOfASlowWayThatNeverSettlesByTheDeadline) {
+  declare_traffic_with(watchers_[0]);
   shut_way_from(watchers_[0], 7s);
   open_all_ways(500ms);
   shut_way_from(watchers_[0], 63s - 7500ms);

@@ -36,7 +36,7 @@ TEST(Datagram, IsRefusedAtAnyOtherLength) {
 TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
   using Damage = void (*)(Datagram&);
   for (const Damage damage : std::initializer_list<Damage>{
-           [](Datagram& d) { d.header.version = 2; },
+           [](Datagram& d) { d.header.version = 1; },
            [](Datagram& d) { d.header.from.rank = kNoRank; },
            [](Datagram& d) { d.header.to.rank = kRanks; },
            [](Datagram& d) { d.header.stamp = Duration::max(); },
@@ -49,6 +49,7 @@ TEST(Datagram, IsRefusedIfAnyFieldIsOutOfRange) {
            [](Datagram& d) { d.broadcasts[0].author.rank = -2; },
            [](Datagram& d) { d.indirect_probes[0].rank = kRanks; },
            [](Datagram& d) { d.reports[0].target = kRanks; },
+           [](Datagram& d) { d.fenced.resize(kRanks / 8 + 2); },
        }) {
     Datagram datagram = full_datagram();
     damage(datagram);

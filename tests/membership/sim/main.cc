@@ -1,11 +1,13 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
 //        membership_sim scale          what watching costs, and how long answers take, up to 4,096 ranks on 1,000 hosts
+//        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
+//        membership_sim losses [SEED]  how long spares take, and who else is lost, when up to a tenth of 1,000 hosts go
 #include <cmath>
 #include <string>
 
 #include "membership/observer_graph.h"
-#include "membership/sim/trial.h"
+#include "membership/sim/large_losses.h"
 
 namespace halyard::sim {
 namespace {
@@ -16,8 +18,7 @@ std::vector<Scenario> all_scenarios() {
   return all;
 }
 
-int run_seeds(uint64_t first, uint64_t count, bool tracing) {
-  const std::vector<Scenario> scenarios = all_scenarios();
+int run_seeds(const std::vector<Scenario>& scenarios, uint64_t first, uint64_t count, bool tracing) {
   std::vector<Duration> slowest(scenarios.size());
   int failed = 0;
   for (uint64_t seed = first; seed < first + count; ++seed) {
@@ -97,14 +98,38 @@ int run_scale() {
   return !holds;
 }
 
+int run_large_losses(uint64_t seed) {
+  fmt::print("lost hosts adjacent spread/s cut made by  all joined/s healthy ranks lost\n");
+  bool holds = true;
+  for (const LargeLoss& loss : std::vector<LargeLoss>{{.hosts = 1},
+                                                      {.hosts = 20},
+                                                      {.hosts = 20, .spread = 5s},
+                                                      {.hosts = 20, .spread = 5s, .made_by_every_host = true},
+                                                      {.hosts = 100, .spread = 5s, .made_by_every_host = true},
+                                                      {10, 100, true, 5s, true}}) {
+    const LargeLossOutcome outcome = run_large_loss(seed, loss);
+    fmt::print("{:10} {:8} {:8.0f} {:12} {:12.2f} {:18}\n", loss.hosts, loss.adjacent, in_seconds(loss.spread),
+               loss.made_by_every_host ? "every host" : "the lost", in_seconds(outcome.all_joined),
+               outcome.healthy_ranks_lost);
+    if (!outcome.violations.empty()) fmt::print("{}\n", outcome.violations.front());
+    holds = holds && outcome.violations.empty() && outcome.all_joined < loss.spread + 5s;
+  }
+  return !holds;
+}
+
 }  // namespace
 }  // namespace halyard::sim
 
 int main(int count, char** arguments) {
   using namespace halyard::sim;
-  if (count == 2 && std::string(arguments[1]) == "scale") return run_scale();
-  if (count == 2) return run_seeds(std::stoull(arguments[1]), 1, true);
-  if (count == 3) return run_seeds(std::stoull(arguments[1]), std::stoull(arguments[2]), false);
-  fmt::print(stderr, "usage: membership_sim FIRST COUNT | SEED | scale\n");
+  std::vector<std::string> words(arguments + 1, arguments + count);
+  if (words == std::vector<std::string>{"scale"}) return run_scale();
+  if (!words.empty() && words[0] == "losses") return run_large_losses(words.size() > 1 ? std::stoull(words[1]) : 1);
+  const bool spares = !words.empty() && words[0] == "spares";
+  if (spares) words.erase(words.begin());
+  const std::vector<Scenario> scenarios = spares ? spare_scenarios() : all_scenarios();
+  if (words.size() == 1) return run_seeds(scenarios, std::stoull(words[0]), 1, true);
+  if (words.size() == 2) return run_seeds(scenarios, std::stoull(words[0]), std::stoull(words[1]), false);
+  fmt::print(stderr, "usage: membership_sim [spares] FIRST COUNT | [spares] SEED | scale | losses [SEED]\n");
   return 2;
 }

@@ -6,40 +6,12 @@
 namespace halyard::sim {
 namespace {
 
-constexpr Duration kJoinLimit = 25s;
-
-// What a launcher that has kept up would hand to a replacement.
-std::vector<Endpoint> newest_endpoints(Trial& trial) {
-  std::vector<Endpoint> endpoints = trial.world.first_endpoints();
-  for (const Process& process : trial.world.processes) {
-    if (process.dead || process.out || process.refused) continue;
-    if (!process.incarnation && !trial.world.processes[endpoints[process.rank].pid].dead) continue;
-    endpoints[process.rank] = process.endpoint;
-    endpoints[process.rank].incarnation = process.incarnation.value_or(0);
-  }
-  return endpoints;
-}
-
 Process& crash_and_restart(Trial& trial, Process& process, const std::vector<Endpoint>& endpoints) {
   trial.fault({&process});
   trial.world.kill(process);
   trial.world.announce_exit(process, endpoints);
   trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({1ms, 300ms})));
   return trial.world.start_replacement(process.rank, process.identity().incarnation, endpoints);
-}
-
-void await_joins(Trial& trial, const Processes& joiners) {
-  const auto settled = [](const Process* joiner) {
-    return joiner->incarnation || joiner->refused || joiner->out || joiner->dead;
-  };
-  const Time limit = trial.world.now() + trial.scaled(kJoinLimit);
-  while (trial.world.now() < limit && !std::ranges::all_of(joiners, settled)) trial.world.run_for(50ms);
-}
-
-void expect_joined(Trial& trial, const Processes& joiners) {
-  await_joins(trial, joiners);
-  for (const Process* joiner : joiners)
-    trial.expect(joiner->in_job(), "the replacement for rank {} did not get in", joiner->rank);
 }
 
 // In waves, with a notice before each. Half of the time the cards are those that the job began with, so one rank stays.
@@ -55,14 +27,14 @@ void restart_in_waves(Trial& trial) {
     for (const int index : trial.dice.some(trial.dice.between(1, 1 + trial.size() / 4), trial.size() - 1)) {
       if (index >= std::ssize(victims)) continue;
       joiners.push_back(
-          &crash_and_restart(trial, *victims[index], stale ? trial.world.first_endpoints() : newest_endpoints(trial)));
+          &crash_and_restart(trial, *victims[index], stale ? trial.world.first_endpoints() : trial.newest_endpoints()));
     }
     const auto check_fencing = trial.world.on_ready;
     trial.world.on_ready = [&](Process& process) {
       check_fencing(process);
       trial.expect(process.rounds[wave % 2] == wave, "rank {} got in without the notices", process.rank);
     };
-    expect_joined(trial, joiners);
+    trial.expect_joined(joiners);
     trial.world.on_ready = check_fencing;
   }
 }
@@ -78,7 +50,7 @@ void replace_host(Trial& trial) {
   Processes joiners;
   for (const Process* process : lost)
     joiners.push_back(&trial.world.start_replacement(process->rank, {}, trial.world.first_endpoints()));
-  expect_joined(trial, joiners);
+  trial.expect_joined(joiners);
 }
 
 void two_claimants(Trial& trial) {
@@ -86,35 +58,35 @@ void two_claimants(Trial& trial) {
   Process& first = crash_and_restart(trial, *trial.some_ranks(1).front(), trial.world.first_endpoints());
   trial.world.run_for(trial.dice.one_of<Duration>({0ms, 1ms, 500ms}));
   Process& second = trial.world.start_replacement(first.rank, 0, trial.world.first_endpoints());
-  await_joins(trial, {&first, &second});
+  trial.await_joins({&first, &second});
   trial.expect(first.in_job() != second.in_job(), "two claimants did not end as one");
   trial.expect(first.refused != second.refused, "the claimant that lost was not told so");
 }
 
 void claim_a_living_rank(Trial& trial) {
   trial.start_job();
-  Process& joiner = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, newest_endpoints(trial));
-  await_joins(trial, {&joiner});
+  Process& joiner = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, trial.newest_endpoints());
+  trial.await_joins({&joiner});
   trial.expect(joiner.refused, "a claimant to a living rank was not refused");
 }
 
 void failure_during_a_join(Trial& trial) {
   trial.start_job();
   const Processes victims = trial.some_ranks(2);
-  Process* joiner = &crash_and_restart(trial, *victims[0], newest_endpoints(trial));
+  Process* joiner = &crash_and_restart(trial, *victims[0], trial.newest_endpoints());
   trial.world.run_for(trial.dice.up_to(trial.dice.one_of<Duration>({5ms, 500ms})));
   Processes joiners{joiner};
   const int fault = trial.dice.between(0, 2);
   if (fault == 0) {
-    joiners.push_back(&crash_and_restart(trial, *victims[1], newest_endpoints(trial)));
+    joiners.push_back(&crash_and_restart(trial, *victims[1], trial.newest_endpoints()));
   } else if (fault == 1) {
     trial.fault({victims[1]});
     trial.world.pause(*victims[1], trial.scaled(6s));
   } else {  // the claimant itself, perhaps before its launcher knows its incarnation
     trial.world.kill(*joiner);
-    joiners = {&trial.world.start_replacement(joiner->rank, joiner->incarnation.value_or(0), newest_endpoints(trial))};
+    joiners = {&trial.world.start_replacement(joiner->rank, joiner->incarnation.value_or(0), trial.newest_endpoints())};
   }
-  expect_joined(trial, joiners);
+  trial.expect_joined(joiners);
 }
 
 void restart_everyone(Trial& trial) {
@@ -125,9 +97,9 @@ void restart_everyone(Trial& trial) {
   Processes joiners;
   for (const int rank : trial.dice.some(trial.size(), trial.size())) {
     trial.world.run_for(trial.dice.up_to(20ms));
-    joiners.push_back(&trial.world.start_replacement(rank, 0, newest_endpoints(trial)));
+    joiners.push_back(&trial.world.start_replacement(rank, 0, trial.newest_endpoints()));
   }
-  expect_joined(trial, joiners);
+  trial.expect_joined(joiners);
 }
 
 // Half of the job has gone silent, so nobody has the right to replace it.

@@ -5,6 +5,8 @@
 namespace halyard::sim {
 namespace {
 
+constexpr Duration kJoinLimit = 25s;
+
 std::vector<HostIndex> choose_placement(Dice& dice, const Shape& shape) {
   while (true) {
     const int hosts = dice.between(
@@ -143,6 +145,31 @@ void Trial::expect_fenced_by_all(const Process& replacement) {
     expect(other.told_of(predecessor) <= world.now(), "rank {} was let in before rank {} had fenced its predecessor",
            replacement.rank, other.rank);
   }
+}
+
+std::vector<Endpoint> Trial::newest_endpoints() {
+  std::vector<Endpoint> endpoints = world.first_endpoints();
+  for (const Process& process : world.processes) {
+    if (process.dead || process.out || process.refused) continue;
+    if (!process.incarnation && !world.processes[endpoints[process.rank].pid].dead) continue;
+    endpoints[process.rank] = process.endpoint;
+    endpoints[process.rank].incarnation = process.incarnation.value_or(0);
+  }
+  return endpoints;
+}
+
+void Trial::await_joins(const Processes& joiners) {
+  const auto settled = [](const Process* joiner) {
+    return joiner->incarnation || joiner->refused || joiner->out || joiner->dead;
+  };
+  const Time limit = world.now() + scaled(kJoinLimit);
+  while (world.now() < limit && !std::ranges::all_of(joiners, settled)) world.run_for(50ms);
+}
+
+void Trial::expect_joined(const Processes& joiners) {
+  await_joins(joiners);
+  for (const Process* joiner : joiners)
+    expect(joiner->in_job(), "the replacement for rank {} did not get in", joiner->rank);
 }
 
 void Trial::finish() {

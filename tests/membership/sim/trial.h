@@ -37,12 +37,18 @@ class Trial {
   // At least one host, and at most `most`, which together hold less than half of the ranks.
   std::set<HostIndex> minority_of_hosts(int most);
 
+  // What a launcher that has kept up would hand to a replacement.
+  std::vector<Endpoint> newest_endpoints();
+
   // The fault starts now, and these processes may be lost to it.
   void fault(const Processes& at_risk);
   // Runs to the end of the 3 s that the fault has.
   void await_answers() { world.run_until(fault_at_ + scaled(3s)); }
   void expect_told(const Processes& listeners, const Processes& failed);
   void expect_out(const Processes& processes);
+  // Runs until each has joined, been refused or died, for 25 s at most.
+  void await_joins(const Processes& joiners);
+  void expect_joined(const Processes& joiners);
   // Heals everything, lets it settle, and expects the living to agree and nobody to have been lost without cause.
   void finish();
   void expect_no_false_verdicts();
@@ -79,5 +85,6 @@ struct Scenario {
 
 std::vector<Scenario> fault_scenarios();
 std::vector<Scenario> restart_scenarios();
+std::vector<Scenario> spare_scenarios();
 
 }  // namespace halyard::sim

@@ -32,7 +32,7 @@ Time Process::told_of(Identity process) const {
 
 // A card's pid is the index of its process, and serves as its address too.
 World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
-    : dice_(dice), failure_timeout_(failure_timeout) {
+    : dice_(dice), failure_timeout_(failure_timeout), machines_(std::ranges::max(placement) + 1) {
   for (const HostIndex host : placement) {
     endpoints_.push_back(
         {.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word(), .launcher_id = host});

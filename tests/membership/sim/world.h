@@ -103,6 +103,7 @@ class World {
   void start(Process& process);
   Process& start_replacement(Rank rank, std::optional<Incarnation> seen_exit, std::vector<Endpoint> endpoints,
                              std::optional<Site> site = {});
+  Machine add_machine() { return machines_++; }
   const std::vector<Endpoint>& first_endpoints() const { return endpoints_; }
 
   void kill(Process& process);
@@ -156,6 +157,7 @@ class World {
   Dice& dice_;
   Duration failure_timeout_;
   std::vector<Endpoint> endpoints_;
+  Machine machines_;
   Time now_{1h};
   std::priority_queue<Scheduled, std::vector<Scheduled>, std::greater<>> queue_;
   std::vector<Event> events_;

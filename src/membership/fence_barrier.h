@@ -1,0 +1,46 @@
+// Tells a joiner that every living process has fenced its predecessor.
+//
+// While any process is joining, heartbeats carry a bitmap of the ranks that have acted on every update in the sender's
+// view. Bitmaps for the same view are merged, and a change of view starts a new one. A full bitmap ends the wait of all
+// joiners at once. The bits travel by any route, so a broken link between two observers does not hold them up.
+#pragma once
+
+#include <vector>
+
+#include "membership/job_clock.h"
+#include "membership/view.h"
+
+namespace halyard {
+
+class FenceBarrier {
+ public:
+  FenceBarrier(const View& view, const JobClock& clock) : view_(view), clock_(clock) {}
+
+  bool active(Time now) const { return clock_.stamp(now) < active_until_; }
+  Duration active_until() const { return active_until_; }
+  // Asks the whole job to gossip the bitmap until this time on the job's clock.
+  void keep_active(Duration until) { active_until_ = std::max(active_until_, until); }
+
+  // `rank` has acted on every update in the current view.
+  void arrive(Rank rank);
+  // How many ranks are known to have done so.
+  Rank arrived() const { return digest_ == view_.digest() ? arrived_ : 0; }
+  bool complete() const { return arrived() == view_.living_count(); }
+
+  // Ignores a bitmap for another view.
+  void merge(const Datagram& datagram);
+  // Appends to the last datagram, and to copies of `blank` as each fills.
+  void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
+
+ private:
+  void follow_view();
+
+  const View& view_;
+  const JobClock& clock_;
+  Duration active_until_{};
+  uint64_t digest_ = 0;  // of the view that `bits_` is for
+  std::vector<uint8_t> bits_;
+  Rank arrived_ = 0;
+};
+
+}  // namespace halyard
