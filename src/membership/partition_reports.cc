@@ -1,6 +1,9 @@
 #include "membership/partition_reports.h"
 
+#include <set>
 #include <tuple>
+
+#include "base/assert.h"
 
 namespace halyard {
 namespace {
@@ -30,22 +33,33 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
   return found != reports_.end() && clock_.start_of(found->second.made) >= now - timing_.suspect_after;
 }
 
-int PartitionReports::count(bool among_hosts, uint32_t party, Time now) const {
-  return std::ranges::count_if(reports_, [&](const auto& entry) {
-    const auto& [parties, report] = entry;
-    return parties.are_hosts == among_hosts && (parties.lower == party) != (parties.higher == party) &&
-           both_alive(report.reporter, report.target, now - timing_.recent);
-  });
-}
-
+// Evicting a set of parties ends every partial partition if the set is a vertex cover of the broken pairs. The smallest
+// is too dear to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
+// explains, and repeat. Whichever of the two is taken first loses.
 Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
-  const auto blame = [&](Rank rank) {
-    const HostIndex host = view_.host_of(rank);
-    const bool among_hosts = view_.host_of(one) != view_.host_of(other);
-    return std::tuple(lacks_quorum(host, now), count(among_hosts, among_hosts ? host : rank, now),
-                      -view_.living_on(host), host, rank);
+  const bool among_hosts = view_.host_of(one) != view_.host_of(other);
+  const auto party_of = [&](Rank rank) { return among_hosts ? view_.host_of(rank) : static_cast<uint32_t>(rank); };
+  std::map<uint32_t, std::set<uint32_t>> broken;
+  const auto add_pair = [&](uint32_t a, uint32_t b) { broken[a].insert(b), broken[b].insert(a); };
+  add_pair(party_of(one), party_of(other));
+  for (const auto& [parties, report] : reports_)
+    if (parties.are_hosts == among_hosts && parties.lower != parties.higher &&
+        both_alive(report.reporter, report.target, now - timing_.recent))
+      add_pair(parties.lower, parties.higher);
+
+  const auto blame = [&](const auto& entry) {
+    const auto& [party, unreachable] = entry;
+    const bool no_quorum = among_hosts && lacks_quorum(party, now);
+    return std::tuple(no_quorum, unreachable.size(), among_hosts ? -view_.living_on(party) : 0, party);
   };
-  return blame(one) > blame(other) ? one : other;
+  for (;;) {
+    const auto worst = std::ranges::max_element(broken, {}, blame);
+    HALYARD_ASSERT(worst != broken.end());
+    if (worst->first == party_of(one)) return one;
+    if (worst->first == party_of(other)) return other;
+    for (const uint32_t explained : worst->second) broken.at(explained).erase(worst->first);
+    broken.erase(worst);
+  }
 }
 
 bool PartitionReports::any_within(HostIndex host) const {

@@ -50,7 +50,6 @@ class PartitionReports {
   void note(Rank reporter, Rank target, Tick made);
   bool both_alive(Rank one, Rank other, Time since) const;
   bool lacks_quorum(HostIndex host, Time now) const;
-  int count(bool among_hosts, uint32_t party, Time now) const;
 
   const Timing& timing_;
   const View& view_;

@@ -26,7 +26,9 @@ void PendingVerdicts::update(Time now) {
   }
   std::erase_if(suspects_, [&](const auto& entry) {
     const auto& [process, suspect] = entry;
-    return !view_.living(process) || suspect.silent_since >= suspect.suspected_at ||
+    // A suspicion is repeated with every heartbeat, so it has ended if newer word of the host has come without it.
+    const bool withdrawn = vector_.host_alive(view_.host_of(process.rank)) > suspect.suspected_at + timing_.heal_grace;
+    return !view_.living(process) || withdrawn || suspect.silent_since >= suspect.suspected_at ||
            suspect.suspected_at < now - timing_.silent_after;
   });
 }
