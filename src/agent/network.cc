@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
+#include "detector/thresholds.h"
+
 namespace halyard {
 namespace {
 
@@ -32,7 +34,6 @@ Network::Network(Setup setup)
               setup_.mailbox, setup_.settings, setup_.self.rank, poll_began_},
       connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                           setup_.listeners, setup_.poller, setup_.counters, *this),
-      stalls_(setup_.settings, setup_.listeners.endpoint.host, setup_.poller, descriptor_limit() / 8),
       send_batch_(setup_.settings.io_uring),
       entries_(setup_.job.size()) {
   if (setup_.settings.impairment.any()) link_shared_.lossy_until = kNever;
@@ -102,7 +103,6 @@ void Network::needs_service(Connection& connection) {
 
 void Network::drop(Rank rank) {
   connection_manager_.hang_up(rank);
-  stalls_.forget(rank);
   attaching_.erase(rank);
   if (!entries_[rank]) return;
   std::erase(active_, entries_[rank].get());
@@ -117,7 +117,6 @@ void Network::poll(std::span<const epoll_event> events) {
   const Time present = events.empty() ? poll_began_ : now();
   if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
   if (review_at_ <= present) review(present);
-  if (stalls_.due() <= present) stalls_.on_timer(present);
 
   const bool timers = due_ <= present;
   if (timers)
@@ -142,15 +141,17 @@ void Network::review(Time now) {
   connection_manager_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
     if (entries_[rank]) entries_[rank]->connect_timing_out = true;
   });
+  std::vector<Backlog> backlogs;
   for (Entry* entry : active_) {
-    report(*entry, now);
+    report(*entry, backlogs, now);
     const size_t paths = entry->connection.path_count();
     entry->connection.prune(now);
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
   relieve_overload(now);
-  if (const Time until = std::max(overloaded_until_, stalls_.congested_until()); now < until)
-    setup_.watch.found_congestion(until);
+  if (now < overloaded_until_) setup_.watch.found_congestion(overloaded_until_);
+  if (std::exchange(had_backlogs_, !backlogs.empty()) || had_backlogs_)
+    setup_.watch.report_backlogs(std::move(backlogs));
   std::erase_if(active_, [&](Entry* entry) {
     const Connection& connection = entry->connection;
     entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
@@ -184,16 +185,17 @@ void Network::show_arrears(Time now) {
   setup_.recorder.note_overdue_acks(overdue_acks);
 }
 
-void Network::report(Entry& entry, Time now) {
+void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Connection& connection = entry.connection;
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
   const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
-  const Stall stall = stalls_.examine(connection, owed, std::exchange(entry.connect_timing_out, false), now);
-
-  if (stall.since < now - timeout / 2)
-    setup_.watch.stalled(connection.peer(), stall);
-  else if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
+  const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
+  if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
+    backlogs.push_back({connection.peer(), connection.endpoint(), owed,
+                        std::max(connection.last_heard(), connection.host_last_heard(now)),
+                        connect_timing_out || connection.timing_out()});
+  if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.watch.heard(connection.peer(), connection.last_heard());
   if (now - entry.engaged_at >= kEngagePeriod) {
     setup_.watch.engage(connection.peer(), false, entry.patient_until);

@@ -8,7 +8,6 @@
 
 #include "agent/connection.h"
 #include "agent/membership_view.h"
-#include "agent/stall_detector.h"
 #include "memory/guard_table.h"
 #include "path/connection_manager.h"
 #include "path/send_batch.h"
@@ -63,7 +62,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void poll(std::span<const epoll_event> events);
   // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
   bool take_urgent() { return std::exchange(link_shared_.urgent, false); }
-  Time due() const { return std::min({due_, review_at_, connection_manager_.due(), stalls_.due()}); }
+  Time due() const { return std::min({due_, review_at_, connection_manager_.due()}); }
 
   // These need no lock.
   bool holds_batch() const { return holds_batch_.load(std::memory_order_relaxed); }
@@ -96,7 +95,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Fd open_socket(const Endpoint& endpoint, size_t address);
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
-  void report(Entry& entry, Time now);
+  void report(Entry& entry, std::vector<Backlog>& backlogs, Time now);
   void relieve_overload(Time now);
   void show_arrears(Time now);
 
@@ -107,7 +106,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   PathShared path_shared_;
   Connection::Shared shared_;
   ConnectionManager connection_manager_;
-  StallDetector stalls_;
+  bool had_backlogs_ = false;  // in the last report to the failure detector
   SendBatch send_batch_;
 
   std::vector<std::unique_ptr<Entry>> entries_;  // by rank

@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/digest.h"
+#include "detector/thresholds.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
 
@@ -17,9 +18,7 @@ namespace {
 
 constexpr std::string_view kProofPurpose = "datagram";
 constexpr std::string_view kJobTagPurpose = "datagram mark";
-constexpr size_t kBatch = 16;
-constexpr size_t kMostBatches = 256;  // more than a full buffer holds of real beats
-constexpr int kBufferBytes = 2 * kMiB;
+constexpr size_t kBatch = thresholds::kDatagramsPerRead;
 
 bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
   const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
@@ -41,9 +40,10 @@ DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostI
 
 // All of this only helps, so it is no error if the system refuses some of it.
 void DatagramSocket::prepare(const Fd& socket) {
-  set_option(socket, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
-  set_option(socket, SOL_SOCKET, SO_SNDBUF, kBufferBytes);  // datagrams for a lost host wait here for ARP to give up
-  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);   // ahead of bulk data, where the queue has bands
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, thresholds::kDatagramBufferBytes);
+  set_option(socket, SOL_SOCKET, SO_SNDBUF,
+             thresholds::kDatagramBufferBytes);            // datagrams for a lost host wait here for ARP to give up
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);  // ahead of bulk data, where the queue has bands
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
 
   // A stranger's flood would crowd the beats out of the buffer.
@@ -130,7 +130,7 @@ size_t DatagramSocket::drain(const Fd& socket, Handler handle) {
   }
 
   size_t unproven = 0;
-  for (size_t batch = 0; batch < kMostBatches; ++batch) {
+  for (size_t batch = 0; batch < thresholds::kReadsPerTurn; ++batch) {
     const int count = recvmmsg(socket.get(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
     for (int index = 0; index < count; ++index) {
       const Buffer& buffer = buffers[index];

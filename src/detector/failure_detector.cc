@@ -12,13 +12,11 @@
 
 #include "detector/datagram_socket.h"
 #include "detector/local_monitor.h"
+#include "detector/stall_monitor.h"
 #include "membership/membership.h"
 
 namespace halyard {
 namespace {
-
-constexpr Duration kListenerShare = 20ms;  // then the socket has its turn, however many events are left
-constexpr int kNiceness = -10;
 
 // What other threads have told the watch since it last looked. Repeats fold together, so it stays small.
 struct Inbox {
@@ -26,14 +24,10 @@ struct Inbox {
     bool lasting = false;
     Time grace_until = kLongAgo;
   };
-  struct Report {
-    Stall stall;
-    Time reported;
-  };
 
   std::map<Identity, Engagement> engaged;
   std::map<Identity, Time> heard;
-  std::map<Identity, Report> stalled;
+  std::optional<std::vector<Backlog>> backlogs;
   std::optional<Time> congested_until;
   std::vector<EpochBroadcast> broadcasts;
   bool leave = false;
@@ -54,6 +48,7 @@ class FailureDetector::Running {
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, mine.host, settings.impairment),
         liveness_(job.id),
+        stalls_(settings, mine),
         wake_(Fd::checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 
   ~Running() {
@@ -65,7 +60,7 @@ class FailureDetector::Running {
     std::unique_lock lock(mutex_);
     if (!changed_.wait_until(lock, deadline, [&] { return incarnation_ || failure_; }))
       fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
-           setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its watchers");
+           setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its observers");
     if (!incarnation_) std::rethrow_exception(failure_);
     return *incarnation_;
   }
@@ -91,13 +86,15 @@ class FailureDetector::Running {
 
  private:
   void run() {
-    setpriority(PRIO_PROCESS, gettid(), kNiceness);  // where that is allowed, busy programs cannot make a beat late
+    setpriority(PRIO_PROCESS, gettid(),
+                thresholds::kDetectorNiceness);  // where that is allowed, busy programs cannot make a beat late
     Membership membership(setup_, now());
     ExitMonitor exits;
     for (bool stop = false, busy = true; !stop;) {
       std::vector<Identity> exited = exits.follow(membership.exits_to_monitor(), membership.view());
-      const Time deadline = std::min(membership.next_wake(), socket_.next_delayed());
-      if (exited.empty()) exited = exits.sleep({socket_.descriptor(), wake_.get()}, busy ? kLongAgo : deadline);
+      const Time deadline = std::min({membership.next_wake(), socket_.next_delayed(), stalls_.due()});
+      if (exited.empty())
+        exited = exits.sleep({socket_.descriptor(), wake_.get(), stalls_.descriptor()}, busy ? kLongAgo : deadline);
 
       // A process that leaves says so before it exits, so the socket is read first.
       receive(membership);
@@ -140,9 +137,11 @@ class FailureDetector::Running {
 
     const Time time = now();
     for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.grace_until, time);
-    for (const auto& [peer, report] : inbox.stalled) membership.stalled(peer, report.stall, report.reported);
+    if (inbox.backlogs) stalls_.set_backlogs(std::move(*inbox.backlogs), time);
+    stalls_.poll(membership);
     if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
-    for (const auto& [peer, when] : inbox.heard) membership.heard(peer, when);
+    for (const auto& [peer, when] : inbox.heard)
+      if (!stalls_.is_stalled(peer)) membership.heard(peer, when);
     for (const EpochBroadcast& broadcast : inbox.broadcasts) membership.broadcast_epoch(broadcast);
     if (inbox.leave) membership.leave(time);
     if (inbox.resign || inbox.stop) membership.resign(time);
@@ -151,11 +150,11 @@ class FailureDetector::Running {
 
   // Returns whether there were any, in which case membership has more to do.
   bool tell_events(Membership& membership) {
-    const Time until = now() + kListenerShare;
+    const Time until = now() + thresholds::kEventDeliverySlice;
     bool any = false;
     while (const auto event = membership.take_event()) {
       any = true;
-      std::visit([this](const auto& generation) { tell(generation); }, *event);
+      std::visit([this](const auto& each) { tell(each); }, *event);
       if (now() >= until) break;
     }
     return any;
@@ -193,6 +192,7 @@ class FailureDetector::Running {
   Listener& listener_;
   DatagramSocket socket_;
   LivenessMonitor liveness_;
+  StallMonitor stalls_;
   Fd wake_;
   std::optional<Time> changes_due_;
 
@@ -225,8 +225,8 @@ void FailureDetector::heard(Identity peer, Time when) {
   running_->post([&](Inbox& inbox) { inbox.heard[peer] = std::max(inbox.heard[peer], when); });
 }
 
-void FailureDetector::stalled(Identity peer, Stall stall) {
-  running_->post_and_wake([&](Inbox& inbox) { inbox.stalled[peer] = {stall, now()}; });
+void FailureDetector::report_backlogs(std::vector<Backlog> backlogs) {
+  running_->post_and_wake([&](Inbox& inbox) { inbox.backlogs = std::move(backlogs); });
 }
 
 void FailureDetector::found_congestion(Time until) {

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <vector>
 
 #include "base/counters.h"
 #include "base/endpoint.h"
@@ -12,7 +13,7 @@
 #include "base/settings.h"
 #include "base/threads.h"
 #include "bootstrap/bootstrap.h"
-#include "membership/stall.h"
+#include "detector/backlog.h"
 #include "wire/datagram.h"
 
 namespace halyard {
@@ -54,9 +55,9 @@ class FailureDetector {
   void engage(Identity peer, bool lasting, Time grace_until);
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
-  // Repeated about ten times a second while it lasts, from half the failure timeout on. It counts even if heartbeats
-  // get through.
-  void stalled(Identity peer, Stall stall);
+  // Every peer that has owed an acknowledgement for longer than `thresholds::ping_after`. Each list replaces the last.
+  // The detector finds out whether data can reach them, and a cut counts even if heartbeats get through.
+  void report_backlogs(std::vector<Backlog> backlogs);
   // Pings have found a link to be full, which is to be believed until then.
   void found_congestion(Time until);
   void broadcast_epoch(const EpochBroadcast& broadcast);

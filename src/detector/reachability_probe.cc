@@ -8,8 +8,7 @@
 namespace halyard {
 namespace {
 
-constexpr int kLeastLost = 3;
-constexpr int kSevereRun = 40;
+using namespace thresholds;
 
 // The peer takes it for a stranger's noise.
 bool send_noise(const Fd& socket, size_t bytes) {
@@ -37,7 +36,8 @@ const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
       continue;
     }
     findings_.carried = now;
-    if (lost >= kLeastLost) findings_.congested = now;  // a queue that is counted in bytes loses only large packets
+    if (lost >= kLostPingsForCongestion)
+      findings_.congested = now;  // a queue that is counted in bytes loses only large packets
     ping = pings_.erase(ping);
   }
   return findings_;
@@ -49,12 +49,12 @@ Time ReachabilityProbe::start_of_run(int length) const {
 
 // The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
 void ReachabilityProbe::ping(Duration least_gap, Time now) {
-  const Duration gap = std::max(timeout_ / 8 / (sent_ + 1), least_gap);
+  const Duration gap = std::max(first_ping_gap(timeout_) / (sent_ + 1), least_gap);
   due_ = now + jittered(gap, random_word());
   const int number = sent_++;
   ++in_a_row_;
   sent_at_.push_front(now);
-  if (sent_at_.size() > kRemembered) sent_at_.pop_back();
+  if (sent_at_.size() > kLostPingsForSeverelyCongestedCut) sent_at_.pop_back();
   full_size_tried_ += full_size_;
   try {
     Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.addresses.size()], endpoint_.stream_port);
@@ -84,11 +84,11 @@ void ReachabilityProbe::on_ready(int descriptor, uint32_t /*events*/) {
 
 void ReachabilityProbe::on_connected(Ping& ping, const TcpInfo& facts, Time now) {
   findings_.answered = now;
-  if (std::exchange(in_a_row_, 0) >= kSevereRun) findings_.severely_congested = now;
+  if (std::exchange(in_a_row_, 0) >= kLostPingsForSevereCongestion) findings_.severely_congested = now;
   ++connected_;
   const int lost = ping.number + 1 - connected_;
-  const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > timeout_ / 10;
-  if (slow || (lost >= kLeastLost && 2 * lost > connected_)) findings_.congested = now;
+  const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > slow_ping(timeout_);
+  if (slow || (lost >= kLostPingsForCongestion && 2 * lost > connected_)) findings_.congested = now;
   ping.full_size = full_size_ && send_noise(ping.socket, facts.tcpi_snd_mss);
   full_size_sent_ += ping.full_size;
 }

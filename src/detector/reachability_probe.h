@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "base/endpoint.h"
+#include "detector/thresholds.h"
 #include "path/poller.h"
 
 namespace halyard {
@@ -13,8 +14,6 @@ struct TcpInfo;
 
 class ReachabilityProbe final : private Poller::Handler {
  public:
-  static constexpr int kRemembered = 320;  // pings, for `start_of_run`
-
   // The latest time of each.
   struct Findings {
     Time began{};               // a series
@@ -40,7 +39,9 @@ class ReachabilityProbe final : private Poller::Handler {
   // How many laden pings of the latest series have connected.
   int full_size_sent() const { return full_size_sent_; }
   // The series under way has sent many that were to be laden, and not one of its pings has connected.
-  bool many_lost() const { return lost() != 0 && connected_ == 0 && full_size_tried_ >= kManyLost; }
+  bool many_lost() const {
+    return lost() != 0 && connected_ == 0 && full_size_tried_ >= thresholds::kLostPingsForOneWayCut;
+  }
 
   Time due() const { return due_; }
   // How many the series under way has sent since one connected, or zero.
@@ -53,8 +54,6 @@ class ReachabilityProbe final : private Poller::Handler {
   void keep_newest(size_t count);
 
  private:
-  static constexpr int kManyLost = 25;
-
   struct Ping {
     Fd socket;
     int number;

@@ -41,7 +41,7 @@ struct PeerState {
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this is nobody's fault
   FirstContact first_contact;   // silence evicts nobody before its deadline
-  bool route_is_cut = false;  // it was engaged across a standing cut, so it gets no grace for a first contact
+  bool route_is_cut = false;    // it was engaged across a standing cut, so it gets no grace for a first contact
   Stall stall;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a sign of life, since the last one

@@ -102,7 +102,8 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
   const bool due = gossips ? heartbeat || new_bits || peer.log_sync.due(view_) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
   if (new_bits) peer.barrier_bits_sent = barrier_.arrived();
-  gossips ? send_heartbeat(peer, ask, urgent || owed || missed || new_bits, alert_data, now) : send_probe(peer.id, ask, now);
+  gossips ? send_heartbeat(peer, ask, urgent || owed || missed || new_bits, alert_data, now)
+          : send_probe(peer.id, ask, now);
 }
 
 // The roll and the disputes, which are the same for every edge.

@@ -40,9 +40,9 @@ struct Timing {
   Duration no_quorum_after = percent(125);  // 2.5 s without word from a majority
   Duration verdict_overdue = percent(137);
   Duration deaf_after = percent(20);
-  Duration linger = percent(200);           // 4 s: how long an edge outlives its reason
-  Duration slow_contact = percent(50);      // 1 s: a new way that keeps a word this long is not to be trusted yet
-  Duration settling = percent(250);         // 5 s without that, and it is
+  Duration linger = percent(200);       // 4 s: how long an edge outlives its reason
+  Duration slow_contact = percent(50);  // 1 s: a new way that keeps a word this long is not to be trusted yet
+  Duration settling = percent(250);     // 5 s without that, and it is
 
   // Hearsay.
   Duration tick = std::max<Duration>(timeout / 64, 1ns);

@@ -56,8 +56,8 @@ struct Limits {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
     return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
            (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
-           allow(header.alert_until) && allow(header.congested_until) && allow(header.joining_until) && header.log_first <= header.log_next &&
-           header.log_next <= header.log_size;
+           allow(header.alert_until) && allow(header.congested_until) && allow(header.joining_until) &&
+           header.log_first <= header.log_next && header.log_next <= header.log_size;
   }
 };
 

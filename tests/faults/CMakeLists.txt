@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program first_contact ping_pong)
+foreach(program first_contact ping_pong shots)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()
@@ -27,6 +27,7 @@ halyard_fault_test(large_packets_cut cut-pair --cut large --full 0)
 halyard_fault_test(full_link_first_contact first-contact)
 halyard_fault_test(lost_arp lost-arp)
 halyard_fault_test(unheard_verdict unheard-verdict)
+halyard_fault_test(apart apart)
 halyard_fault_test(dead_path calm --cause dead-path --seconds 5 --hosts 4 --ranks 8)
 halyard_fault_test(halved_strips halved-strips)
 halyard_fault_test(two_interfaces two-interfaces)

@@ -1,6 +1,7 @@
-/* usage: first_contact BYTES GAP_MS
+/* usage: first_contact BYTES GAP_MS [RANK RANK]
  * Each rank prints a line when it has started, and waits for SIGUSR1. It then puts to every other rank in turn, most of
- * which it has never met, and exits with 0 if no rank fails before all of that has landed. */
+ * which it has never met, and exits with 0 if no rank fails before all of that has landed. The two ranks, if given,
+ * connect to each other before they start. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>
@@ -15,11 +16,15 @@ int main(int count, char** arguments) {
 
   int rank, size, number;
   void* memory;
-  if (count != 3) return 1;
+  if (count != 3 && count != 5) return 1;
   const size_t bytes = atoi(arguments[1]);
   if (halyard_init(NULL) || halyard_rank(&rank) || halyard_size(&size) || halyard_alloc(2 * bytes, 0, &memory) ||
       halyard_barrier(HALYARD_WORLD))
     return 1;
+  for (int end = 3; end < count; ++end) {
+    const int other = atoi(arguments[7 - end]);
+    if (rank == atoi(arguments[end]) && halyard_connect(&other, 1)) return 1;
+  }
   printf("started %d\n", getpid());
   fflush(stdout);
   sigwait(&go, &number);

@@ -309,7 +309,8 @@ def unheard_verdict(setting):
     network = Network(5)
     job = NetworkJob(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
     client = setting.halyard.parents[1] / "tests/bin/faults_first_contact"
-    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {client} 8 0; exec sleep 60"  # a replacement only sleeps
+    # The two connect, since a cut between hosts that exchange no data evicts nobody. A replacement only sleeps.
+    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {client} 8 0 {accuser} {accused}; exec sleep 60"
     for host in range(job.hosts):
         job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
     job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
@@ -322,6 +323,27 @@ def unheard_verdict(setting):
     expect(f"so rank {accused} is evicted" in job.launchers[accuser].out, f"no verdict:\n{job.output()}")
     expect(re.findall(r"rank (\d+) .*replacing it", job.output()) == [str(accuser)], job.output())
     return {}
+
+
+@scenario()
+def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
+    """Two hosts stay cut from each other. A group elsewhere loses a rank and must step again, and all must finish."""
+    network = Network(hosts)
+    job = NetworkJob(setting, network, hosts, ranks)
+    client = setting.halyard.parents[1] / "tests/bin/faults_shots"
+    job.launch_all("run", "--restarts", 20, program=[client, groups, job.folder / "stop"])
+    pids = dict(job.await_matches(r"rank (\d+) incarnation 0 steps as (\d+)", ranks, START_SECONDS))
+    network.drop(network.between([network[one]], [network[other]]), network.between([network[other]], [network[one]]))
+    time.sleep(4)  # past the verdicts that the cut could bring
+    killed = time.monotonic()
+    os.kill(int(pids["1"]), signal.SIGKILL)
+    job.await_matches(r"rank 1 incarnation 1 steps", 1, 30)
+    seconds = time.monotonic() - killed
+    expect(seconds < 5, f"the group stepped again after {seconds:.1f} s")
+    (job.folder / "stop").touch()
+    job.await_matches(r"rank \d+ finalized", ranks, 30)
+    job.await_exit(30)
+    return {"seconds_to_step_again": seconds, "ranks_replaced": job.output().count("replacing it")}
 
 
 @scenario()

@@ -1,4 +1,5 @@
-// A host fails, and then another stops hearing the job before the verdict reaches it. The 3 s count from the first fault.
+// A host fails, and then another stops hearing the job before the verdict reaches it. The 3 s count from the first
+// fault.
 #include <gtest/gtest.h>
 
 #include "membership/sim/trial.h"

@@ -1,12 +1,12 @@
 // When pings make a stall, and when they are too few to tell. The sockets are real, but the test keeps the clock,
 // chooses which pings connect, and loses every large packet.
-#include "agent/stall_detector.h"
+#include "detector/stall_detector.h"
 
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <deque>
+#include <vector>
 
 #include "path/interfaces.h"
 #include "path/sockets.h"
@@ -43,17 +43,17 @@ constexpr Duration kReviewPeriod = 100ms;
 constexpr Duration kVerdict = 2500ms;
 
 struct Conditions {
-  Duration between_turns{};  // of the agent's loop, at least
+  Duration between_turns{};  // of the detector's loop, at least
   int room_every = 0;        // so many bursts of pings, for the first of the burst
 };
 
-class Pings : public testing::Test, Connection::Owner {
+class Pings : public testing::Test {
  protected:
   // Each owes an acknowledgement from the start.
   void add_peers(Rank count) {
     Endpoint endpoint = machine_.endpoint;
     endpoint.host = 1;
-    for (Rank rank = 1; rank <= count; ++rank) peers_.emplace_back(shared_, rank, endpoint, 1);
+    for (Rank rank = 1; rank <= count; ++rank) peers_.push_back({{rank, 0}, endpoint, start_});
   }
 
   bool stalls_within(Duration span, const Conditions& conditions = {}) {
@@ -70,8 +70,8 @@ class Pings : public testing::Test, Connection::Owner {
  private:
   bool review() {
     review_at_ = present + kReviewPeriod;
-    return std::ranges::any_of(peers_, [&](const Connection& peer) {
-      latest_ = stalls_.examine(peer, start_, false, present);
+    return std::ranges::any_of(peers_, [&](const Backlog& peer) {
+      latest_ = stalls_.examine(peer, present);
       return latest_.since <= present - kVerdict;
     });
   }
@@ -83,22 +83,11 @@ class Pings : public testing::Test, Connection::Owner {
     poller_.dispatch(poller_.collect(storage, room && !queue_has_room ? kNever : Time()));
   }
 
-  Connection::ConnectResult start_connect(const Connection& /*connection*/, uint16_t /*ordinal*/) override {
-    return {};
-  }
-  void needs_service(Connection& /*connection*/) override {}
-
   Settings settings_ = Settings::parse();
   Listeners machine_{settings_, AddressList{loopback_address()}};
   Poller poller_;
-  Counters counters_;
-  PathShared path_shared_{poller_, counters_};
-  LinkShared link_shared_{counters_};
-  Regions regions_;
-  Mailbox mailbox_;
-  Connection::Shared shared_{*this, path_shared_, link_shared_, regions_, mailbox_, settings_, 0, present};
-  std::deque<Connection> peers_;
-  StallDetector stalls_{settings_, 0, poller_, 64};
+  std::vector<Backlog> peers_;
+  StallDetector stalls_{settings_, machine_.endpoint, poller_, 64};
   Time start_ = present;
   Time review_at_ = present;
   int bursts_ = 0;

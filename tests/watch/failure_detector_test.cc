@@ -162,7 +162,7 @@ TEST(FailureDetector, AStallEvictsOneEndThoughBeatsPass) {
   job.start_all();
   const Time since = now();
   while (job[0].told.record().verdicts.empty() && now() < since + kTestPatience) {
-    job[1].watch->stalled({2, 0}, {.since = since});
+    job[1].watch->report_backlogs({{{2, 0}, job.endpoints[2], since}});  // no stream port, so every ping is refused
     std::this_thread::sleep_for(100ms);
   }
   EXPECT_GE(now() - since, 2500ms);

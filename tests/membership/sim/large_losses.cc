@@ -64,7 +64,8 @@ LargeLossOutcome run_large_loss(uint64_t seed, const LargeLoss& loss) {
     });
   }
 
-  LargeLossOutcome outcome{.all_joined = done() ? world.now() - began : Duration::max(), .violations = world.violations};
+  LargeLossOutcome outcome{.all_joined = done() ? world.now() - began : Duration::max(),
+                           .violations = world.violations};
   for (const Process* process : trial.all_but(lost)) outcome.healthy_ranks_lost += process->out.has_value();
   return outcome;
 }

@@ -65,7 +65,8 @@ void two_claimants(Trial& trial) {
 
 void claim_a_living_rank(Trial& trial) {
   trial.start_job();
-  Process& joiner = trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, trial.newest_endpoints());
+  Process& joiner =
+      trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, trial.newest_endpoints());
   trial.await_joins({&joiner});
   trial.expect(joiner.refused, "a claimant to a living rank was not refused");
 }

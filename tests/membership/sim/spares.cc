@@ -172,7 +172,9 @@ std::vector<Scenario> spare_scenarios() {
       {"a spare on each side", {.least_hosts = 3}, spare_on_each_side},
       {"survivors take over", {.least_hosts = 3}, survivors_take_over},
       {"a host with guests is lost", {.least_hosts = 4}, host_with_guests_is_lost},
-      {"a half-drained host loses a machine", {.least_hosts = 4, .equal_hosts = true}, half_drained_host_loses_a_machine},
+      {"a half-drained host loses a machine",
+       {.least_hosts = 4, .equal_hosts = true},
+       half_drained_host_loses_a_machine},
   };
 }
 

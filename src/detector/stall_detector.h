@@ -4,7 +4,8 @@
 
 #include <map>
 
-#include "agent/connection.h"
+#include "base/settings.h"
+#include "detector/backlog.h"
 #include "detector/reachability_probe.h"
 #include "membership/stall.h"
 
@@ -12,11 +13,11 @@ namespace halyard {
 
 class StallDetector {
  public:
-  StallDetector(const Settings& settings, HostIndex own_host, Poller& poller, size_t max_sockets)
-      : settings_(settings), own_host_(own_host), poller_(poller), max_sockets_(max_sockets) {}
+  StallDetector(const Settings& settings, const Endpoint& mine, Poller& poller, size_t max_sockets)
+      : settings_(settings), mine_(mine), poller_(poller), max_sockets_(max_sockets) {}
 
-  // For each review of a connection whose peer has `owed` an acknowledgement since then, or kNever.
-  Stall examine(const Connection& connection, Time owed, bool call_timing_out, Time now);
+  // Called about ten times a second for each backlog. Starts or stops the pings to that peer.
+  Stall examine(const Backlog& backlog, Time now);
   void forget(Rank rank) { probes_.erase(rank); }
   Time congested_until() const { return congested_ + memory(); }
 
@@ -26,11 +27,11 @@ class StallDetector {
  private:
   Time proven_from(const ReachabilityProbe& probe, Time now) const;
   Duration least_gap(Time now) const;
-  Duration memory() const { return 5 * settings_.failure_timeout; }
+  Duration memory() const { return thresholds::congestion_memory(settings_.failure_timeout); }
   bool is_congested(Time now) const { return now < congested_until(); }
 
   const Settings& settings_;
-  HostIndex own_host_;
+  Endpoint mine_;
   Poller& poller_;
   size_t max_sockets_;
   std::map<Rank, ReachabilityProbe> probes_;  // each lasts as long as its peer's oldest fragment is stuck

@@ -1,0 +1,61 @@
+#include "detector/stall_monitor.h"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "detector/thresholds.h"
+
+namespace halyard {
+namespace {
+
+size_t probe_socket_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<size_t>(limit.rlim_cur / thresholds::kDescriptorsPerProbe, 2, thresholds::kMostProbeSockets);
+}
+
+}  // namespace
+
+StallMonitor::StallMonitor(const Settings& settings, const Endpoint& mine)
+    : failure_timeout_(settings.failure_timeout), detector_(settings, mine, poller_, probe_socket_limit()) {}
+
+void StallMonitor::set_backlogs(std::vector<Backlog> backlogs, Time now) {
+  std::ranges::sort(backlogs, {}, &Backlog::peer);
+  for (const Backlog& old : backlogs_)
+    if (!std::ranges::binary_search(backlogs, old.peer, {}, &Backlog::peer)) detector_.forget(old.peer.rank);
+  backlogs_ = std::move(backlogs);
+  review_at_ = now;
+}
+
+void StallMonitor::poll(Membership& membership) {
+  if (review_at_ == kNever && detector_.due() == kNever) return;
+  Poller::Events storage;
+  for (size_t count = storage.size(); count == storage.size();) {
+    const std::span<const epoll_event> events = poller_.collect(storage, Time());
+    poller_.dispatch(events);
+    count = events.size();
+  }
+  const Time time = now();
+  if (review_at_ <= time) review(membership, time);
+  if (detector_.due() <= time) detector_.on_timer(time);
+}
+
+void StallMonitor::review(Membership& membership, Time now) {
+  std::erase_if(backlogs_, [&](const Backlog& backlog) {
+    const bool failed = !membership.view().living(backlog.peer);
+    if (failed) detector_.forget(backlog.peer.rank);
+    return failed;
+  });
+  stalled_.clear();
+  for (const Backlog& backlog : backlogs_) {
+    const Stall stall = detector_.examine(backlog, now);
+    if (stall.since >= now - failure_timeout_ / 2) continue;
+    membership.stalled(backlog.peer, stall, now);
+    stalled_.insert(backlog.peer);
+  }
+  if (now < detector_.congested_until()) membership.found_congestion(detector_.congested_until());
+  review_at_ = backlogs_.empty() ? kNever : now + thresholds::kStallReviewPeriod;
+}
+
+}  // namespace halyard

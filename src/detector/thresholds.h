@@ -1,0 +1,68 @@
+// The detector's thresholds. Those of the membership protocol are in membership/thresholds.h.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard::thresholds {
+
+// The thread.
+
+// Where the system allows it, this priority keeps a busy program from delaying heartbeats.
+constexpr int kDetectorNiceness = -10;
+// After delivering events for this long, the thread reads its socket and sends heartbeats, however many are left.
+constexpr Duration kEventDeliverySlice = 20ms;
+
+// The datagram socket.
+
+// Bytes in each direction. Datagrams for a lost host stay in the send buffer until ARP gives up on it.
+constexpr int kDatagramBufferBytes = 2 * kMiB;
+// Datagrams read in one system call, and calls in one turn. Together they exceed a full buffer of real heartbeats, yet
+// keep a flood from starving the sender.
+constexpr size_t kDatagramsPerRead = 16;
+constexpr size_t kReadsPerTurn = 256;
+
+// Reachability probes. The counts are of probes ("pings") to one peer, unless they say otherwise.
+
+// How often the findings are passed to membership, which drops a stall that is not repeated.
+constexpr Duration kStallReviewPeriod = 100ms;
+// Probes may use one in so many of the process's descriptors, up to a limit. Paths have half.
+constexpr size_t kDescriptorsPerProbe = 8;
+constexpr size_t kMostProbeSockets = 2048;
+// So many peers are pinged at the full rate. More share it, since the pings would otherwise starve this machine.
+constexpr int kPeersAtFullPingRate = 8;
+// Under congestion a peer counts among those only after so many losses in a row, because short runs are then common.
+constexpr int kLongRunOfLostPings = 25;
+// If so many full-size pings are sent and none connects, data from the peer is no excuse: the cut may be one-way.
+constexpr int kLostPingsForOneWayCut = 25;
+// If so many full-size pings connect and none carries its packet, the network drops large packets.
+constexpr int kPingsForLargePacketCut = 12;
+// So many lost before one that connects, and more than a third of the series, mean congestion and not random loss.
+constexpr int kLostPingsForCongestion = 3;
+// So many lost in a row before one that connects mean severe congestion.
+constexpr int kLostPingsForSevereCongestion = 40;
+// Losses in a row that show a cut on a link not known to be congested, and the sum over all peers that does so too. The
+// link may have only just filled, so these are nearly all that the lower rate has time for.
+constexpr int kLostPingsForCut = 80;
+constexpr int kLostPingsForCutOfMany = 480;
+// The same under congestion. A link that passed one round trip in twelve would lose so many once in a million tries.
+constexpr int kLostPingsForCongestedCut = 160;
+// The same under severe congestion: nearly all that the full rate has time for.
+constexpr int kLostPingsForSeverelyCongestedCut = 320;
+
+// Fractions of the failure timeout. The times in the comments are for the default of 2 s.
+
+// 0.5 s: an acknowledgement that is owed for longer starts a series of pings.
+constexpr Duration ping_after(Duration timeout) { return timeout / 4; }
+// 0.25 s between the first two pings. The nth gap is an nth of that, so most series end after few pings.
+constexpr Duration first_ping_gap(Duration timeout) { return timeout / 8; }
+// 10 ms between pings at the full rate, or 2.5 ms under congestion, where more losses are needed.
+constexpr Duration least_ping_gap(Duration timeout, bool congested) { return timeout / (congested ? 800 : 200); }
+// 0.6 s: how much of the silence before a series counts, since a starved process may have begun the series late.
+constexpr Duration silence_before_pings(Duration timeout) { return timeout * 3 / 10; }
+// 0.2 s: a ping that takes longer to connect has met a long queue.
+constexpr Duration slow_ping(Duration timeout) { return timeout / 10; }
+// 10 s: how long a sign of congestion is believed. TCP backs off for about as long.
+constexpr Duration congestion_memory(Duration timeout) { return 5 * timeout; }
+
+}  // namespace halyard::thresholds

@@ -1,0 +1,49 @@
+/* usage: shots GROUPS STOP_FILE
+ * Divides the job into equal groups of consecutive ranks, as a survey does for its shots. Each group steps, and
+ * recovers from its own failures, until the file exists. A rank prints a line at its first step after each start or
+ * recovery. */
+#include <halyard.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+static int rank;
+static uint32_t incarnation;
+
+static halyard_status step_until_stopped(halyard_group group, const char* stop_file) {
+  for (int first = 1;; first = 0) {
+    const int32_t seen = access(stop_file, F_OK) == 0;
+    int32_t stop;
+    const halyard_status status = halyard_allreduce(group, &seen, &stop, 1, HALYARD_INT32, HALYARD_MAX);
+    if (status != HALYARD_OK) return status;
+    if (stop) return halyard_barrier(group);
+    if (first) printf("rank %d incarnation %u steps as %d\n", rank, incarnation, getpid());
+    usleep(10000);
+  }
+}
+
+int main(int count, char** arguments) {
+  setvbuf(stdout, NULL, _IOLBF, 0);
+  const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
+  int size, out = 0, members[64];
+  if (count != 3 || halyard_init(&options) || halyard_rank(&rank) || halyard_size(&size) ||
+      halyard_incarnation(&incarnation))
+    return 1;
+  const int group_size = size / atoi(arguments[1]);
+  if (group_size > 64) return 1;
+  for (int member = 0; member < group_size; ++member) members[member] = rank / group_size * group_size + member;
+  halyard_group group;
+  if (halyard_group_create(members, group_size, 0, &group)) return 1;
+
+  halyard_status status = incarnation == 0 ? step_until_stopped(group, arguments[2]) : HALYARD_PEER_FAILED;
+  while (status == HALYARD_PEER_FAILED && halyard_is_out(&out) == HALYARD_OK && !out) {
+    status = halyard_recover(group);
+    if (status == HALYARD_OK) status = step_until_stopped(group, arguments[2]);
+  }
+  if (status == HALYARD_OK) status = halyard_finalize();
+  if (status == HALYARD_OK)
+    printf("rank %d finalized\n", rank);
+  else
+    printf("rank %d: %s\n", rank, halyard_last_error()->message);
+  return status != HALYARD_OK;
+}
