@@ -1,35 +1,65 @@
+// Decides which small operations are held back, so that several share a system call.
+//
+// The first operation that a burst sends to each peer goes at once, so neither a lone put nor a halo's strips wait.
+// Later ones are held until the batch is full, the program waits or tests, or kLongestBatchHold has passed.
 #pragma once
 
-#include "base/time.h"
+#include <atomic>
+#include <utility>
+
+#include "agent/thresholds.h"
 
 namespace halyard {
 
-// Decides which small operations wait for company. A lone one never does, nor do the first few of a burst. The rest go
-// when the batch is full, when the program next waits or tests, or at the latest after kLongestHold.
-class Batching {
+// Tells whether the program is issuing operations in quick succession, to whichever peers. A burst lasts while the
+// average gap between them is under kBurstGap, so a long one survives an interruption or a wait for the lock.
+class Burst {
  public:
-  static constexpr Duration kLongestHold = 1ms;
-
-  bool should_hold(Time now) {
-    burst_ = now - last_ < kBurstGap ? burst_ + 1 : 0;
-    last_ = now;
-    if (burst_ > kLongBurst) prompt_ = 1;
-    return burst_ >= prompt_;
+  // Returns a number that is the same for all the operations of one burst, and is never zero.
+  uint64_t on_operation(Time now) {
+    credit_ -= now - std::exchange(latest_, now);
+    if (credit_ < Duration::zero() || waited_.load(std::memory_order_relaxed)) {
+      waited_.store(false, std::memory_order_relaxed);
+      credit_ = {};
+      ++number_;
+    }
+    credit_ = std::min(credit_ + thresholds::kBurstGap, thresholds::kLongestBatchHold / 2);
+    return number_;
   }
+  // The time spent in sending is not part of a gap.
+  void on_sent(Time now) { latest_ = now; }
+  // Ends the burst. It alone needs no lock; a race can cost only a system call.
+  void on_wait() { waited_.store(true, std::memory_order_relaxed); }
 
-  // The time spent in the kernel is not part of the gap between operations.
-  void on_sent(Time now) { last_ = now; }
-  void on_program_waits() { last_ = {}; }
-  // The program went off to compute, and left a batch behind. Next time a burst like that one goes at once.
-  void on_left_behind() { prompt_ = std::min(burst_ + 1, kLongBurst); }
+  bool is_going_on(uint64_t number, Time now) const { return number == number_ && now - latest_ <= credit_; }
 
  private:
-  static constexpr Duration kBurstGap = 3us;
-  static constexpr size_t kLongBurst = 16;
+  Time latest_{};
+  Duration credit_{};  // the longest next gap that keeps the burst going
+  uint64_t number_ = 0;
+  std::atomic<bool> waited_{false};
+};
 
-  Time last_{};
-  size_t burst_ = 0;
-  size_t prompt_ = 1;
+// One for each connection.
+class Batching {
+ public:
+  bool should_hold(uint64_t burst) {
+    earlier_ = std::exchange(burst_, burst) == burst ? earlier_ + 1 : 0;
+    if (earlier_ > thresholds::kMostUnbatched) unbatched_ = 1;
+    return earlier_ >= unbatched_;
+  }
+
+  // If a batch has waited for long after its burst ended, the program went on to compute. From now on a burst of that
+  // length is not held, unless it is so long that holding it saves more than the delay costs.
+  void on_batch_sent(const Burst& burst, Time held_since, Time now) {
+    if (now - held_since < thresholds::kLongestBatchHold / 2 || burst.is_going_on(burst_, now)) return;
+    unbatched_ = earlier_ < thresholds::kMostUnbatched ? earlier_ + 1 : 1;
+  }
+
+ private:
+  uint64_t burst_ = 0;
+  size_t earlier_ = 0;    // operations on this connection in that burst, before the latest
+  size_t unbatched_ = 1;  // how many of a burst go at once
 };
 
 }  // namespace halyard

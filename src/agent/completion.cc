@@ -64,8 +64,8 @@ void Completion::quiet(Context& context, AbortCheck abort_check) {
     const Progress::Guard guard(progress_);
     check_used_ranks();
   }
-  if (lost) view_.check(*lost);  // even if another thread has acknowledged that failure meanwhile
-  context.untouch_all();
+  if (lost) view_.check(*lost);                    // even if another thread has acknowledged that failure meanwhile
+  if (!context.untouch_all()) progress_.assist();  // programs repeat an empty quiet while they poll
 }
 
 void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abort_check) {

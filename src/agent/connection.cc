@@ -36,12 +36,13 @@ OperationId Connection::enter(StreamId stream, const Operation& operation, Time 
 OperationId Connection::issue(StreamId stream, const Operation& operation, Time now) {
   const OperationId operation_id = enter(stream, operation, now);
   const bool small = operation.source.size() <= SendQueue::kSmallPayload;
-  if (small && paths_.count() != 0 && batching_.should_hold(now)) {
+  const uint64_t burst = shared_.burst.on_operation(now);
+  if (small && paths_.count() != 0 && batching_.should_hold(burst)) {
     held_since_ = std::min(held_since_, now);
     return operation_id;
   }
   flush(now);
-  batching_.on_sent(halyard::now());
+  shared_.burst.on_sent(halyard::now());
   return operation_id;
 }
 
@@ -94,8 +95,7 @@ void Connection::prune(Time now) {
 }
 
 void Connection::service(Time now) {
-  if (holds_batch())
-    now - held_since_ >= Batching::kLongestHold / 2 ? batching_.on_left_behind() : batching_.on_program_waits();
+  if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
   if (std::exchange(owed_, link_.oldest()) != link_.oldest() || !link_.in_flight()) owed_since_ = now;
   do link_.service(now);
@@ -105,7 +105,7 @@ void Connection::service(Time now) {
 }
 
 Time Connection::due() const {
-  const Time batch = holds_batch() ? held_since_ + Batching::kLongestHold : kNever;
+  const Time batch = holds_batch() ? held_since_ + thresholds::kLongestBatchHold : kNever;
   return std::min({link_.due(), shared_.settings.impairment.any() ? paths_.due() : kNever, batch,
                    wants_path_ ? connect_at_ : kNever});
 }

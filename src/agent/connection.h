@@ -33,6 +33,7 @@ class Connection final : private Poller::Handler, private Target {
     const Settings& settings;
     Rank self;
     const Time& poll_began;
+    Burst& burst;
   };
 
   // It keeps `wanted_paths` open while it is in use.

@@ -38,8 +38,14 @@ class Context {
   }
   bool touched(Rank rank) const { return touched_[rank / 64].load(std::memory_order_relaxed) & bit(rank); }
   void untouch(Rank rank) { touched_[rank / 64].fetch_and(~bit(rank), std::memory_order_relaxed); }
-  void untouch_all() {
-    for (auto& word : touched_) word.store(0, std::memory_order_relaxed);
+  // Returns whether any rank had been used.
+  bool untouch_all() {
+    uint64_t any = 0;
+    for (auto& word : touched_) {
+      any |= word.load(std::memory_order_relaxed);
+      word.store(0, std::memory_order_relaxed);
+    }
+    return any != 0;
   }
 
  private:

@@ -1,35 +1,53 @@
 #pragma once
 
-#include "base/time.h"
+#include <utility>
+
+#include "agent/thresholds.h"
 
 namespace halyard {
 
-// How long what arrives may be left in the kernel for a thread that has just sent or waited, in the hope that it comes
-// back. Waking the background thread instead costs about as much as moving a strip.
+// How long after a program's thread has sent or waited the background thread takes over the event loop. Until then,
+// what arrives stays in the kernel for that thread's next call, since waking the background thread costs about as much
+// as moving a strip.
 //
-// While peers only send strips and never wait for an answer, the lease covers a whole step. Once someone has been kept
-// waiting it is short; and it stays short for twice as long each time that the hope proves false at once.
+//   long    while peers only send data and wait for no answer; it covers a whole step
+//   short   for a while after a peer, or another thread, has depended on this process reading promptly
+//   zero    for a while after the program has turned out to be polling its own memory, with no call to the library
 class HandoffDelay {
  public:
-  static constexpr Duration kShort = 1ms;
+  Duration length(Time now) const {
+    if (now < zero_until_) return {};
+    return now < short_until_ ? thresholds::kShortHandoff : thresholds::kLongHandoff;
+  }
 
-  Duration length(Time now) const { return now < short_until_ ? kShort : kLong; }
-
-  // Progress here mattered to someone: a peer asked for an answer, or the program did not come back.
   void on_needed(Time now) {
     if (now >= short_until_)
-      short_period_ =
-          now < short_until_ + 4 * kLong ? std::min(2 * short_period_, kMostShortPeriod) : kLeastShortPeriod;
-    short_until_ = now + short_period_;
+      period_ = now < short_until_ + 4 * thresholds::kLongHandoff ? std::min<Duration>(2 * period_, 2s)
+                                                                  : thresholds::kHandoffMemory;
+    short_until_ = std::max(short_until_, now + period_);
+  }
+
+  // The delay has run out, and the background thread has applied data that was waiting.
+  void on_late_delivery(Time now) {
+    on_needed(now);
+    if (now - called_at_ >= thresholds::kShortHandoff / 2) delivered_at_ = now;
+  }
+
+  // A program's thread has sent, or has begun or ended a wait. If it had been away for long, and calls just after a
+  // late delivery, it was waiting for that delivery.
+  void on_call(Time now) {
+    called_at_ = now;
+    if (now - std::exchange(delivered_at_, {}) >= thresholds::kPromptReturn) return;
+    zero_until_ = now + thresholds::kHandoffMemory;
+    short_until_ = std::max(short_until_, zero_until_ + thresholds::kHandoffMemory);
   }
 
  private:
-  static constexpr Duration kLong = 8ms;
-  static constexpr Duration kLeastShortPeriod = 50ms;
-  static constexpr Duration kMostShortPeriod = 2s;
-
-  Duration short_period_ = kLeastShortPeriod;
+  Duration period_ = thresholds::kHandoffMemory;
   Time short_until_{};
+  Time zero_until_{};
+  Time called_at_{};
+  Time delivered_at_{};
 };
 
 }  // namespace halyard

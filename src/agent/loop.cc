@@ -7,8 +7,6 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kLongTurn = 5ms;
-
 void control(const Fd& epoll, int operation, const Fd& descriptor, uint32_t events) {
   epoll_event event{events, {}};
   if (epoll_ctl(epoll.get(), operation, descriptor.get(), &event) != 0) fail_errno("set up the event loop");
@@ -51,9 +49,18 @@ void Loop::attend(Time now, Time due) {
     if (sooner) doorbell_.ring(token_);
     return;
   }
-  note_return(now);
-  // Sending does not renew a lease, or a program that only sent would never receive.
-  if (const Time end = now + handoff_delay_.length(now); alarm_at_.load() > end) set_alarm(end);
+  note_call(now);
+  const Time end = now + handoff_delay_.length(now);
+  if (end == now) return hand_over();
+  listen(false);
+  // Sending never extends a delay that is running, or a program that only sent would never receive.
+  if (alarm_at_.load() > end) set_alarm(end);
+}
+
+void Loop::on_follower() {
+  const std::lock_guard guard(lock_);
+  handoff_delay_.on_needed(now());
+  if (!has_leader_) hand_over();
 }
 
 void Loop::flush() {
@@ -66,7 +73,7 @@ void Loop::flush() {
 void Loop::on_ready(int /*descriptor*/, uint32_t /*events*/) { doorbell_.silence(); }
 
 void Loop::run_in_background() {
-  ask_for_prompt_wakeups();  // every core may be computing
+  ask_for_prompt_wakeups();  // the program may be computing on every core
   for (Poller::Events storage;;) {
     if (epoll_wait(background_epoll_.get(), storage.data(), 2, -1) <= 0) continue;
     lock_.give_way();
@@ -76,15 +83,15 @@ void Loop::run_in_background() {
     if (rang) alarm_at_ = kNever;
     if (has_leader_ || (!listening_ && !rang)) continue;
     const auto events = poller_.collect(storage, {});
-    if (!listening_ && !events.empty()) handoff_delay_.on_needed(now());
     due_ = work_.poll(events);
+    if (!listening_ && !events.empty()) handoff_delay_.on_late_delivery(now());
     hand_over();
   }
 }
 
-void Loop::note_return(Time now) {
+void Loop::note_call(Time now) {
   if (left_at_ != kNever) absence_ = now - std::exchange(left_at_, kNever);
-  listen(false);
+  handoff_delay_.on_call(now);
 }
 
 void Loop::hand_over() {
@@ -107,41 +114,45 @@ void Loop::set_alarm(Time when) {
 Loop::Leader::Leader(Loop& loop) : loop_(loop) {
   const std::lock_guard guard(loop.lock_);
   if (std::exchange(loop.has_leader_, true)) return;
-  driving_ = true;
-  loop.note_return(now());
+  leading_ = true;
+  loop.note_call(now());
+  loop.listen(false);
 }
 
 Loop::Leader::~Leader() {
-  if (!driving_) return;
+  if (!leading_) return;
   const std::lock_guard guard(loop_.lock_);
   const Time present = now();
   loop_.has_leader_ = false;
   loop_.left_at_ = present;
+  loop_.handoff_delay_.on_call(present);
   const Time alarm = loop_.alarm_at_;
   const Time end = present + loop_.handoff_delay_.length(present);
+  // If the program stayed away for the whole delay last time, it probably will again. An alarm that is nearly right is
+  // left alone, since setting it costs a system call.
   if (present + loop_.absence_ >= end)
     loop_.hand_over();
-  else if (alarm > end || alarm < end - HandoffDelay::kShort / 2)
+  else if (alarm > end || alarm < end - thresholds::kShortHandoff / 2)
     loop_.set_alarm(end);
 }
 
 bool Loop::Leader::poll(Time now, bool look) {
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
-  const bool alarm_near = loop_.alarm_at_.load() < now + HandoffDelay::kShort / 4;
+  const bool alarm_near = loop_.alarm_at_.load() < now + thresholds::kShortHandoff / 4;
   if (!work && !alarm_near) return false;
   {
     const std::lock_guard guard(loop_.lock_);
     if (alarm_near) loop_.set_alarm(kNever);
     if (work) loop_.due_ = loop_.work_.poll(std::exchange(collected_, {}));
   }
-  // On a starved core one turn follows another, and the watch sends no beats while it waits for the lock.
-  if (halyard::now() - now > kLongTurn) loop_.lock_.give_way();
+  // On an overloaded core one poll follows another, and the failure detector must still get the lock.
+  if (halyard::now() - now > thresholds::kLongestLockHold) loop_.lock_.give_way();
   return work;
 }
 
 void Loop::Leader::sleep(Time deadline) {
-  if (loop_.alarm_at_.load() != kNever) {  // or it would wake the background thread for nothing
+  if (loop_.alarm_at_.load() != kNever) {  // the alarm would wake the background thread for nothing
     const std::lock_guard guard(loop_.lock_);
     loop_.set_alarm(kNever);
   }

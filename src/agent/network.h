@@ -65,6 +65,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Time due() const { return std::min({due_, review_at_, connection_manager_.due()}); }
 
   // These need no lock.
+  void end_burst() { burst_.on_wait(); }
   bool holds_batch() const { return holds_batch_.load(std::memory_order_relaxed); }
   Time last_traffic() const { return last_traffic_.load(std::memory_order_relaxed); }
   const std::atomic<uint64_t>& direct_reads() const { return path_shared_.direct_reads; }
@@ -102,6 +103,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Setup setup_;
   size_t max_paths_;
   Time poll_began_{};
+  Burst burst_;
   LinkShared link_shared_;
   PathShared path_shared_;
   Connection::Shared shared_;

@@ -1,6 +1,20 @@
 #include "agent/progress.h"
 
+#include <unistd.h>
+
+#include "base/limits.h"
+
 namespace halyard {
+namespace {
+
+// Whether the ranks would use up their container's CPU quota if they all stayed awake. The kernel would then stop every
+// one of them, the busy ones too, for the rest of each period. Ranks on one host are taken to share one container.
+bool is_rationed(size_t local_ranks) {
+  const std::optional<double> quota = cpu_quota();
+  return quota && *quota < static_cast<double>(std::min<size_t>(local_ranks, sysconf(_SC_NPROCESSORS_ONLN)));
+}
+
+}  // namespace
 
 void Progress::Locked::after_sending(Time now) const {
   if (network().take_urgent()) progress_.loop_.on_needed(now);
@@ -11,12 +25,14 @@ Progress::Progress(Core& core, const MembershipView& view)
     : core_(core), view_(view), loop_(*this, core.endpoint().token) {}
 
 void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
+  const size_t local_ranks = core_.local_ranks_below(core_.job.size());
+  const bool rationed = is_rationed(local_ranks);
   {
     const Guard guard(*this);
     on_fatal_error_ = std::move(on_fatal_error);
     network_.emplace(std::move(setup));
     waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters,
-                    PreferredCore(core_.local_ranks_below(core_.job.rank), core_.local_ranks_below(core_.job.size())));
+                    PreferredCore(core_.local_ranks_below(core_.job.rank), local_ranks), rationed);
   }
   loop_.start();
 }
@@ -60,6 +76,12 @@ bool Progress::await_unlocked(const WaitReason& reason, FunctionRef<bool()> done
   };
   WaitRecorder wait_recorder(core_.recorder, core_.regions, reason);
   return waiter_->wait({}, done_after_change, abort_check, wait_recorder, deadline);
+}
+
+void Progress::assist() {
+  if (network_->last_traffic() == Time()) return;  // a job on one host does not even read the clock
+  waiter_->send_batches();
+  waiter_->poll_network(now());
 }
 
 void Progress::wake_everyone() {

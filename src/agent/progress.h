@@ -67,6 +67,8 @@ class Progress final : private Loop::Work {
   void wake_everyone();
 
   // The rest need no lock.
+  // For a call that shows that the program is polling its own memory: lets this thread apply what has arrived.
+  [[gnu::noinline]] void assist();
   Waiter& waiter() { return *waiter_; }
   const Doorbell& doorbell() const { return loop_.doorbell(); }
   // A sequence lock: it is odd while the kernel is reading a payload from a socket straight into a region.

@@ -25,6 +25,48 @@ constexpr size_t kMaxDetachedBytes = 64 * kMiB;
 // The blocks of a strided put are packed into frames of this size, which is small enough to stay in the L2 cache.
 constexpr size_t kScatterFrameBytes = 64 * kKiB;
 
+// Batching
+
+// Operations that are this close on average form a burst. A send takes about three times as long.
+constexpr Duration kBurstGap = 3us;
+// A batch that the program has left behind is sent after this long. A shorter timer would interrupt every long burst.
+constexpr Duration kLongestBatchHold = 1ms;
+// A connection can learn to send this many operations of a burst one by one. They take far less than that timer.
+constexpr size_t kMostUnbatched = 16;
+
+// Hand-off to the background thread
+
+// It covers a step at 200 steps a second, so in the main job the background thread is never woken.
+constexpr Duration kLongHandoff = 8ms;
+// It covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
+constexpr Duration kShortHandoff = 1ms;
+// How long a shorter delay is kept before the longer one is tried again. A wrong try then costs a polling program 2%.
+constexpr Duration kHandoffMemory = 50ms;
+// A program that calls this soon after a late delivery was polling for it. It allows for a wait for the lock.
+constexpr Duration kPromptReturn = 100us;
+
+// Waiting
+
+// A waiting thread runs the event loop for this long after the last frame. After that it looks only at its word.
+constexpr Duration kTrafficMemory = 50ms;
+// How long it spins for a direct store: a few round trips between cores. Spinning for 100 us gained nothing.
+constexpr Duration kSpin = 4us;
+// How long it spins for a frame: a round trip through the kernel.
+constexpr Duration kSpinForFrames = 30us;
+// How long it yields before it sleeps. After that, a wake-up adds only a few percent to the wait.
+constexpr Duration kStayAwake = 2ms;
+// A thread sleeps at once if it has computed this long since its last wait, or, while frames are flowing, if its waits
+// end this far apart.
+constexpr Duration kLongAbsence = 1ms;
+constexpr Duration kSlowCycle = 2500us;
+// A yield that takes this long has let another thread run. One that finds nobody takes under 1 us.
+constexpr Duration kSharedCoreYield = 4us;
+// A leader sleeps after this many such yields. One, two and four made no difference.
+constexpr int kMostSharedYields = 3;
+// Reading the clock costs about as much as two looks at a word, and a yield as much as a few failed tests.
+constexpr int kLooksBetweenClocks = 32;
+constexpr unsigned kTestsBetweenYields = 64;
+
 // Routes
 
 // A request for a local peer's segment is repeated at intervals that double from the first of these to the second. It

@@ -213,6 +213,7 @@ void Transfers::await_replies(Context& context, Rank rank, uint64_t began) {
 
 void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
   core_.recorder.note_atomic(rank, atomic.word, atomic.width, atomic.op != HALYARD_ATOMIC_READ);
+  if (atomic.op == HALYARD_ATOMIC_READ && rank == core_.self.rank) progress_.assist();
   if (LocalPeer* peer = routes_.route(context, rank, atomic.word)) {
     std::byte* word = locate_in(*peer, atomic.word, atomic.width);
     uint64_t old = 0;

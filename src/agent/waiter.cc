@@ -2,29 +2,20 @@
 
 #include <sched.h>
 
+#include "agent/thresholds.h"
 #include "memory/approach.h"
 #include "memory/words.h"
 
 namespace halyard {
 namespace {
 
-constexpr Duration kTrafficMemory = 50ms;
-constexpr int kLooksBetweenClocks = 32;
-constexpr Duration kSpin = 4us;
-constexpr Duration kSpinForFrames = 30us;  // covers a round trip through the kernel
-constexpr Duration kStayAwake = 2ms;
-constexpr Duration kSharedCore = 4us;  // a yield that takes this long has let someone else run
-constexpr int kTurnsToGive = 3;
-constexpr Duration kLongAbsence = 1ms;
-constexpr Duration kLongCycle = 2500us;
-
-// What a thread's recent waits say about its next.
+// What a thread's recent waits predict about its next.
 struct SpinState {
-  Time left_at;
+  Time left_at;    // when its last wait ended
   Duration cycle;  // from the end of one wait to the end of the next, smoothed
   bool core_is_shared;
   unsigned failed_tests;
-  // Of a wait that timed out, which the next one carries on.
+  // A wait that times out leaves these to the next, so that a loop of short timeouts behaves as one long wait.
   Time sleep_at = kNever;
   Duration waited{};
 };
@@ -32,64 +23,52 @@ struct SpinState {
 
 void yield_core(Time before) {
   sched_yield();
-  spin_state.core_is_shared = now() - before > kSharedCore;
+  spin_state.core_is_shared = now() - before > thresholds::kSharedCoreYield;
 }
 
 }  // namespace
 
+// One wait that was not satisfied at once. It spins until `yield_at_`, yields until `sleep_at_`, and then sleeps.
 class Waiter::Wait {
  public:
-  Wait(Waiter& waiter, const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
+  Wait(Waiter& waiter, const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
        WaitRecorder& wait_recorder, uint64_t generation)
       : waiter_(waiter),
-        interest_(interest),
+        wake_on_(wake_on),
         done_(done),
         abort_check_(abort_check),
         wait_recorder_(wait_recorder),
         generation_(generation) {}
   Wait(const Wait&) = delete;
   ~Wait() {
-    spin_state.cycle =
-        (7 * spin_state.cycle + std::min<Duration>(last_clock_ - spin_state.left_at, 8 * kLongCycle)) / 8;
+    const Duration cycle = std::min<Duration>(last_clock_ - spin_state.left_at, 8 * thresholds::kSlowCycle);
+    spin_state.cycle = (7 * spin_state.cycle + cycle) / 8;
     spin_state.left_at = last_clock_;
     waiter_.counters_.waits.add();
     waiter_.counters_.waited_ns.add((last_clock_ - began_).count());
   }
 
   bool run(Time deadline) {
-    // In a slow rhythm a wake-up's delay is a small part of the whole, and the kernel's network code wants the core.
-    const bool frames = waiter_.frames_are_flowing(began_);
-    const bool quick = frames ? spin_state.cycle < kLongCycle : began_ - spin_state.left_at < kLongAbsence;
-    Time sleep_at = std::min(std::exchange(spin_state.sleep_at, kNever), quick ? began_ + kStayAwake : began_);
-    const Time yield_at = quick && !spin_state.core_is_shared ? began_ + (frames ? kSpinForFrames : kSpin) : began_;
-    // The peers that this thread has just woken are often queued on its own core. One turn for them can save a sleep.
-    // It takes the loop first, or its lease would run out while it stood in line.
-    if (frames && !quick) {
-      leader_.emplace(waiter_.loop_);
-      sched_yield();
-    }
-    int turns_given = 0;
+    plan();
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
-      if (!driving() && (interest_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
+      if (!leading() && (wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         leader_.emplace(waiter_.loop_);
-      // A sleep looks for events itself. But a wait that ends without one renews the lease, and so must have looked.
-      const bool busy = driving() && leader_->poll(last_clock_, last_clock_ < sleep_at || last_clock_ >= deadline);
+      // A sleep looks for events itself. But a wait that times out without sleeping restarts the hand-off delay, so it
+      // must look, or a loop of such waits would keep everything out.
+      const bool busy = leading() && poll(last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
-        spin_state.sleep_at = sleep_at;
+        spin_state.sleep_at = sleep_at_;
         spin_state.waited = waited();
-        return wait_recorder_.note_unsatisfied(), false;
+        wait_recorder_.note_unsatisfied();
+        return false;
       }
-      if (busy && last_clock_ < sleep_at) continue;
-      if (last_clock_ < yield_at) {
-        if (!driving() && spin()) return true;
-      } else if (last_clock_ < sleep_at) {
-        waiter_.preferred_core_.seek(last_clock_);
-        yield_core(last_clock_);
-        if (spin_state.core_is_shared) waiter_.preferred_core_.after_yield(last_clock_, now());
-        // On a shared core, yielding beats sleeping only while a look costs no system call.
-        if (spin_state.core_is_shared && driving() && ++turns_given == kTurnsToGive) sleep_at = began_;
+      if (busy && last_clock_ < sleep_at_) continue;
+      if (last_clock_ < yield_at_) {
+        if (!leading() && spin()) return true;
+      } else if (last_clock_ < sleep_at_) {
+        yield();
       } else if (sleep(deadline)) {
         return true;
       }
@@ -97,76 +76,119 @@ class Waiter::Wait {
   }
 
  private:
-  bool driving() const { return leader_ && *leader_; }
-  Duration waited() const {
-    return last_clock_ - began_ + (began_ - spin_state.left_at < kLongAbsence ? earlier_ : 0s);
+  // A thread whose waits are far apart sleeps at once: a wake-up is then a small part of its cycle, and the kernel's
+  // network code needs the core. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
+  void plan() {
+    const bool frames = waiter_.frames_are_flowing(began_);
+    const bool frequent = frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely();
+    if (frequent && !spin_state.core_is_shared)
+      yield_at_ += frames && !waiter_.rationed_ ? thresholds::kSpinForFrames : thresholds::kSpin;
+    sleep_at_ = frequent && !waiter_.rationed_ ? began_ + thresholds::kStayAwake : yield_at_;
+    sleep_at_ = std::min(sleep_at_, std::exchange(spin_state.sleep_at, kNever));
+    // The peers that this thread has just woken are often queued on its own core, and one yield to them can save a
+    // sleep. It becomes the leader first, or the hand-off delay could run out during the yield.
+    if (frames && !frequent) {
+      leader_.emplace(waiter_.loop_);
+      sched_yield();
+    }
+  }
+
+  bool leading() const { return leader_ && *leader_; }
+  bool follows_closely() const { return began_ - spin_state.left_at < thresholds::kLongAbsence; }
+  Duration waited() const { return last_clock_ - began_ + (follows_closely() ? earlier_ : 0s); }
+
+  // A poll that sends a fragment has usually answered a get or an atomic. The peer's next request tends to follow one
+  // round trip later, so the thread stays awake for that long, however long it has waited.
+  bool poll(bool look) {
+    const uint64_t sent = waiter_.counters_.fragments_sent.get();
+    if (!leader_->poll(last_clock_, look)) return false;
+    if (waiter_.counters_.fragments_sent.get() != sent && !waiter_.rationed_)
+      sleep_at_ = std::max(sleep_at_, now() + thresholds::kSpinForFrames);
+    return true;
   }
 
   bool over() {
     if (const uint64_t generation = waiter_.view_.generation(); std::exchange(generation_, generation) != generation)
       abort_check_();
     if (done_()) return true;
-    if (interest_.kind == WakeCondition::Kind::kWord && !driving()) look_away();
+    if (wake_on_.kind == WakeCondition::Kind::kWord && !leading()) look_away();
     return false;
   }
 
   void look_away() {
-    if (!approach_.rose_to(peek_word(interest_.condition.word, interest_.condition.type))) return;
+    if (!approach_.rose_to(peek_word(wake_on_.condition.word, wake_on_.condition.type))) return;
     const Time present = now();
     for (const Time end = present + approach_.pause(present); now() < end;) relax();
   }
 
   bool spin() {
-    for (int look = 0; look < kLooksBetweenClocks; ++look) {
+    for (int look = 0; look < thresholds::kLooksBetweenClocks; ++look) {
       relax();
       if (over()) return true;
     }
     return false;
   }
 
+  void yield() {
+    waiter_.preferred_core_.seek(last_clock_);
+    yield_core(last_clock_);
+    if (!spin_state.core_is_shared) return;
+    waiter_.preferred_core_.after_yield(last_clock_, now());
+    // On a shared core, yielding beats sleeping only while a look costs no system call.
+    if (leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
+  }
+
   bool sleep(Time deadline) {
-    WaitQueue::Entry rest(waiter_.wait_queue_, interest_,
-                          driving() ? WaitQueue::SleepState::kPolling : WaitQueue::SleepState::kOnFutex);
-    if (over()) return true;
+    WaitQueue::Entry entry(waiter_.wait_queue_, wake_on_,
+                           leading() ? WaitQueue::SleepState::kPolling : WaitQueue::SleepState::kOnFutex);
+    if (over()) return true;  // WaitQueue requires this second look
     waiter_.counters_.sleeps.add();
-    if (!driving() && waiter_.frames_are_flowing(last_clock_)) waiter_.loop_.on_follower();
+    if (!leading() && waiter_.frames_are_flowing(last_clock_)) waiter_.loop_.on_follower();
     wait_recorder_.show();
-    if (const std::optional<Duration> sleep_limit = rest.sleep_limit(waited()))
-      deadline = std::min(deadline, now() + *sleep_limit);
-    driving() ? leader_->sleep(deadline) : rest.sleep_on_futex(deadline);
+    if (const std::optional<Duration> limit = entry.sleep_limit(waited()))
+      deadline = std::min(deadline, now() + *limit);
+    leading() ? leader_->sleep(deadline) : entry.sleep_on_futex(deadline);
     return false;
   }
 
   Waiter& waiter_;
-  const WakeCondition& interest_;
+  const WakeCondition& wake_on_;
   FunctionRef<bool()> done_;
   AbortCheck abort_check_;
   WaitRecorder& wait_recorder_;
-  uint64_t generation_;
-  Approach approach_{interest_.condition};
+  uint64_t generation_;  // of the membership view, when `abort_check_` last ran
+  Approach approach_{wake_on_.condition};
   Time began_ = now();
   Time last_clock_ = began_;
-  Duration earlier_ = std::exchange(spin_state.waited, {});
+  Time yield_at_ = began_;
+  Time sleep_at_ = began_;
+  int shared_yields_ = 0;
+  Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before
   std::optional<Loop::Leader> leader_;
 };
 
-bool Waiter::wait(const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
+bool Waiter::wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
                   WaitRecorder& wait_recorder, Time deadline) {
   send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
-  return done() || Wait(*this, interest, done, abort_check, wait_recorder, generation).run(deadline);
+  return done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline);
+}
+
+bool Waiter::poll_network(Time now) {
+  if (!frames_are_flowing(now)) return false;
+  Loop::Leader leader(loop_);
+  return leader && leader.poll(now);
 }
 
 void Waiter::between_tests(WaitRecorder& wait_recorder) {
-  constexpr unsigned kTestsBetweenYields = 64;
   const Time present = now();
   wait_recorder.tick(present);
-  if (frames_are_flowing(present))
-    if (Loop::Leader drive(loop_); drive && drive.poll(present)) return;
-  if (spin_state.core_is_shared || ++spin_state.failed_tests % kTestsBetweenYields == 0) yield_core(present);
+  if (poll_network(present)) return;
+  if (spin_state.core_is_shared || ++spin_state.failed_tests % thresholds::kTestsBetweenYields == 0)
+    yield_core(present);
 }
 
-bool Waiter::frames_are_flowing(Time now) const { return now - network_.last_traffic() < kTrafficMemory; }
+bool Waiter::frames_are_flowing(Time now) const { return now - network_.last_traffic() < thresholds::kTrafficMemory; }
 
 }  // namespace halyard

@@ -1,4 +1,4 @@
-// How a thread waits: it spins, then yields, then sleeps; and while frames are flowing it runs the loop as it does so.
+// How a thread waits: it spins, then yields, then sleeps. While frames are flowing it also runs the event loop.
 #pragma once
 
 #include "agent/loop.h"
@@ -18,23 +18,28 @@ inline constexpr auto kNoAbortCheck = [] {};
 
 class Waiter {
  public:
-  Waiter(Loop& loop, const Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
-         PreferredCore home)
+  // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
+  Waiter(Loop& loop, Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
+         PreferredCore preferred_core, bool rationed)
       : loop_(loop),
         network_(network),
         view_(view),
         wait_queue_(wait_queue),
         counters_(counters),
-        preferred_core_(home) {}
+        preferred_core_(preferred_core),
+        rationed_(rationed) {}
 
-  // False at the deadline. Once `done` has returned true it is not called again.
-  bool wait(const WakeCondition& interest, FunctionRef<bool()> done, AbortCheck abort_check,
-            WaitRecorder& wait_recorder, Time deadline);
+  // Returns false at the deadline. Once `done` has returned true it is not called again.
+  bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
+            Time deadline);
   // Sends the small operations that are being held in batches, since the program may be about to wait for an answer.
   void send_batches() {
+    network_.end_burst();
     if (network_.holds_batch()) loop_.flush();
   }
-  // Does the little that a program which polls is owed between its polls.
+  // For a call that programs repeat while they poll their own memory. Returns whether the network had any work.
+  bool poll_network(Time now);
+  // For a test that has failed: polls the network once, and now and then yields the core.
   void between_tests(WaitRecorder& wait_recorder);
 
  private:
@@ -43,11 +48,12 @@ class Waiter {
   bool frames_are_flowing(Time now) const;
 
   Loop& loop_;
-  const Network& network_;
+  Network& network_;
   const MembershipView& view_;
   WaitQueue& wait_queue_;
   Counters& counters_;
   PreferredCore preferred_core_;
+  bool rationed_;
 };
 
 }  // namespace halyard

@@ -9,7 +9,8 @@
 namespace halyard {
 
 struct EagerMessage {
-  static constexpr size_t kMaxPayload = 3 * kKiB;
+  // Longer data needs a round of its own for the argument check, which at this length adds little to the whole.
+  static constexpr size_t kMaxPayload = 64 * kKiB;
 
   ArgumentCheck argument_check;
   alignas(kCacheLine) std::array<std::byte, kMaxPayload> payload;

@@ -2,28 +2,27 @@
 
 #include <algorithm>
 #include <cstring>
-#include <functional>
 
 namespace halyard {
 namespace {
 
-// Members each give a different part of a short `whole`, or nothing, and everyone gets all of it.
-void merge_parts(TreeChannels& channels, const CollectiveCall& call, ByteView part, size_t offset, ByteSpan whole,
-                 AbortCheck abort_check) {
-  std::array<std::byte, EagerMessage::kMaxPayload> storage;
-  const ByteSpan payload = std::span(storage).first(whole.size());
-  std::ranges::fill(payload, std::byte{0});
-  std::ranges::copy(part, payload.subspan(offset).begin());
-  const auto overlay = [](ByteSpan into, ByteView from) {
-    std::ranges::transform(into, from, into.begin(), std::bit_or());
-  };
-  channels.agree(call, payload, whole, overlay, abort_check);
+// Data up to this size goes in eager rounds, one after another. More is streamed, so that the levels of the tree work
+// at the same time, which pays for the extra round and the acknowledgements only once there are several pieces.
+constexpr size_t kMostEagerBytes = 4 * EagerMessage::kMaxPayload;
+
+using Fold = FunctionRef<void(ByteSpan into, ByteView from)>;
+
+// Copies the members' shares from the tree's order to the group's.
+void reorder(const Tree& tree, ByteView in_tree_order, ByteSpan all) {
+  const size_t share = all.size() / tree.order().size();
+  for (size_t at = 0; share != 0 && at < tree.order().size(); ++at)
+    std::memcpy(&all[tree.order()[at] * share], &in_tree_order[at * share], share);
 }
 
-// Calls `visit` for each piece of `data`, so that the levels of the tree can work on different pieces at once.
+// Calls `visit` for each piece of `data`. Empty data is one empty piece, since the arguments must still be checked.
 template <typename Visit>
 void in_pieces(ByteSpan data, size_t piece_bytes, const Visit& visit) {
-  for (size_t at = 0; at < data.size(); at += piece_bytes)
+  for (size_t at = 0; at == 0 || at < data.size(); at += piece_bytes)
     visit(data.subspan(at, std::min(piece_bytes, data.size() - at)), at);
 }
 
@@ -63,12 +62,11 @@ void gather(Group& group, ByteView mine, ByteSpan all, AbortCheck abort_check) {
                                     abort_check);
   }
   if (Channel* parent = channels.parent()) return parent->write(subtree, abort_check);
-  for (size_t at = 0; at < tree.order().size(); ++at)
-    std::memcpy(&all[tree.order()[at] * share], &subtree[at * share], share);
+  reorder(tree, subtree, all);
 }
 
 // Fills the top's `result`.
-void reduce(TreeChannels& channels, size_t element_bytes, TreeChannels::Fold fold, ByteView mine, ByteSpan result,
+void reduce(TreeChannels& channels, size_t element_bytes, Fold fold, ByteView mine, ByteSpan result,
             AbortCheck abort_check) {
   const size_t piece_bytes = std::max<size_t>(Channel::kSlotBytes / element_bytes, 1) * element_bytes;
   // A program's elements may be vectors that need more alignment than `new` gives by itself.
@@ -78,7 +76,7 @@ void reduce(TreeChannels& channels, size_t element_bytes, TreeChannels::Fold fol
   std::vector<Line> scratch(channels.children().empty() ? 0 : piece_bytes / kCacheLine + 1);
 
   in_pieces(result, piece_bytes, [&](ByteSpan piece, size_t at) {
-    std::memmove(piece.data(), &mine[at], piece.size());
+    if (!piece.empty()) std::memmove(piece.data(), &mine[at], piece.size());
     for (Channel& child : channels.children()) {
       const ByteSpan theirs = std::as_writable_bytes(std::span(scratch)).first(piece.size());
       child.read(theirs, abort_check);
@@ -86,6 +84,37 @@ void reduce(TreeChannels& channels, size_t element_bytes, TreeChannels::Fold fol
     }
     if (Channel* parent = channels.parent()) parent->write(piece, abort_check);
   });
+}
+
+// The eager forms carry their data on the round that checks the arguments, so they cross the tree only once each way.
+
+void broadcast_eagerly(Group& group, const CollectiveCall& call, ByteSpan data, Member root, AbortCheck abort_check) {
+  const Tree& tree = group.members().tree();
+  const bool is_root = root == group.members().self();
+  const auto take_roots = [&](size_t child, ByteSpan into, ByteView from) {
+    if (tree.holds(tree.children()[child], root)) std::copy_n(from.begin(), data.size(), into.begin());
+  };
+  const TreeChannels::Payload payload{is_root ? data : ByteSpan(), tree.holds(tree.own(), root) ? data.size() : 0,
+                                      data.size()};
+  const ByteView result = group.channels().agree(call, payload, take_roots, abort_check);
+  if (!is_root) std::ranges::copy(result, data.begin());
+}
+
+void allgather_eagerly(Group& group, const CollectiveCall& call, ByteView mine, ByteSpan all, AbortCheck abort_check) {
+  const Tree& tree = group.members().tree();
+  const size_t share = mine.size();
+  const auto append = [&](size_t child, ByteSpan into, ByteView from) {
+    const Tree::Branch branch = tree.children()[child];
+    std::memcpy(&into[(branch.begin - tree.own().begin) * share], from.data(), branch.size() * share);
+  };
+  reorder(tree, group.channels().agree(call, {mine, tree.own().size() * share, all.size()}, append, abort_check), all);
+}
+
+void allreduce_eagerly(Group& group, const CollectiveCall& call, Fold fold, ByteView mine, ByteSpan result,
+                       AbortCheck abort_check) {
+  const size_t bytes = mine.size();
+  const auto merge = [&](size_t, ByteSpan into, ByteView from) { fold(into.first(bytes), from.first(bytes)); };
+  std::ranges::copy(group.channels().agree(call, {mine, bytes, bytes}, merge, abort_check), result.begin());
 }
 
 }  // namespace
@@ -107,8 +136,9 @@ void broadcast(Group& group, ByteSpan data, Member root) {
   const CollectiveCall call{CollectiveCall::kBroadcast, {data.size(), static_cast<uint64_t>(root)}};
   group.collectively([&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
-    if (data.size() <= EagerMessage::kMaxPayload)
-      return merge_parts(channels, call, root == group.members().self() ? data : ByteSpan(), 0, data, abort_check);
+    if (data.size() <= kMostEagerBytes)
+      return in_pieces(data, EagerMessage::kMaxPayload,
+                       [&](ByteSpan piece, size_t) { broadcast_eagerly(group, call, piece, root, abort_check); });
     channels.agree(call, abort_check);
     send_to_top(group, data, root, abort_check);
     broadcast_from_top(channels, data, abort_check);
@@ -119,8 +149,7 @@ void allgather(Group& group, ByteView mine, ByteSpan all) {
   const CollectiveCall call{CollectiveCall::kAllgather, {mine.size()}};
   group.collectively([&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
-    if (all.size() <= EagerMessage::kMaxPayload)
-      return merge_parts(channels, call, mine, group.members().self() * mine.size(), all, abort_check);
+    if (all.size() <= EagerMessage::kMaxPayload) return allgather_eagerly(group, call, mine, all, abort_check);
     channels.agree(call, abort_check);
     gather(group, mine, all, abort_check);
     broadcast_from_top(channels, all, abort_check);
@@ -133,7 +162,11 @@ void allreduce(Group& group, const CollectiveCall& call, const Reduction& reduct
   };
   group.collectively([&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
-    if (mine.size() <= EagerMessage::kMaxPayload) return channels.agree(call, mine, result, fold, abort_check);
+    const size_t piece_bytes = EagerMessage::kMaxPayload / reduction.element_bytes * reduction.element_bytes;
+    if (mine.size() <= kMostEagerBytes && piece_bytes != 0)
+      return in_pieces(result, piece_bytes, [&](ByteSpan piece, size_t at) {
+        allreduce_eagerly(group, call, fold, mine.subspan(at, piece.size()), piece, abort_check);
+      });
     channels.agree(call, abort_check);
     reduce(channels, reduction.element_bytes, fold, mine, result, abort_check);
     broadcast_from_top(channels, result, abort_check);

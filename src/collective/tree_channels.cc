@@ -33,6 +33,7 @@ TreeChannels::TreeChannels(Agent& agent, Arena& arena, const Members& members)
       arena_(arena),
       block_(arena.allocate(sizeof(MessageCounters) +
                             (members.tree().children().size() + 1) * sizeof(Channel::ReceiveRing))),
+      outgoing_(arena.allocate(sizeof(EagerMessage))),
       context_(agent.completion().create_context()),
       child_ranks_(members.children()) {
   auto* ring = reinterpret_cast<Channel::ReceiveRing*>(block_.get() + sizeof(MessageCounters));
@@ -53,31 +54,30 @@ void TreeChannels::open(ControlExchange& control) {
 }
 
 void TreeChannels::agree(const CollectiveCall& call, AbortCheck abort_check) {
-  const auto nothing = [](ByteSpan, ByteView) {};
-  agree(call, {}, {}, nothing, abort_check);
+  const auto nothing = [](size_t, ByteSpan, ByteView) {};
+  agree(call, {}, nothing, abort_check);
 }
 
-void TreeChannels::agree(const CollectiveCall& call, ByteView payload, ByteSpan result, Fold fold,
-                         AbortCheck abort_check) {
-  EagerMessage mine;
+ByteView TreeChannels::agree(const CollectiveCall& call, const Payload& payload, Merge merge, AbortCheck abort_check) {
+  HALYARD_ASSERT(std::max({payload.own.size(), payload.up_bytes, payload.down_bytes}) <= EagerMessage::kMaxPayload);
+  EagerMessage& mine = *reinterpret_cast<EagerMessage*>(outgoing_.get());
   mine.argument_check = ArgumentCheck(agent_.self().rank, call);
-  const ByteSpan folded = std::span(mine.payload).first(payload.size());
-  std::ranges::copy(payload, folded.begin());
+  std::ranges::copy(payload.own, mine.payload.begin());
   ++rounds_;
 
   if (!children_.empty()) {
     const halyard_condition arrived = counters().from_children.at_least(rounds_ * children_.size());
     agent_.waits().wait_any({&arrived, 1}, abort_check, {activity_of(call), child_ranks_, posted_up()});
   }
-  for (const Channel& child : children_) {
-    mine.argument_check.add(child.eager_message().argument_check);
-    if (mine.argument_check.all_match() && !payload.empty())
-      fold(folded, std::span(child.eager_message().payload).first(folded.size()));
+  for (size_t child = 0; child < children_.size(); ++child) {
+    const EagerMessage& theirs = children_[child].eager_message();
+    mine.argument_check.add(theirs.argument_check);
+    if (mine.argument_check.all_match() && payload.up_bytes != 0) merge(child, mine.payload, theirs.payload);
   }
 
   const EagerMessage* decision = &mine;
   if (parent_) {
-    parent_->post(mine, payload.size());
+    parent_->post(mine, payload.up_bytes);
     agent_.recorder().note_progress(posted_up());
     const WaitReason reason{activity_of(call), {&parent_->partner(), 1}, posted_down()};
     const halyard_condition answered = counters().from_parent.at_least(rounds_);
@@ -90,11 +90,11 @@ void TreeChannels::agree(const CollectiveCall& call, ByteView payload, ByteSpan 
   }
   // Those on other hosts first, since their letters have the furthest to go.
   for (auto child = children_.rbegin(); child != children_.rend(); ++child)
-    completes_without_failure([&] { child->post(*decision, payload.size()); });
+    completes_without_failure([&] { child->post(*decision, payload.down_bytes); });
   agent_.recorder().note_progress(posted_down());
 
   decision->argument_check.require_match();
-  std::copy_n(decision->payload.begin(), result.size(), result.begin());
+  return std::span(decision->payload).first(payload.down_bytes);
 }
 
 void TreeChannels::flush(AbortCheck abort_check) {

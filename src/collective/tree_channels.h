@@ -22,9 +22,15 @@ class TreeChannels {
 
   // Returns once every member has entered. If their calls differ, it throws at every member.
   void agree(const CollectiveCall& call, AbortCheck abort_check);
-  // The same, and unless it throws, `result` is the fold of everyone's `payload`, which must fit in a letter.
-  using Fold = FunctionRef<void(ByteSpan into, ByteView from)>;
-  void agree(const CollectiveCall& call, ByteView payload, ByteSpan result, Fold fold, AbortCheck abort_check);
+  // The same, with data on both of the round's messages. `own` goes at the start of this member's payload, and `merge`
+  // adds each child's payload to it. Returns the top's payload, which is valid until the next call.
+  struct Payload {
+    ByteView own;
+    size_t up_bytes = 0;    // how much of its payload this member sends to its parent
+    size_t down_bytes = 0;  // how much of the top's every member gets
+  };
+  using Merge = FunctionRef<void(size_t child, ByteSpan into, ByteView from)>;
+  ByteView agree(const CollectiveCall& call, const Payload& payload, Merge merge, AbortCheck abort_check);
 
   Channel* parent() { return parent_ ? &*parent_ : nullptr; }
   // In the order of Tree::children.
@@ -49,6 +55,7 @@ class TreeChannels {
   Agent& agent_;
   Arena& arena_;
   Arena::Block block_;
+  Arena::Block outgoing_;  // this member's EagerMessage; only the pages that it fills take memory
   Context& context_;
   std::optional<Channel> parent_;
   std::vector<Channel> children_;

@@ -42,7 +42,7 @@ TEST(Allgather, FollowsTheGroupsOrderAndWorksInPlace) {
   std::vector<int> backwards = ranks_from(0, job_size());
   std::ranges::reverse(backwards);
   const halyard_group group = make_group(backwards);
-  for (const size_t bytes : {0, 1, 3072 / job_size(), 3072 / job_size() + 1, 70'001}) {
+  for (const size_t bytes : {0, 1, 65'536 / job_size(), 65'536 / job_size() + 1, 70'001}) {
     std::vector<uint8_t> all(bytes * job_size(), 0xEE);
     uint8_t* mine = all.data() + (job_size() - 1 - my_rank()) * bytes;
     fill(mine, bytes, my_rank());
