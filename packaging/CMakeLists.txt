@@ -28,6 +28,7 @@ else()
 endif()
 configure_file(oshrun ${PROJECT_BINARY_DIR}/bin/oshrun COPYONLY)
 install(PROGRAMS oshrun TYPE BIN)
+install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions RENAME halyard)
 
 function(pkg_config_file name description requires)
   file(RELATIVE_PATH pc_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig ${CMAKE_INSTALL_FULL_INCLUDEDIR})

@@ -46,7 +46,7 @@ void Fencing::on_excluded(const Verdict& reason) {
   core_.bootstrap->report_evicted(reason);
   guard_table_.revoke_all();
   Progress::Guard guard(progress_);
-  stop(guard, Error(reason));
+  stop(guard, view_.error_for(reason));
 }
 
 void Fencing::on_epoch_broadcast(const EpochBroadcast& broadcast) {

@@ -1,6 +1,9 @@
 #include "agent/membership_view.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "path/socket_address.h"
 
 namespace halyard {
 
@@ -54,14 +57,14 @@ void MembershipView::check(FunctionRef<bool(Rank)> chosen) const {
   const std::lock_guard guard(lock_);
   if (stopped_) throw Error(*stopped_);
   for (const Verdict& verdict : unacknowledged_)
-    if (chosen(verdict.process.rank)) throw Error(verdict);
+    if (chosen(verdict.process.rank)) throw error_for_locked(verdict);
 }
 
 void MembershipView::check_since(uint64_t generation, FunctionRef<bool(Rank)> chosen) const {
   if (generation_ == generation) return;
   const std::lock_guard guard(lock_);
   for (const auto& [rank, change] : changes_)
-    if (change.latest && change.failed_at > generation && chosen(rank)) throw Error(*change.latest);
+    if (change.latest && change.failed_at > generation && chosen(rank)) throw error_for_locked(*change.latest);
 }
 
 void MembershipView::check(Identity process) const {
@@ -69,8 +72,25 @@ void MembershipView::check(Identity process) const {
   const std::lock_guard guard(lock_);
   if (stopped_) throw Error(*stopped_);
   for (const Verdict& verdict : verdicts_)
-    if (verdict.process.rank == process.rank && verdict.process >= process) throw Error(verdict);
-  throw Error(Verdict{process, HALYARD_CAUSE_NONE});
+    if (verdict.process.rank == process.rank && verdict.process >= process) throw error_for_locked(verdict);
+  throw error_for_locked({process, HALYARD_CAUSE_NONE});
+}
+
+Error MembershipView::error_for(const Verdict& verdict) const {
+  const std::lock_guard guard(lock_);
+  return error_for_locked(verdict);
+}
+
+Error MembershipView::error_for_locked(const Verdict& verdict) const {
+  const auto [rank, incarnation] = verdict.process;
+  Error plain(verdict);
+  if (rank < 0 || static_cast<size_t>(rank) >= first_endpoints_.size()) return plain;
+  const Endpoint* endpoint = changes_.contains(rank) ? &changes_.at(rank).endpoint : &first_endpoints_[rank];
+  if (endpoint->incarnation != incarnation && replaced_.contains(verdict.process))
+    endpoint = &replaced_.at(verdict.process);
+  if (endpoint->incarnation != incarnation || endpoint->pid == 0) return plain;
+  return {verdict, fmt::format("{} [pid {} on host {}, {}]", plain.what(), endpoint->pid, endpoint->host,
+                               address_text(endpoint->addresses[0]))};
 }
 
 void MembershipView::record(const Verdict& verdict) {
@@ -88,7 +108,8 @@ void MembershipView::record(const Verdict& verdict) {
 
 void MembershipView::record(Rank rank, const Endpoint& replacement) {
   const std::lock_guard guard(lock_);
-  change(rank).endpoint = replacement;
+  const Endpoint old = std::exchange(change(rank).endpoint, replacement);
+  replaced_.emplace(Identity{rank, old.incarnation}, old);
   ++generation_;
 }
 

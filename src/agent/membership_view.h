@@ -52,6 +52,9 @@ class MembershipView {
   // Throws unless `is_current(process)`.
   void check(Identity process) const;
 
+  // The peer-failed error for a verdict. Its message also names the process's pid and host, if they are known.
+  Error error_for(const Verdict& verdict) const;
+
   void record(const Verdict& verdict);
   void record(Rank rank, const Endpoint& replacement);
   void record(const EpochBroadcast& broadcast);
@@ -70,12 +73,14 @@ class MembershipView {
   };
 
   PeerStatus peer_status_locked(Rank rank) const;
+  Error error_for_locked(const Verdict& verdict) const;
   Change& change(Rank rank);
 
   std::span<const Endpoint> first_endpoints_;
   std::atomic<uint64_t> generation_{0};
   mutable std::mutex lock_;
   std::map<Rank, Change> changes_;
+  std::map<Identity, Endpoint> replaced_;  // only for error messages
   std::vector<Verdict> verdicts_;
   std::vector<Verdict> unacknowledged_;
   std::map<uint64_t, EpochBroadcast> epochs_;

@@ -89,10 +89,17 @@ Duration parse_duration(std::string_view text) {
   return Duration(static_cast<int64_t>(*number));
 }
 
+// Every unit is a power of 1,024, as it is for memory sizes in Slurm and OpenSHMEM.
 size_t parse_size(std::string_view text) {
-  const auto number = parse_quantity(
-      text, {{"", 1}, {"k", kKiB}, {"kib", kKiB}, {"m", kMiB}, {"mib", kMiB}, {"g", kGiB}, {"gib", kGiB}});
-  if (!number) fail(HALYARD_BAD_SETTING, "'{}' is not a size such as 4096, 64K or 2GiB", text);
+  constexpr double kTiB = 1024.0 * kGiB;
+  // clang-format off
+  const auto number = parse_quantity(text, {{"", 1},     {"b", 1},
+                                            {"k", kKiB}, {"kb", kKiB}, {"ki", kKiB}, {"kib", kKiB},
+                                            {"m", kMiB}, {"mb", kMiB}, {"mi", kMiB}, {"mib", kMiB},
+                                            {"g", kGiB}, {"gb", kGiB}, {"gi", kGiB}, {"gib", kGiB},
+                                            {"t", kTiB}, {"tb", kTiB}, {"ti", kTiB}, {"tib", kTiB}});
+  // clang-format on
+  if (!number) fail(HALYARD_BAD_SETTING, "'{}' is not a size such as 4096, 64K, 16GB or 2TiB", text);
   return static_cast<size_t>(*number);
 }
 

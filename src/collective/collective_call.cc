@@ -1,16 +1,24 @@
 #include "collective/collective_call.h"
 
+#include <span>
+
 #include "base/error.h"
+#include "halyard/group.h"
 
 namespace halyard {
 namespace {
+
+// The value came from another process, so it may be out of range.
+std::string name_in(std::span<const char* const> names, uint64_t value) {
+  return value < names.size() ? names[value] : fmt::format("the unknown value {}", value);
+}
 
 std::string describe(const CollectiveCall& call) {
   static constexpr std::array kPatterns{
       "a barrier",
       "halyard_broadcast of {} bytes from member {}",
       "halyard_allgather of {} bytes",
-      "halyard_allreduce of {} elements, with datatype {} and reduction {}",
+      "halyard_allreduce of {} elements of {} with {}",
       "halyard_allreduce_with on {} elements of {} bytes",
       "halyard_alloc of {} bytes, aligned to {}, in a heap of {} bytes",
       "halyard_free of the block at offset {}",
@@ -22,6 +30,14 @@ std::string describe(const CollectiveCall& call) {
   };
   static_assert(kPatterns.size() == CollectiveCall::kFinalize + 1);
   if (call.kind >= kPatterns.size()) return "something unknown";
+  if (call.kind == CollectiveCall::kAllreduce) {
+    static constexpr std::array kTypes{"HALYARD_INT32",  "HALYARD_UINT32", "HALYARD_INT64",
+                                       "HALYARD_UINT64", "HALYARD_FLOAT",  "HALYARD_DOUBLE"};
+    static constexpr std::array kReductions{"HALYARD_SUM", "HALYARD_MIN", "HALYARD_MAX"};
+    static_assert(kTypes.size() == HALYARD_DOUBLE + 1 && kReductions.size() == HALYARD_MAX + 1);
+    return fmt::format(fmt::runtime(kPatterns[call.kind]), call.arguments[0], name_in(kTypes, call.arguments[1]),
+                       name_in(kReductions, call.arguments[2]));
+  }
   return fmt::format(fmt::runtime(kPatterns[call.kind]), call.arguments[0], call.arguments[1], call.arguments[2]);
 }
 

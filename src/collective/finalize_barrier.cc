@@ -82,7 +82,7 @@ void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
       }
     } else if (const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, everyone)) {
       wait_for_intact_groups();
-      throw Error(*unreplaced_failure);
+      throw agent_.view().error_for(*unreplaced_failure);
     }
   }
 }

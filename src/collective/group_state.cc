@@ -58,7 +58,7 @@ std::optional<Verdict> GroupState::find_fault() const {
 
 void GroupState::throw_fault(const Verdict& verdict) const {
   agent_.view().check_not_evicted();
-  if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw Error(verdict);
+  if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw agent_.view().error_for(verdict);
   throw Error(verdict, incarnations() ? "the group cannot be used until halyard_recover has succeeded on it"
                                       : "a replacement cannot use a group until it has called halyard_recover on it");
 }

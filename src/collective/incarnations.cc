@@ -88,7 +88,7 @@ std::optional<Verdict> Incarnations::failure(const Agent& agent, const Members& 
 
 void Incarnations::check(const Agent& agent, const Members& members) const {
   agent.view().check_not_evicted();
-  if (const std::optional<Verdict> verdict = failure(agent, members)) throw Error(*verdict);
+  if (const std::optional<Verdict> verdict = failure(agent, members)) throw agent.view().error_for(*verdict);
 }
 
 }  // namespace halyard

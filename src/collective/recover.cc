@@ -103,7 +103,7 @@ void Recovery::await_replacements() {
     state_.check_parent();
     const std::vector<Verdict> verdicts = agent_.view().verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
-      if (members.contains(verdict.process.rank)) throw Error(verdict);
+      if (members.contains(verdict.process.rank)) throw agent_.view().error_for(verdict);
   };
 
   // Those who give up exit, which fails the others' calls. If each next call were as patient as the first, a job would

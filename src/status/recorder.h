@@ -47,6 +47,9 @@ class Recorder {
     place.set(&ProgressCounter::topic, progress.topic);
   }
 
+  // Numbers this process's halo objects from 0, for the tools to name them by.
+  uint64_t number_halo_object() { return halo_objects_++; }
+
   // One thread at a time may call these.
   void note_joined(Incarnation incarnation);
   void note_host(const Endpoint& endpoint);
@@ -76,6 +79,7 @@ class Recorder {
   Mapping mapping_;
   StatusPage& page_;
   size_t verdicts_ = 0;
+  std::atomic<uint64_t> halo_objects_{0};
   // For vigils: a bit for each slot that may have lapsed, and when a failed test is next worth showing.
   std::atomic<uint32_t> between_tries_{0};
   std::atomic<Time> next_poll_{};

@@ -79,6 +79,7 @@ struct WaitRecord {
   uint32_t rank_count = 0;  // 0 if it may depend on anyone
   std::array<Rank, kMaxRanks> ranks{};
   ProgressCounter awaited;  // a named rank that has reached this has done its part
+  uint64_t object = 0;  // for kHalo: how many halo objects the process had made before this one
 
   Time since;                  // counting earlier tries
   Time began;                  // of this try

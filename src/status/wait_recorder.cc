@@ -68,7 +68,7 @@ void WaitRecorder::end() {
 Rank WaitRecorder::first_rank() const { return reason_.ranks.empty() ? kNoRank : reason_.ranks.front(); }
 
 WaitRecord WaitRecorder::describe() const {
-  WaitRecord record{.activity = reason_.activity, .awaited = reason_.awaited, .since = began_, .began = began_};
+  WaitRecord record{.activity = reason_.activity, .awaited = reason_.awaited, .object = reason_.object, .since = began_, .began = began_};
   if (reason_.ranks.size() <= WaitRecord::kMaxRanks && first_rank() != kNoRank) {
     record.rank_count = reason_.ranks.size();
     std::ranges::copy(reason_.ranks, record.ranks.begin());

@@ -12,6 +12,7 @@ struct WaitReason {
   Activity activity = Activity::kWait;
   std::span<const Rank> ranks;  // whom for, if that is known; the first may be changed in place during the wait
   ProgressCounter awaited;
+  uint64_t object = 0;  // as in WaitRecord
 };
 
 class WaitRecorder {

@@ -37,7 +37,11 @@ TEST(Settings, ImpairmentsParse) {
   EXPECT_EQ(impairment.seed, 7);
 }
 
-TEST(Settings, SizesTakeUnits) { EXPECT_EQ(parse("HALYARD_HEAP_SIZE=1.5g").heap_bytes, 1536 * kMiB); }
+TEST(Settings, SizesTakeUnits) {
+  EXPECT_EQ(parse("HALYARD_HEAP_SIZE=1.5g").heap_bytes, 1536 * kMiB);
+  EXPECT_EQ(parse("HALYARD_HEAP_SIZE=16GB").heap_bytes, 16 * kGiB);
+  EXPECT_EQ(parse("HALYARD_HEAP_SIZE=2TiB").heap_bytes, 2048 * kGiB);
+}
 
 TEST(Settings, AMisspellingGetsTheNearMatch) {
   const Settings settings = parse("HALYARD_PATH=tcp");

@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import termios
+import time
 import unittest
 
 from launch.launching import HALYARD, PATIENCE, PROGRAMS, LaunchTest, until
@@ -70,8 +71,11 @@ class Why(InspectTest):
         until(lambda: "no rank is stuck" in self.ask(job, "why", "--stuck-after", "60s"), "the job to run on")
 
     def test_names_only_the_neighbour_whose_strip_is_missing(self):
-        answer = self.why(self.subject(27, "halo_hang", 17, PATHS="tcp"), f"rank 17 {IDLE}; {WHOLE_CUBE}")
-        wait = self.wait_of(answer, 16)
+        job = self.subject(27, "halo_hang", 17, PATHS="tcp")
+        wait = self.wait_of(self.why(job, f"rank 17 {IDLE}; {WHOLE_CUBE}"), 16)
+        self.assertEqual((wait["halo"], wait["step"]), (0, 21))
+        self.assertRegex(self.ask(job, "why"), r"rank 16 has waited [\d.]+ m?s in step 21 of halo object 0 for its "
+                                               r"neighbour, rank 17, which last started step 20\n")
         self.assertEqual((wait["in"], wait["on"], wait["holds"], wait["value"]), ("halo", [17], 65, 66))
 
     def test_counts_everyone_in_a_barrier_as_waiting_on_the_rank_that_is_not(self):
@@ -111,6 +115,11 @@ class Why(InspectTest):
     def test_spells_out_a_deadlock(self):
         self.why(self.subject(5, "deadlock"),
                  "probably a deadlock: rank 0 waits on rank 2, which waits on rank 1, which waits on rank 0; 2 ranks .*")
+
+    def test_exits_with_3_on_a_deadlock_that_is_no_guess(self):
+        job = self.subject(8, "halo_deadlock", 5)
+        until(lambda: tool("why", "--pid", job.process.pid).returncode == 3, lambda: f"a deadlock: {job}")
+        self.assertRegex(tool("why", "--pid", job.process.pid).stdout, r"^deadlock: rank \d waits on")
 
     def test_says_when_the_only_possible_writers_are_finalizing(self):
         answer = self.why(self.subject(3, "finalize", 1),
@@ -232,6 +241,13 @@ class Top(InspectTest):
         self.assertEqual((stopped["rank"], stopped["state"], stopped["writes_per_s"]), (6, "stopped", 0))
         self.assertGreaterEqual(stopped["counters"]["fragments_sent"], 6 * 20)
         until(lambda: all(rank["waiting"] > 0.99 for rank in self.sample(job)[1:]), "the rest to do nothing but wait")
+
+    def test_a_sample_says_when_and_where_it_was_taken(self):
+        job, before = self.subject(2, "barrier", 1), time.time()
+        sample = json.loads(self.ask(job, "top", "--json", "--interval", "10ms"))
+        self.assertTrue(before <= sample["time_unix"] <= time.time(), sample)
+        here = socket.gethostname()
+        self.assertEqual((sample["host"], sample["hostname"], sample["ranks"][0]["hostname"]), (0, here, here[:63]))
 
     def test_takes_the_screen_and_gives_it_back(self):
         job = self.subject(27, "halo_hang", 17)

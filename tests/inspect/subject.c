@@ -24,7 +24,7 @@ static void ready(void) {
   fflush(stdout);
 }
 
-static void dawdle(void) {
+static void sleep_for_ever(void) {
   for (;;) pause();
 }
 
@@ -56,18 +56,22 @@ static void exchange(void (*something)(int step)) {
 
 static void be_slow(int step) { usleep(step < STEPS ? 0 : 20000); }
 static void hang(int step) {
-  if (step == STEPS) dawdle();
+  if (step == STEPS) sleep_for_ever();
 }
 static void crash(int step) {
   if (step == STEPS) raise(SIGKILL);
 }
+static void enter_barrier(int step) {
+  if (step == STEPS) must(halyard_barrier(HALYARD_WORLD));
+}
+static void halo_deadlock(void) { exchange(enter_barrier); }
 static void halo_slow(void) { exchange(be_slow); }
 static void halo_hang(void) { exchange(hang); }
 static void halo_crash(void) { exchange(crash); }
 
 static void barrier(void) {
   ready();
-  if (me == late) dawdle();
+  if (me == late) sleep_for_ever();
   must(halyard_barrier(HALYARD_WORLD));
 }
 
@@ -101,7 +105,7 @@ static void named(void) {
 /* The rest are for rank 0, once the late rank has been stopped and the test has said so with SIGUSR1. */
 static void await_cue(void) {
   ready();
-  if (me != 0) dawdle();
+  if (me != 0) sleep_for_ever();
   sigset_t cue;
   sigemptyset(&cue);
   sigaddset(&cue, SIGUSR1);
@@ -136,7 +140,7 @@ static void shmem_line(int polls) {
   ready();
   if (me > 0 && !polls) shmem_int_wait_until(&token, SHMEM_CMP_EQ, -1);
   while (me > 0 && !shmem_int_test(&token, SHMEM_CMP_EQ, -1)) usleep(100);
-  if (me == late) dawdle();
+  if (me == late) sleep_for_ever();
   shmem_int_p(&token, -1, (me + 1) % ranks);
   shmem_barrier_all();
 }
@@ -148,6 +152,7 @@ static const struct {
   void (*run)(void);
 } scenarios[] = {{"halo_slow", halo_slow},
                  {"halo_hang", halo_hang},
+{"halo_deadlock", halo_deadlock},
                  {"halo_crash", halo_crash},
                  {"barrier", barrier},
                  {"finalize", finalize},
@@ -178,5 +183,5 @@ int main(int argc, char** argv) {
   must(halyard_size(&ranks));
   for (size_t i = 0; i < sizeof scenarios / sizeof *scenarios; i++)
     if (strcmp(argv[1], scenarios[i].name) == 0) scenarios[i].run();
-  dawdle();
+  sleep_for_ever();
 }

@@ -10,7 +10,11 @@ namespace halyard {
 void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_line);
 void add_check_command(CLI::App& app, int& exit_status);
 void add_bench_command(CLI::App& app, int& exit_status, std::span<char*> command_line);
-void add_inspect_commands(CLI::App& app);  // top, why and trace
+void add_inspect_commands(CLI::App& app, int& exit_status);  // top, why and trace
 void add_info_command(CLI::App& app);
+void add_help_commands(CLI::App& app);  // help and completion
+
+// CLI11 would take mpirun's `-np` for `-n p`. This respells it, except among the arguments of the program to run.
+void respell_np(const CLI::App& app, std::span<char*> command_line);
 
 }  // namespace halyard

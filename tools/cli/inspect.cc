@@ -28,7 +28,7 @@ void add_choice(CLI::App& command, JobChoice& choice) {
 
 }  // namespace
 
-void add_inspect_commands(CLI::App& app) {
+void add_inspect_commands(CLI::App& app, int& exit_status) {
   const auto options = std::make_shared<Options>();
   const std::map<std::string, Order> orders{
       {"slowest", Order::kSlowest}, {"resends", Order::kResends}, {"rank", Order::kRank}};
@@ -48,8 +48,8 @@ void add_inspect_commands(CLI::App& app) {
   add_duration(*why, "--stuck-after", options->stuck_after, "How long a wait must have lasted to need explaining");
   why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
   why->add_flag("--json", options->json, "Print one line of JSON");
-  why->footer("Example:\n  halyard why");
-  why->callback([=] { run_why(*options); });
+  why->footer(fmt::format("It exits with {} if it finds a certain deadlock.\nExample:\n  halyard why", kDeadlockStatus));
+  why->callback([=, &exit_status] { exit_status = run_why(*options); });
 
   CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");
   trace->add_option("FILE", options->file, "Where to write it")->required();

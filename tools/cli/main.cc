@@ -32,8 +32,10 @@ int main(int argc, char** argv) {
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
   halyard::add_check_command(app, exit_status);
   halyard::add_bench_command(app, exit_status, {argv, argv + argc});
-  halyard::add_inspect_commands(app);
+  halyard::add_inspect_commands(app, exit_status);
   halyard::add_info_command(app);
+  halyard::add_help_commands(app);
+  halyard::respell_np(app, {argv, argv + argc});
 
   try {
     app.parse(argc, argv);

@@ -7,7 +7,7 @@
 namespace halyard {
 
 void add_job_options(CLI::App& command, JobOptions& options) {
-  command.add_option("-n,--ranks", options.ranks, "How many ranks the whole job has")
+  command.add_option("-n,--ranks,--np", options.ranks, "How many ranks the whole job has; -np works too")
       ->type_name("N")
       ->required(options.ranks == 0);
   command.add_option("--restarts", options.restarts, "Replace failed ranks, up to K times on each host")

@@ -22,14 +22,14 @@ class Sampler {
   // Valid until the next call. Nothing once no rank is to be seen.
   std::optional<Top> next() {
     taken_at_ = now();
-    before_ = std::exchange(after_, surveyor_.take(needs_footprints() ? Detail::kRecentWrites : Detail::kBrief));
+    before_ = std::exchange(after_, surveyor_.take(needs_recent_writes() ? Detail::kRecentWrites : Detail::kBrief));
     if (std::ranges::none_of(after_.ranks, &std::optional<Snapshot>::has_value)) return std::nullopt;
     return Top(before_, after_);
   }
 
  private:
   // They can be large, and only a long wait for a program's own word has a use for them.
-  bool needs_footprints() const {
+  bool needs_recent_writes() const {
     return std::ranges::any_of(after_.ranks, [](const std::optional<Snapshot>& rank) {
       return rank && !rank->waits.empty() && rank->waits.front().activity <= Activity::kPoll &&
              rank->age(rank->waits.front().since) >= kStuckAfter;
@@ -111,12 +111,16 @@ void run_top(const Options& options) {
   fmt::print(stderr, "halyard: the job has ended\n");
 }
 
-void run_why(const Options& options) {
+int run_why(const Options& options) {
   constexpr size_t kFewWaits = 8;
   const Survey survey = Surveyor(options.choice).take(Detail::kRecentWrites);
   const Diagnosis diagnosis = diagnose(survey, options.stuck_after);
   fmt::print("{}", options.json ? explain_in_json(diagnosis, survey).dump() + "\n"
                                 : explain(diagnosis, survey, options.all ? SIZE_MAX : kFewWaits));
+  const auto is_certain_deadlock = [](const Finding& finding) {
+    return finding.cause == Finding::Cause::kDeadlock && finding.certain;
+  };
+  return std::ranges::any_of(diagnosis.findings, is_certain_deadlock) ? kDeadlockStatus : 0;
 }
 
 void run_trace(const Options& options) {

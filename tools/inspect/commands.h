@@ -23,7 +23,9 @@ struct Options {
 };
 
 void run_top(const Options& options);
-void run_why(const Options& options);
+// Returns the exit status: this for a deadlock that involves no guess, and otherwise 0.
+constexpr int kDeadlockStatus = 3;
+int run_why(const Options& options);
 void run_trace(const Options& options);
 
 }  // namespace halyard::inspect

@@ -159,7 +159,9 @@ void Diagnostician::report(Cause cause, std::vector<Rank> ranks) {
     if (distance > 0) finding.rings.back().push_back(rank);
     for (const auto& [follower, dependence] : followers_[rank]) {
       if (!any_length && !is_long(follower, *dependence)) continue;
-      if (distance == 0 && dependence->basis != Basis::kKnown) finding.certain = false;
+      // A deadlock is as certain as the waits that form its cycle, whoever else waits on it.
+      const bool counts = cause != Cause::kDeadlock || std::ranges::count(finding.ranks, follower) > 0;
+      if (distance == 0 && counts && dependence->basis != Basis::kKnown) finding.certain = false;
       if (distance > 0 && same_call(rank, *dependence))
         queue.emplace_front(follower, distance);
       else

@@ -46,9 +46,9 @@ uint64_t Snapshot::count(Counter Counters::*field) const {
   return counters[std::ranges::find(kCounterTable, field, &CounterInfo::field) - kCounterTable.begin()];
 }
 
-bool Snapshot::has_reached(ProgressCounter progress) const {
-  const auto own = std::ranges::find(progress_counters, progress.topic, &ProgressCounter::topic);
-  return own != progress_counters.end() && own->round >= progress.round;
+uint64_t Snapshot::progress_in(uint64_t topic) const {
+  const auto own = std::ranges::find(progress_counters, topic, &ProgressCounter::topic);
+  return own == progress_counters.end() ? 0 : own->round;
 }
 
 const OverdueAck* Snapshot::overdue_ack_of(Rank rank) const {

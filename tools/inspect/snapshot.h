@@ -53,7 +53,9 @@ struct Snapshot : Summary {
   Duration age(Time time) const { return std::max(taken_at - time, Duration::zero()); }
   // Whether it can no longer do its part, for now or for good.
   bool halted() const { return condition > Condition::kJoining; }
-  bool has_reached(ProgressCounter progress) const;
+  // The round that it has reached in that topic, or 0 if it has not begun.
+  uint64_t progress_in(uint64_t topic) const;
+  bool has_reached(ProgressCounter progress) const { return progress_in(progress.topic) >= progress.round; }
   const OverdueAck* overdue_ack_of(Rank rank) const;
 };
 

@@ -1,6 +1,7 @@
 #include "inspect/survey.h"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
@@ -64,6 +65,12 @@ size_t room_for_calls() {
   return std::max(limit.rlim_cur, kOtherUses + 1) - kOtherUses;
 }
 
+std::string hostname() {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
 
 // Adds the answer to the survey, or says what is wrong with it.
@@ -104,7 +111,7 @@ Surveyor::Surveyor(const JobChoice& choice) : timeout_(choice.timeout) {
 }
 
 Survey Surveyor::take(Detail detail) {
-  Survey survey{.job = facts_.job, .hosts = facts_.hosts, .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
+  Survey survey{.job = facts_.job, .hosts = facts_.hosts, .unix_time = unix_now(), .seen_from = facts_.host, .hostname = hostname(), .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
   std::vector<bool> here(facts_.hosts);
   here[facts_.host] = true;
   const Reader* best_informed = nullptr;  // of which machines have been replaced

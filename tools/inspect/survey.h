@@ -20,6 +20,10 @@ struct Survey {
 
   JobId job = 0;
   HostIndex hosts = 1;
+  // When and where the survey was taken.
+  double unix_time = 0;
+  HostIndex seen_from = 0;
+  std::string hostname;
   std::vector<std::optional<Snapshot>> ranks;
   std::vector<UnseenHost> unseen;
 };

@@ -132,7 +132,8 @@ Json Top::row_in_json(const Row& row) const {
   if (!row.snapshot) return json;
   const Snapshot& rank = *row.snapshot;
   json.update({{"host", rank.facts.host},
-               {"pid", rank.pid},
+               {"hostname", rank.machine.data()},
+{"pid", rank.pid},
                {"incarnation", rank.incarnation},
                {"paths", open_paths(rank)},
                {"now", present_activity(row)}});

@@ -38,7 +38,7 @@ std::string list_waits(const Finding& finding, const Diagnosis& diagnosis, const
   std::string text;
   for (const Rank rank : std::span(ranks).first(std::min(most, ranks.size())))
     for (const Dependence& dependence : diagnosis.waits[rank])
-      text += fmt::format("  rank {} {}\n", rank, account(dependence, *survey.ranks[rank]));
+      text += fmt::format("  rank {} {}\n", rank, account(dependence, *survey.ranks[rank], survey));
   if (ranks.size() > most) text += fmt::format("  and {} more, which --all lists\n", ranks.size() - most);
   return text;
 }
@@ -62,6 +62,7 @@ Json wait_in_json(const Dependence& dependence, const Snapshot& waiter) {
   Json json{
       {"rank", waiter.facts.rank}, {"in", name_of(wait.activity)},       {"for_s", in_seconds(waiter.age(wait.since))},
       {"on", dependence.on},       {"basis", name_of(dependence.basis)}, {"network", dependence.network}};
+  if (wait.activity == Activity::kHalo) json.update({{"halo", wait.object}, {"step", halo_step_of(wait)}});
   if (wait.words == 0) return json;
   json.update({{"word", address_text(wait.word)},
                {"pointer", fmt::format("{:#x}", wait.pointer)},
@@ -114,7 +115,7 @@ Json job_in_json(const Survey& survey) {
   for (const Survey::UnseenHost& host : survey.unseen)
     unseen.push_back(
         {{"host", host.index}, {"address", halyard::address_text(host.record.address)}, {"trouble", host.trouble}});
-  return {{"job", job_text(survey.job)}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", unseen}};
+  return {{"job", job_text(survey.job)}, {"time_unix", survey.unix_time}, {"host", survey.seen_from}, {"hostname", survey.hostname}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", unseen}};
 }
 
 }  // namespace halyard::inspect

@@ -16,7 +16,7 @@ struct ActivityWords {
 };
 constexpr ActivityWords kActivities[] = {{"wait", "for"},
                                          {"poll", "for"},
-                                         {"halo", "in a halo exchange for"},
+                                         {"halo"},
                                          {"barrier", "in a barrier for"},
                                          {"collective", "in a collective call for"},
                                          {"allocation", "in halyard_alloc, free or register for"},
@@ -65,7 +65,7 @@ std::string halted_clause(const Finding& finding, const Survey& survey) {
     if (condition == Condition::kStopped) text += "been stopped for " + duration_text(longest);
     if (condition == Condition::kDebugged) text += "been stopped in a debugger for " + duration_text(longest);
     if (condition == Condition::kFrozen) text += "not run for " + duration_text(longest);
-    if (condition == Condition::kOut) text += "been put out of the job";
+    if (condition == Condition::kOut) text += "been evicted from the job";
   }
   return text;
 }
@@ -139,11 +139,25 @@ std::string cause_clause(const Finding& finding, const Diagnosis& diagnosis, con
 }
 
 std::string condition_clause(const SeenWait& wait) {
-  if (wait.words == 0) return "";
+  const bool programs_own_word = wait.activity == Activity::kWait || wait.activity == Activity::kPoll;
+  if (wait.words == 0 || !programs_own_word) return "";
   return fmt::format(
       ": {} {} {}, and must be {} {}{}", address_text(wait.word), wait.seen_now ? "is" : "was",
       value_text(wait.seen, wait.type), symbol_of(wait.compare), value_text(wait.value, wait.type),
       wait.words > 1 ? fmt::format(" (or any of {} will do)", count_text(wait.words - 1, "other word")) : "");
+}
+
+// Completes "has waited 1.2 s ...".
+std::string halo_clause(const Dependence& dependence, const Survey& survey) {
+  const SeenWait& wait = *dependence.wait;
+  const std::vector<Rank>& on = dependence.on;
+  std::string text = fmt::format("in step {} of halo object {} for ", halo_step_of(wait), wait.object);
+  if (on.empty()) return text + fmt::format("one of its more than {} neighbours", WaitRecord::kMaxRanks);
+  text += fmt::format("{}its neighbour{}, {}", dependence.network ? "what is on its way from " : "",
+                      on.size() == 1 ? "" : "s", ranks_text(on));
+  if (on.size() > 1 || !survey.ranks[on.front()] || survey.ranks[on.front()]->has_reached(wait.awaited)) return text;
+  const uint64_t started = survey.ranks[on.front()]->progress_in(wait.awaited.topic);
+  return text + (started == 0 ? ", which has started no step" : fmt::format(", which last started step {}", started));
 }
 
 }  // namespace
@@ -233,11 +247,13 @@ std::string headline(const Finding& finding, const Diagnosis& diagnosis, const S
   return beyond == 0 ? text : fmt::format("{}, with {} more behind", text, beyond);
 }
 
-std::string account(const Dependence& dependence, const Snapshot& waiter) {
+std::string account(const Dependence& dependence, const Snapshot& waiter, const Survey& survey) {
   const SeenWait& wait = *dependence.wait;
+  if (wait.activity == Activity::kHalo)
+    return fmt::format("has waited {} {}", duration_text(waiter.age(wait.since)), halo_clause(dependence, survey));
   std::string whom = dependence.on.empty() ? "anyone" : ranks_text(dependence.on);
   if (dependence.network && !needs_only_an_agent(wait.activity)) whom = "what is on its way from " + whom;
-  if (!dependence.on.empty()) whom += pick(dependence.basis, {"", " (by habit)", " (by elimination)"});
+  if (!dependence.on.empty()) whom += pick(dependence.basis, {"", " (from its past writes)", " (by elimination)"});
   return fmt::format("has {} {} {} {}{}", wait.activity == Activity::kPoll ? "polled" : "waited",
                      duration_text(waiter.age(wait.since)), kActivities[static_cast<size_t>(wait.activity)].phrase,
                      whom, condition_clause(wait));

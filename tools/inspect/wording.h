@@ -23,10 +23,13 @@ std::string address_text(Address address);                    // heap+0x40
 std::string value_text(uint64_t value, uint16_t type);        // as a word of that type
 std::string job_text(JobId job);
 
+// The step that a wait in a halo exchange belongs to. Steps count from 1, and start again at each recovery.
+inline uint64_t halo_step_of(const WaitRecord& wait) { return wait.awaited.round; }
+
 // As in "rank 17 has been stopped for 1.2 s; 6 ranks wait on it and 18 on them".
 std::string headline(const Finding& finding, const Diagnosis& diagnosis, const Survey& survey);
 // Completes "rank 3 ...", as in "has waited 1.2 s in a barrier for rank 17".
-std::string account(const Dependence& dependence, const Snapshot& waiter);
+std::string account(const Dependence& dependence, const Snapshot& waiter, const Survey& survey);
 std::string account(const Survey::UnseenHost& host);
 
 }  // namespace halyard::inspect

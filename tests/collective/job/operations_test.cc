@@ -135,6 +135,7 @@ TEST(Collectives, DisagreementIsAnErrorEverywhereAndChangesNothing) {
     EXPECT_STATUS(
         halyard_allreduce(HALYARD_WORLD, memory, memory, 50'000, HALYARD_INT32, odd ? HALYARD_MIN : HALYARD_MAX),
         HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), testing::HasSubstr("50000 elements of HALYARD_INT32 with HALYARD_MIN"));
     EXPECT_STATUS(odd ? halyard_sync(HALYARD_WORLD) : halyard_broadcast(HALYARD_WORLD, memory, 4, 0), HALYARD_MISMATCH);
     EXPECT_THAT(last_message(), testing::HasSubstr("rank " + std::to_string(odd_one) + " called a barrier"));
   }
