@@ -6,7 +6,7 @@ CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 
-.PHONY: all setup demo test install format check-format tidy clean
+.PHONY: all setup demo test test-quick install format check-format tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -27,6 +27,9 @@ test:
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=ON $(CMAKE_FLAGS) >/dev/null
 	@cmake --build $(BUILD) -j $(JOBS)
 	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+
+test-quick:
+	@$(MAKE) --no-print-directory test CTEST_FLAGS="--tests-regex '^($$(grep -v '^#' tests/quick-tier.txt | paste -sd '|'))\$$\$$' $(CTEST_FLAGS)"
 
 install: all
 	@mkdir -p $(PREFIX) 2>/dev/null && test -w $(PREFIX) || \

@@ -13,7 +13,7 @@ LivenessStamp::LivenessStamp(uint32_t pid, JobId job, Rank rank) {
       return page() != nullptr;
     });
   } catch (const std::exception&) {
-    // Silence tells instead.
+    // Without the page, the failure detector relies on heartbeats alone.
   }
 }
 

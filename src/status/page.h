@@ -11,7 +11,7 @@
 
 namespace halyard {
 
-// What never changes.
+// The part of the page that never changes.
 struct ProcessInfo {
   JobId job = 0;
   Rank rank = 0;
@@ -30,7 +30,7 @@ class WaitSlot {
   static State state_of(uint64_t version) { return static_cast<State>(version % 4); }
   static uint64_t next(uint64_t version, State state) { return (version | 3) + 1 + state; }
 
-  // Rises at every change, and ends in the state. The record is written only while that is kBusy.
+  // A sequence lock: it rises at every change, and its low two bits are the State. The record changes only in kBusy.
   std::atomic<uint64_t> version;
   Cell<WaitRecord> record;
 };
@@ -56,7 +56,7 @@ struct StatusPage {
   Cell<HostRecord>* hosts() { return reinterpret_cast<Cell<HostRecord>*>(this + 1); }
   const Cell<HostRecord>* hosts() const { return reinterpret_cast<const Cell<HostRecord>*>(this + 1); }
 
-  std::atomic<uint64_t> ready;  // `layout()`, once the facts, the secret and the hosts are written
+  std::atomic<uint64_t> ready;  // `layout()`, once `facts`, the secret and the hosts are written
   ProcessInfo facts;
   Secret secret;
   std::atomic<Incarnation> incarnation;

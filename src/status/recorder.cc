@@ -57,17 +57,17 @@ void Recorder::note_overdue_acks(std::span<const OverdueAck> overdue_acks) {
     page_.overdue_acks[index].store(index < overdue_acks.size() ? overdue_acks[index] : OverdueAck());
 }
 
-// The faintest makes way, so that a stream of writes to scattered words cannot wipe out the signals of a loop.
+// The entry with the lowest count is evicted, so that writes to scattered words cannot displace a loop's signal words.
 void Recorder::count_write_slow_path(RecentWriteSet& set, Rank rank, Address word) {
   for (size_t way = 1; way < set.size(); ++way)
     if (count_if_same(set[way], rank, word)) return;
-  const auto depth = [](const Cell<RecentWrite>& place) {
+  const auto writes = [](const Cell<RecentWrite>& place) {
     return place.get(&RecentWrite::count) & ~RecentWrite::kPartial;
   };
-  Cell<RecentWrite>& faintest = *std::ranges::min_element(set, {}, depth);
-  faintest.set(&RecentWrite::count, depth(faintest) == 0 ? 1 : RecentWrite::kPartial | 1);
-  faintest.set(&RecentWrite::word, word);
-  faintest.set(&RecentWrite::rank, rank);
+  Cell<RecentWrite>& least_used = *std::ranges::min_element(set, {}, writes);
+  least_used.set(&RecentWrite::count, writes(least_used) == 0 ? 1 : RecentWrite::kPartial | 1);
+  least_used.set(&RecentWrite::word, word);
+  least_used.set(&RecentWrite::rank, rank);
 }
 
 }  // namespace halyard

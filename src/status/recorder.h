@@ -1,5 +1,5 @@
 // Keeps this process's status page. What the fast path calls is inline, and is only plain loads and stores: threads
-// that race can lose or mix up an event or a count, which is better than making them take turns.
+// that race can lose or mix up an event or a count, which is accepted in order to avoid a lock.
 #pragma once
 
 #include "base/handles.h"
@@ -39,7 +39,7 @@ class Recorder {
     place.set(&Event::activity, event.activity);
     page_.events_recorded.store(index + 1, std::memory_order_release);  // pairs with a tool's load
   }
-  // Whoever has read the clock anyway says so, and the events that follow take their time from that.
+  // Code that has read the clock for its own purposes reports the time here. Events use it, and read no clock.
   void note_time(Time now) { page_.counters.clock_ns.set(now.time_since_epoch().count()); }
   void note_progress(ProgressCounter progress) {
     Cell<ProgressCounter>& place = page_.progress_counters[progress.topic % StatusPage::kProgressCounters];
@@ -80,7 +80,7 @@ class Recorder {
   StatusPage& page_;
   size_t verdicts_ = 0;
   std::atomic<uint64_t> halo_objects_{0};
-  // For vigils: a bit for each slot that may have lapsed, and when a failed test is next worth showing.
+  // For WaitRecorder: a bit for each slot that may be between tries, and when a failed test may next be shown.
   std::atomic<uint32_t> between_tries_{0};
   std::atomic<Time> next_poll_{};
 };

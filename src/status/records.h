@@ -1,4 +1,4 @@
-// What a process says about itself. These cross the network as they are, so none has padding. Every time is on the
+// The records on a status page. They cross the network as they are, so none has padding. Every time is on the
 // monotonic clock of the process's own host.
 #pragma once
 
@@ -43,9 +43,9 @@ enum class Activity : uint32_t {
 constexpr bool is_wait(Activity activity) { return activity < Activity::kPut; }
 constexpr bool needs_only_an_agent(Activity activity) { return activity >= Activity::kQuiet && is_wait(activity); }
 
-// How far a process has come in something that its peers take part in too, such as the steps of one halo object.
+// How many rounds a process has begun of an activity that it shares with peers, such as the steps of one halo object.
 struct ProgressCounter {
-  uint64_t topic = 0;  // the same in each of them; 0 for none
+  uint64_t topic = 0;  // identifies the activity, and is the same in each process; 0 for none
   uint64_t round = 0;
 };
 
@@ -60,18 +60,17 @@ struct Event {
 
 // How often a process has written to one word of one peer. It shows whom a wait for that word probably depends on.
 struct RecentWrite {
-  static constexpr uint32_t kPartial = 1U << 31;  // in `count`: it may have been displaced once, and begun again
+  static constexpr uint32_t kPartial =
+      1U << 31;  // in `count`: this entry displaced another, so earlier writes may be missing
 
   Address word;
   Rank rank = 0;
-  uint32_t count = 0;  // 0 for an empty place
+  uint32_t count = 0;  // 0 for an unused entry
 };
 
 // A wait that has lasted long enough to be worth showing.
 struct WaitRecord {
   static constexpr size_t kMaxRanks = 32;
-  // A wait that has timed out, or a test that has failed, goes on if it is made again within this time.
-  static constexpr Duration kLongestRetryGap = 250ms;
 
   std::span<const Rank> named() const { return {ranks.data(), rank_count}; }
 
@@ -79,11 +78,11 @@ struct WaitRecord {
   uint32_t rank_count = 0;  // 0 if it may depend on anyone
   std::array<Rank, kMaxRanks> ranks{};
   ProgressCounter awaited;  // a named rank that has reached this has done its part
-  uint64_t object = 0;  // for kHalo: how many halo objects the process had made before this one
+  uint64_t object = 0;      // for kHalo: how many halo objects the process had made before this one
 
-  Time since;                  // counting earlier tries
+  Time since;                  // when the first try began
   Time began;                  // of this try
-  Time try_ended_at = kNever;  // when this try ended in vain
+  Time try_ended_at = kNever;  // when this try timed out, or the test failed
 
   // The condition on the lowest of the words, if there are any.
   uint32_t words = 0;
@@ -98,21 +97,21 @@ struct WaitRecord {
 
 // A peer that owes this process an acknowledgement, and has been silent.
 struct OverdueAck {
-  Time since;  // zero for an empty place
+  Time since;  // zero for an unused entry
   Rank rank = 0;
   uint32_t paths = 0;
 };
 
 struct VerdictRecord {
-  Time time;  // zero for an empty place
+  Time time;  // zero for an unused entry
   Verdict verdict;
-  uint32_t caused_eviction = 0;  // whether it was the reason that this process was given for being out
+  uint32_t caused_eviction = 0;  // whether this verdict is why this process was evicted
 };
 
 // One host of the job, and where its launcher shows its ranks to the other hosts.
 struct HostRecord {
   IpAddress address;
-  uint32_t port = 0;  // 0 if nothing does
+  uint32_t port = 0;  // 0 if no launcher serves them
   Rank first_rank = 0;
   Rank ranks = 0;
   uint32_t unused = 0;

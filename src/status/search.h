@@ -10,8 +10,8 @@
 
 namespace halyard {
 
-// Offers each page that the process has open, with its path in /proc, until one is taken. It may hold several: a
-// launcher has its ranks'. Those that this user may not read are left out.
+// Calls `take` for each page that the process has open, with its path in /proc, until it returns true. It may hold
+// several: a launcher has its ranks'. Those that this user may not read are left out.
 void search_for_page(pid_t pid, FunctionRef<bool(const std::string& path, const Fd& file)> take);
 
 }  // namespace halyard

@@ -7,9 +7,7 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kBetweenPolls = 5ms;
-
-bool seize(WaitSlot& slot, uint64_t version) {
+bool try_lock(WaitSlot& slot, uint64_t version) {
   return slot.version.compare_exchange_strong(version, WaitSlot::next(version, WaitSlot::kBusy));
 }
 
@@ -35,7 +33,7 @@ void WaitRecorder::show() {
 void WaitRecorder::note_unsatisfied() {
   unsatisfied_ = true;
   if (!slot_ && latest_ >= recorder_.next_poll_.load(std::memory_order_relaxed)) {
-    recorder_.next_poll_.store(latest_ + kBetweenPolls, std::memory_order_relaxed);
+    recorder_.next_poll_.store(latest_ + thresholds::kShowFailedTestEvery, std::memory_order_relaxed);
     show();
   }
   if (!slot_) return;
@@ -46,7 +44,7 @@ void WaitRecorder::note_unsatisfied() {
   recorder_.between_tries_ |= bit(*std::exchange(slot_, nullptr));
 }
 
-// Tries that were in vain stay out of the ring, or a program that waits in a loop would wipe out what led up to it.
+// Unsatisfied tries are not added to the event ring, or a program that retries in a loop would overwrite its history.
 void WaitRecorder::end() {
   if (unsatisfied_) return;
   if (!slot_ && recorder_.between_tries_.load(std::memory_order_relaxed) != 0) {
@@ -68,7 +66,11 @@ void WaitRecorder::end() {
 Rank WaitRecorder::first_rank() const { return reason_.ranks.empty() ? kNoRank : reason_.ranks.front(); }
 
 WaitRecord WaitRecorder::describe() const {
-  WaitRecord record{.activity = reason_.activity, .awaited = reason_.awaited, .object = reason_.object, .since = began_, .began = began_};
+  WaitRecord record{.activity = reason_.activity,
+                    .awaited = reason_.awaited,
+                    .object = reason_.object,
+                    .since = began_,
+                    .began = began_};
   if (reason_.ranks.size() <= WaitRecord::kMaxRanks && first_rank() != kNoRank) {
     record.rank_count = reason_.ranks.size();
     std::ranges::copy(reason_.ranks, record.ranks.begin());
@@ -87,7 +89,7 @@ WaitRecord WaitRecorder::describe() const {
   return record;
 }
 
-// Takes over an earlier try at the same wait, and frees those that have lapsed for good.
+// Reuses the slot of an earlier try at the same wait, and frees the slots of waits that were never retried.
 void WaitRecorder::resume(WaitRecord& record) {
   const Time present = recorder_.latest_time();
   for (uint32_t bits = recorder_.between_tries_.load(); bits != 0 && !slot_; bits &= bits - 1) {
@@ -95,25 +97,25 @@ void WaitRecorder::resume(WaitRecord& record) {
     const uint64_t version = slot.version.load();
     if (WaitSlot::state_of(version) != WaitSlot::kBetweenTries) continue;
     const WaitRecord earlier = slot.record.load();
-    const bool stale = present - earlier.try_ended_at > WaitRecord::kLongestRetryGap;
-    if (!(stale || same_wait(earlier, record)) || !seize(slot, version)) continue;
+    const bool stale = present - earlier.try_ended_at > thresholds::kLongestRetryGap;
+    if (!(stale || same_wait(earlier, record)) || !try_lock(slot, version)) continue;
     recorder_.between_tries_ &= ~bit(slot);
     if (stale) {
       slot.version = WaitSlot::next(slot.version, WaitSlot::kFree);
       continue;
     }
     slot_ = &slot;
-    // A program may poll a word only to read it, and then it is held up only while the word stands still.
+    // A program may test a word only to read it, so polling counts as one wait only while the word is unchanged.
     if (record.activity != Activity::kPoll || record.seen == earlier.seen) record.since = earlier.since;
   }
 }
 
-// A lapsed wait matters less than a present one, so a program that polls many words cannot use up the slots.
+// If no slot is free, this takes one that is between tries, so a program that polls many words cannot use them all up.
 void WaitRecorder::claim() {
   for (const WaitSlot::State wanted : {WaitSlot::kFree, WaitSlot::kBetweenTries}) {
     for (WaitSlot& slot : recorder_.page_.waits) {
       const uint64_t version = slot.version.load();
-      if (WaitSlot::state_of(version) != wanted || !seize(slot, version)) continue;
+      if (WaitSlot::state_of(version) != wanted || !try_lock(slot, version)) continue;
       if (wanted == WaitSlot::kBetweenTries) recorder_.between_tries_ &= ~bit(slot);
       slot_ = &slot;
       return;

@@ -4,6 +4,7 @@
 #include "halyard/wait.h"
 #include "memory/regions.h"
 #include "status/recorder.h"
+#include "status/thresholds.h"
 
 namespace halyard {
 
@@ -17,7 +18,7 @@ struct WaitReason {
 
 class WaitRecorder {
  public:
-  // Everything outlives it.
+  // The arguments must outlive this object.
   WaitRecorder(Recorder& recorder, const Regions& regions, const WaitReason& reason,
                std::span<const halyard_condition> conditions = {})
       : recorder_(recorder), regions_(regions), reason_(reason), conditions_(conditions) {}
@@ -32,20 +33,18 @@ class WaitRecorder {
     began_ = std::min(began_, now);
     latest_ = now;
     recorder_.note_time(now);
-    if (now - began_ >= kShowAfter) show();
+    if (now - began_ >= thresholds::kShowWaitAfter) show();
   }
   // Called before each sleep, during which there are no ticks.
   void show();
-  // The wait has timed out, or the test has failed. It stays on the page for a moment, in case it is made again.
+  // The wait has timed out, or the test has failed. It stays on the page for a short time, in case it is retried.
   void note_unsatisfied();
 
  private:
-  static constexpr Duration kShowAfter = 50us;
-
   void end();
   Rank first_rank() const;
   WaitRecord describe() const;
-  // Each of these leaves `slot_` busy, and null if there was none to be had.
+  // Each of these sets `slot_` to a slot in the state kBusy, or leaves it null if none is available.
   void resume(WaitRecord& record);
   void claim();
   void write(const WaitRecord& record, WaitSlot::State state);

@@ -1,4 +1,4 @@
-#include "check/story.h"
+#include "check/sample_run.h"
 
 namespace halyard::check {
 namespace {
@@ -6,7 +6,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using JudgeData = Story;
+using JudgeData = SampleRun;
 
 // Rank 2's traffic starts with four batches from rank 0: signalled, counted, fenced and relayed. Then a round ends.
 
@@ -31,7 +31,7 @@ TEST_F(JudgeData, BlamesOtherBytesThanWereIssuedOnThePromiseThatOrderedThem) {
 }
 
 TEST_F(JudgeData, FindsAWrongByteWithoutTheSendersRecord) {
-  records.lives[0].traffic.reset();
+  records.logs[0].traffic.reset();
   EXPECT_THAT(findings(), IsEmpty());
   traffic(2)[0].wrong = 1;
   EXPECT_THAT(findings(), ElementsAre("Arrival"));
@@ -40,7 +40,7 @@ TEST_F(JudgeData, FindsAWrongByteWithoutTheSendersRecord) {
 TEST_F(JudgeData, FindsASignalAppliedTwice) {
   traffic(2)[1].signalled += 2;
   EXPECT_THAT(findings(), ElementsAre("Once"));
-  records.lives[0].traffic.reset();
+  records.logs[0].traffic.reset();
   EXPECT_THAT(findings(), ElementsAre("Once"));
 }
 

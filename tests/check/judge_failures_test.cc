@@ -1,5 +1,5 @@
 #include "check/outage.h"
-#include "check/story.h"
+#include "check/sample_run.h"
 
 namespace halyard::check {
 namespace {
@@ -7,8 +7,8 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using JudgeAnswers = Story;
-using JudgeFailures = Story;
+using JudgeAnswers = SampleRun;
+using JudgeFailures = SampleRun;
 
 TEST_F(JudgeAnswers, TimesTheAnswerAndTheRecovery) {
   delay_answer(2, 0.5);
@@ -35,7 +35,7 @@ TEST_F(JudgeAnswers, FindsAMemberThatWasNeverTold) {
 
 TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
   const Process second{0, 0, 0};
-  records.lives[0].events.resize(3);
+  records.logs[0].events.resize(3);
   records.faults.push_back({.kind = Fault::Kind::kKill, .at = 11, .until = 11, .process = second});
   event(2, Kind::kTold).process = second;
   EXPECT_THAT(findings(), ElementsAre("Answer"));
@@ -48,7 +48,7 @@ TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
 
 TEST_F(JudgeAnswers, NewsOfAnEarlierFaultDoesNotHideALateAnswerInRecover) {
   const Process earlier{0, 0, 0};
-  records.lives[0].events.resize(3);
+  records.logs[0].events.resize(3);
   records.faults.insert(records.faults.begin(),
                         {.kind = Fault::Kind::kKill, .at = 9.9, .until = 9.9, .process = earlier});
   add(2, told(10.1, earlier));
@@ -95,7 +95,7 @@ TEST_F(JudgeAnswers, AHostThatIsCutOffIsToldToo) {
 
 TEST_F(JudgeAnswers, AHostCutOffMeanwhileHasThreeSecondsFromItsOwnCut) {
   records.faults.push_back({.kind = Fault::Kind::kCut, .at = 11, .until = 20, .hosts = {2}});
-  records.lives[2].events.resize(3);
+  records.logs[2].events.resize(3);
   add(2, told(13.99, kVictim, "no majority"));
   add(2, ended(14.1, Event::Ending::kOut));
   EXPECT_THAT(findings(), IsEmpty());
@@ -107,8 +107,8 @@ TEST_F(JudgeAnswers, AHostCutOffMeanwhileHasThreeSecondsFromItsOwnCut) {
 }
 
 TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
-  for (const size_t life : {3, 4, 5})
-    for (Entry& entry : traffic(life))
+  for (const size_t log : {3, 4, 5})
+    for (Entry& entry : traffic(log))
       if (entry.time > 10 && entry.time < 12.2) entry.time = 12.2;
   EXPECT_THAT(findings(), ElementsAre("Groups"));
 }
@@ -151,10 +151,10 @@ TEST_F(JudgeFailures, ACutBetweenTwoHostsCostsOnlyThoseTwoAndOnlyThen) {
   add(1, told(12.2, kVictim, "unreachable"));
   add(1, ended(12.3, Event::Ending::kOut));
   EXPECT_THAT(findings(), IsEmpty());
-  const Records sound = records;
+  const Records healthy = records;
   add(0, told(13, {2, 0, 2}));
   EXPECT_THAT(findings(), ElementsAre("false failure"));
-  records = sound;
+  records = healthy;
   add(2, told(25, {0, 0, 0}));
   EXPECT_THAT(findings(), ElementsAre("false failure"));
 }
@@ -187,7 +187,7 @@ TEST_F(JudgeFailures, FindsACallThatFailedForAnotherReason) {
 
 TEST_F(JudgeFailures, NeedsNoRecordFromAMachineThatWasDestroyed) {
   fault() = {.kind = Fault::Kind::kKill, .at = 10, .until = 10, .hosts = {1}};
-  records.lives.erase(records.lives.begin() + 1);
+  records.logs.erase(records.logs.begin() + 1);
   EXPECT_THAT(findings(), IsEmpty());
 }
 

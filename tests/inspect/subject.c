@@ -152,7 +152,7 @@ static const struct {
   void (*run)(void);
 } scenarios[] = {{"halo_slow", halo_slow},
                  {"halo_hang", halo_hang},
-{"halo_deadlock", halo_deadlock},
+                 {"halo_deadlock", halo_deadlock},
                  {"halo_crash", halo_crash},
                  {"barrier", barrier},
                  {"finalize", finalize},

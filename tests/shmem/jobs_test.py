@@ -102,7 +102,7 @@ class Failure(Case):
             said = [(when, line) for when, line in job.lines if f"PE {pe}:" in line]
             self.assertEqual(len(said), 1, job.output)
             when, line = said[0]
-            self.assertIn("peer failed: rank 2 ", line)
+            self.assertRegex(line, r"peer failed: rank 2 .* \[pid \d+ on host 0, ")
             self.assertLess(when - fault_time, 3, job.output)
 
     def test_a_crash_is_answered_in_every_kind_of_call(self):

@@ -1,4 +1,4 @@
-// A worker's pen. Every library call goes through it, so that no failure goes unrecorded.
+// Writes a worker's records. Every library call is made through it, so that every reported failure is recorded.
 #pragma once
 
 #include "check/record.h"
@@ -7,7 +7,7 @@
 
 namespace halyard::check {
 
-// Thrown once it has been recorded.
+// A call's HALYARD_PEER_FAILED. It is thrown after it has been recorded.
 struct PeerFailed {
   Process named;
   halyard_cause cause;
@@ -35,8 +35,8 @@ class CallRecorder {
 
   [[noreturn]] void report(ApiCall call);
 
-  Log events_;
-  Log traffic_;
+  RecordFile events_;
+  RecordFile traffic_;
   WorkerPage page_;
 };
 

@@ -25,8 +25,8 @@ struct ChannelWords {
 
 // The words that all of a member's senders share.
 struct SharedWords {
-  uint64_t pools[2];  // by round
-  uint64_t tripwire;  // only processes that are out try to add to it
+  uint64_t pools[2];        // by round
+  uint64_t zombie_counter;  // only evicted processes try to add to it
 };
 
 class Channels {
@@ -55,7 +55,7 @@ class Channels {
 
   // A digest of all the memory here that `rank` alone writes to.
   uint64_t digest_writes_of(int rank) const;
-  // Zeroes everything but the tripwire. Nothing may be in flight.
+  // Zeroes everything but the zombie_counter. Nothing may be in flight.
   void wipe();
 
  private:

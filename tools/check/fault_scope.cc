@@ -32,7 +32,7 @@ bool hits(const Fault& fault, const Process& process, UnixTime started) {
                                     (fault.others_may_fail && std::ranges::binary_search(fault.others, process.host)));
 }
 
-bool hits(const Fault& fault, const ProcessLog& life) { return hits(fault, life.process, life.events.front().time); }
+bool hits(const Fault& fault, const ProcessLog& log) { return hits(fault, log.process, log.events.front().time); }
 
 bool touches_group(const Fault& fault, const Event& joined) {
   if (fault.process) return joined.group.contains(fault.process->rank);

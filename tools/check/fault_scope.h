@@ -16,7 +16,7 @@ bool fails_all(const Fault& fault);
 
 // `started` is when the process began, if that is known.
 bool hits(const Fault& fault, const Process& process, UnixTime started);
-bool hits(const Fault& fault, const ProcessLog& life);
+bool hits(const Fault& fault, const ProcessLog& log);
 
 // Given a member's kJoined event: does the fault hit any of its group?
 bool touches_group(const Fault& fault, const Event& joined);

@@ -67,8 +67,8 @@ void Injector::run() {
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
   // Every call that may rightly take long has the start-up deadline.
-  const double patience = 1.5 * in_seconds(Settings::from_environment().startup_timeout);
-  if (sleep_until(*origin + workload_.seconds + patience)) end_hung_job();
+  const double allowance = 1.5 * in_seconds(Settings::from_environment().startup_timeout);
+  if (sleep_until(*origin + workload_.seconds + allowance)) end_hung_job();
   while (!paused_.empty()) wake_first();
 }
 
@@ -90,13 +90,12 @@ bool Injector::sleep_until(UnixTime time) {
   }
 }
 
-// A rank that waits for a slow peer does not look at its orders, and the fault that follows is meant to find it
-// computing.
+// A rank that is waiting for a slow peer does not read its order, and the next fault must hit while it computes.
 void Injector::await_order_taken(int rank) {
   await([&] { return pages_.at(rank)->order == Order::kNone; });
 }
 
-// One member here may be the one that computes.
+// Waits until the group's ranks on this host are in halyard_recover, except for one, which may be computing.
 void Injector::await_recovery(int rank) {
   const Range group = workload_.group_of(rank, ranks_);
   const auto outside = [&](const auto& item) {
@@ -106,8 +105,8 @@ void Injector::await_recovery(int rank) {
 }
 
 void Injector::await(FunctionRef<bool()> done) {
-  constexpr double kPatience = 2;
-  for (const UnixTime end = unix_now() + kPatience; unix_now() < end && sleep_until(unix_now() + 0.01);)
+  constexpr double kLongestWait = 2;
+  for (const UnixTime end = unix_now() + kLongestWait; unix_now() < end && sleep_until(unix_now() + 0.01);)
     if (done()) return;
 }
 

@@ -31,7 +31,7 @@ class Injector {
 
   void run();
   std::optional<UnixTime> await_origin();
-  // Wakes the paused as they fall due. Returns false if the job ended first.
+  // Meanwhile it resumes each paused process whose time has come. Returns false if the job ended first.
   bool sleep_until(UnixTime time);
   void await_order_taken(int rank);
   void await_recovery(int rank);
@@ -44,7 +44,7 @@ class Injector {
   int ranks_;
   std::vector<Step> schedule_;
   std::map<int, WorkerPage> pages_;
-  Log faults_;
+  RecordFile faults_;
   std::multimap<UnixTime, Paused> paused_;
 
   std::mutex mutex_;

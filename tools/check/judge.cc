@@ -4,9 +4,9 @@
 
 namespace halyard::check {
 
-Judgement judge(const Records& records, const Terms& terms) {
+Judgement judge(const Records& records, const JudgeOptions& terms) {
   Judgement judgement;
-  if (records.lives.empty()) judgement.violations.push_back({"Records", "no process left a record"});
+  if (records.logs.empty()) judgement.violations.push_back({"Records", "no process left a record"});
   judge_data(records, judgement);
   if (terms.faults_known) {
     judge_answers(records, terms, judgement);

@@ -1,5 +1,5 @@
-// Holds records against the contract in docs/semantics.md. It knows the records and the promises, and nothing of how
-// the library or even the workers go about things.
+// Checks the records against the contract in docs/semantics.md. It depends only on the records and the promises, and
+// shares no logic with the library or the workers.
 #pragma once
 
 #include <map>
@@ -35,7 +35,7 @@ struct Judgement {
   std::vector<Answer> answers;
 };
 
-struct Terms {
+struct JudgeOptions {
   // Without the faults there is no saying whether an answer was due, or true.
   bool faults_known = true;
   // How far clocks, and the faults' times, may be out. It never lengthens the 3 s.
@@ -43,12 +43,12 @@ struct Terms {
 };
 
 // The records may be those of some hosts only, and may lack their traffic.
-Judgement judge(const Records& records, const Terms& terms);
+Judgement judge(const Records& records, const JudgeOptions& terms);
 
 // Its parts, each in a file of that name.
 void judge_data(const Records& records, Judgement& judgement);
-void judge_answers(const Records& records, const Terms& terms, Judgement& judgement);
-void judge_failures(const Records& records, const Terms& terms, Judgement& judgement);
+void judge_answers(const Records& records, const JudgeOptions& terms, Judgement& judgement);
+void judge_failures(const Records& records, const JudgeOptions& terms, Judgement& judgement);
 
 std::string describe(const Process& process);
 

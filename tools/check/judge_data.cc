@@ -24,8 +24,8 @@ class DataJudge {
  public:
   DataJudge(const Records& records, Judgement& judgement);
 
-  void judge_traffic(const ProcessLog& life);
-  void judge_fencing(const ProcessLog& life);
+  void judge_traffic(const ProcessLog& log);
+  void judge_fencing(const ProcessLog& log);
   void judge_losses();
 
  private:
@@ -38,7 +38,7 @@ class DataJudge {
 
   static Channel channel_of(const Entry& entry) { return {entry.epoch, entry.sender, entry.receiver}; }
 
-  void index(const ProcessLog& life, bool host_was_lost);
+  void index(const ProcessLog& log, bool host_was_lost);
   void judge_batch(const Entry& seen);
   void judge_round(const Entry& round, uint64_t pooled);
   void violate(std::string_view promise, std::string text) {
@@ -51,21 +51,20 @@ class DataJudge {
 };
 
 DataJudge::DataJudge(const Records& records, Judgement& judgement) : judgement_(judgement) {
-  for (const ProcessLog& life : records.lives) {
+  for (const ProcessLog& log : records.logs) {
     const auto lost_its_host = [&](const Fault& fault) {
-      return fault.kind == Fault::Kind::kKill && std::ranges::binary_search(fault.hosts, life.process.host);
+      return fault.kind == Fault::Kind::kKill && std::ranges::binary_search(fault.hosts, log.process.host);
     };
-    if (life.traffic)
-      index(life, !life.first(Event::Kind::kEnded) && std::ranges::any_of(records.faults, lost_its_host));
+    if (log.traffic) index(log, !log.first(Event::Kind::kEnded) && std::ranges::any_of(records.faults, lost_its_host));
   }
 }
 
-void DataJudge::index(const ProcessLog& life, bool host_was_lost) {
-  for (const Event& event : life.events)
-    if (event.kind == Event::Kind::kResumed) whole_[{event.epoch, life.process.rank}] = !host_was_lost;
+void DataJudge::index(const ProcessLog& log, bool host_was_lost) {
+  for (const Event& event : log.events)
+    if (event.kind == Event::Kind::kResumed) whole_[{event.epoch, log.process.rank}] = !host_was_lost;
 
   std::vector<std::pair<uint64_t, Flow*>> in_this_round;
-  for (const Entry& entry : *life.traffic) {
+  for (const Entry& entry : *log.traffic) {
     if (entry.kind == Entry::Kind::kIssued) {
       Flow& flow = flows_[channel_of(entry)];
       flow.issued.push_back(&entry);
@@ -77,10 +76,10 @@ void DataJudge::index(const ProcessLog& life, bool host_was_lost) {
   }
 }
 
-void DataJudge::judge_traffic(const ProcessLog& life) {
+void DataJudge::judge_traffic(const ProcessLog& log) {
   std::unordered_map<uint64_t, uint64_t> pooled;  // by epoch, since the last round
   std::map<Channel, uint64_t> fetch_counter;
-  for (const Entry& entry : *life.traffic) {
+  for (const Entry& entry : *log.traffic) {
     if (entry.kind == Entry::Kind::kSeen) {
       judge_batch(entry);
       pooled[entry.epoch] += entry.pooled;
@@ -144,11 +143,11 @@ void DataJudge::judge_losses() {
   }
 }
 
-void DataJudge::judge_fencing(const ProcessLog& life) {
-  for (const Event& event : life.events) {
+void DataJudge::judge_fencing(const ProcessLog& log) {
+  for (const Event& event : log.events) {
     if (event.kind != Event::Kind::kFenced) continue;
     const std::string told =
-        fmt::format("{} was told that {} had failed", describe(life.process), describe(event.process));
+        fmt::format("{} was told that {} had failed", describe(log.process), describe(event.process));
     if (event.changed) violate("Fencing", fmt::format("{}, and by {:.3f} more from it had landed", told, event.time));
     if (!event.passed.empty())
       violate("Answer", fmt::format("{}, but these calls to it then did not: {}", told, fmt::join(event.passed, ", ")));
@@ -159,9 +158,9 @@ void DataJudge::judge_fencing(const ProcessLog& life) {
 
 void judge_data(const Records& records, Judgement& judgement) {
   DataJudge judge(records, judgement);
-  for (const ProcessLog& life : records.lives) {
-    if (life.traffic) judge.judge_traffic(life);
-    judge.judge_fencing(life);
+  for (const ProcessLog& log : records.logs) {
+    if (log.traffic) judge.judge_traffic(log);
+    judge.judge_fencing(log);
   }
   judge.judge_losses();
 }

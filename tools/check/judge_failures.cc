@@ -20,14 +20,14 @@ bool spans_job(const Event& told) {
 
 class FailureJudge {
  public:
-  FailureJudge(const Records& records, const Terms& terms, Judgement& judgement);
+  FailureJudge(const Records& records, const JudgeOptions& terms, Judgement& judgement);
 
-  void judge_reports(const ProcessLog& life);
+  void judge_reports(const ProcessLog& log);
   void judge_claims();
-  void judge_end(const ProcessLog& life);
+  void judge_end(const ProcessLog& log);
 
  private:
-  // The first that was heard of a process's failure.
+  // The earliest report that a process had failed.
   struct Claim {
     UnixTime time = std::numeric_limits<UnixTime>::max();
     std::string source;
@@ -35,24 +35,24 @@ class FailureJudge {
 
   void claim(const Process& process, UnixTime time, std::string source);
   bool explained(const Process& process, UnixTime started, UnixTime time) const;
-  bool struck(const ProcessLog& life) const;
+  bool may_have_been_ended(const ProcessLog& log) const;
   bool has_left(const Process& process, UnixTime time) const;
   bool group_was_hurt(const Range& group, UnixTime from, UnixTime to) const;
 
   const Records& records_;
-  const Terms& terms_;
+  const JudgeOptions& terms_;
   Judgement& judgement_;
-  std::multimap<int, const ProcessLog*> lives_;  // by rank
+  std::multimap<int, const ProcessLog*> logs_;  // by rank
   std::map<Process, Claim> claims_;
   UnixTime abandoned_ = std::numeric_limits<UnixTime>::max();  // when a survivor first gave up, dooming the job
 };
 
-FailureJudge::FailureJudge(const Records& records, const Terms& terms, Judgement& judgement)
+FailureJudge::FailureJudge(const Records& records, const JudgeOptions& terms, Judgement& judgement)
     : records_(records), terms_(terms), judgement_(judgement) {
-  for (const ProcessLog& life : records.lives) {
-    lives_.emplace(life.process.rank, &life);
-    const Event* ended = life.first(Kind::kEnded);
-    if (ended && ended->ending == Ending::kGaveUp && life.first(Kind::kResumed))
+  for (const ProcessLog& log : records.logs) {
+    logs_.emplace(log.process.rank, &log);
+    const Event* ended = log.first(Kind::kEnded);
+    if (ended && ended->ending == Ending::kGaveUp && log.first(Kind::kResumed))
       abandoned_ = std::min(abandoned_, ended->time);
   }
 }
@@ -61,7 +61,7 @@ void FailureJudge::claim(const Process& process, UnixTime time, std::string sour
   if (Claim& first = claims_[process]; time < first.time) first = {time, std::move(source)};
 }
 
-// A process that survives a cut is not excused by it for ever.
+// Whether a fault accounts for that process being reported as failed. A cut that it survived counts only for 3 s more.
 bool FailureJudge::explained(const Process& process, UnixTime started, UnixTime time) const {
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
     const bool in_time = time <= fault.until + kAnswerSeconds || (fails_all(fault) && started < fault.at);
@@ -70,28 +70,28 @@ bool FailureJudge::explained(const Process& process, UnixTime started, UnixTime 
 }
 
 // Whether a fault may have ended it where its record stops.
-bool FailureJudge::struck(const ProcessLog& life) const {
-  UnixTime last = life.events.back().time;
-  if (life.traffic && !life.traffic->empty()) last = std::max(last, life.traffic->back().time);
+bool FailureJudge::may_have_been_ended(const ProcessLog& log) const {
+  UnixTime last = log.events.back().time;
+  if (log.traffic && !log.traffic->empty()) last = std::max(last, log.traffic->back().time);
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
-    return may_fail(fault) && hits(fault, life) && last <= fault.until + kAnswerSeconds;
+    return may_fail(fault) && hits(fault, log) && last <= fault.until + kAnswerSeconds;
   });
 }
 
-// One that never joined may still have claimed an incarnation.
+// A process that never joined may still have been given an incarnation, so it matches any of its rank.
 bool FailureJudge::has_left(const Process& process, UnixTime time) const {
-  const auto [begin, end] = lives_.equal_range(process.rank);
+  const auto [begin, end] = logs_.equal_range(process.rank);
   return std::any_of(begin, end, [&](const auto& item) {
-    const ProcessLog& life = *item.second;
-    const Event* ended = life.first(Kind::kEnded);
-    const bool may_be_it = life.process == process || life.process.incarnation < 0;
+    const ProcessLog& log = *item.second;
+    const Event* ended = log.first(Kind::kEnded);
+    const bool may_be_it = log.process == process || log.process.incarnation < 0;
     return may_be_it && ended && ended->time <= time + terms_.skew;
   });
 }
 
 bool FailureJudge::group_was_hurt(const Range& group, UnixTime from, UnixTime to) const {
-  const auto begin = lives_.lower_bound(group.first);
-  const auto end = lives_.upper_bound(group.last);
+  const auto begin = logs_.lower_bound(group.first);
+  const auto end = logs_.upper_bound(group.last);
   const bool all_on_record =
       std::count_if(begin, end, [](const auto& item) { return item.second->process.incarnation == 0; }) == group.size();
   return !all_on_record || std::any_of(begin, end, [&](const auto& item) {
@@ -102,26 +102,25 @@ bool FailureJudge::group_was_hurt(const Range& group, UnixTime from, UnixTime to
   });
 }
 
-// One that is out may name anyone: from where it stands, it is the others who went silent. Its being out is the claim.
-void FailureJudge::judge_reports(const ProcessLog& life) {
-  const Event* joined = life.first(Kind::kJoined);
-  const Event* ended = life.first(Kind::kEnded);
+// An evicted process may name any rank, since to it the others went silent. That counts as a report of its own failure.
+void FailureJudge::judge_reports(const ProcessLog& log) {
+  const Event* joined = log.first(Kind::kJoined);
+  const Event* ended = log.first(Kind::kEnded);
   UnixTime epoch_start = 0;
-  for (auto event = life.events.begin(); event != life.events.end(); ++event) {
+  for (auto event = log.events.begin(); event != log.events.end(); ++event) {
     if (event->kind == Kind::kResumed) epoch_start = static_cast<double>(event->epoch) / 1e6;
     if (event->kind != Kind::kTold) continue;
     const bool is_last =
-        std::none_of(event + 1, life.events.end(), [](const Event& e) { return e.kind == Kind::kTold; });
-    const bool out = event->cause == "no majority" || event->process.rank == life.process.rank ||
+        std::none_of(event + 1, log.events.end(), [](const Event& e) { return e.kind == Kind::kTold; });
+    const bool out = event->cause == "no majority" || event->process.rank == log.process.rank ||
                      (is_last && ended && ended->ending == Ending::kOut);
-    const std::string source =
-        fmt::format("{} was told in {}: {}", describe(life.process), event->call, event->message);
+    const std::string source = fmt::format("{} was told in {}: {}", describe(log.process), event->call, event->message);
     if (out) {
-      claim(life.process, event->time, source);
+      claim(log.process, event->time, source);
     } else if (event->cause == kRecoveringCause) {
-      const bool true_echo =
+      const bool has_a_cause =
           spans_job(*event) || group_was_hurt(joined->group, epoch_start - terms_.skew, event->time + kAnswerSeconds);
-      if (!true_echo) judgement_.false_failures.push_back(fmt::format("at {:.3f} {}", event->time, source));
+      if (!has_a_cause) judgement_.false_failures.push_back(fmt::format("at {:.3f} {}", event->time, source));
     } else {
       claim(event->process, event->time, source);
       if (!spans_job(*event) && !joined->group.contains(event->process.rank))
@@ -133,7 +132,7 @@ void FailureJudge::judge_reports(const ProcessLog& life) {
 void FailureJudge::judge_claims() {
   for (const auto& [process, claim] : claims_) {
     UnixTime started = 0;
-    for (auto [item, end] = lives_.equal_range(process.rank); item != end; ++item)
+    for (auto [item, end] = logs_.equal_range(process.rank); item != end; ++item)
       if (item->second->process == process) started = item->second->events.front().time;
     if (explained(process, started, claim.time) || has_left(process, claim.time) || claim.time > abandoned_) continue;
     judgement_.false_failures.push_back(
@@ -141,25 +140,25 @@ void FailureJudge::judge_claims() {
   }
 }
 
-void FailureJudge::judge_end(const ProcessLog& life) {
-  const Event* ended = life.first(Kind::kEnded);
+void FailureJudge::judge_end(const ProcessLog& log) {
+  const Event* ended = log.first(Kind::kEnded);
   const bool doomed = abandoned_ != std::numeric_limits<UnixTime>::max();
-  if (!ended && !struck(life) && !doomed) {
+  if (!ended && !may_have_been_ended(log) && !doomed) {
     judgement_.violations.push_back(
-        {"Answer", fmt::format("{} crashed, hung or was killed, though no fault hit it", describe(life.process))});
+        {"Answer", fmt::format("{} crashed, hung or was killed, though no fault hit it", describe(log.process))});
   }
-  const bool could_not_join = !life.first(Kind::kJoined) && struck(life);
+  const bool could_not_join = !log.first(Kind::kJoined) && may_have_been_ended(log);
   if (ended && ended->ending == Ending::kError && !could_not_join)
-    judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(life.process), ended->message)});
+    judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(log.process), ended->message)});
 }
 
 }  // namespace
 
-void judge_failures(const Records& records, const Terms& terms, Judgement& judgement) {
+void judge_failures(const Records& records, const JudgeOptions& terms, Judgement& judgement) {
   FailureJudge judge(records, terms, judgement);
-  for (const ProcessLog& life : records.lives) {
-    judge.judge_reports(life);
-    judge.judge_end(life);
+  for (const ProcessLog& log : records.logs) {
+    judge.judge_reports(log);
+    judge.judge_end(log);
   }
   judge.judge_claims();
 }

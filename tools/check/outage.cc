@@ -17,9 +17,9 @@ void add_naming(Outage& outage, const Process& process, const Outage::Naming& na
   known.last = std::max(known.last, naming.last);
 }
 
-void add_outages(const ProcessLog& life, std::vector<Outage>& outages) {
+void add_outages(const ProcessLog& log, std::vector<Outage>& outages) {
   bool running = true;
-  for (const Event& event : life.events) {
+  for (const Event& event : log.events) {
     if (event.kind == Event::Kind::kTold) {
       if (std::exchange(running, false)) outages.push_back({event.time, event.time, 1});
       if (event.cause != kRecoveringCause)
@@ -34,7 +34,7 @@ void add_outages(const ProcessLog& life, std::vector<Outage>& outages) {
 
 std::vector<Outage> find_outages(const Records& records) {
   std::vector<Outage> each;
-  for (const ProcessLog& life : records.lives) add_outages(life, each);
+  for (const ProcessLog& log : records.logs) add_outages(log, each);
   std::ranges::sort(each, {}, &Outage::first_told);
 
   // Processes that never resume have outages of no length, so a short gap does not part two.

@@ -1,4 +1,4 @@
-// What failures looked like to the processes on record. It needs no list of faults, so a host can sum up by itself.
+// Summarises the failures that the recorded processes were told of. It needs no list of faults, so one host can do it.
 #pragma once
 
 #include <map>

@@ -97,14 +97,14 @@ std::vector<Entry> load_traffic(const fs::path& path) {
   return entries;
 }
 
-ProcessLog load_life(fs::path path) {
-  ProcessLog life;
+ProcessLog load_log(fs::path path) {
+  ProcessLog log;
   for_each_line(path, [&](const std::string& line) {
-    const Event& event = life.events.emplace_back(json::parse(line).get<Event>());
-    if (event.kind == Event::Kind::kStarted || event.kind == Event::Kind::kJoined) life.process = event.process;
+    const Event& event = log.events.emplace_back(json::parse(line).get<Event>());
+    if (event.kind == Event::Kind::kStarted || event.kind == Event::Kind::kJoined) log.process = event.process;
   });
-  if (fs::exists(path.replace_extension(".traffic"))) life.traffic = load_traffic(path);
-  return life;
+  if (fs::exists(path.replace_extension(".traffic"))) log.traffic = load_traffic(path);
+  return log;
 }
 
 }  // namespace
@@ -128,7 +128,7 @@ Records load_records(const std::vector<fs::path>& places) {
   std::set<std::string> fault_lines;  // hosts keep copies of each other's
   for (const fs::path& path : files) {
     if (path.extension() == ".events") {
-      if (ProcessLog life = load_life(path); !life.events.empty()) records.lives.push_back(std::move(life));
+      if (ProcessLog log = load_log(path); !log.events.empty()) records.logs.push_back(std::move(log));
     } else if (path.extension() == ".faults") {
       for_each_line(path, [&](const std::string& line) {
         if (fault_lines.insert(line).second) records.faults.push_back(parse_fault(json::parse(line)));
@@ -142,22 +142,22 @@ Records load_records(const std::vector<fs::path>& places) {
 std::string to_text(const Workload& workload) { return json(workload).dump(); }
 Workload parse_workload(std::string_view text) { return json::parse(text); }
 
-Log::Log(const fs::path& path)
+RecordFile::RecordFile(const fs::path& path)
     : file_(Fd::checked(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), "create a record")) {}
 
-void Log::append(const Entry& entry) { write(bytes_of(entry)); }
+void RecordFile::append(const Entry& entry) { write(bytes_of(entry)); }
 
-void Log::append(const Event& event) {
+void RecordFile::append(const Event& event) {
   const std::string line = line_of(event);
   write(std::as_bytes(std::span(line)));
 }
 
-void Log::append(const Fault& fault) {
+void RecordFile::append(const Fault& fault) {
   const std::string line = line_of(fault);
   write(std::as_bytes(std::span(line)));
 }
 
-void Log::write(ByteView item) {
+void RecordFile::write(ByteView item) {
   while (!item.empty()) {
     const ssize_t written = ::write(file_.get(), item.data(), item.size());
     if (written < 0) fail_errno("append to a record");

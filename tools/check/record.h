@@ -1,7 +1,7 @@
 // What a checked run leaves on disk. The workers and the injector write it, and the judge reads nothing else.
 //
 // Each process appends to two files with one write() for each item, so being killed loses nothing:
-//   RANK-START.events    a few JSON lines: its life, and every failure that it was told of
+//   RANK-START.events    a few JSON lines: its log, and every failure that it was told of
 //   RANK-START.traffic   fixed-size entries: what it issued and what it saw
 // Faults are JSON lines in any file named *.faults.
 #pragma once
@@ -127,7 +127,7 @@ struct ProcessLog {
 };
 
 struct Records {
-  std::vector<ProcessLog> lives;
+  std::vector<ProcessLog> logs;
   std::vector<Fault> faults;
 };
 
@@ -135,9 +135,9 @@ struct Records {
 Records load_records(const std::vector<std::filesystem::path>& places);
 
 // A file that is only appended to.
-class Log {
+class RecordFile {
  public:
-  explicit Log(const std::filesystem::path& path);
+  explicit RecordFile(const std::filesystem::path& path);
 
   void append(const Entry& entry);
   void append(const Event& event);

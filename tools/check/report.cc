@@ -94,7 +94,7 @@ std::string outage_line(const Outage& outage) {
 
 }  // namespace
 
-std::string report_as_text(const Records& records, const Terms& terms, const Judgement& judgement) {
+std::string report_as_text(const Records& records, const JudgeOptions& terms, const Judgement& judgement) {
   std::string text = fault_table(judgement);
   if (!terms.faults_known) {
     for (const Outage& outage : find_outages(records)) text += outage_line(outage);
@@ -106,10 +106,10 @@ std::string report_as_text(const Records& records, const Terms& terms, const Jud
                             judgement.false_failures.size());
 }
 
-std::string report_as_json(const Records& records, const Terms& terms, const Judgement& judgement) {
+std::string report_as_json(const Records& records, const JudgeOptions& terms, const Judgement& judgement) {
   std::map<std::string, uint64_t> counters;
-  for (const ProcessLog& life : records.lives)
-    for (const auto& [name, value] : life.events.back().counters) counters[name] += value;
+  for (const ProcessLog& log : records.logs)
+    for (const auto& [name, value] : log.events.back().counters) counters[name] += value;
 
   Json report{{"puts", judgement.puts},
               {"faults", records.faults.size()},
@@ -120,7 +120,7 @@ std::string report_as_json(const Records& records, const Terms& terms, const Jud
               {"bytes", judgement.bytes},
               {"strips", judgement.strips},
               {"matched_batches", judgement.matched_batches},
-              {"processes", records.lives.size()},
+              {"processes", records.logs.size()},
               {"counters", counters},
               {"complaints", complaints(judgement)}};
   Json details = Json::array();

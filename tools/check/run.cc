@@ -22,7 +22,7 @@ struct Outcome {
   std::string report;
 };
 
-Outcome pass_judgement(const Options& options, const std::vector<fs::path>& places) {
+Outcome judge_and_report(const Options& options, const std::vector<fs::path>& places) {
   const Records records = load_records(places);
   const Judgement judgement = judge(records, options.terms);
   return {judgement.violations.empty() && judgement.false_failures.empty(),
@@ -73,7 +73,7 @@ int run(Options options) {
     fail(HALYARD_INVALID_ARGUMENT, "--seconds, --rate, --round and --skew must be finite");
   options.terms.faults_known = std::ranges::count(options.faults, "outside") == 0;
   if (!options.records_to_judge.empty()) {
-    const Outcome outcome = pass_judgement(options, options.records_to_judge);
+    const Outcome outcome = judge_and_report(options, options.records_to_judge);
     fmt::print("{}", outcome.report);
     return outcome.right ? 0 : 1;
   }
@@ -93,7 +93,7 @@ int run(Options options) {
     throw;
   }
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
-  const Outcome outcome = pass_judgement(options, {workload.records});
+  const Outcome outcome = judge_and_report(options, {workload.records});
   const bool right = outcome.right && status == 0;
   if (keep || !right || !options.terms.faults_known)
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());

@@ -17,7 +17,7 @@ struct Options {
   Workload workload{.groups = 0};  // 0 groups lets `run` choose
   std::vector<std::string> faults = default_fault_kinds();
   std::vector<std::filesystem::path> records_to_judge;  // if there are any, no job is run
-  Terms terms;
+  JudgeOptions terms;
   bool json = false;
   std::string worker;  // set only in a rank, to its workload as JSON
 };

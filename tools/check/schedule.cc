@@ -40,16 +40,16 @@ const std::vector<Script>& scripts() {
   return table;
 }
 
-int cast_size(const Script& script) { return std::ranges::max(script.steps, {}, &Step::rank).rank + 1; }
+int ranks_needed(const Script& script) { return std::ranges::max(script.steps, {}, &Step::rank).rank + 1; }
 
-void stage(const Script& script, double at, Range group, Random& random, std::vector<Step>& schedule) {
+void append_steps(const Script& script, double at, Range group, Random& random, std::vector<Step>& schedule) {
   const int size = group.size();
   const auto victim = static_cast<int>(random.below(size));
   const int third = size < 3 ? 0 : victim + static_cast<int>(random.between(1, size - 2));
-  const int cast[] = {victim, victim + size - 1, third};
+  const int roles[] = {victim, victim + size - 1, third};
   for (Step step : script.steps) {
     step.at += at;
-    step.rank = group.first + cast[step.rank] % size;
+    step.rank = group.first + roles[step.rank] % size;
     if (step.name.empty()) step.name = script.name;
     schedule.push_back(step);
   }
@@ -72,25 +72,25 @@ std::vector<std::string> default_fault_kinds() {
 
 std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<const std::string> kinds) {
   constexpr double kCalm = 0.5;  // at either end of the run
-  std::vector<const Script*> deck;
+  std::vector<const Script*> kinds_to_draw;
   for (const Script& script : scripts()) {
-    const bool possible = ranks >= script.least_ranks && ranks / workload.groups >= cast_size(script);
-    if (possible) deck.insert(deck.end(), std::ranges::count(kinds, script.name), &script);
+    const bool possible = ranks >= script.least_ranks && ranks / workload.groups >= ranks_needed(script);
+    if (possible) kinds_to_draw.insert(kinds_to_draw.end(), std::ranges::count(kinds, script.name), &script);
   }
 
   Random random{workload.seed};
   std::vector<Step> schedule;
   double at = kCalm;
-  for (bool dealt = true; dealt;) {
-    dealt = false;
-    for (size_t left = deck.size(); left > 0; --left) {
-      std::swap(deck[left - 1], deck[random.below(left)]);
-      const Script& script = *deck[left - 1];
+  for (bool drawn = true; drawn;) {
+    drawn = false;
+    for (size_t left = kinds_to_draw.size(); left > 0; --left) {
+      std::swap(kinds_to_draw[left - 1], kinds_to_draw[random.below(left)]);
+      const Script& script = *kinds_to_draw[left - 1];
       const double start = at + 0.2 * random.fraction();
       if (start + script.seconds + kCalm > workload.seconds) continue;
-      stage(script, start, workload.group_of(static_cast<int>(random.below(ranks)), ranks), random, schedule);
+      append_steps(script, start, workload.group_of(static_cast<int>(random.below(ranks)), ranks), random, schedule);
       at = start + script.seconds;
-      dealt = true;
+      drawn = true;
     }
   }
   return schedule;

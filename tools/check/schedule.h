@@ -28,7 +28,7 @@ struct Step {
 std::vector<std::string> fault_kinds();
 std::vector<std::string> default_fault_kinds();
 
-// Deals `kinds` like cards, again and again, for as long as one fits in the run. Sorted by time.
+// Draws `kinds` in a random order, repeatedly, for as long as one fits in the run. The result is sorted by time.
 std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<const std::string> kinds);
 
 }  // namespace halyard::check

@@ -24,14 +24,14 @@ Traffic::Traffic(const Epoch& epoch, TrafficResources& resources)
     senders_.emplace_back(epoch_, channel, resources.senders[channel]);
     receivers_.emplace_back(epoch_, channel, resources.fetched);
   }
-  // Zipf's law: a member's n-th most popular receiver gets 1/n of the share of its first. Popularity is the same in
-  // everyone's eyes, so some members are hot.
+  // Zipf's law: a member's n-th most popular receiver gets 1/n of the share of its first. Every sender ranks the
+  // receivers alike, so some members receive far more than others.
   const auto popularity = [&](const Sender& sender) {
     return Random{epoch_.workload.seed, static_cast<uint64_t>(sender.receiver())}.next();
   };
   for (const Sender& sender : senders_) {
     const auto at_least_as_popular = [&](const Sender& other) { return popularity(other) >= popularity(sender); };
-    heat_.push_back(1.0 / std::ranges::count_if(senders_, at_least_as_popular));
+    weights_.push_back(1.0 / std::ranges::count_if(senders_, at_least_as_popular));
   }
 }
 
@@ -40,14 +40,14 @@ void Traffic::run(UnixTime deadline) {
     open_.assign(receivers_.size(), true);
     send_until(std::min(unix_now() + epoch_.workload.round, deadline));
     close_channels();
-    if (meet(unix_now() >= deadline || std::filesystem::exists(epoch_.workload.stop_file()))) return;
+    if (end_round(unix_now() >= deadline || std::filesystem::exists(epoch_.workload.stop_file()))) return;
   }
 }
 
 void Traffic::send_until(UnixTime end) {
   const double period = epoch_.workload.rate > 0 ? 1 / epoch_.workload.rate : 0;
   for (UnixTime due = unix_now(), time = due; time < end; time = unix_now()) {
-    obey();
+    take_order();
     if (time < due) {
       serve(std::min(due, end));
     } else if (Sender* sender = choose_sender()) {
@@ -108,13 +108,13 @@ Sender* Traffic::choose_sender() {
   double total = 0;
   for (size_t channel = 0; channel < senders_.size(); ++channel) {
     if (senders_[channel].busy()) continue;
-    total += heat_[channel];
-    if (random_.fraction() * total < heat_[channel]) chosen = &senders_[channel];
+    total += weights_[channel];
+    if (random_.fraction() * total < weights_[channel]) chosen = &senders_[channel];
   }
   return chosen;
 }
 
-void Traffic::obey() {
+void Traffic::take_order() {
   const WorkerPage& page = recorder_.page();
   if (page->order.load(std::memory_order_relaxed) == Order::kNone) return;
   const Order order = page->order.exchange(Order::kNone);
@@ -144,15 +144,15 @@ void Traffic::compute(UnixTime until) {
     int met = 0;
     uint64_t seen = 0;
     const halyard_status status =
-        halyard_test(&epoch_.channels.shared().tripwire, HALYARD_EQ, 0, &options, &met, &seen);
+        halyard_test(&epoch_.channels.shared().zombie_counter, HALYARD_EQ, 0, &options, &met, &seen);
     if (status == HALYARD_OK) event.passed = {"test"};
     recorder_.note(event);
     return status;
   });
 }
 
-// Every sender has completed its adds to this round's pool before it comes here, and turns to the other pool after.
-bool Traffic::meet(bool wants_to_stop) {
+// Every sender has completed its adds to this round's pool before this allreduce, and uses the other pool after it.
+bool Traffic::end_round(bool wants_to_stop) {
   int32_t stop = wants_to_stop;
   recorder_.call(ApiCall::allreduce, [&] {
     return halyard_allreduce(epoch_.channels.group(), &stop, &stop, 1, HALYARD_INT32, HALYARD_MAX);
@@ -162,7 +162,7 @@ bool Traffic::meet(bool wants_to_stop) {
                        .number = epoch_.round,
                        .signalled = std::atomic_ref(shared.pools[epoch_.round % 2]).exchange(0),
                        .receiver = static_cast<uint32_t>(epoch_.channels.self()),
-                       .stale = static_cast<uint32_t>(std::atomic_ref(shared.tripwire).exchange(0)),
+                       .stale = static_cast<uint32_t>(std::atomic_ref(shared.zombie_counter).exchange(0)),
                        .kind = Entry::Kind::kRound});
   return stop != 0;
 }

@@ -1,5 +1,5 @@
 // One member's traffic for one epoch, in rounds. Within a round each channel runs at its own pace, and hot members
-// get most of the batches. Between rounds the group meets, checks its pools, and decides whether to stop.
+// get most of the batches. Between rounds the group synchronises, checks its pools, and decides whether to stop.
 #pragma once
 
 #include "check/receiver.h"
@@ -28,9 +28,9 @@ class Traffic {
   // Waits for one thing to happen, and deals with it. Without `until` it waits for as long as it takes.
   void serve(std::optional<UnixTime> until);
   Sender* choose_sender();
-  void obey();
+  void take_order();
   void compute(UnixTime until);
-  bool meet(bool wants_to_stop);
+  bool end_round(bool wants_to_stop);
 
   // What a condition in a wait stands for.
   struct Meaning {
@@ -43,7 +43,7 @@ class Traffic {
   CallRecorder& recorder_;
   Random random_;
   std::vector<Sender> senders_;
-  std::vector<double> heat_;  // of each sender's receiver
+  std::vector<double> weights_;  // of each sender's receiver
   std::vector<Receiver> receivers_;
   std::vector<bool> open_;  // whether each receiver may still get a batch in this round
   std::vector<halyard_condition> conditions_;

@@ -1,4 +1,4 @@
-// The life of one rank in a checked run: join, exchange, recover after each failure, and leave.
+// The log of one rank in a checked run: join, exchange, recover after each failure, and leave.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -38,7 +38,7 @@ std::vector<std::string> calls_that_pass(int rank, const Channels& channels) {
       {"get", halyard_get(context, &local, word, sizeof local, rank)},
       {"atomic", halyard_atomic(context, HALYARD_ATOMIC_ADD, word, sizeof local, 1, 0, &local, rank)},
       {"quiet", halyard_quiet_ranks(context, &rank, 1)},
-      {"wait", halyard_wait(&channels.shared().tripwire, HALYARD_GE, 0, &options, nullptr)},
+      {"wait", halyard_wait(&channels.shared().zombie_counter, HALYARD_GE, 0, &options, nullptr)},
   };
   std::vector<std::string> passed;
   for (const auto& [call, status] : results)
@@ -60,7 +60,7 @@ class Worker {
 
  private:
   // What a failed process had written here when this one was told.
-  struct Evidence {
+  struct Snapshot {
     uint64_t digest;
     std::vector<std::string> passed;
   };
@@ -68,8 +68,8 @@ class Worker {
   void start();
   void recover();
   uint64_t resume();
-  void take_evidence(const PeerFailed& failure);
-  void compare_evidence();
+  void snapshot_writes_of_failed(const PeerFailed& failure);
+  void compare_snapshots();
   void write_as_zombie();
   void part();
   void share_faults();
@@ -80,23 +80,23 @@ class Worker {
   Channels channels_;
   TrafficResources resources_;
   UnixTime origin_ = 0;
-  std::map<Process, Evidence> evidence_;
+  std::map<Process, Snapshot> snapshots_;
 };
 
 void Worker::run() {
   start();
-  for (bool sound = self_.incarnation == 0;; sound = false) {
+  for (bool healthy = self_.incarnation == 0;; healthy = false) {
     try {
-      if (!sound) recover();
+      if (!healthy) recover();
       const uint64_t epoch = resume();
       Traffic({workload_, channels_, recorder_, epoch}, resources_).run(origin_ + workload_.seconds);
       break;
     } catch (const PeerFailed& failure) {
-      take_evidence(failure);
+      snapshot_writes_of_failed(failure);
       if (workload_.recover && !is_out()) continue;
       if (is_out()) write_as_zombie();
       std::this_thread::sleep_for(100ms);  // time for a late write to show
-      compare_evidence();
+      compare_snapshots();
       throw;
     }
   }
@@ -114,7 +114,7 @@ void Worker::start() {
       return halyard_allreduce(HALYARD_WORLD, &origin_, &origin_, 1, HALYARD_DOUBLE, HALYARD_MAX);
     });
   } else {
-    origin_ = page->origin > 0 ? page->origin.load() : unix_now();  // until the survivors say better
+    origin_ = page->origin > 0 ? page->origin.load() : unix_now();  // until `resume` learns it from the survivors
   }
   page->incarnation = self_.incarnation;
   page->pid = getpid();
@@ -123,7 +123,7 @@ void Worker::start() {
 void Worker::recover() {
   recorder_.note(Event{.kind = Event::Kind::kRecovering});
   recorder_.call(ApiCall::recover, [&] { return halyard_recover(channels_.group()); });
-  compare_evidence();
+  compare_snapshots();
   channels_.wipe();
   const std::vector<int> peers = channels_.peers();
   recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
@@ -142,40 +142,41 @@ uint64_t Worker::resume() {
 }
 
 // A lost host takes several ranks, and the failed call names only one. So this asks about each peer too.
-void Worker::take_evidence(const PeerFailed& failure) {
+void Worker::snapshot_writes_of_failed(const PeerFailed& failure) {
   const auto take = [&](const Process& failed, halyard_cause cause) {
-    if (cause == HALYARD_CAUSE_RECOVERING || failed.rank == self_.rank || evidence_.contains(failed)) return;
+    if (cause == HALYARD_CAUSE_RECOVERING || failed.rank == self_.rank || snapshots_.contains(failed)) return;
     const uint64_t digest = channels_.digest_writes_of(failed.rank);
-    evidence_[failed] = {digest, calls_that_pass(failed.rank, channels_)};
+    snapshots_[failed] = {digest, calls_that_pass(failed.rank, channels_)};
   };
   take(failure.named, failure.cause);
   for (const int peer : channels_.peers()) {
     const halyard_wait_options options{.size = sizeof options, .ranks = &peer, .rank_count = 1};
-    if (halyard_wait(&channels_.shared().tripwire, HALYARD_GE, 0, &options, nullptr) != HALYARD_PEER_FAILED) continue;
+    if (halyard_wait(&channels_.shared().zombie_counter, HALYARD_GE, 0, &options, nullptr) != HALYARD_PEER_FAILED)
+      continue;
     const halyard_error error = *halyard_last_error();
     take({error.rank, error.incarnation, host_of(error.rank)}, error.cause);
   }
 }
 
-// Replacements write nothing before the barrier that follows, so any change is the work of the dead.
-void Worker::compare_evidence() {
-  for (const auto& [failed, evidence] : std::exchange(evidence_, {})) {
+// Replacements write nothing before the barrier that follows, so any change was made by a failed process.
+void Worker::compare_snapshots() {
+  for (const auto& [failed, snapshot] : std::exchange(snapshots_, {})) {
     recorder_.note(Event{.kind = Event::Kind::kFenced,
                          .process = failed,
-                         .passed = evidence.passed,
-                         .changed = channels_.digest_writes_of(failed.rank) != evidence.digest});
+                         .passed = snapshot.passed,
+                         .changed = channels_.digest_writes_of(failed.rank) != snapshot.digest});
   }
 }
 
-// A careless program goes on writing after it is out. None of that may land.
+// Goes on writing after this process has been evicted, as a careless program would. None of it may land.
 void Worker::write_as_zombie() {
   for (const int peer : channels_.peers()) {
-    halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &channels_.shared().tripwire, 1,
+    halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &channels_.shared().zombie_counter, 1,
                        HALYARD_SIGNAL_ADD, peer);
   }
 }
 
-// Calls over the whole job fail while another group's losses are unforgiven, so the job recovers as one first.
+// Calls over the whole job fail while another group's failures are unacknowledged, so the job recovers as one first.
 void Worker::part() {
   recorder_.page()->pid = 0;
   if (workload_.groups > 1 && workload_.recover)
@@ -185,9 +186,9 @@ void Worker::part() {
 
 // With no shared disk, this is how each host's judge learns what the other hosts' injectors did.
 void Worker::share_faults() {
-  const bool speaks = self_.rank == 0 || host_of(self_.rank - 1) != self_.host;
+  const bool is_first_on_host = self_.rank == 0 || host_of(self_.rank - 1) != self_.host;
   std::ostringstream text;
-  if (speaks) text << std::ifstream(fault_file(workload_.records, self_.host)).rdbuf();
+  if (is_first_on_host) text << std::ifstream(fault_file(workload_.records, self_.host)).rdbuf();
   std::string mine = text.str();
   uint64_t longest = mine.size();
   recorder_.call(ApiCall::part,
@@ -198,7 +199,7 @@ void Worker::share_faults() {
   std::string all(mine.size() * ranks, '\0');
   recorder_.call(ApiCall::part, [&] { return halyard_allgather(HALYARD_WORLD, mine.data(), all.data(), mine.size()); });
   std::erase(all, '\0');
-  if (speaks) std::ofstream(workload_.records / fmt::format("heard-by-{}.faults", self_.host)) << all;
+  if (is_first_on_host) std::ofstream(workload_.records / fmt::format("heard-by-{}.faults", self_.host)) << all;
 }
 
 Process join(const Workload& workload, CallRecorder& recorder, Process self) {
@@ -217,7 +218,7 @@ Process join(const Workload& workload, CallRecorder& recorder, Process self) {
   return self;
 }
 
-// These show that a test's impairments did bite.
+// These show that a test's impairments took effect.
 std::vector<std::pair<std::string, uint64_t>> read_counters() {
   std::vector<std::pair<std::string, uint64_t>> counters;
   for (const char* name : {"retransmits", "duplicates", "paths_closed", "rejected", "window_stalls"})
@@ -248,7 +249,7 @@ int run_worker(const Workload& workload, int rank) {
   const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;
   ended.counters = read_counters();
   recorder.note(ended);
-  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same
+  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only end_round the same
   _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may hold buffers that it was lent
 }
 

@@ -33,7 +33,7 @@ enum class Order {
 class WorkerPage {
  public:
   struct Fields {
-    // Written by the worker. `pid` is zero while it is not at work in the job, and is stored after what it vouches for.
+    // Written by the worker. `pid` is zero while it is not at work in the job, and is stored after `incarnation`.
     std::atomic<int> pid;
     std::atomic<uint32_t> incarnation;
     std::atomic<UnixTime> origin;  // when the job began to run

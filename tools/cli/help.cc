@@ -51,8 +51,9 @@ void print_help(const CLI::App& app, const Words& topic) {
     parents += (parents.empty() ? "" : " ") + command->get_name();
     command = subcommand;
   }
-  fmt::print("{}", command->get_formatter()->make_help(
-                       command, (parents.empty() ? "" : parents + " ") + command->get_name(), CLI::AppFormatMode::Normal));
+  fmt::print("{}",
+             command->get_formatter()->make_help(command, (parents.empty() ? "" : parents + " ") + command->get_name(),
+                                                 CLI::AppFormatMode::Normal));
 }
 
 // An option with a fixed set of values lists them in its help, as in "TEXT:{rank,slowest}".

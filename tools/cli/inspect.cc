@@ -48,7 +48,8 @@ void add_inspect_commands(CLI::App& app, int& exit_status) {
   add_duration(*why, "--stuck-after", options->stuck_after, "How long a wait must have lasted to need explaining");
   why->add_flag("--all", options->all, "List every wait, and not only those nearest to the cause");
   why->add_flag("--json", options->json, "Print one line of JSON");
-  why->footer(fmt::format("It exits with {} if it finds a certain deadlock.\nExample:\n  halyard why", kDeadlockStatus));
+  why->footer(
+      fmt::format("It exits with {} if it finds a certain deadlock.\nExample:\n  halyard why", kDeadlockStatus));
   why->callback([=, &exit_status] { exit_status = run_why(*options); });
 
   CLI::App* trace = app.add_subcommand("trace", "Write a running job's recent operations as a trace for Perfetto");

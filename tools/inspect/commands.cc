@@ -28,7 +28,7 @@ class Sampler {
   }
 
  private:
-  // They can be large, and only a long wait for a program's own word has a use for them.
+  // The tables of recent writes can be large, and are needed only to explain a long wait for a program's own word.
   bool needs_recent_writes() const {
     return std::ranges::any_of(after_.ranks, [](const std::optional<Snapshot>& rank) {
       return rank && !rank->waits.empty() && rank->waits.front().activity <= Activity::kPoll &&
@@ -43,7 +43,7 @@ class Sampler {
   Survey after_;
 };
 
-// Each returns false if the job ended first.
+// This and `show_top` return false if the job ended first.
 bool print_top(Sampler& sampler, const Options& options) {
   const unsigned count = options.count.value_or(1);
   for (unsigned done = 0; count == 0 || done < count; ++done) {

@@ -8,9 +8,6 @@
 namespace halyard::inspect {
 namespace {
 
-// In lock-step, a neighbour can have signalled this step and the next while a late one has signalled neither.
-constexpr uint32_t kLockStepSpread = 2;
-
 bool among(std::span<const Rank> ranks, Rank rank) { return std::ranges::find(ranks, rank) != ranks.end(); }
 
 template <typename Chosen>
@@ -30,9 +27,9 @@ Attribution::Attribution(const Survey& survey)
     : survey_(survey), writers_(survey.size()), awaiting_ack_from_(survey.size()) {
   for (const std::optional<Snapshot>& rank : survey.ranks) {
     if (!rank) continue;
-    for (const RecentWrite& print : rank->recent_writes)
-      if (print.rank != rank->facts.rank)
-        writers_[print.rank].push_back({print.word.bits(), rank->facts.rank, print.count});
+    for (const RecentWrite& write : rank->recent_writes)
+      if (write.rank != rank->facts.rank)
+        writers_[write.rank].push_back({write.word.bits(), rank->facts.rank, write.count});
     for (const OverdueAck& overdue_ack : rank->overdue_acks)
       awaiting_ack_from_[overdue_ack.rank].push_back(rank->facts.rank);
   }
@@ -76,7 +73,7 @@ Dependence Attribution::by_recent_writers(Rank waiter, const SeenWait& wait) con
   if (!senders.empty()) return {&wait, std::move(senders), Dependence::Basis::kRecentWriters, true};
   if (writers.empty()) return {&wait, {}, Dependence::Basis::kElimination};
 
-  // A writer that has gone has taken its footprints with it, and one that is stopped may have been about to write.
+  // The write counts of a rank that has exited are lost, and one that is stopped may have been about to write.
   const auto [least, most] = std::ranges::minmax(writers, {}, [&](Rank rank) { return counts[rank]; });
   const bool in_step = counts[most] < RecentWrite::kPartial && counts[most] - counts[least] <= kLockStepSpread;
   if (!in_step || !counts_up(wait)) return {&wait, std::move(writers), basis};

@@ -1,4 +1,4 @@
-// Works out whom one wait is held up by, from what the waiter named and from what the others say they have done.
+// Works out which ranks a wait is blocked on, from the ranks that it named and from what the others have recorded.
 #pragma once
 
 #include "inspect/diagnosis.h"

@@ -12,9 +12,6 @@ namespace {
 using Cause = Finding::Cause;
 using Basis = Dependence::Basis;
 
-// With more ranks than this running, to say that one of them is late would tell nobody anything.
-constexpr size_t kFewSuspects = 8;
-
 class Diagnostician {
  public:
   Diagnostician(const Survey& survey, Duration stuck_after);
@@ -38,7 +35,7 @@ class Diagnostician {
   bool has_long_wait(Rank rank, const Chosen& chosen) const;
 
   void find_causes();
-  bool eliminate(bool despite_habit);
+  bool eliminate(bool despite_past_writes);
   void find_deadlocks();
   void report(Cause cause, std::vector<Rank> ranks);
   bool same_call(Rank rank, const Dependence& follower) const;
@@ -60,7 +57,7 @@ Diagnostician::Diagnostician(const Survey& survey, Duration stuck_after) : surve
   }
 }
 
-// Habit is given up only where it leads nowhere, as when a word is about to have a new writer.
+// A guess from past writes is dropped only if it explains nothing, as when a word is about to have a new writer.
 Diagnosis Diagnostician::run() {
   explained_.assign(survey_.size(), false);
   eliminate(false);
@@ -108,9 +105,9 @@ void Diagnostician::find_causes() {
          }));
 }
 
-// Lays the unexplained waits that could be for anyone at the door of the ranks that have halted, or else of those that
-// are not waiting, if they are few. Returns whether there were any.
-bool Diagnostician::eliminate(bool despite_habit) {
+// Attributes each unexplained wait that any rank could end to the ranks that have halted, or else to those that are
+// not waiting, if they are few. Returns whether there was such a wait.
+bool Diagnostician::eliminate(bool despite_past_writes) {
   std::vector<Rank> suspects = ranks_that([&](Rank rank) { return !is_running(rank); });
   suspects.resize(std::min(suspects.size(), kFewSuspects));
   if (suspects.empty() && result_.free_ranks <= kFewSuspects)
@@ -120,8 +117,8 @@ bool Diagnostician::eliminate(bool despite_habit) {
   bool any = false;
   for (const Rank rank : ranks_that([&](Rank each) { return is_unexplained(each); })) {
     for (Dependence& dependence : result_.waits[rank]) {
-      const bool habit = dependence.basis == Basis::kRecentWriters && dependence.wait->named().empty();
-      if (!dependence.on.empty() && !(despite_habit && habit)) continue;
+      const bool guessed = dependence.basis == Basis::kRecentWriters && dependence.wait->named().empty();
+      if (!dependence.on.empty() && !(despite_past_writes && guessed)) continue;
       dependence = {dependence.wait, suspects, Basis::kElimination};
       any = true;
     }
@@ -129,20 +126,21 @@ bool Diagnostician::eliminate(bool despite_habit) {
   return any;
 }
 
-// Whoever is still unexplained waits only on others like it, so following any of its waits must come round.
+// A rank that is still unexplained waits only on other such ranks, so following its waits must lead to a cycle.
 void Diagnostician::find_deadlocks() {
   for (Rank start = 0; start < survey_.size(); ++start) {
     std::vector<Rank> trail;
-    std::vector<bool> trodden(is_unexplained(start) ? survey_.size() : 0);
+    std::vector<bool> visited(is_unexplained(start) ? survey_.size() : 0);
     for (Rank rank = start; is_unexplained(rank); rank = result_.waits[rank].front().on.front()) {
-      if (trodden[rank]) report(Cause::kDeadlock, {std::ranges::find(trail, rank), trail.end()});
-      trodden[rank] = true;
+      if (visited[rank]) report(Cause::kDeadlock, {std::ranges::find(trail, rank), trail.end()});
+      visited[rank] = true;
       trail.push_back(rank);
     }
   }
 }
 
-// A search by breadth, in which a step within one collective call counts for nothing.
+// Adds a finding, and finds the ranks behind it by breadth-first search. An edge within one collective call has length
+// 0.
 void Diagnostician::report(Cause cause, std::vector<Rank> ranks) {
   if (ranks.empty()) return;
   Finding& finding = result_.findings.emplace_back(Finding{cause, std::move(ranks)});

@@ -2,10 +2,11 @@
 #pragma once
 
 #include "inspect/survey.h"
+#include "inspect/thresholds.h"
 
 namespace halyard::inspect {
 
-// Whom one wait is held up by.
+// The ranks that one wait is blocked on.
 struct Dependence {
   enum class Basis {
     kKnown,          // the library made the wait, or the program named the ranks
@@ -32,20 +33,19 @@ struct Finding {
 
   Cause cause{};
   std::vector<Rank> ranks;
-  // Those who wait on `ranks`, those who wait on them, and so on. All in one collective call are equally near.
+  // The waiting ranks by distance: those that wait on `ranks`, those that wait on those, and so on. All the members of
+  // one collective call are at the same distance.
   std::vector<std::vector<Rank>> rings;
   bool certain = true;  // every wait of the first ring is known to depend on them
 };
 
 struct Diagnosis {
-  std::vector<Finding> findings;               // the gravest first; empty if nothing is stuck
+  std::vector<Finding> findings;               // the most serious first; empty if nothing is stuck
   std::vector<std::vector<Dependence>> waits;  // by rank, the longest first; they point into the survey
   size_t free_ranks = 0;                       // those that are running, and not stuck in a wait
 };
 
-// A wait that is shorter than `stuck_after` is part of a job's usual life, unless it leads to a rank that has halted.
+// A wait that is shorter than `stuck_after` is taken to be normal, unless it leads to a rank that has halted.
 Diagnosis diagnose(const Survey& survey, Duration stuck_after);
-
-constexpr Duration kStuckAfter = 100ms;
 
 }  // namespace halyard::inspect

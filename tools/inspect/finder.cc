@@ -10,23 +10,22 @@ namespace halyard::inspect {
 namespace {
 
 // All zeros if there is no such file.
-struct stat kernel_status_of(const std::string& path) {
+struct stat stat_of(const std::string& path) {
   struct stat facts {};
   stat(path.c_str(), &facts);
   return facts;
 }
 
-// Every rank has, and most other processes have not, which is cheaper to learn than their descriptors.
+// Every rank has several threads and most other processes have one. Checking that is cheaper than listing descriptors.
 bool has_threads(pid_t pid) {
   constexpr nlink_t kLinksWithOneThread = 3;
-  return kernel_status_of(fmt::format("/proc/{}/task", pid)).st_nlink > kLinksWithOneThread;
+  return stat_of(fmt::format("/proc/{}/task", pid)).st_nlink > kLinksWithOneThread;
 }
 
 }  // namespace
 
 std::vector<const Reader*> Finder::find() {
-  std::erase_if(found_,
-                [](const auto& entry) { return kernel_status_of(entry.second.path).st_ino != entry.second.file; });
+  std::erase_if(found_, [](const auto& entry) { return stat_of(entry.second.path).st_ino != entry.second.file; });
   for (const pid_t pid : all_processes()) {
     if (found_.contains(pid) || !has_threads(pid)) continue;
     if (std::optional<Found> found = search(pid)) found_.emplace(pid, std::move(*found));

@@ -9,7 +9,7 @@ namespace halyard::inspect {
 
 class Finder {
  public:
-  // They are valid until the next call, which is quicker than the first.
+  // The pointers are valid until the next call. Pages that were found before are not searched for again.
   std::vector<const Reader*> find();
 
  private:

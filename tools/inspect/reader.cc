@@ -8,13 +8,12 @@
 #include <functional>
 
 #include "inspect/proc.h"
+#include "inspect/thresholds.h"
 #include "memory/words.h"
+#include "status/thresholds.h"
 
 namespace halyard::inspect {
 namespace {
-
-constexpr Duration kFrozenAfter = 1s;       // five heartbeats
-constexpr size_t kEventsInTrace = 1 << 20;  // so that a viewer can still open the trace of a large job
 
 template <typename Cells, typename Used, typename T>
 void copy_used(const Cells& cells, const Used& used, std::vector<T>& into) {
@@ -22,13 +21,14 @@ void copy_used(const Cells& cells, const Used& used, std::vector<T>& into) {
     if (const T value = cell.load(); used(value)) into.push_back(value);
 }
 
-// Nothing if it is free, or if its thread is busy with it, as one that is stopped may be for ever.
+// Nothing if the slot is free, or stays busy, as it does if its thread was stopped while writing it.
 std::optional<WaitRecord> read_slot(const WaitSlot& slot) {
   for (int attempt = 0; attempt < 100; ++attempt) {
-    const uint64_t version = slot.version.load(std::memory_order_acquire);  // pairs with the store in Vigil::mark
+    const uint64_t version =
+        slot.version.load(std::memory_order_acquire);  // pairs with the store in WaitRecorder::mark
     if (WaitSlot::state_of(version) == WaitSlot::kFree) break;
     const WaitRecord record = slot.record.load();
-    std::atomic_thread_fence(std::memory_order_acquire);  // pairs with the fence in Vigil::write
+    std::atomic_thread_fence(std::memory_order_acquire);  // pairs with the fence in WaitRecorder::write
     if (WaitSlot::state_of(version) != WaitSlot::kBusy && slot.version.load() == version) return record;
   }
   return std::nullopt;
@@ -103,7 +103,7 @@ void Reader::read_waits(Snapshot& snapshot) const {
   const Time present = snapshot.halted() ? snapshot.last_ran() : snapshot.taken_at;
   for (const WaitSlot& slot : page().waits) {
     const std::optional<WaitRecord> record = read_slot(slot);
-    if (!record || record->try_ended_at < present - WaitRecord::kLongestRetryGap) continue;
+    if (!record || record->try_ended_at < present - thresholds::kLongestRetryGap) continue;
     SeenWait wait{*record};
     if (const std::optional<uint64_t> word = read_word(wait)) {
       wait.seen = *word;

@@ -1,5 +1,5 @@
 // Shows one host's ranks to tools on the job's other hosts. It lives in the launcher, on a thread and a port of its
-// own, so that a question never holds up a restart and needs no other host to be well.
+// own, so that a question never holds up a restart and does not depend on any other host.
 #pragma once
 
 #include <list>
@@ -20,7 +20,7 @@ class Server {
 
  private:
   struct Client {
-    Query exchange;
+    Query query;
     bool answered = false;
   };
 

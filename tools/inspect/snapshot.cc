@@ -56,7 +56,7 @@ const OverdueAck* Snapshot::overdue_ack_of(Rank rank) const {
   return found == overdue_acks.end() ? nullptr : &*found;
 }
 
-// The page's layout, the number of snapshots, and for each its vitals and then its lists, each with a count.
+// The page's layout, the number of snapshots, and for each its Summary and then its lists, each with a count.
 Bytes encode(std::span<const Snapshot> snapshots) {
   const std::array<uint64_t, 2> head{StatusPage::layout(), snapshots.size()};
   Bytes bytes(bytes_of(head).begin(), bytes_of(head).end());

@@ -8,7 +8,7 @@
 
 namespace halyard::inspect {
 
-// How much to copy. Each adds one large part to the rest.
+// How much to copy. Each of the last two adds one large list to kBrief.
 enum class Detail : uint16_t { kBrief, kRecentWrites, kEvents };
 
 enum class Condition : uint32_t {

@@ -27,7 +27,7 @@ std::string list(const Jobs& jobs) {
   return text;
 }
 
-// Someone who has set a job's secret means that job.
+// If HALYARD_SECRET is set and is the secret of some of the jobs, this removes the others.
 void prefer_own_secret(Jobs& jobs) {
   const char* passphrase = std::getenv("HALYARD_SECRET");
   if (!passphrase) return;
@@ -56,7 +56,7 @@ const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice&
 }
 
 // Raises the limit on descriptors, so that hosts that do not answer are all waited for at once.
-size_t room_for_calls() {
+size_t most_connections() {
   constexpr rlim_t kOtherUses = 16;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -74,11 +74,11 @@ std::string hostname() {
 std::string unreachable(int error) { return fmt::format("cannot be reached: {}", std::strerror(error)); }
 
 // Adds the answer to the survey, or says what is wrong with it.
-std::optional<std::string> accept_answer(const Query& call, Survey& survey) {
-  if (!call.closed()) return "did not answer in time";
-  if (call.error() != 0) return unreachable(call.error());
-  if (!call.proven()) return "did not prove the job's secret";
-  std::optional<std::vector<Snapshot>> snapshots = decode(call.answer(), survey.size());
+std::optional<std::string> accept_answer(const Query& query, Survey& survey) {
+  if (!query.closed()) return "did not answer in time";
+  if (query.error() != 0) return unreachable(query.error());
+  if (!query.proven()) return "did not prove the job's secret";
+  std::optional<std::vector<Snapshot>> snapshots = decode(query.answer(), survey.size());
   if (!snapshots) return "gave an answer that was cut short, or is from another version of Halyard";
   for (Snapshot& snapshot : *snapshots) survey.add(std::move(snapshot));
   return std::nullopt;
@@ -111,10 +111,15 @@ Surveyor::Surveyor(const JobChoice& choice) : timeout_(choice.timeout) {
 }
 
 Survey Surveyor::take(Detail detail) {
-  Survey survey{.job = facts_.job, .hosts = facts_.hosts, .unix_time = unix_now(), .seen_from = facts_.host, .hostname = hostname(), .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
+  Survey survey{.job = facts_.job,
+                .hosts = facts_.hosts,
+                .unix_time = unix_now(),
+                .seen_from = facts_.host,
+                .hostname = hostname(),
+                .ranks = std::vector<std::optional<Snapshot>>(facts_.ranks)};
   std::vector<bool> here(facts_.hosts);
   here[facts_.host] = true;
-  const Reader* best_informed = nullptr;  // of which machines have been replaced
+  const Reader* best_informed = nullptr;  // its table of hosts is the most recent
   Time latest{};
   for (const Reader* reader : finder_.find()) {
     const ProcessInfo& facts = reader->facts();
@@ -142,15 +147,15 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
   const auto give_up = [&](HostIndex host, std::string trouble) {
     survey.unseen.push_back({host, hosts_[host], std::move(trouble)});
   };
-  std::list<std::pair<HostIndex, Query>> calls;
-  for (const size_t most = room_for_calls(); !hosts.empty() || !calls.empty();) {
-    for (; !hosts.empty() && calls.size() < most; hosts.pop_back()) {
+  std::list<std::pair<HostIndex, Query>> queries;
+  for (const size_t most = most_connections(); !hosts.empty() || !queries.empty();) {
+    for (; !hosts.empty() && queries.size() < most; hosts.pop_back()) {
       const HostRecord& host = hosts_[hosts.back()];
       if (host.port == 0) {
         give_up(hosts.back(), "has no launcher to ask, so it can be seen only from there");
       } else if (Fd socket = connect_tcp(host.address, host.port)) {
         const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
-        calls.emplace_back(hosts.back(), Query(std::move(socket), Handshake(secret_.value(), question), longest));
+        queries.emplace_back(hosts.back(), Query(std::move(socket), Handshake(secret_.value(), question), longest));
       } else {
         give_up(hosts.back(), unreachable(errno));
       }
@@ -158,19 +163,19 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
 
     std::vector<pollfd> interests;
     Time deadline = kNever;
-    for (const auto& [host, call] : calls) {
-      interests.push_back(call.interest());
-      deadline = std::min(deadline, call.last_progress() + timeout_);
+    for (const auto& [host, query] : queries) {
+      interests.push_back(query.interest());
+      deadline = std::min(deadline, query.last_progress() + timeout_);
     }
-    if (!calls.empty()) await_any(interests, deadline);
+    if (!queries.empty()) await_any(interests, deadline);
 
-    const Time looked = now();  // before the work below, which is no host's fault
+    const Time looked = now();  // the time that the work below takes must not count against a host
     auto interest = interests.begin();
-    calls.remove_if([&](auto& entry) {
-      auto& [host, call] = entry;
-      if (interest++->revents != 0) call.pump();
-      if (!call.closed() && looked - call.last_progress() < timeout_) return false;
-      if (std::optional<std::string> trouble = accept_answer(call, survey)) give_up(host, std::move(*trouble));
+    queries.remove_if([&](auto& entry) {
+      auto& [host, query] = entry;
+      if (interest++->revents != 0) query.pump();
+      if (!query.closed() && looked - query.last_progress() < timeout_) return false;
+      if (std::optional<std::string> trouble = accept_answer(query, survey)) give_up(host, std::move(*trouble));
       return true;
     });
   }

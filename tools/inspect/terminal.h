@@ -1,4 +1,4 @@
-// The whole screen, for as long as it lives. Whatever ends it, short of SIGKILL, the terminal is left as it was found.
+// Takes over the whole terminal screen. However the program ends, except by SIGKILL, the terminal is restored.
 #pragma once
 
 #include <termios.h>

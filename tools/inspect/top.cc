@@ -19,7 +19,7 @@ uint64_t open_paths(const Snapshot& rank) {
          std::min(rank.count(&Counters::paths_closed), rank.count(&Counters::paths_opened));
 }
 
-// The counter hears of a wait only when it ends.
+// The counter includes a wait only once it has ended, so this adds the waits in progress.
 double seconds_waited(const Snapshot& rank) {
   Duration waited(rank.count(&Counters::waited_ns));
   const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
@@ -133,7 +133,7 @@ Json Top::row_in_json(const Row& row) const {
   const Snapshot& rank = *row.snapshot;
   json.update({{"host", rank.facts.host},
                {"hostname", rank.machine.data()},
-{"pid", rank.pid},
+               {"pid", rank.pid},
                {"incarnation", rank.incarnation},
                {"paths", open_paths(rank)},
                {"now", present_activity(row)}});

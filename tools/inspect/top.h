@@ -13,7 +13,7 @@ enum class Order { kSlowest, kResends, kRank };
 
 class Top {
  public:
-  // `after` outlives it.
+  // `after` must outlive this object.
   Top(const Survey& before, const Survey& after);
 
   void sort(Order order);
@@ -26,7 +26,7 @@ class Top {
   Json in_json() const;
 
  private:
-  // All are for a second.
+  // Each is an amount per second.
   struct Rates {
     double waiting = 0;  // seconds, and so a share of the time
     double cpu = 0;

@@ -10,7 +10,7 @@ using Cause = Finding::Cause;
 
 constexpr size_t kMostCulprits = 4;
 
-std::string whereabouts(const Snapshot& rank, Cause cause) {
+std::string location_line(const Snapshot& rank, Cause cause) {
   std::string text = fmt::format("  rank {} is process {} on {} (host {})", rank.facts.rank, rank.pid,
                                  rank.machine.data(), rank.facts.host);
   if (cause == Cause::kLate && rank.waits.empty())
@@ -18,15 +18,15 @@ std::string whereabouts(const Snapshot& rank, Cause cause) {
   return text + "\n";
 }
 
-// What the job has made of it, by the word of any rank that is still running.
-std::string judgement(Rank rank, const Survey& survey) {
+// The verdict on a rank, if any rank that is still running has recorded one.
+std::string verdict_line(Rank rank, const Survey& survey) {
   const Incarnation present = survey.ranks[rank] ? survey.ranks[rank]->incarnation : 0;
-  for (const std::optional<Snapshot>& witness : survey.ranks) {
-    if (!witness || witness->halted()) continue;
-    for (const VerdictRecord& heard : witness->verdicts)
+  for (const std::optional<Snapshot>& observer : survey.ranks) {
+    if (!observer || observer->halted()) continue;
+    for (const VerdictRecord& heard : observer->verdicts)
       if (heard.verdict.process.rank == rank && heard.verdict.process.incarnation >= present)
-        return fmt::format("  {} ago the job was told that rank {} {}\n", duration_text(witness->age(heard.time)), rank,
-                           describe(heard.verdict.cause));
+        return fmt::format("  {} ago the job was told that rank {} {}\n", duration_text(observer->age(heard.time)),
+                           rank, describe(heard.verdict.cause));
   }
   return "";
 }
@@ -43,7 +43,7 @@ std::string list_waits(const Finding& finding, const Diagnosis& diagnosis, const
   return text;
 }
 
-std::string all_is_well(const Diagnosis& diagnosis, const Survey& survey) {
+std::string nothing_is_stuck(const Diagnosis& diagnosis, const Survey& survey) {
   size_t waiting = 0;
   Duration longest{};
   for (const std::optional<Snapshot>& rank : survey.ranks) {
@@ -76,14 +76,14 @@ Json wait_in_json(const Dependence& dependence, const Snapshot& waiter) {
 }  // namespace
 
 std::string explain(const Diagnosis& diagnosis, const Survey& survey, size_t most_waits) {
-  if (diagnosis.findings.empty()) return all_is_well(diagnosis, survey);
+  if (diagnosis.findings.empty()) return nothing_is_stuck(diagnosis, survey);
   std::string text;
   for (const Finding& finding : diagnosis.findings) {
     text += fmt::format("{}{}\n", text.empty() ? "" : "\n", headline(finding, diagnosis, survey));
     for (const Rank rank : std::span(finding.ranks).first(std::min(kMostCulprits, finding.ranks.size()))) {
       if (finding.cause == Cause::kHalted || finding.cause == Cause::kLate)
-        text += whereabouts(*survey.ranks[rank], finding.cause);
-      if (finding.cause <= Cause::kUnseen) text += judgement(rank, survey);
+        text += location_line(*survey.ranks[rank], finding.cause);
+      if (finding.cause <= Cause::kUnseen) text += verdict_line(rank, survey);
     }
     if (finding.cause == Cause::kUnseen)
       for (const auto& host : std::span(survey.unseen).first(std::min(most_waits, survey.unseen.size())))
@@ -115,7 +115,9 @@ Json job_in_json(const Survey& survey) {
   for (const Survey::UnseenHost& host : survey.unseen)
     unseen.push_back(
         {{"host", host.index}, {"address", halyard::address_text(host.record.address)}, {"trouble", host.trouble}});
-  return {{"job", job_text(survey.job)}, {"time_unix", survey.unix_time}, {"host", survey.seen_from}, {"hostname", survey.hostname}, {"size", survey.size()}, {"hosts", survey.hosts}, {"unseen_hosts", unseen}};
+  return {{"job", job_text(survey.job)}, {"time_unix", survey.unix_time}, {"host", survey.seen_from},
+          {"hostname", survey.hostname}, {"size", survey.size()},         {"hosts", survey.hosts},
+          {"unseen_hosts", unseen}};
 }
 
 }  // namespace halyard::inspect

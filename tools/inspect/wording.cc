@@ -71,7 +71,6 @@ std::string halted_clause(const Finding& finding, const Survey& survey) {
 }
 
 std::string late_clause(const Finding& finding, const Survey& survey) {
-  constexpr Duration kClearlyIdle = 500ms;  // an operation's time can be early by a heartbeat
   Duration idle = Duration::max();
   for (const Rank rank : finding.ranks) {
     const Snapshot& late = *survey.ranks[rank];
@@ -84,7 +83,7 @@ std::string late_clause(const Finding& finding, const Survey& survey) {
   return fmt::format("{} {} not communicated for {}", who, by_number(finding, "has", "have"), duration_text(idle));
 }
 
-// The pair that has been silent longest stands for the rest.
+// Only the pair with the oldest overdue acknowledgement is named.
 std::string network_clause(const Finding& finding, const Diagnosis& diagnosis, const Survey& survey) {
   std::string text = ranks_text(finding.ranks) + by_number(finding, " waits", " wait") + " on the network";
   std::tuple<Duration, Rank, Rank> worst{};

@@ -1,4 +1,4 @@
-// The words in which the tools say things.
+// Formats the values and sentences that the tools print.
 #pragma once
 
 #include <string>

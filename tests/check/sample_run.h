@@ -1,4 +1,4 @@
-// A small run in which all went well, for the tests to doctor.
+// A small run in which all went well, which the tests then alter.
 //
 // Ranks 0 to 5 run on a host each, in two groups of three. Rank 1 is paused from second 10 to second 20. Ranks 0 and 2
 // are told at 12.2, and run again with its replacement at 12.6. The other group never stops.
@@ -12,7 +12,7 @@
 
 namespace halyard::check {
 
-class Story : public testing::Test {
+class SampleRun : public testing::Test {
  protected:
   using Kind = Event::Kind;
   static constexpr uint64_t kFirstEpoch = 1'000'000;
@@ -20,7 +20,7 @@ class Story : public testing::Test {
   static constexpr Process kVictim{1, 0, 1};
   static constexpr size_t kReplacement = 6;
 
-  Story() {
+  SampleRun() {
     for (int rank = 0; rank < 6; ++rank) begin({rank, 0, rank}, 0.5).events.push_back(resumed(1, kFirstEpoch));
     begin({1, 1, 1}, 12.3).events.push_back({.kind = Kind::kRecovering, .time = 12.4});
     records.faults.push_back({.kind = Fault::Kind::kPause, .name = "pause", .at = 10, .until = 20, .process = kVictim});
@@ -45,20 +45,20 @@ class Story : public testing::Test {
   static Event resumed(UnixTime time, uint64_t epoch) { return {.kind = Kind::kResumed, .time = time, .epoch = epoch}; }
   static Event ended(UnixTime time, Event::Ending how) { return {.kind = Kind::kEnded, .time = time, .ending = how}; }
 
-  void add(size_t life, const Event& event) {
-    std::vector<Event>& events = records.lives[life].events;
+  void add(size_t log, const Event& event) {
+    std::vector<Event>& events = records.logs[log].events;
     events.insert(std::ranges::upper_bound(events, event.time, {}, &Event::time), event);
   }
-  Event& event(size_t life, Kind kind) { return *std::ranges::find(records.lives[life].events, kind, &Event::kind); }
-  void drop(size_t life, Kind kind) {
-    std::erase_if(records.lives[life].events, [&](const Event& event) { return event.kind == kind; });
+  Event& event(size_t log, Kind kind) { return *std::ranges::find(records.logs[log].events, kind, &Event::kind); }
+  void drop(size_t log, Kind kind) {
+    std::erase_if(records.logs[log].events, [&](const Event& event) { return event.kind == kind; });
   }
-  // Puts off everything from the answer on, in a survivor's life.
-  void delay_answer(size_t life, double seconds) {
-    for (Event& event : records.lives[life].events)
+  // Puts off everything from the answer on, in a survivor's log.
+  void delay_answer(size_t log, double seconds) {
+    for (Event& event : records.logs[log].events)
       if (event.time > 12) event.time += seconds;
   }
-  std::vector<Entry>& traffic(size_t life) { return *records.lives[life].traffic; }
+  std::vector<Entry>& traffic(size_t log) { return *records.logs[log].traffic; }
   Fault& fault() { return records.faults.front(); }
 
   // The promises that the judge finds broken, once each.
@@ -73,14 +73,14 @@ class Story : public testing::Test {
   }
 
   Records records;
-  Terms terms;
+  JudgeOptions terms;
 
  private:
   static constexpr uint64_t kPooled = 11;
 
   ProcessLog& begin(Process process, UnixTime time) {
     const Range group = process.rank < 3 ? Range{0, 2} : Range{3, 5};
-    return records.lives.emplace_back(
+    return records.logs.emplace_back(
         ProcessLog{process,
                    {{.kind = Kind::kStarted, .time = time - 0.05, .process = process},
                     {.kind = Kind::kJoined, .time = time, .process = process, .group = group, .group_hosts = group}},

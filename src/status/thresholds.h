@@ -1,0 +1,16 @@
+// The status page's thresholds. None affects what the library does, only what the tools can show.
+#pragma once
+
+#include "base/time.h"
+
+namespace halyard::thresholds {
+
+// A wait is written to the page once it has lasted this long. Writing it costs about 1% of that.
+inline constexpr Duration kShowWaitAfter = 50us;
+// A test that fails is written to the page at most this often, so that a polling loop stays fast.
+inline constexpr Duration kShowFailedTestEvery = 5ms;
+// A wait that timed out, or a test that failed, counts as one longer wait if it is retried within this time. It is
+// longer than the 200 ms between heartbeats, which bounds how stale the page's clock can be.
+inline constexpr Duration kLongestRetryGap = 250ms;
+
+}  // namespace halyard::thresholds

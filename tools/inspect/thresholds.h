@@ -1,0 +1,31 @@
+// The thresholds of `halyard top`, `why` and `trace`.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace halyard::inspect {
+
+// A shorter wait is normal: it is 20 steps of a job that makes 200 a second. `--stuck-after` overrides it.
+constexpr Duration kStuckAfter = 100ms;
+// A process whose page has not been updated for five heartbeats is not being scheduled.
+constexpr Duration kFrozenAfter = 1s;
+// A rank is said not to have communicated only after this long, since an operation's time can be a heartbeat early.
+constexpr Duration kClearlyIdle = 500ms;
+// In writes. In lock-step, one neighbour can have signalled this step and the next while another has signalled neither.
+constexpr uint32_t kLockStepSpread = 2;
+// In ranks. With more than this running, saying that one of them is late would be of no use.
+constexpr size_t kFewSuspects = 8;
+// In events, over the whole job. A viewer can still open a trace of this size.
+constexpr size_t kEventsInTrace = 1 << 20;
+
+// How many tools a launcher serves at once. Beyond that it drops the oldest that has not proved the secret.
+constexpr size_t kMostClients = 16;
+// A launcher drops a tool's connection after this many seconds without progress.
+constexpr int kClientTimeoutSeconds = 10;
+// After running out of descriptors or memory, the launcher's server waits this long, so that it does not spin.
+constexpr Duration kRetryAfterShortage = 100ms;
+
+}  // namespace halyard::inspect
