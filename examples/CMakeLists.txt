@@ -3,7 +3,7 @@ find_package(PNG REQUIRED)
 find_library(segyio_library segyio REQUIRED)
 
 # Only these files call Halyard. The rest is physics and files, which the MPI twin in bench/ shares.
-file(GLOB seismic_parallel CONFIGURE_DEPENDS seismic/main.cc seismic/solver.cc seismic/agreement.cc seismic/checkpoint*.cc)
+file(GLOB seismic_parallel CONFIGURE_DEPENDS seismic/main.cc seismic/solver.cc seismic/agreement.cc)
 file(GLOB seismic_serial CONFIGURE_DEPENDS seismic/*.cc)
 list(REMOVE_ITEM seismic_serial ${seismic_parallel})
 

@@ -4,6 +4,7 @@
 #ifndef HALYARD_H
 #define HALYARD_H
 
+#include "halyard/checkpoint.h"
 #include "halyard/grid.h"
 #include "halyard/group.h"
 #include "halyard/halo.h"

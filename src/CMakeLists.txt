@@ -7,7 +7,7 @@ file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_layers})
 add_library(halyard_objects OBJECT ${inner_sources})
 target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
 target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
-target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
+target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 halyard_precompile_headers(halyard_objects fmt/core.h)
 
 if(HALYARD_WITH_LIBURING AND uring_FOUND)

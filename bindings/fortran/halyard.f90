@@ -2,6 +2,7 @@
 !
 ! Each takes an optional `stat`, as ALLOCATE does. Without it, a failure stops the program with its message.
 module halyard
+  use halyard_checkpoints
   use halyard_grids
   use halyard_groups
   use halyard_halos

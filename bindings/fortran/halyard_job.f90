@@ -6,7 +6,7 @@ module halyard_job
   private
 
   public :: halyard_init, halyard_finalize, halyard_abort, halyard_rank, halyard_size, halyard_incarnation
-  public :: halyard_host_of, halyard_is_out
+  public :: halyard_init_resilient, halyard_host_of, halyard_is_out
 
 contains
 
@@ -26,6 +26,13 @@ contains
     if (present(communicator)) status = c_use_communicator(communicator, options)
     if (status == HALYARD_OK) status = c_init(options)
     call report(status, stat)
+  end subroutine
+
+  ! For a program that recovers from failures, so that one during set-up does not end the job.
+  subroutine halyard_init_resilient(stat, heap_bytes)
+    integer, intent(out), optional :: stat
+    integer(c_int64_t), intent(in), optional :: heap_bytes
+    call halyard_init(.true., stat, heap_bytes=heap_bytes)
   end subroutine
 
   subroutine halyard_finalize(stat)

@@ -9,7 +9,7 @@ module halyard_statuses
   integer, parameter, public :: HALYARD_OK = 0, HALYARD_PEER_FAILED = 1, HALYARD_TIMED_OUT = 2, &
                                 HALYARD_INVALID_ARGUMENT = 3, HALYARD_HEAP_FULL = 4, HALYARD_NO_RESOURCES = 5, &
                                 HALYARD_MISMATCH = 6, HALYARD_BAD_SETTING = 7, HALYARD_NOT_STARTED = 8, &
-                                HALYARD_LAUNCH_FAILED = 9, HALYARD_INTERNAL_ERROR = 10
+                                HALYARD_LAUNCH_FAILED = 9, HALYARD_INTERNAL_ERROR = 10, HALYARD_NO_CHECKPOINT = 11
   integer, parameter, public :: HALYARD_BAD_ARRAY = -1  ! an array of the wrong size, type or layout
   integer, parameter, public :: HALYARD_CAUSE_NONE = 0, HALYARD_CAUSE_EXITED = 1, HALYARD_CAUSE_SILENT = 2, &
                                 HALYARD_CAUSE_PAUSED = 3, HALYARD_CAUSE_UNREACHABLE = 4, &

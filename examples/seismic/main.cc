@@ -1,9 +1,9 @@
-// halyard-seismic: seismic shots that survive the loss of a rank. Read this file, then solver.cc and checkpoints.cc.
+// halyard-seismic: seismic shots that survive the loss of a rank. Read this file, then solver.cc.
 #include <csignal>
 #include <cstdio>
+#include <utility>
 
 #include "agreement.h"
-#include "checkpoints.h"
 #include "output_file.h"
 #include "picture.h"
 #include "segy_traces.h"
@@ -28,58 +28,105 @@ class Shot {
         team_(self.rank, self.ranks, survey.shots),
         agreement_(survey, team_, agreed),
         solver_(survey, team_),
-        checkpoints_(survey, team_, solver_.wave().state()) {}
+        checkpoint_(create_checkpoint()) {}
 
   Point blocks() const { return solver_.blocks(); }
 
-  void run() {
-    for (bool broken = self_.incarnation > 0;; broken = true) {
+  // Returns the exit status. After a failure the loop recovers the team and restores its state.
+  int run() {
+    halyard_status status = HALYARD_OK;
+    for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint_, &status, &step);) {
       try {
-        if (broken && !recover()) return;
-        must(halyard_barrier(team_.group));
         agreement_.check();
-        step_from(broken ? roll_back() : 0);
-        publish();
-        must(halyard_barrier(team_.group));
-        return;
-      } catch (const PeerFailed& failure) {
-        int out = 0;
-        must(halyard_is_out(&out));
-        if (out) throw;
-        if (team_.member == (failure.rank == team_.rank_of(0) ? 1 : 0)) print(stderr, failure.what());
+        announce(step);
+        status = step_from(static_cast<int>(step));
+        if (status == HALYARD_OK) publish();
+      } catch (const PeerFailed&) {
+        status = HALYARD_PEER_FAILED;
       }
+      if (const halyard_error* error = halyard_last_error(); status == HALYARD_PEER_FAILED)
+        if (team_.member == (error->rank == team_.rank_of(0) ? 1 : 0)) print(stderr, error->message);
     }
+    return status == HALYARD_OK ? 0 : give_up(*halyard_last_error());
   }
 
  private:
-  // Returns false if a member has gone on to halyard_finalize. It passed the last barrier, so the shot is done.
-  bool recover() const {
-    const halyard_status status = halyard_recover(team_.group);
-    if (status == HALYARD_MISMATCH && halyard_last_error()->cause == HALYARD_CAUSE_LEFT) return false;
-    if (status == HALYARD_MISMATCH)
-      throw Disagreement(
-          fmt::format("a replacement has probably read another model: {}", halyard_last_error()->message));
-    must(status);
-    return true;
+  halyard_checkpoint create_checkpoint() {
+    const auto [x, y, z] = survey_.model.size;
+    const std::string name = fmt::format("shot-{}", team_.shot + 1);
+    const std::string description =
+        fmt::format("{}x{}x{} cells, {} steps, model and options {:016x}", x, y, z, survey_.steps, survey_.digest);
+    const halyard_checkpoint_options options{
+        .size = sizeof options,
+        .directory = survey_.checkpoint_directory.empty() ? nullptr : survey_.checkpoint_directory.c_str(),
+        .name = name.c_str(),
+        .description = description.c_str(),
+        .program = "halyard-seismic",
+        .interval_steps = static_cast<uint64_t>(survey_.checkpoint_every),
+        .redundancy = survey_.checkpoint_copies > 0 ? HALYARD_REDUNDANCY_COPIES : HALYARD_REDUNDANCY_DEFAULT,
+        .hosts_lost = survey_.checkpoint_copies,
+        .start_again_if_lost = 1};
+    halyard_checkpoint checkpoint = nullptr;
+    must(halyard_checkpoint_create(team_.group, &options, &checkpoint));
+    must(halyard_checkpoint_add_grid(checkpoint, solver_.grid()));  // the even time level
+    const std::span<float> rest = solver_.wave().state().subspan(solver_.wave().level(0).size());
+    must(halyard_checkpoint_add(checkpoint, "the odd time level and the traces", rest.data(), rest.size_bytes()));
+    return checkpoint;
   }
 
-  int roll_back() {
-    const int step = checkpoints_.restore();
-    say(step > 0 ? fmt::format("recovered, and back at the checkpoint of step {}", step)
-                 : "recovered with no whole checkpoint, and starting again");
-    return step;
-  }
-
-  void step_from(int step) {
+  halyard_status step_from(int step) {
     while (step < survey_.steps) {
-      if (self_.incarnation == 0 && std::ranges::count(survey_.crashes, Crash{self_.rank, step})) raise(SIGKILL);
       stopwatch_.begin_step(step);
+      if (!survey_.no_checkpoints)
+        if (const halyard_status status = halyard_checkpoint_step(checkpoint_, step)) return status;
+      if (self_.incarnation == 0 && std::ranges::count(survey_.crashes, Crash{self_.rank, step})) {
+        halyard_checkpoint_wait(checkpoint_);  // so that the step to which the team goes back is predictable
+        raise(SIGKILL);
+      }
       solver_.step(step++);
-      if (step % survey_.checkpoint_every == 0) checkpoints_.save(step);
       if (const int tenths = 10L * step / survey_.steps; tenths > 10L * (step - 1) / survey_.steps)
         say(fmt::format("[{:.<20}] step {} of {}", std::string(2 * tenths, '#'), step, survey_.steps));
     }
-    if (stopwatch_.running()) say(stopwatch_.report());
+    if (stopwatch_.running()) report_speed();
+    return HALYARD_OK;
+  }
+
+  halyard_checkpoint_info checkpoint_info() const {
+    halyard_checkpoint_info info{.size = sizeof info};
+    must(halyard_checkpoint_get_info(checkpoint_, &info));
+    return info;
+  }
+
+  void announce(uint64_t step) {
+    const halyard_checkpoint_info info = checkpoint_info();
+    const bool is_new_job = !std::exchange(has_started_, true) && self_.incarnation == 0;
+    if (step > 0 && (is_new_job || info.origin == HALYARD_ORIGIN_DIRECTORY))
+      say(fmt::format("resumed at step {}", step));
+    else if (step > 0)
+      say(fmt::format("recovered, and back at the checkpoint of step {}", step));
+    else if (!is_new_job || info.failures > 0)
+      say("recovered with no whole checkpoint, and starting again");
+    else if (info.origin == HALYARD_ORIGIN_LOST)
+      say("found no whole checkpoint in the directory, and starting again");
+  }
+
+  void report_speed() const {
+    if (const halyard_checkpoint_info info = checkpoint_info(); info.saves > 0)
+      say(fmt::format("{} checkpoints; each costs {:.1f} ms and takes {:.0f} ms; the best interval is {:.1f} s",
+                      info.saves, 1e3 * info.cost_seconds, 1e3 * info.save_seconds, info.interval_seconds));
+    say(stopwatch_.report());
+  }
+
+  // A full disk and refused files are errors at every member, so only one reports them.
+  int give_up(const halyard_error& error) const {
+    const bool is_shared =
+        error.status == HALYARD_MISMATCH || (error.status == HALYARD_NO_RESOURCES && error.rank >= 0);
+    if (!is_shared) fail("{}", error.message);
+    const bool has_recovered = has_started_ || self_.incarnation > 0;
+    if (error.status == HALYARD_MISMATCH && error.cause != HALYARD_CAUSE_LEFT && has_recovered)
+      throw Disagreement(fmt::format("a replacement has probably read another model: {}", error.message));
+    if (team_.member == 0) fmt::print(stderr, "halyard-seismic: {}\n", error.message);
+    return 2;
   }
 
   // Each sample is zero in every share but one, so the sums are exact.
@@ -114,7 +161,8 @@ class Shot {
   Team team_;
   Agreement agreement_;
   Solver solver_;
-  Checkpoints checkpoints_;
+  halyard_checkpoint checkpoint_;
+  bool has_started_ = false;
   Stopwatch stopwatch_{survey_};
 };
 
@@ -162,8 +210,7 @@ int run(int argc, char** argv, const Process& self) {
     for (const std::string& warning : survey->warnings) fmt::print(stderr, "halyard-seismic: warning: {}\n", warning);
     fmt::print("{}", describe(*survey, shot->blocks()));
   }
-  shot->run();
-  return 0;
+  return shot->run();
 }
 
 }  // namespace
@@ -173,8 +220,7 @@ int main(int argc, char** argv) try {
   using seismic::must;
   setvbuf(stdout, nullptr, _IOLBF, 0);
   seismic::Process self;
-  const halyard_init_options options{.size = sizeof options, .set_up_despite_failure = 1};
-  must(halyard_init(&options));
+  must(halyard_init_resilient(nullptr));
   must(halyard_rank(&self.rank));
   must(halyard_size(&self.ranks));
   must(halyard_incarnation(&self.incarnation));

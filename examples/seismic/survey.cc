@@ -147,7 +147,13 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
   app.add_option("--steps", survey.steps, "Time steps")->check(some);
   app.add_option("--frequency", survey.frequency, "The source's peak frequency, in Hz")->check(positive());
   app.add_option("--shots", survey.shots, "Shots to run side by side, each on its share of the ranks")->check(some);
-  app.add_option("--checkpoint-every", survey.checkpoint_every, "Steps between checkpoints")->check(some);
+  app.add_option("--checkpoint-every", survey.checkpoint_every,
+                 "Steps between checkpoints; by default, chosen from their cost")
+      ->check(some);
+  app.add_option("--checkpoint-dir", survey.checkpoint_directory, "Also keep checkpoints here, and resume from them");
+  app.add_option("--checkpoint-copies", survey.checkpoint_copies, "Keep so many copies, in place of an erasure code")
+      ->check(CLI::Range(1, 4));
+  app.add_flag("--no-checkpoints", survey.no_checkpoints, "Save none, so that a failure starts the shot again");
   app.option_defaults()->always_capture_default(false);
 }
 

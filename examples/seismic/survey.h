@@ -30,9 +30,12 @@ struct Survey {
   int noise_sources = 0;         // scattered through the model, each firing again and again
   uint64_t digest = 0;           // of all the above, which decide the result; never 0
 
-  int exchange_every = 1;  // steps
-  int time_from = -1;      // the first step that is timed, if any is
-  int checkpoint_every = 100;
+  int exchange_every = 1;     // steps
+  int time_from = -1;         // the first step that is timed, if any is
+  int checkpoint_every = 0;   // 0 lets the library choose
+  int checkpoint_copies = 0;  // 0 for the library's erasure code
+  bool no_checkpoints = false;
+  std::string checkpoint_directory;
   std::vector<Crash> crashes;
   std::string image_file;
   std::string traces_file;

@@ -35,6 +35,8 @@ typedef struct halyard_init_options {
 /* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the
  * predecessor. `options` may be NULL. */
 HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
+/* The same with set_up_despite_failure set. A program that recovers from failures starts with this. */
+HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* options);
 
 /* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever
  * the status. No other thread may be inside a call. If failed ranks may be replaced, it waits for their replacements

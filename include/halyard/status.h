@@ -27,7 +27,8 @@ typedef enum halyard_status {
   HALYARD_BAD_SETTING,      /* a HALYARD_* variable has a malformed value */
   HALYARD_NOT_STARTED,      /* called before halyard_init or after halyard_finalize */
   HALYARD_LAUNCH_FAILED,    /* the process could not find or join its job */
-  HALYARD_INTERNAL_ERROR
+  HALYARD_INTERNAL_ERROR,
+  HALYARD_NO_CHECKPOINT /* there is no whole checkpoint to restore */
 } halyard_status;
 
 /* Why a call returned HALYARD_PEER_FAILED, or why halyard_recover could not replace a rank. */

@@ -25,6 +25,7 @@ class Halyard(CMakePackage):
 
     depends_on("hwloc@2:")
     depends_on("libsodium")
+    depends_on("isa-l")
     depends_on("liburing@2.2:")
 
     conflicts("%gcc@:11", msg="Halyard needs C++20 as GCC 12 has it")

@@ -39,6 +39,11 @@ Context& Completion::create_context() {
   return **free;
 }
 
+bool Completion::is_complete(const Context& context) {
+  Progress::Guard guard(progress_);
+  return !has_operations(guard, context);
+}
+
 void Completion::destroy_context(Context& context, AbortCheck abort_check) {
   try {
     quiet(context, abort_check);

@@ -34,6 +34,8 @@ class Completion {
   // Waits for every context's operations with those of the chosen ranks that are alive. It throws only if
   // `abort_check` does, or if this process has been evicted.
   void drain(RankFilter chosen, AbortCheck abort_check);
+  // Whether none of the context's operations is under way. It does not wait, and does not report failures.
+  bool is_complete(const Context& context);
   // Waits for the context's operations with one rank, or until that rank fails, which it does not report.
   void flush(const Context& context, Rank rank);
 

@@ -71,7 +71,20 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
   }
 }
 
+void Process::own_until_finalize(std::shared_ptr<void> object) {
+  const std::lock_guard lock(owned_mutex_);
+  const void* const key = object.get();
+  owned_.emplace(key, std::move(object));
+}
+
+void Process::destroy_owned(const void* object) {
+  std::unique_lock lock(owned_mutex_);
+  const auto entry = owned_.extract(object);
+  lock.unlock();  // the destructor may wait
+}
+
 void Process::leave() {
+  owned_.clear();
   try {
     finalize_barrier(groups_, replaces_ranks(agent_));
   } catch (...) {
@@ -104,6 +117,13 @@ halyard_status halyard_init(const halyard_init_options* given) {
     running_process.store(new Process(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
                           std::memory_order_release);
   });
+}
+
+halyard_status halyard_init_resilient(const halyard_init_options* given) {
+  halyard_init_options options{sizeof options};
+  if (const halyard_status status = guarded([&] { options = given ? complete(*given) : options; })) return status;
+  options.set_up_despite_failure = 1;
+  return halyard_init(&options);
 }
 
 halyard_status halyard_finalize() {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <mutex>
 
 #include "agent/agent.h"
 #include "api/handles.h"
@@ -34,6 +36,10 @@ class Process {
   };
   Grids& grids() { return grids_; }
 
+  // For an object that has threads of its own. If the program does not destroy it, `leave` does so first of all.
+  void own_until_finalize(std::shared_ptr<void> object);
+  void destroy_owned(const void* object);
+
   void leave();
 
  private:
@@ -41,6 +47,8 @@ class Process {
   Groups groups_;
   Heap heap_;
   Grids grids_;
+  std::mutex owned_mutex_;
+  std::map<const void*, std::shared_ptr<void>> owned_;
 };
 
 // It is never destroyed at exit, when the program's other threads may still be inside a call.

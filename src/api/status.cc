@@ -42,7 +42,7 @@ const halyard_error* halyard_last_error() { return &halyard::last.error; }
 const char* halyard_status_name(halyard_status status) {
   static constexpr std::array kNames{"ok",          "peer failed",   "timed out",      "invalid argument",
                                      "heap full",   "no resources",  "ranks disagree", "bad setting",
-                                     "not started", "launch failed", "internal error"};
+                                     "not started", "launch failed", "internal error", "no checkpoint"};
   return static_cast<size_t>(status) < kNames.size() ? kNames[status] : "unknown status";
 }
 

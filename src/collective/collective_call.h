@@ -22,8 +22,9 @@ struct CollectiveCall {
     kFree,           // offset
     kRegister,       // bytes, skew
     kHaloCreate,
-    kHaloDestroy,  // which of the group's
-    kInit,         // whether set-up goes ahead despite a failure
+    kHaloDestroy,        // which of the group's
+    kInit,               // whether set-up goes ahead despite a failure
+    kCheckpointRestore,  // words, reduction
     kFinalize,
   };
 

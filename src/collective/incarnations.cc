@@ -40,6 +40,7 @@ Incarnations Incarnations::await(Agent& agent, const Members& members, AbortChec
   const auto complete = [&] {
     std::optional<Incarnations> found = living(agent, members, &missing);
     if (found) incarnations = std::move(*found);
+    if (!found) agent.bootstrap().report_awaiting_replacement();
     return found.has_value();
   };
   const Duration timeout = agent.settings().startup_timeout;

@@ -12,6 +12,12 @@ if(TARGET halyard_fortran)
   halyard_job_test(fortran.heat.alone RANKS 1 COMMAND $<TARGET_FILE:heat>)
   halyard_job_test(fortran.heat RANKS 12 COMMAND $<TARGET_FILE:heat>)
 
+  add_executable(fortran_checkpoint_test checkpoint_test.f90)
+  target_link_libraries(fortran_checkpoint_test PRIVATE halyard_fortran)
+  add_test(NAME fortran.checkpoint COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
+                                           $<TARGET_FILE:fortran_checkpoint_test>)
+  set_tests_properties(fortran.checkpoint PROPERTIES TIMEOUT 300 FAIL_REGULAR_EXPRESSION WRONG)
+
   add_executable(fortran_recovery_test recovery_test.f90)
   target_link_libraries(fortran_recovery_test PRIVATE halyard_fortran)
   add_test(NAME fortran.recovery COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --

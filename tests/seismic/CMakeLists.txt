@@ -1,4 +1,4 @@
-halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults KillsDuringCheckpoints SetUp)
+halyard_python_tests(seismic seismic_test.py Answers Physics Complaints Crashes Faults Resuming KillsDuringCheckpoints SetUp)
 halyard_python_tests(seismic files_test.py Models Positions Outputs DifferingModels)
 set_tests_properties(seismic.SetUp PROPERTIES LABELS unsanitized) # it preloads a library
 if(TARGET seismic-mpi)

@@ -242,10 +242,10 @@ class Faults(unittest.TestCase):
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
             self.assertEqual(job.count("back at the checkpoint"), 1, job)
 
-    def test_losing_both_copies_starts_again(self):
-        with start(5, *long_run(), "--checkpoint-every", 20, restarts=2) as job:
+    def test_losing_more_than_a_checkpoint_survives_starts_again(self):
+        with start(5, *long_run(), "--checkpoint-every", 20, restarts=3) as job:
             job.wait_for(A_TENTH_DONE)
-            job.kill(1, 2)
+            job.kill(1, 2, 3)
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
             self.assertGreater(job.count("starting again"), 0, job)
 
@@ -255,6 +255,27 @@ class Faults(unittest.TestCase):
             job.kill(2, 3)
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
             self.assertEqual(job.count("starting again"), 0, job)
+
+
+class Resuming(WithFolder):
+    def test_a_job_that_was_killed_resumes_from_its_directory(self):
+        work = *long_run(), "--checkpoint-dir", self.folder
+        with start(4, *work, "--checkpoint-every", 20) as job:
+            job.wait_for("[########.")
+            job.kill(*range(4))
+            self.assertNotEqual(job.finish(), 0, job)
+        with start(4, *work) as job:
+            self.assertEqual(checksum_of(job), undisturbed(*long_run()))
+            self.assertGreater(int(re.search(r"^resumed at step (\d+)$", job.output(), re.M)[1]), long_run()[3] // 4)
+
+    def test_the_checkpoints_of_another_model_or_size_are_refused(self):
+        checksum(4, *SMALL, "--checkpoint-dir", self.folder)
+        for words, ranks, more in ("this run is of", 4, ["--frequency", 17]), ("group of 4 ranks", 2, []):
+            with start(ranks, *SMALL, "--checkpoint-dir", self.folder, *more, restarts=1) as job:
+                self.assertNotEqual(job.finish(), 0, job)
+                ours = [line for line in job.errors if line.startswith("halyard-seismic:")]
+                self.assertEqual((len(ours), job.count("checksum")), (1, 0), job)
+                self.assertRegex(ours[0], f"{self.folder}/shot-1.0/.*{words}")
 
 
 class KillsDuringCheckpoints(unittest.TestCase):

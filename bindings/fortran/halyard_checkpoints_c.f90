@@ -1,0 +1,84 @@
+! halyard/checkpoint.h and checkpoints.c, as Fortran sees them. Programs use the module `halyard` instead.
+module halyard_checkpoints_c
+  use, intrinsic :: iso_c_binding
+  implicit none
+
+  type, bind(c) :: checkpoint_options
+    integer(c_size_t) :: size = 0
+    type(c_ptr) :: directory = c_null_ptr, name = c_null_ptr, description = c_null_ptr, program = c_null_ptr
+    integer(c_int64_t) :: interval_steps = 0
+    real(c_double) :: seconds_between_failures = 0
+    integer(c_int) :: redundancy = 0, hosts_lost = 0, start_again_if_lost = 0
+  end type
+
+  type, bind(c) :: halyard_checkpoint_info
+    integer(c_size_t) :: size = 0
+    integer(c_int) :: origin = 0
+    integer(c_int64_t) :: saves = 0, saved_step = 0
+    integer(c_int) :: hosts_lost = 0, ranks_lost = 0, in_directory = 0
+    integer(c_int64_t) :: failures = 0
+    real(c_double) :: cost_seconds = 0, save_seconds = 0, interval_seconds = 0
+  end type
+
+  interface
+    integer(c_int) function c_checkpoint_create(group, options, checkpoint) bind(c, name='halyard_checkpoint_create')
+      import
+      type(c_ptr), value :: group
+      type(checkpoint_options), intent(in) :: options
+      type(c_ptr), intent(inout) :: checkpoint
+    end function
+
+    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_checkpoint_destroy')
+      import
+      type(c_ptr), value :: checkpoint
+    end function
+
+    integer(c_int) function c_checkpoint_add(checkpoint, name, array) bind(c, name='halyard_fortran_checkpoint_add')
+      import
+      type(c_ptr), value :: checkpoint
+      character(kind=c_char), intent(in) :: name(*)
+      type(*), intent(inout), target :: array(..)
+    end function
+
+    integer(c_int) function c_checkpoint_add_grid(checkpoint, grid) bind(c, name='halyard_checkpoint_add_grid')
+      import
+      type(c_ptr), value :: checkpoint, grid
+    end function
+
+    integer(c_int) function c_checkpoint_loop(checkpoint, status, step) bind(c, name='halyard_checkpoint_loop')
+      import
+      type(c_ptr), value :: checkpoint
+      integer(c_int), intent(inout) :: status
+      integer(c_int64_t), intent(inout) :: step
+    end function
+
+    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_checkpoint_step')
+      import
+      type(c_ptr), value :: checkpoint
+      integer(c_int64_t), value :: step
+    end function
+
+    integer(c_int) function c_checkpoint_restore(checkpoint, step) bind(c, name='halyard_checkpoint_restore')
+      import
+      type(c_ptr), value :: checkpoint
+      integer(c_int64_t), intent(inout) :: step
+    end function
+
+    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_checkpoint_save')
+      import
+      type(c_ptr), value :: checkpoint
+      integer(c_int64_t), value :: step
+    end function
+
+    integer(c_int) function c_checkpoint_wait(checkpoint) bind(c, name='halyard_checkpoint_wait')
+      import
+      type(c_ptr), value :: checkpoint
+    end function
+
+    integer(c_int) function c_checkpoint_get_info(checkpoint, info) bind(c, name='halyard_checkpoint_get_info')
+      import
+      type(c_ptr), value :: checkpoint
+      type(halyard_checkpoint_info), intent(inout) :: info
+    end function
+  end interface
+end module

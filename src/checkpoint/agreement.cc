@@ -1,0 +1,57 @@
+#include "checkpoint/agreement.h"
+
+#include <algorithm>
+
+#include "collective/operations.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+void reduce_words(Group& group, std::span<uint64_t> words, halyard_reduction reduction) {
+  const ByteSpan bytes = std::as_writable_bytes(words);
+  allreduce(group, {CollectiveCall::kCheckpointRestore, {words.size(), reduction}},
+            built_in_reduction(HALYARD_UINT64, reduction), bytes, bytes);
+}
+
+}  // namespace
+
+void Agreement::attempt(FunctionRef<void()> work) {
+  try {
+    work();
+  } catch (const std::exception&) {
+    if (!error_) error_ = current_error();
+  }
+}
+
+void Agreement::maximum_of_each(std::span<uint64_t> words) { reduce(words, HALYARD_MAX); }
+
+void Agreement::merge_bits(std::span<uint64_t> words) { reduce(words, HALYARD_SUM); }
+
+void Agreement::reduce(std::span<uint64_t> words, halyard_reduction reduction) {
+  std::vector<uint64_t> with_error(words.begin(), words.end());
+  with_error.push_back(error_.has_value());
+  reduce_words(group_, with_error, reduction);
+  if (with_error.back() != 0) throw_everywhere();
+  std::copy_n(with_error.begin(), words.size(), words.begin());
+}
+
+void Agreement::throw_everywhere() {
+  uint64_t first = error_ ? group_.members().self() : UINT64_MAX;
+  reduce_words(group_, {&first, 1}, HALYARD_MIN);
+  const auto root = static_cast<Member>(first);
+
+  struct {
+    halyard_status status;
+    std::array<char, 512> message;
+  } shared{};
+  if (error_) {
+    shared.status = error_->status();
+    std::string_view(error_->what()).copy(shared.message.data(), shared.message.size() - 1);
+  }
+  broadcast(group_, writable_bytes_of(shared), root);
+  const Rank rank = group_.members().rank_of(root);
+  throw Error(shared.status, fmt::format("at rank {}, {}", rank, shared.message.data()),
+              {rank, group_.agent().view().peer_status(rank).incarnation});
+}
+
+}  // namespace halyard::checkpoint

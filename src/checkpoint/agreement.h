@@ -1,0 +1,33 @@
+// The collective steps of a restore. A member's own error, such as an unreadable directory, is carried by the next step
+// and thrown at every member, with its message. So all leave the restore at the same point, and all can say why.
+#pragma once
+
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+class Agreement {
+ public:
+  Agreement(Group& group, std::optional<Error> error) : group_(group), error_(std::move(error)) {}
+
+  // Runs work that needs no other member, and keeps its error for the next collective step.
+  void attempt(FunctionRef<void()> work);
+
+  // `Words` is a uint64_t, or a struct or array of them.
+  template <typename Words>
+  void maximum(Words& words) {
+    maximum_of_each(Messenger::words_of(words));
+  }
+  void maximum_of_each(std::span<uint64_t> words);
+  // For words of which no two members set the same bit.
+  void merge_bits(std::span<uint64_t> words);
+
+ private:
+  void reduce(std::span<uint64_t> words, halyard_reduction reduction);
+  [[noreturn]] void throw_everywhere();
+
+  Group& group_;
+  std::optional<Error> error_;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,105 @@
+#include "checkpoint/kept_memory.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "base/error.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+constexpr size_t kPageBytes = 4 * kKiB;
+
+template <typename Visit>
+void for_each_page(const KeptMemory& memory, const Visit& visit) {
+  for (const ByteSpan span : memory.spans())
+    for (size_t at = 0; at < span.size(); at += kPageBytes)
+      visit(span.subspan(at, std::min(kPageBytes, span.size() - at)));
+}
+
+bool is_zero(ByteView page) {
+  static constexpr std::array<std::byte, kPageBytes> kZeros{};
+  return std::memcmp(page.data(), kZeros.data(), page.size()) == 0;
+}
+
+}  // namespace
+
+void KeptMemory::add(std::string_view name, const std::vector<ByteSpan>& spans) {
+  size_t bytes = 0;
+  for (const ByteSpan span : spans) {
+    if (!span.empty()) parts_.push_back({span});
+    bytes += span.size();
+  }
+  describe(name, bytes);
+}
+
+void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
+  std::byte* first = nullptr;
+  std::memcpy(&first, pointer, sizeof first);
+  if (bytes > 0 && !first) fail(HALYARD_INVALID_ARGUMENT, "the pointer to '{}' is NULL", name);
+  if (bytes > 0) parts_.push_back({{first, bytes}, pointer});
+  describe(name, bytes);
+}
+
+void KeptMemory::describe(std::string_view name, size_t bytes) {
+  layout_ += fmt::format("{}{} ({} bytes)", layout_.empty() ? "" : ", ", name, bytes);
+  bytes_ += bytes;
+}
+
+std::vector<ByteSpan> KeptMemory::spans() const {
+  std::vector<ByteSpan> spans;
+  spans.reserve(parts_.size());
+  for (const Part& part : parts_) {
+    std::byte* first = part.memory.data();
+    if (part.pointer) std::memcpy(&first, part.pointer, sizeof first);
+    if (!first) fail(HALYARD_INVALID_ARGUMENT, "a pointer given to halyard_checkpoint_add_pointer is now NULL");
+    spans.emplace_back(first, part.memory.size());
+  }
+  return spans;
+}
+
+bool KeptMemory::contains(const std::byte* address) const {
+  return std::ranges::any_of(spans(), [&](ByteSpan span) {
+    return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(span.data()) < span.size();
+  });
+}
+
+void KeptMemory::copy_to(ByteSpan packed) const {
+  HALYARD_ASSERT(packed.size() >= bytes_);
+  std::byte* next = packed.data();
+  for (const ByteSpan span : spans()) std::memcpy(std::exchange(next, next + span.size()), span.data(), span.size());
+}
+
+void KeptMemory::copy_from(ByteView packed) const {
+  HALYARD_ASSERT(packed.size() >= bytes_);
+  const std::byte* next = packed.data();
+  for (const ByteSpan span : spans()) std::memcpy(span.data(), std::exchange(next, next + span.size()), span.size());
+}
+
+InitialState::InitialState(const KeptMemory& memory) {
+  size_t bytes = 0;
+  for_each_page(memory, [&](ByteSpan page) {
+    is_zero_.push_back(is_zero(page));
+    if (!is_zero_.back()) bytes += page.size();
+  });
+  other_pages_.reserve(bytes);
+  size_t index = 0;
+  for_each_page(memory, [&](ByteSpan page) {
+    if (!is_zero_[index++]) other_pages_.insert(other_pages_.end(), page.begin(), page.end());
+  });
+}
+
+void InitialState::restore(const KeptMemory& memory) const {
+  size_t index = 0;
+  const std::byte* next = other_pages_.data();
+  for_each_page(memory, [&](ByteSpan page) {
+    if (is_zero_[index++])
+      std::memset(page.data(), 0, page.size());
+    else
+      std::memcpy(page.data(), std::exchange(next, next + page.size()), page.size());
+  });
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,55 @@
+#include "checkpoint/placement.h"
+
+#include <algorithm>
+#include <map>
+
+namespace halyard::checkpoint {
+
+Placement::Placement(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving)
+    : positions_(machines.size()) {
+  const auto members = static_cast<Member>(machines.size());
+  const bool one_machine = std::ranges::count(machines, machines[0]) == members;
+  std::map<uint64_t, std::vector<Member>> by_domain;
+  for (Member member = 0; member < members; ++member)
+    by_domain[one_machine ? member : machines[member]].push_back(member);
+
+  const auto leaves = [&](Member member) { return !leaving.empty() && leaving[member]; };
+  const auto stays = [&](const auto& domain) { return !std::ranges::all_of(domain.second, leaves); };
+  const bool avoid_leavers = std::ranges::count_if(by_domain, stays) >= 2;
+  for (auto& [machine, in_domain] : by_domain) {
+    for (size_t index = 0; index < in_domain.size(); ++index) positions_[in_domain[index]] = {domains_.size(), index};
+    if (avoid_leavers) std::erase_if(in_domain, leaves);
+    if (!in_domain.empty()) domains_.push_back(std::move(in_domain));
+  }
+
+  // The owner's snapshot is one way to restore a state, so the shards need survive only one loss fewer.
+  const int others = static_cast<int>(domains_.size()) - 1;
+  const int losses = std::min(wanted.hosts_lost, others);
+  tolerance_ = {one_machine ? 0 : losses, losses};
+  if (losses == 0) return;
+  code_.parity = losses - 1;
+  if (wanted.kind == HALYARD_REDUNDANCY_ERASURE_CODE) code_.data = std::min(kMaxDataShards, others - code_.parity);
+  shards_ = code_.shards();
+}
+
+Member Placement::holder_of(Member owner, int shard) const {
+  const size_t distance = (shard + 1) * domains_.size() / (shards_ + 1);
+  const std::vector<Member>& domain = domains_[(positions_[owner].domain + distance) % domains_.size()];
+  return domain[positions_[owner].index % domain.size()];
+}
+
+std::vector<Member> Placement::holders_of(Member owner) const {
+  std::vector<Member> holders(shards_);
+  for (int shard = 0; shard < shards_; ++shard) holders[shard] = holder_of(owner, shard);
+  return holders;
+}
+
+std::vector<Member> Placement::owners_held_by(Member holder) const {
+  std::vector<Member> owners;
+  for (int shard = 0; shard < shards_; ++shard)
+    for (Member owner = 0; owner < std::ssize(positions_); ++owner)
+      if (holder_of(owner, shard) == holder) owners.push_back(owner);
+  return owners;
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,56 @@
+// Which members hold the shards of each member's state.
+//
+// A failure domain is a machine or, in a group on one machine, a single rank. The shards of one state go to different
+// domains, none of them the owner's, spaced evenly around the ring of domains because adjacent hosts fail together.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "checkpoint/erasure_code.h"
+#include "collective/tree.h"
+#include "halyard/checkpoint.h"
+
+namespace halyard::checkpoint {
+
+struct Redundancy {
+  halyard_redundancy kind = HALYARD_REDUNDANCY_ERASURE_CODE;
+  int hosts_lost = kDefaultHostsLost;
+};
+
+// What a checkpoint can lose at once and still be restored from memory.
+struct Tolerance {
+  int hosts = 0;
+  int ranks = 0;
+};
+
+class Placement {
+ public:
+  // `machines` has each member's machine, as numbers whose order is that of the hosts. `leaving` is empty, or marks the
+  // members that are about to be drained. They hold nothing, provided that the rest can still survive a loss.
+  Placement(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving = {});
+
+  const ErasureCode& code() const { return code_; }
+  Tolerance tolerance() const { return tolerance_; }
+
+  // By shard. It is empty in a group of one member.
+  std::vector<Member> holders_of(Member owner) const;
+  // The members that give `holder` a shard. Each gives it only one.
+  std::vector<Member> owners_held_by(Member holder) const;
+
+ private:
+  struct Position {
+    size_t domain;  // its own, or for a leaving member the next one that stays
+    size_t index;   // among the members of its machine
+  };
+
+  Member holder_of(Member owner, int shard) const;
+
+  std::vector<std::vector<Member>> domains_;  // those that hold shards
+  std::vector<Position> positions_;           // by member
+  ErasureCode code_;
+  int shards_ = 0;
+  Tolerance tolerance_;
+};
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,67 @@
+#include "checkpoint/recovery_loop.h"
+
+#include "collective/grace_period.h"
+#include "collective/operations.h"
+
+namespace halyard::checkpoint {
+
+void fail_no_checkpoint(halyard_origin origin) {
+  if (origin != HALYARD_ORIGIN_LOST) fail(HALYARD_NO_CHECKPOINT, "no checkpoint has been saved yet");
+  fail(HALYARD_NO_CHECKPOINT,
+       "too much of every checkpoint has been lost or damaged; start again with an empty directory, or set "
+       "start_again_if_lost");
+}
+
+std::optional<uint64_t> RecoveryLoop::next(halyard_status& outcome, FunctionRef<void()> recover) {
+  if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
+  const bool was_in_body = std::exchange(is_in_body_, false);
+  // A failure that has not broken the group is that of a rank outside it, and would only be met again.
+  const bool is_curable = outcome == HALYARD_PEER_FAILED && checkpoint_.is_interrupted();
+  if (was_in_body && outcome != HALYARD_OK && !is_curable) {
+    checkpoint_.abandon();
+    return std::nullopt;
+  }
+
+  try {
+    if (!was_in_body) checkpoint_.keep_initial_state();
+    const std::optional<uint64_t> step = advance(was_in_body && outcome == HALYARD_OK, recover);
+    is_in_body_ = step.has_value();
+    is_finished_ = !is_in_body_;
+    if (is_finished_) checkpoint_.stop();
+    outcome = HALYARD_OK;
+    return step;
+  } catch (...) {
+    checkpoint_.stop();
+    throw;
+  }
+}
+
+std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<void()> recover) {
+  Group& group = checkpoint_.group();
+  if (body_ended_well) {
+    has_work_left_ = false;
+    if (completes_without_failure([&] { checkpoint_.finish(), barrier(group); })) return std::nullopt;
+  }
+  for (;;) {
+    group.agent().view().check_not_evicted();
+    group.state().check_parent();  // only the program can recover that
+    try {
+      if (group.state().fault()) recover();
+      return restore();
+    } catch (const Error& error) {
+      // A member that has finalized has passed the last barrier, unless this one has not reached it.
+      const bool member_finalized = error.status() == HALYARD_MISMATCH && error.verdict().cause == HALYARD_CAUSE_LEFT;
+      if (member_finalized && !has_work_left_) return std::nullopt;
+      if (error.status() != HALYARD_PEER_FAILED) throw;
+    }
+  }
+}
+
+uint64_t RecoveryLoop::restore() {
+  const std::optional<uint64_t> step = checkpoint_.restore();
+  if (!step) fail_no_checkpoint(checkpoint_.info().origin);
+  has_work_left_ = true;
+  return *step;
+}
+
+}  // namespace halyard::checkpoint

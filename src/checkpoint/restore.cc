@@ -1,0 +1,161 @@
+#include "checkpoint/restore.h"
+
+#include <algorithm>
+#include <random>
+
+#include "base/digest.h"
+#include "checkpoint/agreement.h"
+#include "checkpoint/reassembly.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+uint64_t digest_of(std::string_view text) { return digest(std::as_bytes(std::span(text))); }
+
+// The program's name and the directory's path may differ from host to host.
+uint64_t digest_of(const Options& options) {
+  return mix(options.directory.empty(), digest_of(options.name), digest_of(options.description), options.interval_steps,
+             options.time_between_failures.count(), options.redundancy.kind, options.redundancy.hosts_lost,
+             options.start_again_if_lost);
+}
+
+std::vector<uint64_t> machines_of(const Group& group) {
+  std::vector<uint64_t> machines(group.members().size());
+  for (Member member = 0; member < group.members().size(); ++member) {
+    const Endpoint endpoint = group.agent().view().endpoint(group.members().rank_of(member));
+    machines[member] = uint64_t{endpoint.host} << 32 | endpoint.launcher_id;
+  }
+  return machines;
+}
+
+class Restore {
+ public:
+  Restore(Store& store, Session& session, std::optional<Error> earlier_error)
+      : store_(store), session_(session), group_(session.group()), agreement_(group_, std::move(earlier_error)) {}
+
+  Restored run(const Timings& timings, FunctionRef<void(halyard_origin)> apply);
+
+ private:
+  struct Summary {
+    History history;
+    Timings timings;
+    uint64_t complement_of_oldest = 0;  // of the proposals; 0 if there is none
+    uint64_t token = 0;
+    Unanimous options;
+    Unanimous machines;
+  };
+
+  Summary open_session(const Timings& timings);
+  [[noreturn]] void fail_different_options(uint64_t greatest);
+  bool restore_from_memory(GenerationId id);
+  bool restore_from_directory();
+
+  Store& store_;
+  Session& session_;
+  Group& group_;
+  Agreement agreement_;
+  std::vector<Directory::Entry> files_;
+};
+
+Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
+  const Summary summary = open_session(timings);
+  uint64_t is_unshared = store_.directory && !store_.directory->sees_marker(session_.token());
+
+  halyard_origin origin = HALYARD_ORIGIN_MEMORY;
+  if (summary.complement_of_oldest == 0 || !restore_from_memory(~summary.complement_of_oldest)) {
+    store_.stable = store_.pending = nullptr;
+    if (store_.directory && restore_from_directory())
+      origin = HALYARD_ORIGIN_DIRECTORY;
+    else
+      origin = store_.history.has_saved ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START;
+  }
+
+  agreement_.attempt([&] { apply(origin); });
+  agreement_.maximum(is_unshared);
+  if (store_.directory && group_.members().self() == 0) store_.directory->remove_marker();
+  store_.directory_is_shared = !is_unshared;
+  store_.history.has_restored = 1;
+  return {origin, summary.timings};
+}
+
+Restore::Summary Restore::open_session(const Timings& timings) {
+  const bool is_first_member = group_.members().self() == 0;
+  std::vector<uint64_t> machines = machines_of(group_);
+  Summary summary{.history = store_.history,
+                  .timings = timings,
+                  .token = is_first_member ? std::random_device()() : 0,
+                  .options = Unanimous(digest_of(store_.options)),
+                  .machines = Unanimous(digest(std::as_bytes(std::span(machines))))};
+  const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
+  if (newest) summary.complement_of_oldest = ~newest->label.id;
+  if (store_.directory) {
+    agreement_.attempt([&] { files_ = store_.directory->list(); });
+    for (const Directory::Entry& file : files_)
+      summary.history.sequence = std::max(summary.history.sequence, sequence_of(file.id));
+    if (is_first_member) store_.directory->leave_marker(summary.token);
+  }
+
+  agreement_.maximum(summary);
+  if (!summary.options.holds()) fail_different_options(summary.options.greatest);
+  // Members that placed shards differently would wait for each other for ever.
+  if (!summary.machines.holds()) agreement_.maximum_of_each(machines);
+  store_.history = summary.history;
+  session_.open(summary.token, std::move(machines));
+  return summary;
+}
+
+void Restore::fail_different_options(uint64_t greatest) {
+  std::array<uint64_t, 2> ranks{};
+  ranks[digest_of(store_.options) == greatest] = group_.agent().self().rank;
+  agreement_.maximum(ranks);
+  const auto [low, high] = std::minmax(ranks[0], ranks[1]);
+  fail(HALYARD_MISMATCH,
+       "ranks {} and {} gave halyard_checkpoint_create different descriptions or options; here it is '{}'", low, high,
+       store_.options.description);
+}
+
+// The other generation is dropped before the next collective call, so none is left when any member saves again.
+bool Restore::restore_from_memory(GenerationId id) {
+  if (const auto pending = std::exchange(store_.pending, nullptr); pending && pending->label.id == id)
+    store_.stable = pending;
+  if (store_.stable && store_.stable->label.id != id) store_.stable = nullptr;
+  return reassemble(store_, session_, agreement_, id);
+}
+
+bool Restore::restore_from_directory() {
+  std::erase_if(files_, [](const Directory::Entry& file) { return file.is_temporary; });
+  // Later in a job, another job's files can only be on a spare's disk, and are passed over.
+  if (!store_.history.has_restored) {
+    uint64_t was_whole = 0;
+    agreement_.attempt([&] { was_whole = store_.directory->inspect(files_); });
+    agreement_.maximum(was_whole);
+    store_.history.has_saved |= was_whole;
+  }
+
+  for (GenerationId tried = UINT64_MAX;;) {
+    GenerationId id = kNoGeneration;
+    for (const Directory::Entry& file : files_)
+      if (file.id < tried) id = std::max(id, file.id);
+    agreement_.maximum(id);
+    if (id == kNoGeneration) return false;
+
+    if (const auto file = std::ranges::find(files_, id, &Directory::Entry::id); file != files_.end())
+      agreement_.attempt([&] { store_.stable = store_.directory->load(*file, store_.private_pool); });
+    if (reassemble(store_, session_, agreement_, id)) {
+      store_.history.has_saved = 1;
+      store_.history.in_directory = id;
+      return true;
+    }
+    store_.stable = nullptr;
+    tried = id;
+  }
+}
+
+}  // namespace
+
+Restored restore(Store& store, Session& session, const Timings& timings, std::optional<Error> earlier_error,
+                 FunctionRef<void(halyard_origin)> apply) {
+  return Restore(store, session, std::move(earlier_error)).run(timings, apply);
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,86 @@
+#include "checkpoint/save.h"
+
+#include "base/digest.h"
+#include "checkpoint/shard_exchange.h"
+
+namespace halyard::checkpoint {
+
+Duration thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Where each host has a directory of its own, a disk is lost with its host, so the files hold the shards too.
+Save::Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving)
+    : store_(store),
+      generation_(store.pending),
+      previous_in_directory_(store.history.in_directory),
+      writes_shards_(!store.directory_is_shared),
+      leaving_(std::move(leaving)),
+      task_(std::move(session), "halyard-save", [this](Messenger& messenger) { run(messenger); }) {}
+
+Save::Outcome Save::wait() {
+  task_.wait();
+  return outcome_;
+}
+
+void Save::run(Messenger& messenger) {
+  spread(messenger);
+
+  struct {
+    Unanimous step;
+    DiskError disk_error;
+  } vote{Unanimous(generation_->label.step), {}};
+  if (store_.directory) {
+    const std::span<const Shard> shards = writes_shards_ ? generation_->held : std::span<const Shard>();
+    if (const int error = store_.directory->write(*generation_, shards, previous_in_directory_ != kNoGeneration))
+      vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
+  }
+  messenger.maximum(Topic::kVote, vote);
+  if (!vote.step.holds())
+    fail(HALYARD_MISMATCH, "the members saved steps from {} to {} as one checkpoint; all must save the same step",
+         vote.step.least(), vote.step.greatest);
+
+  outcome_.disk_error = vote.disk_error;
+  if (store_.directory) remove_obsolete_files();
+  outcome_.processor_time = thread_time();
+}
+
+void Save::spread(Messenger& messenger) {
+  Group& group = messenger.session().group();
+  const Member self = group.members().self();
+  const Placement placement(messenger.session().machines(), store_.options.redundancy, leaving_);
+  outcome_.tolerance = placement.tolerance();
+
+  Label label = generation_->label;
+  label.checksum = digest(generation_->state());
+  label.code = placement.code();
+  const ByteView snapshot = generation_->snapshot.bytes();
+  const size_t parity_bytes = label.code.is_copies() ? 0 : label.code.parity * label.shard_bytes();
+  const SharedBuffer parities = parity_bytes > 0 ? store_.private_pool.take(parity_bytes) : SharedBuffer();
+  label.code.encode(snapshot, label.shard_bytes(), parities.bytes());
+
+  std::vector<OutgoingShard> outgoing;
+  for (const Member holder : placement.holders_of(self)) {
+    const auto index = static_cast<int32_t>(outgoing.size());
+    outgoing.push_back(
+        {holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
+  }
+  const Group::UseGuard use(group);
+  generation_->held = exchange_shards(messenger, outgoing, placement.owners_held_by(self), store_.landing_pool);
+  generation_->label = label;
+  generation_->is_complete = true;
+}
+
+// The two newest whole checkpoints stay, so that a damaged one has another to fall back on. A process that wakes here
+// after it was replaced removes nothing newer than what it knew of, and so nothing that is still needed.
+void Save::remove_obsolete_files() const {
+  const GenerationId saved = generation_->label.id;
+  store_.directory->remove([&](GenerationId id) {
+    if (outcome_.disk_error.word != 0) return id == saved;
+    return sequence_of(id) < sequence_of(saved) && id != previous_in_directory_;
+  });
+}
+
+}  // namespace halyard::checkpoint

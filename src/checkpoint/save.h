@@ -1,0 +1,59 @@
+// The background part of saving one checkpoint. The snapshot has been taken already.
+//
+// Each member sends its shards to their holders, receives those that it is to hold, writes its file if there is a
+// directory, and votes. The checkpoint is saved when the vote ends, since every member has then done all of that.
+#pragma once
+
+#include "checkpoint/session.h"
+#include "checkpoint/store.h"
+
+namespace halyard::checkpoint {
+
+// A member's failure to write its file, in one word that members can merge by taking the maximum. 0 means none.
+struct DiskError {
+  DiskError() = default;
+  DiskError(GenerationId id, Member member, int error_number)
+      : word(sequence_of(id) << 32 | static_cast<uint64_t>(member) << 8 | (error_number & 0xff)) {}
+
+  Member member() const { return static_cast<Member>(word >> 8 & 0xffffff); }
+  int error_number() const { return static_cast<int>(word & 0xff); }
+
+  uint64_t word = 0;
+};
+
+class Save {
+ public:
+  struct Outcome {
+    Tolerance tolerance;
+    DiskError disk_error;  // the same at every member
+    Duration processor_time{};
+  };
+
+  // Starts to save `store.pending`. `leaving` is as for Placement.
+  Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving);
+
+  bool is_done() const { return task_.is_done(); }
+  // Returns when the checkpoint has been saved.
+  Outcome wait();
+  void hurry_for(Duration time) { task_.hurry_for(time); }
+
+ private:
+  void run(Messenger& messenger);
+  void spread(Messenger& messenger);
+  void remove_obsolete_files() const;
+
+  // After a failure the thread may outlive its session, blocked on a disk. So of the store it uses only what never
+  // changes and the pools, and it has its own copies of the rest.
+  Store& store_;
+  std::shared_ptr<Generation> generation_;
+  const GenerationId previous_in_directory_;
+  const bool writes_shards_;
+  const std::vector<bool> leaving_;
+  Outcome outcome_;
+  BackgroundTask task_;  // last, since it starts the thread
+};
+
+// The processor time that the calling thread has used.
+Duration thread_time();
+
+}  // namespace halyard::checkpoint

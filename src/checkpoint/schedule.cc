@@ -1,0 +1,67 @@
+#include "checkpoint/schedule.h"
+
+#include <cmath>
+
+namespace halyard::checkpoint {
+
+Duration choose_interval(const Timings& timings, Duration assumed) {
+  if (timings.cost == 0) return kFirstInterval;
+  const double between_failures = (static_cast<double>(assumed.count()) + static_cast<double>(timings.elapsed)) /
+                                  static_cast<double>(timings.failures + 1);
+  const Duration best(static_cast<int64_t>(std::sqrt(2 * static_cast<double>(timings.cost) * between_failures)));
+  return std::max(best, kMinIntervalInSaves * Duration(timings.save));
+}
+
+void Schedule::start(const Timings& merged, Time now) {
+  timings_ = merged;
+  started_ = now;
+  steps_ = 0;
+  next_poll_ = poll_steps_ = 1;
+  polled_ = saved_ = {};
+  save_began_ = {now, 0};
+}
+
+bool Schedule::on_poll(const Timings* merged, Time now) {
+  if (polled_.time != kNever) timings_.step = (now - polled_.time).count() / (steps_ - polled_.steps);
+  polled_ = {now, steps_};
+
+  bool is_due = false;
+  if (merged) {
+    // The result is one poll old.
+    is_due = Duration(merged->since_save + poll_steps_ * merged->step) >= choose_interval(*merged, assumed_);
+    const uint64_t fitting = merged->step == 0 ? 1 : kPollPeriod.count() / merged->step;
+    poll_steps_ = std::clamp<uint64_t>(fitting, 1, poll_steps_ * kMaxPollGrowth);
+  }
+  next_poll_ = steps_ + poll_steps_;
+  return is_due;
+}
+
+void Schedule::on_save_began(Time now) {
+  const bool has_steps = saved_.time != kNever && steps_ > saved_.steps;
+  undisturbed_step_ = has_steps ? (now - saved_.time) / static_cast<int64_t>(steps_ - saved_.steps) : 0s;
+  save_began_ = {now, steps_};
+}
+
+void Schedule::on_saved(Duration processor_time, Time now) {
+  saved_ = {now, steps_};
+  const Duration took = now - save_began_.time;
+  timings_.save = took.count();
+
+  // The delay includes what the network and the other members lost, but is noisy. Processor time is its floor.
+  Duration cost = std::max<Duration>(processor_time, 1ns);
+  if (undisturbed_step_ > 0s)
+    cost = std::max(cost, took - undisturbed_step_ * static_cast<int64_t>(steps_ - save_began_.steps));
+  const double weight = timings_.cost == 0 ? 1 : kCostWeight;
+  timings_.cost =
+      std::llround(weight * static_cast<double>(cost.count()) + (1 - weight) * static_cast<double>(timings_.cost));
+}
+
+Timings Schedule::timings(Time now) const {
+  Timings timings = timings_;
+  if (started_ == kNever) return timings;
+  timings.elapsed += (now - started_).count();
+  timings.since_save = (now - save_began_.time).count();
+  return timings;
+}
+
+}  // namespace halyard::checkpoint

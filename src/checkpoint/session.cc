@@ -1,0 +1,159 @@
+#include "checkpoint/session.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "base/digest.h"
+#include "base/threads.h"
+#include "checkpoint/thresholds.h"
+
+namespace halyard::checkpoint {
+
+Session::Session(Group& group, Context& context) : group_(group), context_(context), check_(group.abort_check()) {
+  const std::optional<Incarnations> incarnations = group.state().incarnations();
+  check();
+  incarnations_ = incarnations.value_or(Incarnations());
+}
+
+void Session::open(uint32_t token, std::vector<uint64_t> machines) {
+  token_ = token;
+  machines_ = std::move(machines);
+}
+
+void Session::discard_messages() const {
+  std::array<uint64_t, static_cast<size_t>(Topic::kCount)> tags{};
+  for (size_t topic = 0; topic < tags.size(); ++topic) tags[topic] = tag(static_cast<Topic>(topic));
+  group_.agent().messages().discard([&](Identity, uint64_t tag) { return std::ranges::count(tags, tag) != 0; });
+}
+
+uint64_t Session::tag(Topic topic) const { return mix(group_.state().id(), token_, topic); }
+
+bool Session::is_broken() const {
+  try {
+    check();
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
+void Session::fail(const Error& error) {
+  if (is_broken()) return;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!error_) error_ = error;
+  }
+  group_.state().request_recovery();
+}
+
+std::optional<Error> Session::take_error() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(error_, std::nullopt);
+}
+
+void Messenger::connect(std::span<const Member> members) {
+  std::vector<Rank> ranks;
+  for (const Member member : members) ranks.push_back(session_.identity(member).rank);
+  agent_.routes().connect(ranks, [&] { session_.check(); });
+}
+
+void Messenger::send(Member to, Topic topic, ByteView body) {
+  session_.check();
+  agent_.messages().send(session_.identity(to), session_.tag(topic), body);
+}
+
+void Messenger::receive(Member sender, Topic topic, ByteSpan body) {
+  const Identity from = session_.identity(sender);
+  const uint64_t tag = session_.tag(topic);
+  std::optional<Bytes> message;
+  const auto arrived = [&] { return (message = agent_.messages().take(from, tag)).has_value(); };
+  if (!sleep_until(arrived))
+    agent_.waits().wait_for(arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}});
+  if (!message || message->size() != body.size())
+    halyard::fail(HALYARD_MISMATCH, "rank {} is out of step: members must make the same checkpoint calls", from.rank);
+  std::ranges::copy(*message, body.begin());
+}
+
+void Messenger::write(Member to, Address address, ByteView data) {
+  const auto check = [&] { session_.check(); };
+  Context& context = session_.context();
+  try {
+    for (size_t at = 0; at < data.size();) {
+      check();
+      const ByteView part = data.subspan(at, std::min(urgent_ ? kUrgentWindow : kBackgroundWindow, data.size() - at));
+      agent_.transfers().put(context, session_.identity(to).rank, address + at, part, nullptr, Buffer::kBorrowed);
+      if (!sleep_until([&] { return agent_.completion().is_complete(context); }))
+        agent_.completion().quiet(context, check);
+      at += part.size();
+    }
+    check();  // the operations with a rank that fails are complete too
+  } catch (...) {
+    agent_.completion().free_buffers(context, check);
+    throw;
+  }
+}
+
+void Messenger::reduce(Topic topic, std::span<uint64_t> words, uint64_t (*combine)(uint64_t, uint64_t)) {
+  const Members& members = session_.group().members();
+  const Tree& tree = members.tree();
+  const ByteSpan body = std::as_writable_bytes(words);
+  std::vector<uint64_t> theirs(words.size());
+  for (const Tree::Branch child : tree.children()) {
+    receive(tree.top(child), topic, std::as_writable_bytes(std::span(theirs)));
+    std::ranges::transform(words, theirs, words.begin(), combine);
+  }
+  if (const std::optional<Member> parent = tree.parent()) {
+    send(*parent, topic, body);
+    receive(*parent, topic, body);
+  }
+  for (const Tree::Branch child : tree.children()) send(tree.top(child), topic, body);
+}
+
+bool Messenger::sleep_until(FunctionRef<bool()> done) const {
+  for (Duration pause = kShortestPause; !done(); pause = std::min(2 * pause, kLongestPause)) {
+    if (urgent_) return false;
+    session_.check();
+    std::this_thread::sleep_for(pause);
+  }
+  return true;
+}
+
+BackgroundTask::BackgroundTask(std::shared_ptr<Session> session, const char* name, std::function<void(Messenger&)> body)
+    : session_(std::move(session)), messenger_(*session_, false) {
+  thread_ = start_thread(name, [this, body = std::move(body)] {
+    try {
+      body(messenger_);
+      promise_.set_value();
+    } catch (const std::exception&) {
+      session_->fail(current_error());
+      promise_.set_exception(std::current_exception());
+    }
+  });
+}
+
+void BackgroundTask::wait() {
+  messenger_.set_urgent(true);
+  while (done_.wait_for(kFailureCheckPeriod) != std::future_status::ready) session_->check();
+  done_.get();
+}
+
+void BackgroundTask::hurry_for(Duration time) {
+  messenger_.set_urgent(true);
+  for (const Time end = now() + time; now() < end && !session_->is_broken();)
+    if (done_.wait_for(kFailureCheckPeriod) == std::future_status::ready) break;
+  messenger_.set_urgent(false);
+}
+
+Error current_error() {
+  try {
+    throw;
+  } catch (const Error& error) {
+    return error;
+  } catch (const std::bad_alloc&) {
+    return {HALYARD_NO_RESOURCES, "this process is out of memory"};
+  } catch (const std::exception& error) {
+    return {HALYARD_NO_RESOURCES, error.what()};
+  }
+}
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,23 @@
+// Moves shards between members: from owners to holders in a save, and back in a restore.
+//
+// For each shard the sender offers its label, the receiver answers with the address of a buffer, the sender puts the
+// bytes there, and says so once they have landed. No address outlives one exchange, so a recovery has none to renew.
+#pragma once
+
+#include "checkpoint/generation.h"
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+struct OutgoingShard {
+  Member to;
+  ShardLabel label;
+  ByteView bytes;
+};
+
+// Sends `outgoing`, and returns one shard from each of `senders`, in buffers from `landing`, an arena's pool. The
+// caller holds a Group::UseGuard.
+std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
+                                   std::span<const Member> senders, BufferPool& landing);
+
+}  // namespace halyard::checkpoint

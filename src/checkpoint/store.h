@@ -1,0 +1,49 @@
+// What one member keeps of a checkpoint object's checkpoints, in memory and on disk, through failures.
+#pragma once
+
+#include "checkpoint/directory.h"
+#include "checkpoint/kept_memory.h"
+#include "checkpoint/placement.h"
+
+namespace halyard::checkpoint {
+
+// halyard_checkpoint_options, checked, and with the defaults filled in.
+struct Options {
+  std::filesystem::path directory;  // absolute, or empty for none
+  std::string name;
+  std::string description;
+  std::string program;
+  uint64_t interval_steps = 0;
+  Duration time_between_failures{};
+  Redundancy redundancy;
+  bool start_again_if_lost = false;
+};
+
+// What the group has done so far. A restore merges the members' by taking the maximum of each field, which is how a
+// replacement learns it.
+struct History {
+  uint64_t has_restored = 0;                  // in this job
+  uint64_t has_saved = 0;                     // in this job, or in one whose files it found
+  uint64_t sequence = 0;                      // the highest that has been used
+  GenerationId in_directory = kNoGeneration;  // the newest that is known to be whole there
+};
+
+struct Store {
+  Store(Options given, Arena& arena) : options(std::move(given)), landing_pool(&arena) {}
+
+  const Options options;
+  KeptMemory memory;
+  BufferPool private_pool;
+  BufferPool landing_pool;
+  std::optional<Directory> directory;  // from the first restore, when the memory's layout is final
+  bool directory_is_shared = false;
+
+  // A member lets go of `stable` only when it knows that every member has completed `pending`, or that a restore has
+  // chosen `pending`. It starts no save while it has a `pending`. So any two members always have a generation in
+  // common.
+  std::shared_ptr<Generation> stable;
+  std::shared_ptr<Generation> pending;
+  History history;
+};
+
+}  // namespace halyard::checkpoint

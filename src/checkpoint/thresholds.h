@@ -1,0 +1,50 @@
+// The thresholds of the checkpoint layer. journal/checkpoint-pacing.md has the measurements behind them.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard::checkpoint {
+
+// The most data shards that a member's state is cut into. With one parity shard, four cost 25% more traffic than a
+// single copy. More would save little, and each adds a peer that the member must keep connections to.
+constexpr int kMaxDataShards = 4;
+// The most hosts whose loss at once a program may ask a checkpoint to survive, and how many it survives by default.
+constexpr int kMaxHostsLost = 4;
+constexpr int kDefaultHostsLost = 2;
+constexpr int kMaxShards = kMaxDataShards + kMaxHostsLost - 1;
+
+// The bytes that a background save may have unacknowledged. A halo strip never queues behind more than this of each
+// rank's checkpoint, which is 1 ms at 1 Gbit/s.
+constexpr size_t kBackgroundWindow = 128 * kKiB;
+// The same while the program waits for the transfer. It fills the link's send window, and bounds what must be copied
+// to release the buffers after a failure.
+constexpr size_t kUrgentWindow = 4 * kMiB;
+
+// A background thread that waits for a peer sleeps between its checks, at first for the shorter time, which is about
+// a round trip, and doubling up to the longer, at which its checks cost under 0.2% of a core.
+constexpr Duration kShortestPause = 250us;
+constexpr Duration kLongestPause = 4ms;
+// How often a call that waits for a background thread checks for a failure. That thread may be blocked on a disk.
+constexpr Duration kFailureCheckPeriod = 10ms;
+
+// How long a restore waits for the redundancy to be rebuilt at full speed, before it leaves the rest to the background.
+// Until then a further loss counts together with the last. This much fits beside detection in a recovery of 5 s.
+constexpr Duration kRebuildHeadStart = 500ms;
+
+// How often the members agree on whether to save. Each agreement has this long to cross the group before it delays a
+// step, and a drain waits for at most two of them.
+constexpr Duration kPollPeriod = 250ms;
+// The factor by which the number of steps between two agreements may grow, in case the first steps are unusually quick.
+constexpr uint64_t kMaxPollGrowth = 4;
+
+// The chosen interval until a checkpoint's cost has been measured.
+constexpr Duration kFirstInterval = 500ms;
+// The chosen interval is at least this many times as long as a save, which leaves undisturbed steps to compare with.
+constexpr int kMinIntervalInSaves = 3;
+// The weight of the newest measurement in the smoothed cost of a checkpoint.
+constexpr double kCostWeight = 0.25;
+// The assumed time between failures, until some have been seen.
+constexpr Duration kDefaultTimeBetweenFailures = 600s;
+
+}  // namespace halyard::checkpoint

@@ -1,0 +1,334 @@
+"""The promise Saved, under kills and damaged files. The workload checks each restored byte, and this judges its record.
+
+CHECKPOINT_FAULTS sets the number of faults in each RandomKills test, and CHECKPOINT_SEED their seed.
+"""
+import os
+import random
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from harness import Job, send_signal, test_program, until
+
+LONGEST = 240  # seconds, under a sanitizer on a busy machine
+COPIES = 1
+
+
+class Workload(Job):
+    """A job of workload.cc. An argument that is a function gives each host's own value, and a list gives several."""
+
+    def __init__(self, ranks, hosts=1, restarts=0, environment=None, **arguments):
+        super().__init__(hosts, ranks, environment=environment)
+        self._read, self._events = Counter(), defaultdict(list)
+        for host in range(hosts):
+            values = {name: value(host) if callable(value) else value for name, value in arguments.items()}
+            words = [f"{name}={each}" for name, value in values.items()
+                     for each in (value if isinstance(value, list) else [value])]
+            self.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *[*self.placement(host), "--mixed"] * (hosts > 1),
+                                    "--", test_program("checkpoint_workload"), *words])
+
+    def events(self, kind):
+        """The rank and the rest of each such line. One rank's are in order."""
+        for host, launcher in self.launchers.items():
+            new = launcher.out[self._read[host]:]
+            self._read[host] += new.rfind("\n") + 1
+            for rank, found, rest in re.findall(r"^(\d+) (\w+) ?(.*)\n", new, re.M):
+                self._events[found].append((int(rank), rest))
+        return self._events[kind]
+
+    def restores(self, rank):
+        return [(int(rest.split()[0]), rest.split()[1]) for each, rest in self.events("restored") if each == rank]
+
+    def incarnation_restored(self, rank):
+        return max(int(rest.split()[2]) for each, rest in self.events("restored") if each == rank)
+
+    def latest_restores(self):
+        return {self.restores(rank)[-1] for rank in range(self.ranks)}
+
+    def newest_saved(self):
+        return max((int(rest.split()[0]) for _, rest in self.events("saved")), default=-1)
+
+    def until(self, condition, what):
+        until(lambda: condition() or any(each.exited for each in self.launchers.values()),
+              lambda: f"{what}: {str(self)[-3000:]}", LONGEST, interval=0.002)
+        assert condition(), f"the job ended before {what}: {str(self)[-3000:]}"
+
+    def await_save_after(self, step):
+        self.until(lambda: self.newest_saved() > step, f"a save after step {step}")
+
+    def kill_and_await_restore(self, *ranks):
+        """Returns the newest step that had been reported as saved."""
+        saved, counts = self.newest_saved(), [len(self.restores(rank)) for rank in range(self.ranks)]
+        self.kill(*ranks)
+        self.until(lambda: all(len(self.restores(rank)) > count for rank, count in enumerate(counts)), "a restore")
+        return saved
+
+    def ranks_on(self, *hosts):
+        share = self.ranks // self.hosts
+        return [host * share + each for host in hosts for each in range(share)]
+
+    def finish(self):
+        self.await_exit(LONGEST)
+        assert {rank for rank, _ in self.events("done")} == set(range(self.ranks)), str(self)[-3000:]
+        return self
+
+    def fail(self):
+        """Waits for the job to fail, and returns each rank's error."""
+        self.await_exit(LONGEST, success=False)
+        errors = dict(self.events("error"))
+        assert set(errors) == set(range(self.ranks)) and not self.events("WRONG"), str(self)[-3000:]
+        return list(errors.values())
+
+
+class Test(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.stop = self.folder / "stop"
+
+    def start(self, *arguments, **more):
+        return self.enterContext(Workload(*arguments, **more))
+
+    def finish(self, job):
+        self.stop.touch()
+        job.finish()
+        self.stop.unlink()
+
+    def assert_restored(self, job, at_least, origin="memory"):
+        self.assertEqual(len(job.latest_restores()), 1, str(job)[-3000:])
+        step, found = job.latest_restores().pop()
+        self.assertTrue(found == origin and step >= at_least, f"{step} from {found}, but {at_least} was saved")
+
+
+class Losses(Test):
+    def lose_hosts(self, hosts, pairs, **more):
+        job = self.start(2 * hosts, hosts, restarts=99, every=20, step_us=500, stop=self.stop, **more)
+        for pair in pairs:
+            job.await_save_after(job.newest_saved() + 20)
+            self.assert_restored(job, job.kill_and_await_restore(*job.ranks_on(*pair)))
+        self.finish(job)
+
+    def test_the_default_survives_any_two_hosts_at_once(self):
+        self.lose_hosts(6, [(0, 1), (5, 0), (1, 4), (2, 4)])
+
+    def test_on_three_hosts_it_survives_two(self):
+        self.lose_hosts(3, [(0, 1), (1, 2)])
+
+    def test_one_copy_survives_two_adjacent_hosts(self):
+        self.lose_hosts(4, [(0, 1), (3, 0)], redundancy=COPIES, hosts_lost=1)
+
+    def test_redundancy_is_rebuilt_without_waiting_for_the_next_checkpoint(self):
+        # Rank 2 holds rank 0's one copy, and step 1000 is the only checkpoint.
+        job = self.start(4, restarts=2, every=1000, step_us=500, stop=self.stop, redundancy=COPIES, hosts_lost=1,
+                         die=["2,0,saved,1,0", "0,0,rebuilt,1,0"])
+        job.until(lambda: len(job.restores(1)) == 3, "two restores")
+        self.assertEqual(job.restores(1)[1:], [(1000, "memory")] * 2)
+        self.finish(job)
+
+    def test_every_member_is_told_when_too_much_is_lost(self):
+        job = self.start(6, restarts=3, every=20, step_us=500)
+        job.await_save_after(0)
+        job.kill(1, 2, 4)
+        self.assertEqual({error.split("]")[0] for error in job.fail()}, {"[no checkpoint"})
+
+    def test_the_loop_can_start_again_instead(self):
+        job = self.start(6, restarts=3, every=20, step_us=500, stop=self.stop, start_again=1)
+        job.await_save_after(0)
+        job.kill_and_await_restore(1, 2, 4)
+        self.assertEqual(job.latest_restores(), {(0, "lost")})
+        self.finish(job)
+
+    def test_a_failure_during_set_up_or_before_the_first_checkpoint_goes_back_to_the_initial_state(self):
+        for death in "0,0,setup,0,0", "2,0,setup,1,0", "1,0,loop,0,0", "0,0,loop,0,300", "3,0,step,7,0":
+            job = self.start(4, restarts=1, every=50, steps=60, step_us=200, die=death).finish()
+            self.assertEqual(job.latest_restores(), {(0, "start")}, death)
+
+    def test_a_replacement_that_keeps_other_memory_is_refused_everywhere(self):
+        wrapper = self.folder / "wrapper"
+        wrapper.write_text(f'#!/bin/sh\nmkdir "$0.$HALYARD_RANK" 2>/dev/null || more=bytes=8000\n'
+                           f'exec {test_program("checkpoint_workload")} every=10 die=1,0,saved,2,0 $more\n')
+        job = self.start(3, hosts=0)
+        job.start(0, None, ["run", "-n", 3, "--restarts", 1, "--", "sh", wrapper])
+        for error in job.fail():
+            self.assertIn("[ranks disagree] at rank 1, the checkpoint holds", error)
+
+    def test_a_paused_rank_that_wakes_after_it_was_replaced_changes_nothing(self):
+        job = self.start(4, restarts=1, every=1, stop=self.stop, directory=self.folder / "saved")
+        job.await_save_after(5)
+        saved, pid = job.newest_saved(), job.pid_of(2)
+        job.pause(2)
+        job.until(lambda: job.events("interrupted"), "the pause is noticed")
+        send_signal([pid], signal.SIGCONT)
+        job.until(lambda: all(len(job.restores(rank)) == 2 for rank in range(4)), "a restore")
+        self.assert_restored(job, saved)
+        self.finish(job)
+
+
+class RandomKills(Test):
+    """With a checkpoint at every other step, a save is nearly always under way. In half of the rounds a second host
+    goes a moment after the first, during the recovery, the restore or the rebuild."""
+
+    def attack(self, ranks, hosts, **more):
+        dice = random.Random(int(os.environ.get("CHECKPOINT_SEED", 1)))
+        job = self.start(ranks, hosts, restarts=9999, every=2, stop=self.stop, **more)
+        units = [job.ranks_on(host) for host in range(hosts)] if hosts > 1 else [[rank] for rank in range(ranks)]
+        job.await_save_after(0)
+        faults, recovery_seconds, incarnations = 0, 0.05, [0] * ranks
+        while faults < int(os.environ.get("CHECKPOINT_FAULTS", 15)):
+            first, second = dice.sample(units, 2)
+            time.sleep(dice.uniform(0, 0.01))
+            saved, marks = job.newest_saved(), [len(job.restores(rank)) for rank in range(ranks)]
+            pids, began = [job.pid_of(rank) for rank in second], time.monotonic()
+            job.kill(*first)
+            twice = dice.random() < 0.5
+            if twice:
+                time.sleep(max(0, began + dice.uniform(0, 1.1 * recovery_seconds) - time.monotonic()))
+                send_signal(pids, signal.SIGKILL)
+            for rank in first + second * twice:
+                incarnations[rank] += 1
+            job.until(lambda: all(job.incarnation_restored(rank) == incarnations[rank] for rank in range(ranks)),
+                      "every replacement has restored")
+            if not twice:
+                recovery_seconds = time.monotonic() - began
+            job.await_save_after(job.newest_saved() + 2)
+            for rank, mark in enumerate(marks):
+                self.assertTrue(job.restores(rank)[mark:], f"rank {rank} never restored")
+                for step, origin in job.restores(rank)[mark:]:
+                    self.assertTrue(step >= saved and origin == "memory", f"{step} from {origin}, but {saved} was saved")
+            self.assert_restored(job, saved)
+            faults += 1 + twice
+        self.finish(job)
+
+    def test_on_one_host(self):
+        self.attack(7, 1, bytes=400_000)
+
+    def test_on_several_hosts_with_a_directory(self):
+        self.attack(10, 5, directory=self.folder / "saved")
+
+    def test_with_copies_on_a_bad_network(self):
+        self.attack(4, 1, redundancy=COPIES,
+                    environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "drop=0.01,dup=0.01,jitter=300us"})
+
+
+class Directories(Test):
+    def setUp(self):
+        super().setUp()
+        self.saved = self.folder / "new" / "saved"
+
+    def run_to(self, steps, ranks=4, **more):
+        return self.start(ranks, **{"every": 10, "steps": steps, "directory": self.saved} | more)
+
+    def resumed(self, **more):
+        return self.run_to(35, **more).finish().latest_restores()
+
+    def file(self, member, step):
+        return max(self.saved.glob(f"*.{member}/*-step-{step}.ckpt"))
+
+    def test_a_new_job_resumes_and_two_checkpoints_are_kept(self):
+        self.assertEqual(self.resumed(), {(0, "start")})
+        self.assertEqual(sorted(path.name.split("step-")[-1] for path in self.saved.glob("*/*")),
+                         ["20.ckpt"] * 4 + ["30.ckpt"] * 4)
+        self.assertEqual(self.resumed(), {(30, "directory")})
+
+    def test_a_job_that_is_killed_while_it_writes_resumes_from_what_it_had_reported(self):
+        dice, saved = random.Random(2), 0
+        for _ in range(8):
+            job = self.start(4, every=1, directory=self.saved)
+            job.await_save_after(saved + 3)
+            self.assert_restored(job, saved, "directory" if saved else "start")
+            time.sleep(dice.uniform(0, 0.02))
+            job.kill(*range(4))
+            job.await_exit(LONGEST, success=False)
+            saved = job.newest_saved()
+
+    def test_a_torn_corrupt_or_missing_file_falls_back_to_the_checkpoint_before(self):
+        def flip(path, at):
+            data = bytearray(path.read_bytes())
+            data[at] ^= 1
+            path.write_bytes(data)
+
+        for damage in (lambda path: os.truncate(path, 5000), lambda path: os.truncate(path, 0), Path.unlink,
+                       lambda path: flip(path, 30), lambda path: flip(path, -1),
+                       lambda path: shutil.copy(self.file(2, 20), path)):
+            shutil.rmtree(self.saved, ignore_errors=True)
+            self.resumed()
+            damage(self.file(2, 30))
+            self.assertEqual(self.resumed(), {(20, "directory")})
+
+    def test_with_both_damaged_no_member_gets_a_mixture(self):
+        self.resumed()
+        self.file(1, 30).unlink()
+        self.file(3, 20).unlink()
+        self.assertEqual({error.split("]")[0] for error in self.run_to(35).fail()}, {"[no checkpoint"})
+        self.assertEqual(self.resumed(start_again=1), {(0, "lost")})
+
+    def test_another_model_size_or_program_is_refused_by_name_and_its_files_stay(self):
+        self.resumed(description="salt dome")
+        before = {path: path.read_bytes() for path in self.saved.glob("*/*.ckpt")}
+        for words, more in (("is of 'salt dome', and this run is of 'reef'", {"description": "reef"}),
+                            ("a group of 4 ranks, and this one has 3", {"ranks": 3}),
+                            ("a group of 4 ranks, and this one has 5", {"ranks": 5}),
+                            ("holds state (100000 bytes), and this member keeps state (8000 bytes)", {"bytes": 8000}),
+                            ("the program 'checkpoint_workload', and this is 'heat'", {"program": "heat"})):
+            for error in self.run_to(35, **{"description": "salt dome"} | more).fail():
+                self.assertRegex(error, rf"\[ranks disagree\] .*{self.saved}/\S+\.ckpt .*{re.escape(words)}")
+        self.assertEqual({path: path.read_bytes() for path in self.saved.glob("*/*.ckpt")}, before)
+
+    def test_a_directory_that_cannot_be_made_is_an_error_everywhere(self):
+        self.saved.parent.write_text("a file")
+        for error in self.run_to(35).fail():
+            self.assertIn("cannot use the checkpoint directory", error)
+
+    def test_where_each_host_has_its_own_directory_two_may_come_back_empty(self):
+        local = {"ranks": 10, "hosts": 5, "directory": lambda host: self.saved / str(host)}
+        self.resumed(**local)
+        for host in 0, 1:
+            shutil.rmtree(self.saved / str(host))
+        self.assertEqual(self.resumed(**local), {(30, "directory")})
+
+    def test_it_serves_when_too_much_is_lost_from_memory(self):
+        job = self.start(6, restarts=5, every=20, step_us=500, stop=self.stop, directory=self.saved)
+        job.await_save_after(0)
+        self.assert_restored(job, job.kill_and_await_restore(0, 1, 2, 4, 5), "directory")
+        self.finish(job)
+
+
+class FullDisk(Test):
+    def setUp(self):
+        super().setUp()
+        self.disk = self.folder / "disk"
+        self.disk.mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "none", self.disk], capture_output=True).returncode:
+            self.skipTest("this needs root, to mount a small file system")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", self.disk])
+        self.start(3, every=10, steps=25, directory=self.disk).finish()
+        self.before = {path: path.read_bytes() for path in self.disk.glob("*/*")}
+        free = shutil.disk_usage(self.disk).free
+        (self.disk / "filler").write_bytes(bytes(free - 150_000))  # room for one member's file, and half of another's
+
+    def test_it_is_an_error_everywhere_and_spoils_no_older_checkpoint(self):
+        for error in self.start(3, every=10, steps=95, directory=self.disk).fail():
+            self.assertRegex(error, r"\[no resources\] rank \d on host 0 cannot write .*No space left on device")
+        self.assertEqual({path: path.read_bytes() for path in self.disk.glob("*/*")}, self.before)
+        (self.disk / "filler").unlink()
+        self.assertEqual(self.start(3, every=10, steps=25, directory=self.disk).finish().latest_restores(),
+                         {(20, "directory")})
+
+    def test_a_program_may_go_on_with_memory_alone_and_the_directory_catches_up(self):
+        job = self.start(3, restarts=1, every=10, step_us=500, stop=self.stop, directory=self.disk, ignore_full_disk=1)
+        job.until(lambda: len({rank for rank, _ in job.events("ignored")}) == 3, "the error at every rank")
+        job.await_save_after(40)
+        self.assert_restored(job, job.kill_and_await_restore(1))
+        (self.disk / "filler").unlink()
+        job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("saved")), "a save to the directory")
+        job.await_save_after(job.newest_saved() + 100)
+        self.finish(job)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,177 @@
+// The checkpoint calls in a job where no rank fails. halyard_recover stands in for a failure.
+#include "collective/helpers.h"
+
+namespace halyard::test {
+namespace {
+
+using testing::HasSubstr;
+
+class Checkpoint : public testing::Test {
+ protected:
+  void create(halyard_checkpoint_options options = {}) {
+    options.size = sizeof options;
+    ASSERT_OK(halyard_checkpoint_create(group_, &options, &checkpoint_));
+    ASSERT_OK(halyard_checkpoint_add(checkpoint_, "state", state_.data(), state_.size()));
+    set_state(0);
+  }
+  void TearDown() override {
+    if (checkpoint_) {
+      EXPECT_OK(halyard_checkpoint_destroy(checkpoint_));
+    }
+    EXPECT_OK(halyard_sync(HALYARD_WORLD));
+    EXPECT_OK(halyard_group_destroy(group_));
+  }
+
+  void set_state(uint64_t step) { fill(state_.data(), state_.size(), step * 1000 + my_rank()); }
+  auto state_is(uint64_t step) const { return is_filled(state_.data(), state_.size(), step * 1000 + my_rank()); }
+  halyard_checkpoint_info info() const {
+    halyard_checkpoint_info info{.size = sizeof info};
+    EXPECT_OK(halyard_checkpoint_get_info(checkpoint_, &info));
+    return info;
+  }
+  // Breaks the group, as a failure does.
+  void interrupt() const {
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    ASSERT_OK(halyard_recover(group_));
+  }
+
+  static inline uint64_t groups_made_ = 0;
+  const halyard_group group_ = make_group(ranks_from(0, job_size()), ++groups_made_);
+  std::vector<char> state_ = std::vector<char>(my_rank() == 2 ? 0 : 300'001 + 70'000 * my_rank());
+  halyard_checkpoint checkpoint_ = nullptr;
+  halyard_status status_ = HALYARD_OK;
+  uint64_t step_ = 99;
+};
+
+TEST_F(Checkpoint, RestoresWhatTheMemoryHeldWhenTheSaveBegan) {
+  create();
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  EXPECT_TRUE(state_is(0));
+  for (const uint64_t step : {5, 6, 7}) {
+    set_state(step);
+    ASSERT_OK(halyard_checkpoint_save(checkpoint_, step));
+    set_state(100);
+  }
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  EXPECT_EQ(info().saves, 3);
+  EXPECT_EQ(info().saved_step, 7);
+  EXPECT_EQ(info().hosts_lost, 0);
+  EXPECT_EQ(info().ranks_lost, std::min(2, job_size() - 1));
+
+  for (const bool recovers : {false, true}) {
+    if (recovers) interrupt();
+    ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+    EXPECT_EQ(step_, 7);
+    EXPECT_TRUE(state_is(7));
+    EXPECT_EQ(info().origin, HALYARD_ORIGIN_MEMORY);
+    set_state(100);
+  }
+}
+
+TEST_F(Checkpoint, FollowsPointersThatSwap) {
+  std::array<uint64_t, 2> levels{1, 2};
+  uint64_t* current = &levels[0];
+  uint64_t* previous = &levels[1];
+  create();
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current, 8));
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "previous", &previous, 8));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  std::swap(current, previous);
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(*current, 1);
+  EXPECT_EQ(*previous, 2);
+}
+
+TEST_F(Checkpoint, TheLoopGoesBackToTheInitialStateAndThenToTheLatestCheckpoint) {
+  create({.interval_steps = 10});
+  std::vector<uint64_t> starts;
+  while (halyard_checkpoint_loop(checkpoint_, &status_, &step_)) {
+    starts.push_back(step_);
+    EXPECT_TRUE(state_is(step_));
+    for (const uint64_t end = std::array{5, 25, 30}.at(starts.size() - 1); step_ < end; set_state(++step_))
+      ASSERT_OK(halyard_checkpoint_step(checkpoint_, step_));
+    if (step_ == 30) continue;
+    ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+    interrupt();
+    status_ = HALYARD_PEER_FAILED;
+  }
+  EXPECT_OK(status_);
+  EXPECT_THAT(starts, testing::ElementsAre(0, 0, 20));
+  EXPECT_EQ(info().failures, 2);
+  EXPECT_FALSE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+  EXPECT_STATUS(status_, HALYARD_INVALID_ARGUMENT);
+}
+
+TEST_F(Checkpoint, TheLibraryChoosesTheSameStepsAtEveryMember) {
+  create();
+  while (halyard_checkpoint_loop(checkpoint_, &status_, &step_)) {
+    for (uint64_t saves = 0; saves < 2; ++step_) {
+      ASSERT_OK(halyard_checkpoint_step(checkpoint_, step_));
+      saves = info().saves;
+      ASSERT_OK(halyard_allreduce(group_, &saves, &saves, 1, HALYARD_UINT64, HALYARD_MIN));
+    }
+  }
+  ASSERT_OK(status_);
+  std::vector<uint64_t> steps(job_size());
+  const uint64_t saved = info().saved_step;
+  ASSERT_OK(halyard_allgather(group_, &saved, steps.data(), sizeof saved));
+  EXPECT_THAT(steps, testing::Each(saved));
+  EXPECT_GT(info().cost_seconds, 0);
+}
+
+TEST_F(Checkpoint, MembersThatDifferInTheirDescriptionsAreAllRefused) {
+  if (job_size() == 1) GTEST_SKIP();
+  create({.description = my_rank() == 1 ? "another model" : "the model"});
+  EXPECT_FALSE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+  EXPECT_STATUS(status_, HALYARD_MISMATCH);
+  EXPECT_THAT(last_message(), HasSubstr("ranks 1 and "));
+}
+
+TEST_F(Checkpoint, MembersThatSaveDifferentStepsGetNoCheckpoint) {
+  if (job_size() == 1) GTEST_SKIP();
+  create();
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, my_rank() == 1 ? 8 : 7));
+  EXPECT_THAT(halyard_checkpoint_wait(checkpoint_), testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
+  interrupt();
+  EXPECT_THAT(halyard_checkpoint_restore(checkpoint_, &step_), testing::AnyOf(HALYARD_NO_CHECKPOINT, HALYARD_MISMATCH));
+  EXPECT_EQ(info().saves, 0);
+}
+
+TEST_F(Checkpoint, OneMembersOwnErrorEndsItsLoopAndWakesTheOthers) {
+  create({.interval_steps = 1});
+  ASSERT_TRUE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  if (my_rank() == 0) {
+    status_ = HALYARD_HEAP_FULL;
+    EXPECT_FALSE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+    EXPECT_EQ(status_, HALYARD_HEAP_FULL);
+  }
+  while (status_ == HALYARD_OK) status_ = halyard_checkpoint_step(checkpoint_, step_++);
+  EXPECT_STATUS(halyard_checkpoint_step(checkpoint_, step_), HALYARD_PEER_FAILED);
+}
+
+TEST_F(Checkpoint, RefusesMisuse) {
+  halyard_checkpoint other = nullptr;
+  for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{
+           {.directory = ""}, {.name = "a/b"}, {.seconds_between_failures = -1}, {.hosts_lost = 5}}) {
+    options.size = sizeof options;
+    EXPECT_STATUS(halyard_checkpoint_create(group_, &options, &other), HALYARD_INVALID_ARGUMENT);
+  }
+  create();
+  EXPECT_STATUS(halyard_checkpoint_add(checkpoint_, "null", nullptr, 8), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_checkpoint_step(checkpoint_, 0), HALYARD_INVALID_ARGUMENT);
+  EXPECT_STATUS(halyard_group_destroy(group_), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), HasSubstr("checkpoint objects first"));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  EXPECT_STATUS(halyard_checkpoint_add(checkpoint_, "late", &step_, 8), HALYARD_INVALID_ARGUMENT);
+
+  other = std::exchange(checkpoint_, nullptr);
+  ASSERT_OK(halyard_checkpoint_destroy(other));
+  EXPECT_STATUS(halyard_checkpoint_save(other, 1), HALYARD_INVALID_ARGUMENT);
+}
+
+}  // namespace
+}  // namespace halyard::test

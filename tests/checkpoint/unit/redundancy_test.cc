@@ -1,0 +1,119 @@
+#include <gmock/gmock.h>
+
+#include <bit>
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "checkpoint/placement.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+Bytes random_state(size_t bytes) {
+  std::mt19937 random(bytes);
+  Bytes state(ErasureCode::padded_bytes(bytes));
+  std::generate_n(state.begin(), bytes, [&] { return static_cast<std::byte>(random()); });
+  return state;
+}
+
+void expect_every_choice_to_decode(ErasureCode code, size_t bytes) {
+  const Bytes state = random_state(bytes);
+  const size_t shard_bytes = code.shard_bytes(bytes);
+  Bytes parities(code.parity * shard_bytes);
+  code.encode(state, shard_bytes, parities);
+  for (unsigned choice = 0; choice < 1U << code.shards(); ++choice) {
+    if (std::popcount(choice) != code.data) continue;
+    std::vector<ErasureCode::Piece> pieces;
+    for (int index = 0; index < code.shards(); ++index)
+      if (choice >> index & 1) pieces.push_back({index, code.shard(index, state, shard_bytes, parities)});
+    Bytes decoded(state.size());
+    code.decode(pieces, decoded);
+    ASSERT_TRUE(decoded == state) << code.data << "+" << code.parity << ", " << bytes << " bytes, shards " << choice;
+  }
+}
+
+TEST(ErasureCode, AnyOfTheShardsAsManyAsTheDataGiveTheStateBack) {
+  for (int data = 1; data <= kMaxDataShards; ++data)
+    for (int parity = 0; parity < kMaxHostsLost; ++parity)
+      for (const size_t bytes : {0, 1, 255, 256, 257, 10'007}) expect_every_choice_to_decode({data, parity}, bytes);
+}
+
+// Host h has sizes[h] members, dealt out in turn.
+std::vector<uint64_t> machines_with(std::vector<int> sizes) {
+  std::vector<uint64_t> machines;
+  while (std::reduce(sizes.begin(), sizes.end()) > 0)
+    for (size_t host = 0; host < sizes.size(); ++host)
+      if (sizes[host] > 0) --sizes[host], machines.push_back(host);
+  return machines;
+}
+
+bool survives(const Placement& placement, std::span<const uint64_t> machines, const std::set<uint64_t>& lost) {
+  for (Member owner = 0; owner < std::ssize(machines); ++owner) {
+    const auto is_left = [&](Member member) { return !lost.contains(machines[member]); };
+    if (!is_left(owner) && std::ranges::count_if(placement.holders_of(owner), is_left) < placement.code().data)
+      return false;
+  }
+  return true;
+}
+
+TEST(Placement, SurvivesEveryLossOfAsManyHostsAsItSays) {
+  for (const auto& sizes : std::vector<std::vector<int>>{
+           {1, 1}, {2, 2, 2}, {1, 5, 2, 1}, {4, 4, 4, 4, 4}, {1, 1, 1, 1, 1, 1}, {3, 1, 2, 7, 1, 1, 2, 2, 4}}) {
+    const std::vector<uint64_t> machines = machines_with(sizes);
+    for (const auto kind : {HALYARD_REDUNDANCY_COPIES, HALYARD_REDUNDANCY_ERASURE_CODE}) {
+      for (int wanted = 1; wanted <= kMaxHostsLost; ++wanted) {
+        const Placement placement(machines, {kind, wanted});
+        ASSERT_EQ(placement.tolerance().hosts, std::min<int>(wanted, sizes.size() - 1));
+        for (unsigned choice = 0; choice < 1U << sizes.size(); ++choice) {
+          std::set<uint64_t> lost;
+          for (size_t host = 0; host < sizes.size(); ++host)
+            if (choice >> host & 1) lost.insert(host);
+          if (std::ssize(lost) > placement.tolerance().hosts) continue;
+          ASSERT_TRUE(survives(placement, machines, lost)) << sizes.size() << " hosts, losing " << choice;
+        }
+      }
+    }
+  }
+}
+
+TEST(Placement, ASingleCopySurvivesTwoAdjacentHostsButNotEveryTwo) {
+  for (uint64_t hosts = 4; hosts <= 17; ++hosts) {
+    const std::vector<uint64_t> machines = machines_with(std::vector<int>(hosts, 2));
+    const Placement placement(machines, {HALYARD_REDUNDANCY_COPIES, 1});
+    for (uint64_t host = 0; host < hosts; ++host)
+      EXPECT_TRUE(survives(placement, machines, {host, (host + 1) % hosts}));
+    EXPECT_FALSE(survives(placement, machines, {0, hosts / 2}));
+  }
+}
+
+TEST(Placement, OnAThousandHostsALongRunOfAdjacentOnesMayBeLostAndEachMemberHoldsAsManyShards) {
+  const std::vector<uint64_t> machines = machines_with(std::vector<int>(1024, 4));
+  const Placement placement(machines, {});
+  std::set<uint64_t> lost;
+  for (uint64_t host = 900; host < 1200; ++host) lost.insert(host % 1024);
+  EXPECT_TRUE(survives(placement, machines, lost));
+  for (const Member holder : {0, 1023, 4095}) {
+    const std::vector<Member> owners = placement.owners_held_by(holder);
+    EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), placement.code().shards());
+    for (const Member owner : owners) EXPECT_THAT(placement.holders_of(owner), testing::Contains(holder));
+  }
+}
+
+TEST(Placement, AGroupOnOneHostSurvivesRanksButNoHost) {
+  const Placement placement(machines_with({5}), {});
+  EXPECT_EQ(placement.tolerance().hosts, 0);
+  EXPECT_EQ(placement.tolerance().ranks, 2);
+  EXPECT_TRUE(survives(placement, std::vector<uint64_t>{0, 1, 2, 3, 4}, {1, 2}));
+  EXPECT_TRUE(Placement(machines_with({1}), {}).holders_of(0).empty());
+}
+
+TEST(Placement, HostsThatAreBeingDrainedHoldNothing) {
+  const std::vector<uint64_t> machines = machines_with({2, 2, 2, 2, 2, 2, 2});
+  std::vector<bool> leaving;
+  for (const uint64_t machine : machines) leaving.push_back(machine % 2 == 0);
+  EXPECT_TRUE(survives(Placement(machines, {}, leaving), machines, {0, 2, 4, 6, 3}));
+}
+
+}  // namespace
+}  // namespace halyard::checkpoint

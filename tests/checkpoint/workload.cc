@@ -1,0 +1,188 @@
+// The program that faults_test.py attacks. Members exchange strips round a ring, and every word of a member's state is
+// a function of the member and the step. So it can check each restored state, bit for bit, and each strip.
+//
+// Its arguments are NAME=VALUE. It prints a line for each event, which the test judges:
+//
+//   RANK restored STEP ORIGIN INCARNATION     RANK saved STEP HOSTS RANKS IN_DIRECTORY     RANK interrupted STEP
+//   RANK error [STATUS] MESSAGE               RANK done
+#include <halyard.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <map>
+#include <sstream>
+#include <string>
+#include <thread>
+#include <vector>
+
+#define TRY(call) \
+  if (const halyard_status status_ = (call)) return status_
+
+namespace {
+
+using std::chrono::microseconds;
+
+std::multimap<std::string, std::string> arguments;
+int rank = 0;
+int ranks = 0;
+uint32_t incarnation = 0;
+
+const char* text(const std::string& name) {
+  const auto found = arguments.find(name);
+  return found == arguments.end() ? nullptr : found->second.c_str();
+}
+
+uint64_t number(const std::string& name, uint64_t otherwise = 0) {
+  return text(name) ? std::strtoull(text(name), nullptr, 10) : otherwise;
+}
+
+// die=RANK,INCARNATION,EVENT,COUNT,MICROSECONDS kills that process so long after the event. The events are "setup",
+// "step" with its number, "saved" with the number of saves, "rebuilt" with that of failures, and "loop" with that of
+// earlier calls of the loop.
+void reach(const std::string& event, uint64_t count) {
+  const auto [first, end] = arguments.equal_range("die");
+  if (first == end) return;
+  std::ostringstream here;
+  here << rank << ',' << incarnation << ',' << event << ',' << count << ',';
+  for (auto each = first; each != end; ++each) {
+    if (!each->second.starts_with(here.str())) continue;
+    const microseconds delay(std::stoull(each->second.substr(here.str().size())));
+    if (delay.count() == 0) std::raise(SIGKILL);
+    std::thread([delay] { std::this_thread::sleep_for(delay), std::raise(SIGKILL); }).detach();
+  }
+}
+
+uint64_t word_of(int member, uint64_t step, size_t index) {
+  return (step + 1) * 0x9E3779B97F4A7C15 + member * 0xD1B54A32D192ED03 + index * (2 * step + 3);
+}
+
+void require(bool condition, const char* what, uint64_t step) {
+  if (condition) return;
+  std::printf("%d WRONG %s at step %lu\n", rank, what, step);
+  halyard_abort(3);
+  std::_Exit(3);
+}
+
+class Workload {
+ public:
+  halyard_status set_up() {
+    reach("setup", 0);
+    const std::array<halyard_edge, 2> edges{{{(rank + 1) % ranks, 0, 1, 8, 0}, {left(), 1, 0, 0, 8}}};
+    TRY(halyard_halo_create(HALYARD_WORLD, edges.data(), edges.size(), &halo_));
+    reach("setup", 1);
+    const halyard_checkpoint_options options{.size = sizeof options,
+                                             .directory = text("directory"),
+                                             .description = text("description"),
+                                             .program = text("program"),
+                                             .interval_steps = number("every"),
+                                             .redundancy = static_cast<halyard_redundancy>(number("redundancy")),
+                                             .hosts_lost = static_cast<int>(number("hosts_lost")),
+                                             .start_again_if_lost = static_cast<int>(number("start_again"))};
+    TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
+    write_state(0);
+    return halyard_checkpoint_add(checkpoint_, "state", state_.data(), state_.size() * sizeof(uint64_t));
+  }
+
+  halyard_status run() {
+    halyard_status status = HALYARD_OK;
+    for (uint64_t calls = 0; reach("loop", calls++), halyard_checkpoint_loop(checkpoint_, &status, &step_);) {
+      for (size_t index = 0; index < state_.size(); ++index)
+        require(state_[index] == word_of(rank, step_, index), "restored state", step_);
+      static constexpr std::array kOrigins{"start", "memory", "directory", "lost"};
+      std::printf("%d restored %lu %s %u\n", rank, step_, kOrigins.at(info().origin), incarnation);
+      restored_step_ = step_;
+      status = work();
+      if (status == HALYARD_PEER_FAILED) std::printf("%d interrupted %lu\n", rank, step_);
+    }
+    return status;
+  }
+
+ private:
+  static int left() { return (rank + ranks - 1) % ranks; }
+
+  // It ends after `steps`, or else once the file `stop` exists.
+  halyard_status work() {
+    for (const uint64_t steps = number("steps", UINT64_MAX); step_ < steps; write_state(++step_)) {
+      TRY(checkpoint());
+      reach("step", step_);
+      TRY(exchange());
+      std::this_thread::sleep_for(microseconds(number("step_us")));
+      if (!text("stop") || step_ % 8 != 0) continue;
+      int32_t stops = access(text("stop"), F_OK) == 0;
+      TRY(halyard_allreduce(HALYARD_WORLD, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX));
+      if (stops) break;
+    }
+    return HALYARD_OK;
+  }
+
+  halyard_status checkpoint() {
+    const halyard_status status = halyard_checkpoint_step(checkpoint_, step_);
+    const bool goes_on = status == HALYARD_NO_RESOURCES && text("ignore_full_disk");
+    if (goes_on) std::printf("%d ignored %s\n", rank, halyard_last_error()->message);
+    if (const halyard_checkpoint_info now = info(); now.saves != saves_) {
+      saves_ = now.saves;
+      std::printf("%d saved %lu %d %d %d\n", rank, now.saved_step, now.hosts_lost, now.ranks_lost, now.in_directory);
+      reach("saved", now.saves);
+      if (now.saved_step == restored_step_) reach("rebuilt", now.failures);
+    }
+    return goes_on ? HALYARD_OK : status;
+  }
+
+  halyard_status exchange() {
+    void* out = nullptr;
+    const void* in = nullptr;
+    TRY(halyard_halo_outbox(halo_, 0, &out));
+    *static_cast<uint64_t*>(out) = state_.back();
+    TRY(halyard_halo_start(halo_));
+    TRY(halyard_halo_wait(halo_));
+    TRY(halyard_halo_inbox(halo_, 1, &in));
+    require(*static_cast<const uint64_t*>(in) == word_of(left(), step_, words_of(left()) - 1), "strip", step_);
+    return HALYARD_OK;
+  }
+
+  static size_t words_of(int member) { return number("bytes", 100'000) / 8 + size_t{97} * member; }
+  void write_state(uint64_t step) {
+    for (size_t index = 0; index < state_.size(); ++index) state_[index] = word_of(rank, step, index);
+  }
+  halyard_checkpoint_info info() const {
+    halyard_checkpoint_info info{.size = sizeof info};
+    halyard_checkpoint_get_info(checkpoint_, &info);
+    return info;
+  }
+
+  std::vector<uint64_t> state_ = std::vector<uint64_t>(words_of(rank));
+  halyard_halo halo_ = nullptr;
+  halyard_checkpoint checkpoint_ = nullptr;
+  uint64_t step_ = 0;
+  uint64_t restored_step_ = 0;
+  uint64_t saves_ = 0;
+};
+
+halyard_status join() {
+  TRY(halyard_init_resilient(nullptr));
+  TRY(halyard_rank(&rank));
+  TRY(halyard_size(&ranks));
+  return halyard_incarnation(&incarnation);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  for (const std::string argument : std::vector(argv + 1, argv + argc))
+    arguments.emplace(argument.substr(0, argument.find('=')), argument.substr(argument.find('=') + 1));
+
+  halyard_status status = join();
+  Workload workload;
+  if (status == HALYARD_OK) status = workload.set_up();
+  if (status == HALYARD_OK) status = workload.run();
+  if (status == HALYARD_OK)
+    std::printf("%d done\n", rank);
+  else
+    std::printf("%d error [%s] %s\n", rank, halyard_status_name(status), halyard_last_error()->message);
+  halyard_finalize();
+  return status != HALYARD_OK;
+}

@@ -1,0 +1,56 @@
+! A ring of cells, each of which takes its left neighbour's value at each step. Rank 1 is killed at step 25.
+program checkpoint_test
+  use halyard
+  implicit none
+  integer, parameter :: cells = 30, steps = 40
+  type(halyard_grid) :: grid
+  type(halyard_block) :: block
+  type(halyard_checkpoint) :: checkpoint
+  type(halyard_checkpoint_info) :: info
+  real(8), allocatable, target :: u(:)
+  integer, target :: total = 0
+  integer :: rank, incarnation, n, i, done, stat
+
+  call halyard_init_resilient()
+  call halyard_rank(rank)
+  call halyard_incarnation(incarnation)
+  call halyard_grid_create(halyard_world, [cells], grid, periodic=[.true.])
+  call halyard_grid_block(grid, block)
+  n = int(block%cells(1))
+  allocate (u(0:n + 1))
+  u = [(block%first(1) + i - 2, i=0, n + 1)]
+  call halyard_grid_add_field(grid, u, 1, name='u')
+  call halyard_grid_commit(grid)
+
+  call halyard_checkpoint_create(halyard_world, checkpoint, directory=' ', description='a ring', interval_steps=10)
+  call halyard_checkpoint_add(checkpoint, 'every other', u(::2), stat)
+  if (stat /= HALYARD_BAD_ARRAY) print *, 'WRONG: a section was accepted'
+
+  call halyard_checkpoint_add_grid(checkpoint, grid)
+  call halyard_checkpoint_add(checkpoint, 'total', total)
+  do while (halyard_checkpoint_loop(checkpoint, stat, done))
+    do while (done < steps .and. stat == HALYARD_OK)
+      call halyard_checkpoint_step(checkpoint, done, stat)
+      if (stat == HALYARD_OK) call advance(stat)
+      done = done + 1
+    end do
+  end do
+
+  if (stat /= HALYARD_OK) print *, 'WRONG: ', halyard_message(stat)
+  call halyard_checkpoint_get_info(checkpoint, info)
+  if (info%origin /= HALYARD_ORIGIN_MEMORY .or. info%saved_step /= 30 .or. info%failures /= 1) print *, 'WRONG: ', info
+  if (total /= steps*(steps - 1)/2) print *, 'WRONG: the total is', total
+  if (any(nint(u(1:n)) /= [(modulo(int(block%first(1)) + i - 2 - steps, cells), i=1, n)])) print *, 'WRONG: ', u
+  call halyard_checkpoint_destroy(checkpoint)
+  call halyard_finalize()
+
+contains
+
+  subroutine advance(stat)
+    integer, intent(out) :: stat
+    if (rank == 1 .and. incarnation == 0 .and. done == 25) call kill(getpid(), 9)
+    call halyard_grid_exchange(grid, stat=stat)
+    u(1:n) = u(0:n - 1)
+    total = total + done
+  end subroutine
+end program
