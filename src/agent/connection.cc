@@ -10,7 +10,6 @@ constexpr Duration kAfterPostponement = 5ms;
 constexpr Duration kAfterNoAnswer = 100ms;  // well before the kernel would repeat a lost SYN
 constexpr Duration kLongestRedial = 400ms;
 constexpr size_t kMaxConnecting = 4;
-constexpr Duration kStuckTooLong = 40ms;
 constexpr Duration kUselessTooLong = 2s;
 
 Duration backed_off(Duration first, int failures) {
@@ -35,7 +34,7 @@ OperationId Connection::enter(StreamId stream, const Operation& operation, Time 
 
 OperationId Connection::issue(StreamId stream, const Operation& operation, Time now) {
   const OperationId operation_id = enter(stream, operation, now);
-  const bool small = operation.source.size() <= SendQueue::kSmallPayload;
+  const bool small = operation.source.size() <= kSmallPayloadBytes;
   const uint64_t burst = shared_.burst.on_operation(now);
   if (small && paths_.count() != 0 && batching_.should_hold(burst)) {
     held_since_ = std::min(held_since_, now);
@@ -63,7 +62,7 @@ void Connection::start_flush(StreamId stream, Time now) {
 void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   if (hello.from.rank == shared_.self) {
     --connecting_;
-    connect_at_ = link_.recovery().all_stuck(now) && paths_.count() != 0 ? now + kStuckTooLong : now;
+    connect_at_ = now;
   }
   failed_connects_ = 0;
   opening_ = false;
@@ -73,6 +72,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   paths_.add(Path(std::move(socket), tcp, shared_.settings, salt, shared_.path_shared.staging), order, link_,
              !shared_.settings.impairment.any(), now);
   paths_.throttle(throttled_);
+  if (shared_.link_shared.loss.heavy()) paths_.tune_for_loss();
 }
 
 void Connection::on_connect_failed(Time now) {
@@ -84,7 +84,7 @@ void Connection::close_paths() {
   for (const PathId path : paths_.open()) paths_.close(path, link_);
 }
 
-void Connection::prune(Time now) {
+void Connection::review_paths(Time now) {
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())
@@ -92,6 +92,12 @@ void Connection::prune(Time now) {
     const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - kUselessTooLong;
     if (spare || link_.paths().suspect_since(path) < now - kUselessTooLong) paths_.close(path, link_);
   }
+
+  if (shared_.link_shared.loss.heavy()) return paths_.tune_for_loss();
+  // The loss has ended. Tuned paths are replaced one at a time, and only while this link has no trouble of its own.
+  if (paths_.count() < wanted_paths_ || stuck_since() < now - kMaxAckDelay) return;
+  for (const PathId path : paths_.open())
+    if (paths_.tuned_for_loss(path)) return paths_.close(path, link_);
 }
 
 void Connection::service(Time now) {
@@ -132,9 +138,7 @@ bool Connection::throttle(bool on) {
 bool Connection::wants_path(Time now) const {
   if (connecting_ >= kMaxConnecting) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
-  const LossRecovery& recovery = link_.recovery();
-  if (link_.in_flight() && ((recovery.stalled() && connecting_ == 0) || recovery.all_stuck(now - kStuckTooLong)))
-    return true;
+  if (link_.in_flight() && link_.recovery().needs_new_path()) return true;
   return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ && now - last_used() < kUselessTooLong;
 }
 

@@ -59,8 +59,9 @@ class Connection final : private Poller::Handler, private Target {
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
   void on_connect_failed(Time now);
   void close_paths();
-  // Closes paths that have long been suspect, and spare ones that have long been idle.
-  void prune(Time now);
+  // Called periodically. Closes paths that have long been suspect and spare ones that have long been idle, and keeps
+  // the others' TCP options in step with the loss estimate.
+  void review_paths(Time now);
 
   // It has more to send than its sockets or its window have taken.
   bool backlogged() const { return link_.backlogged() || paths_.blocked(); }

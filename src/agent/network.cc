@@ -35,9 +35,7 @@ Network::Network(Setup setup)
       connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
                           setup_.listeners, setup_.poller, setup_.counters, *this),
       send_batch_(setup_.settings.io_uring),
-      entries_(setup_.job.size()) {
-  if (setup_.settings.impairment.any()) link_shared_.lossy_until = kNever;
-}
+      entries_(setup_.job.size()) {}
 
 bool Network::is_local(const Endpoint& endpoint) const {
   return setup_.settings.use_shm && same_machine(endpoint, setup_.listeners.endpoint);
@@ -71,8 +69,7 @@ Network::Entry& Network::activate(Connection& connection) {
 void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
-  link_shared_.urgent |=
-      connection.backlogged() || connection.holds_batch() || connection.last_used() < link_shared_.lossy_until;
+  link_shared_.urgent |= connection.backlogged() || connection.holds_batch() || link_shared_.loss.any();
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);
@@ -138,6 +135,7 @@ void Network::poll(std::span<const epoll_event> events) {
 }
 
 void Network::review(Time now) {
+  link_shared_.loss.advance(now);
   connection_manager_.for_each_timing_out(now - kReviewPeriod, [&](Rank rank) {
     if (entries_[rank]) entries_[rank]->connect_timing_out = true;
   });
@@ -145,7 +143,7 @@ void Network::review(Time now) {
   for (Entry* entry : active_) {
     report(*entry, backlogs, now);
     const size_t paths = entry->connection.path_count();
-    entry->connection.prune(now);
+    entry->connection.review_paths(now);
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
   relieve_overload(now);

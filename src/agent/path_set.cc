@@ -25,8 +25,6 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   if (open_.has(id)) close(id, link);
 
   path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
-  const PathStats first = path.stats();
-  link.set_packet_bytes(first.near() ? 0 : first.packet_bytes);  // close by, a packet costs less than a system call
   slot->emplace(Slot{std::move(path), order, now});
   open_.add(id);
   ++path_shared_.open_paths;
@@ -89,15 +87,10 @@ void PathSet::read(PathId id, Link& link, Time now) {
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
-  if (path_shared_.lossy) slots_[path]->path.expect_loss();
   slots_[path]->path.send(bytes_of(header), payload, holding_);
 }
 
-PathStats PathSet::stats(PathId path) {
-  const PathStats stats = slots_[path]->path.stats();
-  path_shared_.lossy |= slots_[path]->path.expects_loss() && stats.near();
-  return stats;
-}
+PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }
 
 PooledBuffer PathSet::stage(size_t bytes) {
   return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? path_shared_.staging.take(bytes) : PooledBuffer();
@@ -111,6 +104,10 @@ bool PathSet::overflowing() const {
 
 void PathSet::throttle(bool on) {
   for (const PathId path : open_) slots_[path]->path.throttle(on);
+}
+
+void PathSet::tune_for_loss() {
+  for (const PathId path : open_) slots_[path]->path.tune_for_loss();
 }
 
 bool PathSet::blocked() const {

@@ -18,8 +18,6 @@ struct PathShared {
   Counters& counters;
   StagingBuffer staging;
   size_t open_paths = 0;
-  // Some near path loses packets. A spare one carries too few to learn that for itself before it is needed.
-  bool lossy = false;
   // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
   std::atomic<uint64_t> direct_reads{0};
   std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
@@ -48,6 +46,8 @@ class PathSet final : public Transport {
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
   bool overflowing() const;
   void throttle(bool on);
+  void tune_for_loss();
+  bool tuned_for_loss(PathId path) const { return slots_[path]->path.tuned_for_loss(); }
   bool blocked() const;
   // Large frames that `sending` sends wait for the next flush too, and so their payloads must last until then.
   void holding_frames(FunctionRef<void()> sending);

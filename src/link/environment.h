@@ -6,6 +6,7 @@
 #include "base/counters.h"
 #include "base/path_stats.h"
 #include "link/block_pool.h"
+#include "link/loss_estimator.h"
 #include "link/path_mask.h"
 #include "wire/frame.h"
 
@@ -48,11 +49,8 @@ struct LinkShared {
 
   Counters& counters;
   BlockPool blocks;
-  bool urgent = false;          // a peer has been waiting on this process; whoever cares resets it
-  int64_t retransmissions = 0;  // over all paths; it falls again when a retransmit proves needless
-  int64_t most_repairs = 0;
-  Time lossy_until{};       // some path has lost something lately, so lateness on any of them probably means loss
-  Time reordering_until{};  // a copy has been needless lately, so a frame that a later one passed may yet arrive
+  LossEstimator loss;
+  bool urgent = false;  // a peer is waiting for this process to read or to send; the agent reads and clears this
 };
 
 }  // namespace halyard

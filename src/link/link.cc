@@ -1,13 +1,9 @@
 // The sending half of a link. link_input.cc has the other.
 #include "link/link.h"
 
+#include "base/assert.h"
+
 namespace halyard {
-namespace {
-
-constexpr size_t kFirstFlight = 32;
-constexpr size_t kLargePacket = 32 * kKiB;  // smaller ones leave in bunches, which this would break up
-
-}  // namespace
 
 Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence first)
     : transport_(transport),
@@ -15,13 +11,12 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
       window_(first),
       send_queue_(window_, requests_, shared.blocks, transport),
       recovery_(window_, selector_, transport, shared),
-      receiver_(first, target, requests_, *this, shared) {}
+      receiver_(first, target, requests_, *this, shared),
+      ack_(first) {}
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
-  constexpr Duration kCacheMemory = 2ms;
-  constexpr Duration kBurst = 500us;
-  if (now - std::exchange(issued_at_, now) > kCacheMemory) rested_until_ = now;
-  operation.cold = now - rested_until_ < kBurst;
+  if (now - std::exchange(issued_at_, now) > kCacheLifetime) rested_until_ = now;
+  operation.cold = now - rested_until_ < kColdBurst;
   operation.halve = is_worth_halving(operation);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
@@ -31,7 +26,9 @@ OperationId Link::issue(StreamId stream, Operation operation, Time now) {
 bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
   const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
-  if (!needs_two || packet_bytes_ < kLargePacket || operation.header.kind != FrameKind::kWrite) return false;
+  if (!needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
+  // Under loss a second packet on the same path is worth its cost, since it shows at once that the first was lost.
+  if (recovery_.rtt().minimum() <= kMinRoundTripToHalve || shared_.loss.heavy()) return false;
   const auto path = selector_.pick(transport_, false);
   return window_.bytes() <= bytes && path && selector_.beside(transport_, *path);
 }
@@ -39,7 +36,7 @@ bool Link::is_worth_halving(const Operation& operation) const {
 void Link::start_flush(StreamId stream, Time now) {
   if (Stream* own = send_queue_.find(stream); own && own->since_quiet != 0)
     own->before_quiet = std::exchange(own->since_quiet, 0);
-  recovery_.start_flush(now, [&](PathId path) { send_probe(path, now); });
+  recovery_.on_quiet(now, [&](PathId path) { send_probe(path, now); });
 }
 
 bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled) {
@@ -49,7 +46,7 @@ bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, Functi
   for (Queued& operation : own->queue)
     if (operation.operation_id < end && operation.owner_thread && !std::exchange(operation.cancelled, true))
       on_cancelled(operation.owner_thread);
-  requests_.cancel(*own, end, [&](uint32_t token, OwnerThread owner_thread) {
+  requests_.cancel(*own, end, [&](Token token, OwnerThread owner_thread) {
     on_cancelled(owner_thread);
     receiver_.discard_reply(token);
   });
@@ -59,10 +56,11 @@ bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, Functi
 void Link::on_path_up(PathId path, uint32_t order, bool reliable) {
   selector_.add(path, order);
   recovery_.on_path_up(path, reliable);
+  packet_bytes_ = transport_.stats(path).packet_bytes;
 }
 
 void Link::on_path_down(PathId path) {
-  if (window_.sent_on(path) > kFirstFlight) restarted_at_ = window_.begin();
+  if (window_.sent_on(path) > kRestartFlightFragments) restarted_at_ = window_.begin();
   selector_.remove(path);
   recovery_.on_path_down(path);
   parsers_[path] = {};
@@ -70,6 +68,7 @@ void Link::on_path_down(PathId path) {
 }
 
 void Link::service(Time now) {
+  note_ack_progress(now);
   const auto probe = [&](PathId path) { send_probe(path, now); };
   if (recovery_.due() <= now) recovery_.on_timer(now, probe);
   if (window_.due() != 0) transmit_due(now);
@@ -81,8 +80,24 @@ void Link::service(Time now) {
 // applied. All at once, they might break every new path before the first of them had arrived.
 size_t Link::flight_room() const {
   if (!restarted_at_) return kWindowFragments;
-  const size_t limit = kFirstFlight + (window_.begin() - *restarted_at_);
+  const size_t limit = kRestartFlightFragments + (window_.begin() - *restarted_at_);
   return limit - std::min(limit, window_.sent());
+}
+
+void Link::note_ack_progress(Time now) {
+  if (std::exchange(ack_, receiver_.window().next()) != receiver_.window().next()) ack_advanced_at_ = now;
+}
+
+// Fills in the fields that every frame carries, and gives the frame to the path.
+void Link::send_frame(PathId path, Header& header, ByteView payload, Time now) {
+  HALYARD_ASSERT(selector_.up().has(path) && header.length == payload.size());
+  note_ack_progress(now);
+  shared_.loss.advance(now);
+  header.ack = ack_;
+  header.ack_delay = std::clamp<int64_t>((now - ack_advanced_at_) / kAckDelayUnit, 0, Header::kUnknownAckDelay);
+  header.loss_level = shared_.loss.level();
+  HALYARD_SLOW_ASSERT(well_formed(header));
+  transport_.send(path, header, payload);
 }
 
 // False if it must wait for a path, or for room in the flight.
@@ -92,21 +107,20 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (room == 0) return false;
   if (room == 1) header.flags |= Header::kAckNow;
   // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
-  auto path = selector_.pick(transport_, header.length <= SendQueue::kSmallPayload || window_.none_sent());
+  auto path = selector_.pick(transport_, header.length <= kSmallPayloadBytes || window_.none_sent());
   if (!path) return false;
   if (std::exchange(fragment.aside, false)) path = selector_.beside(transport_, *path).value_or(*path);
 
-  const bool first_time = !fragment.ever_sent;
+  const bool first_time = fragment.transmissions == 0;
   (first_time ? shared_.counters.fragments_sent : shared_.counters.retransmits).add();
   (first_time ? shared_.counters.bytes_sent : shared_.counters.retransmitted_bytes).add(header.length);
-  header.ack = receiver_.window().next();
   if (!receiver_.window().has_gap()) {
     receiver_.acked(false);
     ack_due_ = kNever;
   }
-  transport_.send(*path, header, fragment.payload());
+  send_frame(*path, header, fragment.payload(), now);
   window_.mark_sent(fragment, *path, now);
-  recovery_.on_sent(fragment, first_time, now);
+  recovery_.on_sent(fragment, now);
   return true;
 }
 
@@ -115,44 +129,42 @@ void Link::transmit_due(Time now) {
     Fragment& fragment = window_[at];
     if (fragment.state != Fragment::State::kDue) continue;
     // A quiet that began meanwhile could not ask after this one.
-    if (fragment.ever_sent || (window_.due() == 1 && recovery_.awaited())) fragment.header.flags |= Header::kAckNow;
+    if (fragment.transmissions != 0 || (window_.due() == 1 && recovery_.quiet_pending())) fragment.header.flags |= Header::kAckNow;
     if (!transmit(fragment, now)) return;
   }
 }
 
 void Link::send_probe(PathId path, Time now) {
-  const Header probe{.kind = FrameKind::kProbe,
-                     .flags = recovery_.urgent(now) ? Header::kAckNow : uint8_t{0},
-                     .ack = receiver_.window().next(),
-                     .operand = static_cast<uint64_t>(now.time_since_epoch().count())};
-  transport_.send(path, probe, {});
+  // kAckNow makes the peer read promptly for a while, at a cost that only a quiet or a lossy network justifies.
+  Header probe{.kind = FrameKind::kProbe,
+               .flags = recovery_.quiet_pending() || shared_.loss.any() ? Header::kAckNow : uint8_t{0},
+               .operand = static_cast<uint64_t>(now.time_since_epoch().count())};
+  send_frame(path, probe, {}, now);
   shared_.counters.probes.add();
 }
 
-void Link::send_ack(PathId path, std::optional<uint64_t> probe) {
+void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
   ReceiveWindow::Bitmap storage;
   const ByteView bitmap = receiver_.window().describe(storage);
-  const uint8_t flags = (probe ? Header::kProbeAck : 0) | (receiver_.take_duplicate() ? Header::kDuplicateSeen : 0);
-  const Header ack{.kind = FrameKind::kAck,
-                   .flags = flags,
-                   .length = static_cast<uint32_t>(bitmap.size()),
-                   .ack = receiver_.window().next(),
-                   .operand = probe.value_or(0)};
-  transport_.send(path, ack, bitmap);
+  Header ack{.kind = FrameKind::kAck,
+             .flags = probe ? Header::kProbeAck : uint8_t{0},
+             .length = static_cast<uint32_t>(bitmap.size()),
+             .operand = probe.value_or(0)};
+  send_frame(path, ack, bitmap, now);
   receiver_.acked(true);
   ack_due_ = kNever;
   shared_.counters.acks.add();
 }
 
 void Link::send_acks(Time now) {
-  for (const PathId path : std::exchange(probed_, {})) send_ack(path, parsers_[path].probe);
+  for (const PathId path : std::exchange(probed_, {})) send_ack(path, parsers_[path].probe, now);
 
   if (receiver_.owes_ack_now() || ack_due_ <= now) {
     ack_due_ = kNever;  // with no path, the peer will dial one and ask again
     if (const auto path = selector_.up().has(last_heard_) ? last_heard_ : selector_.pick(transport_, true))
-      send_ack(*path, std::nullopt);
+      send_ack(*path, std::nullopt, now);
   } else if (receiver_.owes_ack() && ack_due_ == kNever) {
-    ack_due_ = now + kAckDelay;
+    ack_due_ = now + kMaxAckDelay;
   }
 }
 

@@ -29,8 +29,6 @@ class Link final : private Receiver::Replies {
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
-  // How many bytes a packet to the peer holds, if it is worth some trouble to send fewer.
-  void set_packet_bytes(size_t bytes) { packet_bytes_ = bytes; }
 
   // Bytes read from a path, split anywhere. Throws MalformedFrame, after which that path must go down.
   void on_bytes(PathId path, ByteView bytes, Time now);
@@ -65,17 +63,20 @@ class Link final : private Receiver::Replies {
 
   ByteView read_header(PathId path, ByteView bytes, Time now);
   ByteView read_payload(PathId path, ByteView bytes, Time now);
+  void measure_round_trip(const Header& header, Time now);
   void on_ack(PathId path, const Header& header, ByteView bitmap, Time now);
 
-  void reply(uint32_t token, ByteView payload) override;
-  void reply_word(uint32_t token, uint64_t value, size_t width) override;
+  void reply(Token token, ByteView payload) override;
+  void reply_word(Token token, uint64_t value, size_t width) override;
 
   bool is_worth_halving(const Operation& operation) const;
   size_t flight_room() const;
+  void note_ack_progress(Time now);
+  void send_frame(PathId path, Header& header, ByteView payload, Time now);
   bool transmit(Fragment& fragment, Time now);
   void transmit_due(Time now);
   void send_probe(PathId path, Time now);
-  void send_ack(PathId path, std::optional<uint64_t> probe);
+  void send_ack(PathId path, std::optional<uint64_t> probe, Time now);
   void send_acks(Time now);
 
   Transport& transport_;
@@ -88,7 +89,9 @@ class Link final : private Receiver::Replies {
   Receiver receiver_;
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
-  size_t packet_bytes_ = 0;
+  size_t packet_bytes_ = 0;  // the payload of a full packet on the newest path
+  Sequence ack_ = 0;       // the cumulative acknowledgement that frames carry
+  Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   Time issued_at_{};

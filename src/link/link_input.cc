@@ -44,7 +44,9 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
     const Stream* replies = send_queue_.find(kReplyStream);
     if (replies && replies->queue.size() > kMaxRequests) throw MalformedFrame{"is one request too many"};
   }
+  measure_round_trip(header, now);
   window_.acknowledge(header.ack);
+  shared_.loss.on_report(header.loss_level, now);
   shared_.urgent |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
@@ -78,9 +80,17 @@ ByteView Link::read_payload(PathId path, ByteView bytes, Time now) {
   return bytes.subspan(piece.size());
 }
 
+// Takes a sample from the newest fragment that the header acknowledges for the first time. A fragment that was sent
+// twice gives none, since it is not known which copy arrived (Karn's rule).
+void Link::measure_round_trip(const Header& header, Time now) {
+  if (!window_.holds(header.ack - 1) || header.ack_delay == Header::kUnknownAckDelay) return;
+  const Fragment& newest = window_[header.ack - 1];
+  if (newest.state != Fragment::State::kSent || newest.transmissions != 1) return;
+  recovery_.on_round_trip(std::max(now - newest.sent - header.ack_delay * kAckDelayUnit, Duration::zero()));
+}
+
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
-  if (header.flags & Header::kDuplicateSeen) recovery_.on_needless_copy(now);
   if (!(header.flags & Header::kProbeAck)) return;
   if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"echoes no probe"};
   recovery_.on_probe_ack(path, Time(Duration(header.operand)), now);
@@ -88,12 +98,12 @@ void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) 
 
 // A reply never waits for room: it queues. So two processes that flood each other with requests both keep reading.
 // It leaves at the next service, by when it can carry the acknowledgement of its request.
-void Link::reply(uint32_t token, ByteView payload) {
+void Link::reply(Token token, ByteView payload) {
   Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .source = payload};
   send_queue_.issue(kReplyStream, operation, [](Fragment&) {});
 }
 
-void Link::reply_word(uint32_t token, uint64_t value, size_t width) {
+void Link::reply_word(Token token, uint64_t value, size_t width) {
   Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .word = value, .word_bytes = width};
   send_queue_.issue(kReplyStream, operation, [](Fragment&) {});
 }

@@ -1,85 +1,88 @@
-// Finds out what became of a late fragment, spending as few bytes as it can. In order:
+// Finds out what became of a late fragment, and sends as few bytes as it can to do so. In order:
 //
-// 1. Ask the path. If the kernel says that everything was delivered, the peer is only busy.
-// 2. Probe the same path. The probe is a later packet, which makes TCP notice a lost one without waiting for its timer.
-//    Its echo also proves that any earlier fragment which is still missing was dropped.
-// 3. Probe the other paths. If one of them answers first, the peer is awake and this path is at fault. Only then is the
-//    fragment hedged: copied onto the other path, within a budget.
+// 1. Ask the transport. If the kernel has delivered everything or is still making progress, nothing has been lost.
+// 2. Probe the same path. The probe is a later packet, so TCP notices a lost one without waiting for its own timer.
+//    The probe's acknowledgement also proves that any earlier fragment which is still missing was dropped.
+// 3. Probe the other paths. If one of them answers first, the peer is running and this path is at fault. Only then is
+//    the fragment hedged: copied onto the other path, within a budget.
+// 4. If no path answers and this one cannot deliver, ask for a new path.
+//
+// timeouts.h says when each step is taken.
 #pragma once
 
 #include <array>
 
 #include "base/function_ref.h"
+#include "link/loss_sampler.h"
 #include "link/path_selector.h"
 #include "link/send_window.h"
+#include "link/timeouts.h"
 
 namespace halyard {
 
-// The longest that a receiver holds an acknowledgement in the hope of a ride.
-constexpr Duration kAckDelay = 40ms;
-
 class LossRecovery {
  public:
-  using Probe = FunctionRef<void(PathId)>;
+  using SendProbe = FunctionRef<void(PathId)>;
 
   LossRecovery(SendWindow& window, PathSelector& selector, Transport& transport, LinkShared& shared)
-      : window_(window), selector_(selector), transport_(transport), shared_(shared), awaited_end_(window.end()) {}
+      : window_(window), selector_(selector), transport_(transport), shared_(shared), quiet_end_(window.end()) {}
 
-  // A path that is not `reliable` can lose a frame and stay up.
+  // A path that is not `reliable` can drop or reorder frames and stay up.
   void on_path_up(PathId path, bool reliable);
   void on_path_down(PathId path);
-  void on_sent(const Fragment& fragment, bool first_time, Time now);
-  // A probe that left on `path` at `asked` has been answered, and the window knows what the answer said.
-  void on_probe_ack(PathId path, Time asked, Time now);
-  // The peer has had some fragment twice.
-  void on_needless_copy(Time now);
-  // Someone is waiting for what has been sent so far.
-  void start_flush(Time now, Probe probe);
+  void on_sent(const Fragment& fragment, Time now);
+  void on_round_trip(Duration sample) { rtt_.add(std::min(sample, timeouts().longest_sample())); }
+  // The probe that left on `path` at `probed_at` has been answered, and the window has taken in that answer.
+  void on_probe_ack(PathId path, Time probed_at, Time now);
+  // A quiet has begun to wait for everything that has been sent so far.
+  void on_quiet(Time now, SendProbe send_probe);
 
-  bool awaited() const { return window_.holds(awaited_end_ - 1); }
-  // Whether a slow echo would hold anyone up.
-  bool urgent(Time now) const { return awaited() || now < shared_.lossy_until; }
+  // Whether a quiet is waiting for a fragment that is still in the window.
+  bool quiet_pending() const { return window_.holds(quiet_end_ - 1); }
+  // Whether some path cannot deliver and no other answers. Only a new connection can then beat TCP's own timer.
+  bool needs_new_path() const { return needs_new_path_; }
+  const RttEstimator& rtt() const { return rtt_; }
 
   Time due() const { return due_; }
-  void on_timer(Time now, Probe probe);
-
-  // Whether every path has had bytes stuck in the network since before `since`.
-  bool all_stuck(Time since) const;
-  // Whether a path has lost even its repair, and no other has answered. Only a new one can beat TCP's timer then.
-  bool stalled() const { return stalled_; }
+  void on_timer(Time now, SendProbe send_probe);
 
  private:
-  struct LossTimer {
+  struct PathState {
     bool reliable = true;
+    bool ack_requested = true;  // the last frame sent draws an acknowledgement at once
+    int timeouts = 0;           // in a row, with no answer and no progress
     Time check_at = kNever;
-    Time delivered_before{};  // what was sent before this has reached the far machine
-    bool asked = true;        // the last frame sent draws an acknowledgement at once
-    int timeouts = 0;         // probes in a row with no echo and no progress
-    Time first_timeout{};
-    PathStats stats;
+    Time sample_at{};
+    Time last_sent{};
+    Time first_timeout{};     // of the present run of timeouts
+    Time delivered_before{};  // what was sent before this has reached the peer's kernel
+    Time recheck_at = kNever;  // a probe has overtaken a fragment, and another must follow by then
+    Time checked_at{};
+    uint64_t bytes_acked = 0;  // as of `checked_at`
+    LossSampler sampler;
   };
 
-  bool keeps_order(const LossTimer& timer, Time now) const { return timer.reliable || now >= shared_.reordering_until; }
-  Duration probe_timeout(const LossTimer& timer, Time now) const;
-  void check(PathId path, Time now, Probe probe);
-  void on_timeout(PathId path, Time now, Probe probe);
-  bool read_stats(PathId path, Time now);
+  Timeouts timeouts() const { return {rtt_, shared_.loss}; }
+  Duration probe_timeout(const PathState& state) const;
+  void sample(PathId path, Time now);
+  void check(PathId path, Time now, SendProbe send_probe);
+  void on_timeout(PathId path, const PathStats& stats, Time now, SendProbe send_probe);
   Time oldest_sent(PathId path, Time not_before) const;
-  void resend(PathId path, Time sent_before, bool hedge, Time now);
-  void schedule(LossTimer& timer, Time when);
+  size_t resend(PathId path, Time sent_before);
+  void hedge(PathId path, Time sent_before, Time now);
+  void schedule(PathState& state, Time when);
 
   SendWindow& window_;
   PathSelector& selector_;
   Transport& transport_;
   LinkShared& shared_;
-  std::array<LossTimer, kMaxPaths> timers_;
+  RttEstimator rtt_;
   Time due_ = kNever;
-  Sequence awaited_end_;  // someone waits for the fragments before this
-  Duration echo_time_{};  // smoothed, as TCP smooths its round trip
-  Duration echo_deviation_{};
-  Duration least_echo_{};
+  Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;
-  bool stalled_ = false;
+  Time answered_at_{};  // when a probe was last acknowledged, on any path
+  bool needs_new_path_ = false;
+  std::array<PathState, kMaxPaths> paths_;
 };
 
 }  // namespace halyard

@@ -51,7 +51,7 @@ void Receiver::placed(Sequence sequence, size_t count) {
   if (reassembly.complete()) complete(reassembly);
 }
 
-void Receiver::discard_reply(uint32_t token) {
+void Receiver::discard_reply(Token token) {
   for (Reassembly& reassembly : reassembling_) {
     const Header& header = reassembly.header();
     if (header.kind != FrameKind::kReply || header.token != token) continue;
@@ -64,7 +64,7 @@ void Receiver::discard_reply(uint32_t token) {
 bool Receiver::is_wanted(const Header& header) {
   if (window_.has_arrived(header.sequence)) {
     shared_.counters.duplicates.add();
-    ack_now_ = duplicate_ = true;
+    ack_now_ = true;
     return false;
   }
   return header.kind != FrameKind::kMessage || target_.has_room_for_message();  // if not, it will be sent again

@@ -17,8 +17,8 @@ class Receiver {
   // Where the replies to the peer's requests go.
   class Replies {
    public:
-    virtual void reply(uint32_t token, ByteView payload) = 0;
-    virtual void reply_word(uint32_t token, uint64_t value, size_t width) = 0;
+    virtual void reply(Token token, ByteView payload) = 0;
+    virtual void reply_word(Token token, uint64_t value, size_t width) = 0;
 
    protected:
     ~Replies() = default;
@@ -37,15 +37,13 @@ class Receiver {
   void placed(Sequence sequence, size_t count);
 
   // The request has been disowned. If its reply is half read, the rest must go nowhere.
-  void discard_reply(uint32_t token);
+  void discard_reply(Token token);
 
   const ReceiveWindow& window() const { return window_; }
   bool owes_ack() const { return unacked_fragments_ != 0; }
   bool owes_ack_now() const {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
   }
-  // Whether a fragment has come twice since this was last asked.
-  bool take_duplicate() { return std::exchange(duplicate_, false); }
   // `alone`: in a frame of its own, and not on a fragment.
   void acked(bool alone) { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false, acked_alone_ = alone; }
 
@@ -69,7 +67,6 @@ class Receiver {
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
   bool acked_alone_ = true;
-  bool duplicate_ = false;
   ReceiveWindow window_;
 };
 

@@ -18,12 +18,12 @@ class Requests {
     return slots_.size() - free_.size() < kMaxRequests && bytes_ + bytes <= kWindowBytes;
   }
 
-  uint32_t open(const Operation& operation, Stream& stream) {
+  Token open(const Operation& operation, Stream& stream) {
     if (free_.empty()) {
       free_.push_back(slots_.size());
       slots_.emplace_back();
     }
-    const uint32_t token = free_.back();
+    const Token token = free_.back();
     free_.pop_back();
     slots_[token] = {operation.destination, &stream, operation.operation_id, operation.owner_thread,
                      operation.cancelled};
@@ -44,8 +44,8 @@ class Requests {
   }
 
   // Gives back the destinations that were lent to the stream's requests before `end`. `visit` gets each one's token.
-  void cancel(const Stream& stream, OperationId end, FunctionRef<void(uint32_t, OwnerThread)> visit) {
-    for (uint32_t token = 0; token < slots_.size(); ++token) {
+  void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, OwnerThread)> visit) {
+    for (size_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
       if (request.stream == &stream && request.operation_id < end && request.owner_thread &&
           !std::exchange(request.cancelled, true))
@@ -53,7 +53,7 @@ class Requests {
     }
   }
 
-  void close(uint32_t token) {
+  void close(Token token) {
     Request& request = slots_[token];
     bytes_ -= request.destination.size();
     --request.stream->unfinished;
@@ -79,7 +79,7 @@ class Requests {
   };
 
   std::vector<Request> slots_;
-  std::vector<uint32_t> free_;
+  std::vector<Token> free_;
   size_t bytes_ = 0;
 };
 

@@ -8,9 +8,6 @@
 namespace halyard {
 namespace {
 
-constexpr size_t kFewOperations = 8;
-constexpr size_t kBytesAtOnce = 512 * kKiB;  // meanwhile the process reads nothing, and its waits cannot end
-
 void keep_source(Stream& stream, Queued& operation, SourceCopies& copies) {
   operation.kept = copies.advance(operation.whole_source, operation.source.size());
   if (!operation.kept) return;
@@ -37,12 +34,12 @@ OperationId SendQueue::issue(StreamId id, Operation& operation, Offer offer) {
   Stream& own = stream(id);
   operation.operation_id = next_operation_id_++;
   if (own.unfinished == 0) own.oldest_epoch = operation.epoch;
-  if (++own.since_quiet == own.before_quiet && own.before_quiet <= kFewOperations)
+  if (++own.since_quiet == own.before_quiet && own.before_quiet <= kMaxOperationsBeforePredictedQuiet)
     operation.header.flags |= Header::kAckNow;
   operation.halve &= !(operation.header.flags & Header::kAckNow);  // that draws a packet anyway
 
   const bool may_go = own.queue.empty() || (operation.epoch == own.queue.front().epoch && !operation.ordered &&
-                                            operation.source.size() <= kSmallPayload);
+                                            operation.source.size() <= kSmallPayloadBytes);
   // One that must wait for the window anyway only makes a start, so that its caller can get on.
   const ByteView source = operation.source;
   const bool fits = source.size() <= kWindowBytes;
@@ -61,7 +58,7 @@ OperationId SendQueue::issue(StreamId id, Operation& operation, Offer offer) {
 }
 
 void SendQueue::refill(Offer offer) {
-  const size_t enough = window_.bytes() + kBytesAtOnce;
+  const size_t enough = window_.bytes() + kMaxBytesPerRefill;
   paused_ = false;
   for (size_t idle = 0; queued_ != 0 && idle < streams_.size();) {
     paused_ = window_.bytes() >= enough;
@@ -88,7 +85,7 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   header.length = operation.source.size() > most ? most - header.address % 8  // so as to split no word
                                                  : operation.source.size();
   const bool last = header.length == operation.source.size() && !(bare && header.width != 0);
-  if (!window_.has_room(header.length, header.length <= kSmallPayload)) return Step::kNoRoom;
+  if (!window_.has_room(header.length, header.length <= kSmallPayloadBytes)) return Step::kNoRoom;
   if (header.is_request()) {
     if (!requests_.has_room(operation.destination.size())) return Step::kNoRoom;
     header.token = requests_.open(operation, stream);
@@ -110,7 +107,7 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   operation.ordered |= fragment.aside && operation.header.width != 0;
   // Staging costs more than it saves while everything stays in the cache, and for a lent source in a slow rhythm.
   const bool stage = operation.cold ? operation.copy : operation.crowded;
-  if (stage && header.length > kSmallPayload) fragment.copy = transport_.stage(header.length);
+  if (stage && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.tiny.size();
   if (copy_first) keep_payload(fragment, true);
   offer(fragment);
@@ -125,7 +122,7 @@ void SendQueue::keep_payload(Fragment& fragment, bool cold) {
   if (!fragment.source) return;
   const size_t length = fragment.header.length;
   if (length > fragment.tiny.size() && !fragment.copy) fragment.copy = blocks_.take(length);
-  if (cold && length > kSmallPayload)
+  if (cold && length > kSmallPayloadBytes)
     nontemporal_copy(fragment.copy.get(), {fragment.source, length});
   else
     std::memcpy(fragment.copy ? fragment.copy.get() : fragment.tiny.data(), fragment.source, length);

@@ -9,14 +9,12 @@
 #include "link/requests.h"
 #include "link/send_window.h"
 #include "link/source_copies.h"
+#include "link/thresholds.h"
 
 namespace halyard {
 
 class SendQueue {
  public:
-  // Larger payloads are bulk: they wait for a path with no backlog, and for their turn in the stream.
-  static constexpr size_t kSmallPayload = 4 * kKiB;
-
   // Offered each new fragment as soon as it can go, which is before any copy that sending does not need.
   using Offer = FunctionRef<void(Fragment&)>;
 

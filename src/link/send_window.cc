@@ -13,7 +13,7 @@ Fragment& SendWindow::push(const Header& header, Stream& stream, OperationId ope
   Fragment& fragment = (*this)[end_];
   fragment.header = header;
   fragment.header.sequence = end_++;
-  fragment.ever_sent = false;
+  fragment.transmissions = 0;
   fragment.operation_id = operation_id;
   fragment.stream = &stream;
   change(fragment, State::kDue);
@@ -26,7 +26,7 @@ void SendWindow::mark_sent(Fragment& fragment, PathId path, Time now) {
   change(fragment, State::kSent);
   fragment.path = path;
   fragment.sent = now;
-  fragment.ever_sent = true;
+  fragment.transmissions = std::min(fragment.transmissions + 1, 2);
   ++sent_on_[path];
 }
 

@@ -22,7 +22,7 @@ struct Fragment {
   Header header;
   State state = State::kApplied;
   PathId path = 0;
-  bool ever_sent = false;
+  uint8_t transmissions = 0;  // stops counting at 2
   bool aside = false;  // it goes first by the second-best path
   Time sent;
   OperationId operation_id = 0;
@@ -32,6 +32,7 @@ struct Fragment {
   PooledBuffer copy;
   std::array<std::byte, 16> tiny;
 
+  bool is_sent_on(PathId which) const { return state == State::kSent && path == which; }
   ByteView payload() const { return {source ? source : tiny.data(), header.length}; }
 };
 

@@ -5,14 +5,6 @@
 #include "path/tcp_info.h"
 
 namespace halyard {
-namespace {
-
-constexpr Duration kHandshakeTimeout = 10s;
-constexpr Duration kFairChance = 250ms;  // before a caller that knows the job's id loses its place to a newer one
-constexpr Duration kListeningPause = 2ms;
-constexpr int kAcceptsAtOnce = 16;
-
-}  // namespace
 
 ConnectionManager::ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters,
                                      Client& client)
@@ -56,7 +48,7 @@ void ConnectionManager::on_ready(int descriptor, uint32_t /*events*/) {
 }
 
 void ConnectionManager::accept_from(const Fd& listener) {
-  for (int count = 0; count < kAcceptsAtOnce; ++count) {
+  for (int count = 0; count < kMaxAcceptsPerPoll; ++count) {
     if (!make_room_for_incoming()) return listen(false);
     Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket && (errno == EMFILE || errno == ENFILE)) {
@@ -79,13 +71,13 @@ bool ConnectionManager::make_room_for_incoming() {
   const auto least = std::min_element(pending_.begin(), pending_.end(),
                                       [&](const auto& a, const auto& b) { return merit(a.second) < merit(b.second); });
   const PendingConnection& pending = least->second;
-  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kFairChance) return false;
+  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod) return false;
   end(least, Outcome::kFailed);
   return true;
 }
 
 void ConnectionManager::listen(bool on) {
-  if (!on) due_ = std::min(due_, now() + kListeningPause);
+  if (!on) due_ = std::min(due_, now() + kAcceptPause);
   if (std::exchange(listening_, on) == on) return;
   for (const Fd* listener : {&listeners_.tcp, &listeners_.local})
     poller_.watch(*listener, on ? uint32_t{EPOLLIN} : 0, *this);

@@ -36,6 +36,7 @@ class Impairer {
     return true;
   }
 
+  Duration delay() const { return impairment_.delay; }
   Time due() const { return held_.empty() ? kNever : held_.begin()->first; }
   std::optional<Bytes> release(Time now) {
     if (due() > now) return std::nullopt;

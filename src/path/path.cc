@@ -5,18 +5,11 @@
 #include "base/sanitizer.h"
 #include "path/sockets.h"
 #include "path/tcp_info.h"
+#include "path/tcp_tuning.h"
+#include "path/thresholds.h"
 
 namespace halyard {
 namespace {
-
-constexpr size_t kWorthCopying = 4 * kKiB;
-constexpr size_t kFullBatch = 32 * kKiB;
-// Four windows. Only a peer that asks for answers and never reads them can cause more.
-constexpr size_t kMaxBacklog = 16 * kMiB;
-constexpr size_t kWorthKeeping = 256 * kKiB;
-
-constexpr uint64_t kRepairsToBeLossy = 3;
-constexpr uint64_t kSegmentsPerRepair = 2000;
 
 iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes.size()}; }
 
@@ -25,7 +18,7 @@ iovec part(ByteView bytes) { return {const_cast<std::byte*>(bytes.data()), bytes
 Path::Path(Fd socket, bool tcp, const Settings& settings, uint64_t salt, const StagingBuffer& staging)
     : socket_(std::move(socket)), staging_(&staging), tcp_(tcp), short_rto_(settings.short_rto) {
   if (settings.impairment.any()) impairer_ = std::make_unique<Impairer>(settings.impairment, salt);
-  if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, 1 * kMiB);  // TCP sizes its own buffers
+  if (!tcp_) set_option(socket_, SOL_SOCKET, SO_SNDBUF, kLocalSendBufferBytes);
 }
 
 void Path::hang_up() const { shutdown(socket_.get(), SHUT_RDWR); }
@@ -45,11 +38,11 @@ void Path::on_timer(Time now) {
 
 void Path::write(ByteView head, ByteView body, bool borrowed) {
   if (!borrowed_.empty()) flush();
-  if (!blocked_ && (body.size() > kWorthCopying || pending_.size() >= kFullBatch)) {
-    if (!borrowed || body.size() <= kWorthCopying || staging_->holds(body)) return push(head, body);
+  if (!blocked_ && (body.size() > kMaxBatchedPayloadBytes || pending_.size() >= kFullBatchBytes)) {
+    if (!borrowed || body.size() <= kMaxBatchedPayloadBytes || staging_->holds(body)) return push(head, body);
     borrowed_ = std::exchange(body, {});
   }
-  broken_ |= pending_.size() - sent_ > kMaxBacklog;
+  broken_ |= pending_.size() - sent_ > kMaxBacklogBytes;
   if (broken_) return;
   pending_.insert(pending_.end(), head.begin(), head.end());
   pending_.insert(pending_.end(), body.begin(), body.end());
@@ -89,7 +82,7 @@ void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   };
   sent_ += take_from(pending_.size() - sent_);
   if (sent_ >= pending_.size() / 2) pending_.erase(pending_.begin(), pending_.begin() + std::exchange(sent_, 0));
-  if (pending_.empty() && pending_.capacity() > kWorthKeeping) pending_.shrink_to_fit();
+  if (pending_.empty() && pending_.capacity() > kMaxIdleBufferBytes) pending_.shrink_to_fit();
   for (const ByteView bytes : {head, body})
     pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
   blocked_ = !pending_.empty();
@@ -141,15 +134,15 @@ Duration Path::host_silence() const {
   return std::chrono::milliseconds(tcp_ ? TcpInfo(socket_).tcpi_last_ack_recv : 0);
 }
 
-void Path::expect_loss() {
-  if (!tcp_ || std::exchange(lossy_, true)) return;
-  tune_for_loss(socket_, short_rto_);
-  ignore_loss(socket_, !throttled_);
+void Path::tune_for_loss() {
+  if (!tcp_ || std::exchange(tuned_for_loss_, true)) return;
+  if (short_rto_) shorten_retransmit_timeout(socket_);
+  tolerate_loss(socket_, !throttled_);
 }
 
 void Path::throttle(bool on) {
   if (!tcp_ || std::exchange(throttled_, on) == on) return;
-  if (lossy_) ignore_loss(socket_, !on);
+  if (tuned_for_loss_) tolerate_loss(socket_, !on);
   if (on) hold_back();
   if (!on && held_back_) let_go();
 }
@@ -158,22 +151,19 @@ bool Path::overflowing() const { return tcp_ && TcpInfo(socket_).overflowing(); 
 
 bool Path::timing_out() const { return tcp_ && TcpInfo(socket_).timing_out(); }
 
-PathStats Path::stats() {
-  if (!tcp_) return {.delivered = pending_.empty()};
+PathStats Path::stats() const {
+  const Duration added_delay = impairer_ ? 2 * impairer_->delay() : Duration::zero();
+  if (!tcp_) return {.delivered = pending_.empty(), .min_round_trip = added_delay};
   const TcpInfo info(socket_);
-  // A duplicate that the far end reports was a retransmit for nothing.
-  const uint64_t retransmissions = info.tcpi_total_retrans - std::min(info.tcpi_total_retrans, info.tcpi_dsack_dups);
-  if (retransmissions >= kRepairsToBeLossy && retransmissions * kSegmentsPerRepair > info.tcpi_data_segs_out)
-    expect_loss();
   return {.delivered = pending_.empty() && info.tcpi_unacked == 0 && info.tcpi_notsent_bytes == 0,
           .in_flight = info.tcpi_unacked != 0,
           .retransmitting = info.tcpi_lost != 0,
-          .progress = info.tcpi_bytes_acked,
-          .retransmissions = retransmissions,
-          .silence = std::chrono::milliseconds(info.tcpi_last_ack_recv),
-          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
-          .least_round_trip = std::chrono::microseconds(info.tcpi_min_rtt),
-          .packet_bytes = info.tcpi_advmss};
+          .bytes_acked = info.tcpi_bytes_acked,
+          .packets = info.tcpi_data_segs_out,
+          .retransmissions = info.tcpi_total_retrans,
+          .duplicates = info.tcpi_dsack_dups,
+          .min_round_trip = info.min_round_trip() + added_delay,
+          .packet_bytes = info.packet_bytes()};
 }
 
 }  // namespace halyard

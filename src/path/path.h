@@ -48,12 +48,13 @@ class Path {
   // How many bytes a read is sure to get.
   size_t readable() const;
 
-  // A path comes to expect loss by itself, when a receipt shows enough of it.
-  void expect_loss();
-  bool expects_loss() const { return lossy_; }
+  // Shortens TCP's retransmit timeout, and keeps the congestion window under random loss. This cannot be undone, since
+  // a socket that has run BBR goes on pacing, so the owner replaces the path once the loss has ended.
+  void tune_for_loss();
+  bool tuned_for_loss() const { return tuned_for_loss_; }
   // For a link that is full: the path slows down when it loses packets, and is blocked until all that it has has left.
   void throttle(bool on);
-  PathStats stats();
+  PathStats stats() const;
   // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
   Duration host_silence() const;
   bool timing_out() const;
@@ -71,7 +72,7 @@ class Path {
   const StagingBuffer* staging_;
   bool tcp_;
   bool short_rto_;
-  bool lossy_ = false;
+  bool tuned_for_loss_ = false;
   bool throttled_ = false;
   bool held_back_ = false;
   bool broken_ = false;

@@ -10,37 +10,11 @@
 #include "base/error.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
+#include "path/tcp_tuning.h"
+#include "path/thresholds.h"
 
 namespace halyard {
 namespace {
-
-constexpr int kTcpRtoMinUs = 45;  // Linux 6.15, newer than the C library's headers
-constexpr int kTcpDelackMaxUs = 46;
-constexpr int kShortRtoUs = 5000;
-constexpr int kSilentCallerSeconds = 5;
-
-void set_congestion_control(const Fd& socket, std::string_view name) {
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
-}
-
-// BBR keeps its speed under random loss, but its pacing splits each strip and sets a timer for the second half. So
-// where it is the machine's choice, a connection starts without it. That must be before it connects, or the pacing
-// stays.
-bool machine_uses_bbr() {
-  static const bool uses = [] {
-    char name[16]{};
-    socklen_t size = sizeof name - 1;
-    getsockopt(Fd(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0)).get(), IPPROTO_TCP, TCP_CONGESTION, name, &size);
-    return std::string_view(name) == "bbr";
-  }();
-  return uses;
-}
-
-// Every option is only a help, so a kernel that lacks one is no error. Accepted sockets inherit from their listener.
-void tune(const Fd& socket) {
-  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (machine_uses_bbr()) set_congestion_control(socket, "cubic");
-}
 
 Fd open_stream(int family) {
   return Fd::checked(socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket");
@@ -76,9 +50,8 @@ Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
   BoundSocket stream = bind_socket(SOCK_STREAM, bound, settings.ports);
   tcp = std::move(stream.socket);
   endpoint.stream_port = stream.port;
-  tune(tcp);
-  set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT,
-             kSilentCallerSeconds);  // a caller that says nothing costs no descriptor
+  tune_new_socket(tcp);
+  set_option(tcp, IPPROTO_TCP, TCP_DEFER_ACCEPT, kDeferAcceptTimeout.count());
 
   BoundSocket datagram = bind_socket(SOCK_DGRAM, bound, settings.ports);
   datagrams = std::move(datagram.socket);
@@ -93,7 +66,7 @@ Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
 Fd connect_tcp(const IpAddress& to, uint16_t port) {
   const SocketAddress address(to, port);
   Fd socket = open_stream(address.family());
-  tune(socket);
+  tune_new_socket(socket);
   if (connect(socket.get(), address.get(), address.size()) == 0 || errno == EINPROGRESS) return socket;
   // For IPv6 the same error also means that no source address is usable, as while an interface comes up.
   if (errno == EADDRNOTAVAIL && to.version() == IpVersion::k4)
@@ -110,18 +83,6 @@ Fd connect_local(uint64_t token) {
 void abort_on_close(const Fd& socket) {
   const linger abortive{1, 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
-}
-
-void tune_for_loss(const Fd& socket, bool short_rto) {
-  if (short_rto) {  // on a network that only queues, these would resend strips for nothing
-    set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, kShortRtoUs);
-    set_option(socket, IPPROTO_TCP, kTcpDelackMaxUs, kShortRtoUs);
-  }
-}
-
-// Any process may ask for Reno, and it slows down sooner than CUBIC.
-void ignore_loss(const Fd& socket, bool on) {
-  if (machine_uses_bbr()) set_congestion_control(socket, on ? "bbr" : "reno");
 }
 
 void await_empty(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }

@@ -45,10 +45,6 @@ Fd connect_local(uint64_t token);
 // Closing this socket will send a reset, and drop whatever it holds.
 void abort_on_close(const Fd& socket);
 
-// For a TCP connection that has turned out to lose packets.
-void tune_for_loss(const Fd& socket, bool short_rto);
-// Whether it keeps its speed when it does, if this machine offers that.
-void ignore_loss(const Fd& socket, bool on);
 // Whether it is writable only when it has sent all that it holds.
 void await_empty(const Fd& socket, bool on);
 

@@ -5,6 +5,7 @@
 #include <netinet/in.h>
 
 #include "base/handles.h"
+#include "path/thresholds.h"
 
 namespace halyard {
 
@@ -17,14 +18,17 @@ struct TcpInfo : tcp_info {
   // The kernel's header has no names for the states, and the C library's lacks the newer fields.
   bool established() const { return tcpi_state == 1; }
   bool connecting() const { return tcpi_state == 2; }
+  // Before the first sample the kernel's minimum is the largest integer, and its smoothed time is zero.
+  Duration min_round_trip() const { return std::min(tcpi_min_rtt, tcpi_rtt) * 1us; }
+  // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IP's and TCP's headers.
+  size_t packet_bytes() const { return tcpi_pmtu - std::min(tcpi_pmtu, 52U); }
   // Its oldest bytes have timed out, and have still not been acknowledged.
   bool timing_out() const { return established() && tcpi_retransmits != 0; }
   // Its packets wait in a long queue, and some are dropped. Random loss gives only the second sign, and a machine that
   // stalls or is slow to read only the first.
   bool overflowing() const {
-    constexpr uint64_t kLongQueueUs = 20'000;
     const bool dropped_here = tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss;
-    return tcpi_rtt > 2 * uint64_t{tcpi_min_rtt} + kLongQueueUs && (tcpi_sacked != 0 || dropped_here);
+    return tcpi_rtt * 1us > 2 * min_round_trip() + kLongQueueDelay && (tcpi_sacked != 0 || dropped_here);
   }
 };
 

@@ -1,20 +1,24 @@
-// What travels on a path: a fixed header, then `length` bytes of payload. docs/protocol.md tells the story.
+// What travels on a path: a fixed header, then `length` bytes of payload. docs/protocol.md describes the protocol.
 #pragma once
 
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "base/time.h"
 
 namespace halyard {
 
-// One space for each direction of each pair of incarnations. It may wrap, so compare only differences.
+// Numbers the fragments of one direction of one link. It may wrap, so compare only differences.
 using Sequence = uint64_t;
+// Pairs a reply with its request.
+using Token = uint16_t;
 
 // The limits that both ends of a link keep to. A peer that passes one is treated as malformed.
 constexpr uint32_t kMaxPayload = 256 * kKiB;
 constexpr uint32_t kWindowFragments = 4096;  // from the oldest unacknowledged fragment to the newest
 constexpr size_t kWindowBytes = 4 * kMiB;    // payload not yet known to be applied
 constexpr uint32_t kMaxRequests = 1024;      // gets and fetching atomics that await their replies
+constexpr Duration kAckDelayUnit = 2us;      // of Header::ack_delay
 
 enum class FrameKind : uint8_t {
   // Fragments: numbered, acknowledged, and applied exactly once.
@@ -33,8 +37,8 @@ struct Header {
   static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so read promptly and do not hold the acknowledgement
   static constexpr uint8_t kFetch = 2;   // kWrite: reply with the word's old value
   static constexpr uint8_t kProbeAck = 4;       // kAck: `operand` is that of the probe that it answers
-  static constexpr uint8_t kDuplicateSeen = 8;  // kAck: some fragment has come twice since the last
   static constexpr uint8_t kLastOp = 6;
+  static constexpr uint16_t kUnknownAckDelay = UINT16_MAX;
 
   FrameKind kind{};
   uint8_t flags = 0;
@@ -43,11 +47,14 @@ struct Header {
   uint32_t length = 0;    // of the payload, in bytes
   Sequence sequence = 0;  // of this fragment
   Sequence ack = 0;       // in every frame: its sender has applied all of the receiver's fragments before this one
-  uint32_t behind = 0;    // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
-  uint32_t token = 0;     // chosen by whoever sends a request, and returned in its reply
+  uint16_t ack_delay = 0;  // in every frame: how long ago `ack` took its value, in kAckDelayUnit, or kUnknownAckDelay
+  uint16_t behind = 0;    // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
+  Token token = 0;     // chosen by whoever sends a request, and returned in its reply
+  uint8_t loss_level = 0;  // in every frame: its sender's estimate of packet loss, as a LossEstimator::Level
+  uint8_t reserved = 0;
   uint64_t address = 0;   // in the receiver's memory: a region in the top byte, and an offset
   uint64_t word = 0;      // kWrite: the address of the signal or atomic word
-  uint64_t operand = 0;   // kWrite: the update's operand; kProbe: the prober's clock; others as above
+  uint64_t operand = 0;   // kWrite: the update's operand; kProbe: the sender's clock; others as above
   uint64_t extra = 0;     // kWrite: what a compare-and-swap expects
 
   bool is_fragment() const { return kind < FrameKind::kProbe; }
@@ -55,7 +62,7 @@ struct Header {
 };
 static_assert(sizeof(Header) == 64);
 
-// Whether a header from the network makes sense by itself. Its addresses and numbers are for the link to judge.
+// Whether a header from the network is consistent in itself. The link checks its addresses and sequence numbers.
 bool well_formed(const Header& header);
 
 // The bytes from the start of a scatter's first block to the end of its last.
@@ -63,7 +70,7 @@ inline uint64_t scatter_extent(const Header& header) {
   return (header.length / header.operand - 1) * header.extra + header.operand;
 }
 
-// Thrown at a frame that no correct peer sends. Nothing of it has been applied, and its path is closed.
+// Thrown for a frame that no correct peer sends. Nothing of the frame has been applied, and its path is closed.
 struct MalformedFrame {
   const char* what;
 };

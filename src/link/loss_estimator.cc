@@ -1,0 +1,40 @@
+#include "link/loss_estimator.h"
+
+#include <cmath>
+
+namespace halyard {
+
+void LossEstimator::add(uint64_t packets, uint64_t lost, Time now) {
+  advance(now);
+  packets_ += static_cast<double>(packets);
+  lost_ += static_cast<double>(lost);
+  if (lost != 0) update();
+}
+
+void LossEstimator::raise_to_report(Level level, Time now) {
+  advance(now);
+  reported_rate_ = std::max(reported_rate_, std::min(std::ldexp(kNegligibleLossRate, level - 1), kMaxLossRate) / 2);
+  update();
+}
+
+void LossEstimator::decay(Time now) {
+  const double kept = std::exp(-in_seconds(now - decayed_at_) / in_seconds(kLossMemory));
+  decayed_at_ = now;
+  packets_ *= kept;
+  // Saturating the count bounds the time to forget, and zeroing tiny values keeps denormal numbers out.
+  lost_ = std::min(lost_ * kept, kMaxLossRate * std::max(packets_, kMinLossSamplePackets));
+  reported_rate_ *= kept;
+  for (double* value : {&packets_, &lost_, &reported_rate_})
+    if (*value < kNegligibleLossRate) *value = 0;
+  update();
+}
+
+void LossEstimator::update() {
+  const double measured = lost_ / std::max(packets_, kMinLossSamplePackets);
+  const double rate = std::min(std::max(measured, reported_rate_), kMaxLossRate);
+  level_ = rate < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate / kNegligibleLossRate);
+  heavy_ = any() && (heavy_ || rate >= kHeavyLossRate);
+  delay_factor_ = any() ? std::sqrt(kReferenceLossRate / rate) : 0;
+}
+
+}  // namespace halyard

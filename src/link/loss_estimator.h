@@ -1,0 +1,49 @@
+// The share of packets that the network has lost lately. A process has one estimate, which all its links share.
+#pragma once
+
+#include <cstdint>
+
+#include "link/thresholds.h"
+
+namespace halyard {
+
+// The estimate is the greater of what this process has measured and half of what its peers report. Every frame carries
+// such a report, so one process's first loss warns its neighbours, and the warning fades with each hop. Both parts
+// decay exponentially.
+class LossEstimator {
+ public:
+  // A rate as it travels in a frame: 0 for none, and one more for each doubling from kNegligibleLossRate on.
+  using Level = uint8_t;
+
+  void add(uint64_t packets, uint64_t lost, Time now);
+  void on_report(Level level, Time now) {
+    if (level > level_ + 1) raise_to_report(level, now);
+  }
+  // Lets the estimate decay. The accessors below are as of the latest call that gave the time.
+  void advance(Time now) {
+    if (now - decayed_at_ >= kLossDecayPeriod) decay(now);
+  }
+
+  bool any() const { return level_ != 0; }
+  // True from when the rate reaches kHeavyLossRate until it is negligible.
+  bool heavy() const { return heavy_; }
+  Level level() const { return level_; }
+  // The square root of kReferenceLossRate over the rate, by which timeouts.h scales a probe's delay. Only if `any()`.
+  double delay_factor() const { return delay_factor_; }
+
+ private:
+  void raise_to_report(Level level, Time now);
+  void decay(Time now);
+  void update();
+
+  double packets_ = 0;
+  double lost_ = 0;
+  double reported_rate_ = 0;
+  Time decayed_at_{};
+
+  double delay_factor_ = 0;
+  Level level_ = 0;
+  bool heavy_ = false;
+};
+
+}  // namespace halyard

@@ -1,0 +1,39 @@
+// The round-trip time to one peer, estimated as in section 5 of RFC 9002.
+#pragma once
+
+#include "link/thresholds.h"
+
+namespace halyard {
+
+// A sample runs from sending a frame to reading its acknowledgement, less the time for which the peer held that back.
+// So it includes queues, and the time that either end takes to read. Every acknowledgement gives one.
+class RttEstimator {
+ public:
+  // The transport's own minimum, or zero if it has none. It is also the first estimate.
+  void set_minimum(Duration minimum) {
+    minimum_ = minimum;
+    if (sampled_) return;
+    smoothed_ = minimum;
+    variation_ = minimum / 2;
+  }
+
+  void add(Duration sample) {
+    variation_ = (3 * variation_ + std::chrono::abs(smoothed_ - sample)) / 4;
+    smoothed_ = (7 * smoothed_ + sample) / 8;
+    sampled_ = true;
+  }
+
+  Duration minimum() const { return minimum_; }
+  Duration smoothed() const { return smoothed_; }
+  // How much longer than the smoothed time a round trip may take without being unusual.
+  Duration margin() const { return std::max(4 * variation_, kTimerGranularity); }
+  Duration probe_timeout() const { return smoothed_ + margin(); }
+
+ private:
+  Duration minimum_{};
+  Duration smoothed_{};
+  Duration variation_{};
+  bool sampled_ = false;
+};
+
+}  // namespace halyard

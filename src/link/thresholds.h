@@ -1,0 +1,79 @@
+// Every tuning constant of the link layer, with its unit and its reason. The limits that both ends must agree on are in
+// wire/frame.h. The measurements behind these values are in journal/one-estimator.md.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard {
+
+// Acknowledgements.
+
+// The longest that a receiver holds an acknowledgement so that it can travel with data. It covers a step of an exchange
+// even when a machine stalls.
+constexpr Duration kMaxAckDelay = 40ms;
+// The longest that a frame which asks for an answer at once may lie unread, while the peer's program computes.
+constexpr Duration kMaxReadDelay = 8ms;
+// A stream that quiets after at most this many operations is expected to do so again, and asks for its
+// acknowledgement with the last of them. That saves the probe which the quiet would send.
+constexpr size_t kMaxOperationsBeforePredictedQuiet = 8;
+
+// Timers. timeouts.h derives every timeout from these and from the two estimators.
+
+// No timeout is shorter, since the kernel's timer slack is of this order.
+constexpr Duration kTimerGranularity = 100us;
+// Backing off stops here, so that a path that heals is used again soon.
+constexpr Duration kMaxBackoff = 200ms;
+// At this loss rate the first probe leaves at RFC 9002's probe timeout. It leaves sooner above it, and later below.
+constexpr double kReferenceLossRate = 0.0025;
+// A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
+// retransmission as a duplicate before it is counted as a loss.
+constexpr int kTimeoutsBetweenLossSamples = 4;
+
+// The loss estimate, in lost packets over sent packets.
+
+// The time constant of its decay. Heavy loss is forgotten about 7 s after it ends.
+constexpr Duration kLossMemory = 1500ms;
+// It is recomputed this often, so that reading it costs a frame one comparison.
+constexpr Duration kLossDecayPeriod = 10ms;
+// Fewer recent packets count as this many, so that one early loss does not look like a high rate.
+constexpr double kMinLossSamplePackets = 500;
+// A lower rate counts as none, because early probes would then cost more than the losses do.
+constexpr double kNegligibleLossRate = 1.0 / 8192;
+// From here until the rate is negligible again, sockets are tuned for loss. Below it the usual settings are faster.
+constexpr double kHeavyLossRate = 0.004;
+// The estimate saturates here. Still earlier probes would only add to an overloaded link.
+constexpr double kMaxLossRate = 1.0 / 64;
+
+// Escalation, in probe timeouts in a row on one path.
+
+// One unanswered probe may only have been lost, so the other paths are probed from the second timeout on.
+constexpr int kTimeoutsToProbeAllPaths = 2;
+// By now the other paths have had three chances to answer.
+constexpr int kTimeoutsToOpenPath = 5;
+
+// Hedging: copying a late fragment onto another path.
+
+// Copies are limited to one byte in this many, so that they cannot fill a link that is only slow.
+constexpr size_t kBytesPerHedgedByte = 16;
+// A path that is this far behind another is more likely dead than slow, and the limit no longer applies.
+constexpr Duration kHedgeWithoutBudgetAfter = 40ms;
+// Fragments in flight after a busy path has closed. A whole window at once could break each new path in turn.
+constexpr size_t kRestartFlightFragments = 32;
+
+// Sending.
+
+// Larger payloads are bulk: they wait for a path with no backlog, and keep their order in the stream.
+constexpr size_t kSmallPayloadBytes = 4 * kKiB;
+// The most that one service admits from the queues. Meanwhile the process reads nothing, and its waits cannot end.
+constexpr size_t kMaxBytesPerRefill = 512 * kKiB;
+// A put is halved only where packets hold this much. Smaller packets leave in bursts, which halving would break up.
+constexpr size_t kMinPacketBytesToHalve = 32 * kKiB;
+// Nor is it halved for a peer as near as this, where a second system call costs more than a third packet.
+constexpr Duration kMinRoundTripToHalve = 100us;
+// After a link has sent nothing for this long, its buffers have left the cache...
+constexpr Duration kCacheLifetime = 2ms;
+// ...and for this long its copies bypass the cache. That covers the puts of one step.
+constexpr Duration kColdBurst = 500us;
+
+}  // namespace halyard

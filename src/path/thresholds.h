@@ -1,0 +1,44 @@
+// Every tuning constant of the path layer, with its unit and its reason.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard {
+
+// Sending.
+
+// A payload up to this size is copied into a path's buffer, to share a system call with the frames around it.
+constexpr size_t kMaxBatchedPayloadBytes = 4 * kKiB;
+// A batch of small frames is sent when it reaches this size, by when the system call is a small part of its cost.
+constexpr size_t kFullBatchBytes = 32 * kKiB;
+// Four send windows. Only a peer that asks for replies and never reads them can cause more, and its path is closed.
+constexpr size_t kMaxBacklogBytes = 16 * kMiB;
+// An empty buffer larger than this is freed, so that one burst does not pin memory for each peer.
+constexpr size_t kMaxIdleBufferBytes = 256 * kKiB;
+// The send buffer of a Unix socket, which unlike TCP's does not grow by itself. It holds several whole fragments.
+constexpr int kLocalSendBufferBytes = 1 * kMiB;
+// Sends in one io_uring submission. It covers the six neighbours of a halo, with two paths each.
+constexpr size_t kMaxSendsPerBatch = 16;
+
+// TCP.
+
+// The minimum retransmit timeout under heavy loss, in place of the kernel's 200 ms. Most kernels accept no less.
+constexpr Duration kShortRto = 5ms;
+// A queue counts as long when it adds this much to twice the minimum round trip. Delayed acknowledgements add less.
+constexpr Duration kLongQueueDelay = 20ms;
+
+// Connections that have yet to finish their handshake.
+
+// For this long the kernel keeps a connection that has sent nothing to itself, where it costs no descriptor.
+constexpr std::chrono::seconds kDeferAcceptTimeout = 5s;
+// A handshake is given up after this long, which allows for several lost packets and a starved peer.
+constexpr Duration kHandshakeTimeout = 10s;
+// When there are too many, one that has named the right job keeps its place for this long.
+constexpr Duration kHandshakeGracePeriod = 250ms;
+// Accepting pauses for this long when there is no room, so that a full listen queue does not keep the loop spinning.
+constexpr Duration kAcceptPause = 2ms;
+// Connections accepted in one poll, so that a flood of them cannot starve the open paths.
+constexpr int kMaxAcceptsPerPoll = 16;
+
+}  // namespace halyard
