@@ -25,6 +25,8 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
   if (open_.has(id)) close(id, link);
 
   path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
+  const PathStats first = path.stats();
+  link.set_packet_bytes(first.min_round_trip > kMinRoundTripToHalve ? first.packet_bytes : 0);
   slot->emplace(Slot{std::move(path), order, now});
   open_.add(id);
   ++path_shared_.open_paths;

@@ -27,8 +27,6 @@ bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
   const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
   if (!needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
-  // Under loss a second packet on the same path is worth its cost, since it shows at once that the first was lost.
-  if (recovery_.rtt().minimum() <= kMinRoundTripToHalve || shared_.loss.heavy()) return false;
   const auto path = selector_.pick(transport_, false);
   return window_.bytes() <= bytes && path && selector_.beside(transport_, *path);
 }
@@ -56,7 +54,6 @@ bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, Functi
 void Link::on_path_up(PathId path, uint32_t order, bool reliable) {
   selector_.add(path, order);
   recovery_.on_path_up(path, reliable);
-  packet_bytes_ = transport_.stats(path).packet_bytes;
 }
 
 void Link::on_path_down(PathId path) {

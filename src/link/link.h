@@ -29,6 +29,8 @@ class Link final : private Receiver::Replies {
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
   void on_path_down(PathId path);
+  // The payload of a full packet to the peer; or zero, if it is not worth a second system call to save a packet.
+  void set_packet_bytes(size_t bytes) { packet_bytes_ = bytes; }
 
   // Bytes read from a path, split anywhere. Throws MalformedFrame, after which that path must go down.
   void on_bytes(PathId path, ByteView bytes, Time now);
@@ -89,7 +91,7 @@ class Link final : private Receiver::Replies {
   Receiver receiver_;
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
-  size_t packet_bytes_ = 0;  // the payload of a full packet on the newest path
+  size_t packet_bytes_ = 0;
   Sequence ack_ = 0;       // the cumulative acknowledgement that frames carry
   Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;

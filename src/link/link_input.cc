@@ -9,6 +9,7 @@ void Link::on_bytes(PathId path, ByteView bytes, Time now) {
   last_heard_ = path;
   while (!bytes.empty())
     bytes = payload_to_come(path) == 0 ? read_header(path, bytes, now) : read_payload(path, bytes, now);
+  note_ack_progress(now);
 }
 
 size_t Link::payload_to_come(PathId path) const {

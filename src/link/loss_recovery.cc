@@ -8,7 +8,10 @@ void LossRecovery::on_path_up(PathId path, bool reliable) {
   HALYARD_ASSERT(window_.sent_on(path) == 0);
   paths_[path] = {.reliable = reliable};
   rtt_.set_minimum(transport_.stats(path).min_round_trip);
-  needs_new_path_ = false;
+  all_paths_silent_ = needs_new_path_ = false;
+  // A path that is backing off should try the new one at once.
+  for (const PathId other : selector_.up())
+    if (paths_[other].timeouts >= kTimeoutsToProbeAllPaths) schedule(paths_[other], Time());
 }
 
 void LossRecovery::on_path_down(PathId path) {
@@ -53,8 +56,7 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
   PathState& state = paths_[path];
   state.timeouts = 0;
   selector_.clear(path);
-  answered_at_ = now;
-  needs_new_path_ = false;
+  all_paths_silent_ = needs_new_path_ = false;
 
   if (state.reliable) {
     resend(path, probed_at);  // these arrived and were refused, which is not the network's loss
@@ -123,14 +125,14 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
   PathState& state = paths_[path];
   if (++state.timeouts == 1) state.first_timeout = now;
   state.recheck_at = kNever;
-  const bool carrying = window_.sent_on(path) != 0;
+  const bool probe_all = state.timeouts >= kTimeoutsToProbeAllPaths && window_.sent_on(path) != 0;
   for (const PathId each : selector_.up())
-    if (each == path || (carrying && state.timeouts >= kTimeoutsToProbeAllPaths)) send_probe(each);
+    if (each == path || probe_all) send_probe(each);
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
   const bool cannot_deliver = stats.retransmitting || (stats.in_flight && now - state.first_timeout > kMaxAckDelay);
-  const bool others_silent = now - answered_at_ > timeouts().backoff(state.timeouts - 1);
-  needs_new_path_ |= carrying && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && others_silent;
+  needs_new_path_ |= probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
+  all_paths_silent_ |= probe_all;
   schedule(state, now + timeouts().backoff(state.timeouts));
 }
 

@@ -80,7 +80,7 @@ class LossRecovery {
   Time due_ = kNever;
   Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;
-  Time answered_at_{};  // when a probe was last acknowledged, on any path
+  bool all_paths_silent_ = false;  // every path has been probed, and since then none has answered or come up
   bool needs_new_path_ = false;
   std::array<PathState, kMaxPaths> paths_;
 };

@@ -18,6 +18,7 @@ class RttEstimator {
   }
 
   void add(Duration sample) {
+    sample = std::min(sample, ceiling());
     variation_ = (3 * variation_ + std::chrono::abs(smoothed_ - sample)) / 4;
     smoothed_ = (7 * smoothed_ + sample) / 8;
     sampled_ = true;
@@ -27,7 +28,8 @@ class RttEstimator {
   Duration smoothed() const { return smoothed_; }
   // How much longer than the smoothed time a round trip may take without being unusual.
   Duration margin() const { return std::max(4 * variation_, kTimerGranularity); }
-  Duration probe_timeout() const { return smoothed_ + margin(); }
+  Duration probe_timeout() const { return std::min(smoothed_ + margin(), ceiling()); }
+  Duration ceiling() const { return 2 * minimum_ + kMaxTimeout; }
 
  private:
   Duration minimum_{};

@@ -22,10 +22,10 @@ constexpr size_t kMaxOperationsBeforePredictedQuiet = 8;
 
 // No timeout is shorter, since the kernel's timer slack is of this order.
 constexpr Duration kTimerGranularity = 100us;
-// Backing off stops here, so that a path that heals is used again soon.
-constexpr Duration kMaxBackoff = 200ms;
+// No estimate of queueing and no backoff is longer, so that a dead path is left well before the failure timeout.
+constexpr Duration kMaxTimeout = 200ms;
 // At this loss rate the first probe leaves at RFC 9002's probe timeout. It leaves sooner above it, and later below.
-constexpr double kReferenceLossRate = 0.0025;
+constexpr double kReferenceLossRate = 0.006;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;

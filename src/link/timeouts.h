@@ -26,7 +26,7 @@ class Timeouts {
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.
   Duration backoff(int timeouts) const {
     const int doublings = std::clamp(timeouts - kTimeoutsToProbeAllPaths, 0, 12);
-    return std::min(probe(true) * (1 << doublings), std::max(kMaxBackoff, rtt_.minimum() * 2));
+    return std::min(probe(true) * (1 << doublings), rtt_.ceiling());
   }
 
   // From sending a fragment to probing even though the transport reports progress or delivery. By then a held

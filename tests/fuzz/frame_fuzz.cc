@@ -72,6 +72,8 @@ class Victim final : private Transport, private Target {
     header.ack = first_ + script_.number();
     header.behind = script_.number();
     header.token = script_.number();
+    header.ack_delay = script_.number();
+    header.loss_level = script_.take();
     for (uint64_t* field : {&header.address, &header.word, &header.operand, &header.extra}) *field = script_.number();
 
     Bytes frame(bytes_of(header).begin(), bytes_of(header).end());

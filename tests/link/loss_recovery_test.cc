@@ -1,4 +1,5 @@
-// How soon a link acts, in simulated time, and how much it does at once.
+// How soon a link acts on a late fragment, and how little it sends when nothing is lost. Time is simulated, and the
+// timers are those of production.
 #include <gtest/gtest.h>
 
 #include "link/world.h"
@@ -7,8 +8,89 @@ namespace halyard::sim {
 namespace {
 
 constexpr StreamId kStream = kFirstContextStream;
-constexpr Intent kStrip{.bytes = 64 * kKiB, .width = 8};
+constexpr Intent kStrip{.bytes = 32 * kKiB, .width = 8};
 
+// Two processes that swap strips in lock-step, over two modelled TCP connections with a round trip of 2 ms.
+class Exchange : public testing::TestWithParam<size_t> {
+ protected:
+  static constexpr Duration kRoundTrip = 2ms;
+
+  void connect(TcpNetwork network, Duration latency = kRoundTrip / 2) {
+    network.mtu = GetParam();
+    for (const uint32_t order : {0, 1}) world.open({.latency = latency, .tcp = network}, order);
+  }
+  void set_loss(double loss) {
+    for (const PathId path : {0, 1}) world.tcp(path).network.loss = loss;
+  }
+
+  // Neither side can run ahead, so no later strip ever exposes a lost one. Returns how long the step took.
+  Duration step() {
+    const Time began = world.now;
+    const Record& there = left.issue(kStream, 0, kStrip);
+    const Record& back = right.issue(kStream, 0, kStrip);
+    EXPECT_TRUE(world.run([&] { return there.updated && back.updated; }, began + 10s));
+    return world.now - began;
+  }
+  // Returns the steps' times, sorted.
+  std::vector<Duration> run_for(Duration span) {
+    std::vector<Duration> times;
+    for (const Time end = world.now + span; world.now < end;) times.push_back(step());
+    std::ranges::sort(times);
+    return times;
+  }
+  double probes_per_strip(Duration span) {
+    const uint64_t before = left.counters().probes.get();
+    const auto steps = static_cast<double>(run_for(span).size());
+    return static_cast<double>(left.counters().probes.get() - before) / steps;
+  }
+
+  World world{1, 0};
+  Process& left = world.side(0);
+  Process& right = world.side(1);
+};
+
+INSTANTIATE_TEST_SUITE_P(Mtu, Exchange, testing::Values(1500, 9000, 60'000), testing::PrintToStringParamName());
+
+TEST_P(Exchange, UnderLossNoStepWaitsForTheKernelsRetransmitTimeout) {
+  connect({.loss = 0.01});
+  run_for(1s);
+  const std::vector<Duration> times = run_for(5s);
+  EXPECT_LT(times[times.size() * 99 / 100], 10 * kRoundTrip);
+  EXPECT_LT(times.back(), 100ms);
+}
+
+TEST_P(Exchange, LossThatBeginsLateIsNoticedWithinASecondAndForgottenWithinTen) {
+  connect({});
+  run_for(5s);
+  EXPECT_FALSE(left.loss().any());
+
+  set_loss(0.01);
+  run_for(1s);
+  EXPECT_TRUE(left.loss().any() && right.loss().any());
+  const std::vector<Duration> times = run_for(2s);
+  EXPECT_LT(times[times.size() * 99 / 100], 10 * kRoundTrip);
+
+  set_loss(0);
+  run_for(10s);
+  EXPECT_FALSE(left.loss().any() || right.loss().any());
+  EXPECT_EQ(probes_per_strip(1s), 0);
+}
+
+TEST_P(Exchange, ACleanRateLimitedLinkDrawsAlmostNoProbes) {
+  connect({.bytes_per_second = 1e6}, 10us);  // a strip takes 33 ms, on a path whose minimum round trip is 20 us
+  EXPECT_LT(probes_per_strip(10s), 0.05);
+  EXPECT_FALSE(left.loss().any());
+}
+
+TEST_P(Exchange, ALostRetransmissionIsHedgedOnTheOtherPath) {
+  connect({});
+  run_for(100ms);
+  world.tcp(0).lose_until[0] = world.now + 1s;
+  EXPECT_LT(step(), 100ms);
+  EXPECT_EQ(left.counters().hedges.get(), 1U);
+}
+
+// One sender, on paths whose faults are staged by hand.
 class LossTimers : public testing::Test {
  protected:
   // One step of a paced exchange. Returns how long its strip took.
@@ -24,25 +106,72 @@ class LossTimers : public testing::Test {
     return took;
   }
 
-  // Stalls the path, sends a strip into it, and returns how long the link takes to ask after that strip.
-  Duration time_to_probe(PathId path) {
+  // Stalls the path, sends a strip into it, and returns how long the link takes to probe.
+  Duration time_to_probe(PathId path, bool quiet = false) {
     const Time began = world.now;
-    const uint64_t before = sender.counters().probes.get();
     world.pipe(path, 0).stalled_until = kNever;
     sender.issue(kStream, 0, kStrip);
+    if (quiet) sender.begin_quiet(kStream);
+    const uint64_t before = sender.counters().probes.get();
     EXPECT_TRUE(world.run([&] { return sender.counters().probes.get() != before; }, began + 10s));
     return world.now - began;
   }
+
+  // As if other links of the process had just lost one packet in a hundred.
+  void observe_loss() { sender.loss().add(1000, 10, world.now); }
 
   World world{1, 0};
   Process& sender = world.side(0);
 };
 
-TEST_F(LossTimers, APeerThatIsOftenBusyDoesNotSlowTheRepairOfALoss) {
-  const PathId path = world.open({.jitter = 1ns}, 0);
+TEST_F(LossTimers, WithoutLossAProbeWaitsOutTheAcknowledgementDelay) {
+  const Duration took = time_to_probe(world.open({}, 0));
+  EXPECT_GT(took, kMaxAckDelay);
+  EXPECT_LT(took, kMaxAckDelay + 1ms);
+}
+
+TEST_F(LossTimers, AQuietDoesNotWaitOutTheAcknowledgementDelay) {
+  const PathId path = world.open({.latency = 2ms}, 0);
+  for (int step = 0; step < 50; ++step) send_strip([] {});
+  EXPECT_LT(time_to_probe(path, true), 15ms);
+}
+
+TEST_F(LossTimers, LossOnOneLinkShortensTheTimerOfAnother) {
+  const PathId path = world.open({}, 0);
+  observe_loss();
+  EXPECT_LT(time_to_probe(path), 1ms);
+}
+
+TEST_F(LossTimers, LossThatThePeerReportsShortensTheTimer) {
+  const PathId path = world.open({}, 0);
+  world.side(1).loss().add(1000, 10, world.now);
   send_strip([] {});
-  for (int step = 0; step < 20; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
+  EXPECT_LT(time_to_probe(path), 1ms);
+}
+
+TEST_F(LossTimers, AnAcknowledgementThatWasHeldIsNotTakenForALongRoundTrip) {
+  world.open({.latency = 1ms}, 0);
+  for (int step = 0; step < 30; ++step) {
+    sender.issue(kStream, 0, kStrip);
+    world.run_for(100ms);
+  }
+  EXPECT_FALSE(sender.link().in_flight());
+  EXPECT_LT(sender.link().recovery().rtt().probe_timeout(), 2200us);
+}
+
+TEST_F(LossTimers, APeerThatStallsOnceDoesNotSlowTheRepairOfALoss) {
+  const PathId path = world.open({.jitter = 1ns}, 0);
+  for (int step = 0; step < 20; ++step) send_strip([] {});
+  observe_loss();
+  send_strip([&] { world.side(1).paused_until = world.now + 100ms; });
   EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 1ms);
+}
+
+TEST_F(LossTimers, APeerThatIsOftenBusyDelaysTheRepairOfALossByNoMoreThanItself) {
+  const PathId path = world.open({.jitter = 1ns}, 0);
+  observe_loss();
+  for (int step = 0; step < 40; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
+  EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 5ms);
 }
 
 TEST_F(LossTimers, APathThatReordersIsNotTakenForOneThatLoses) {
@@ -51,51 +180,18 @@ TEST_F(LossTimers, APathThatReordersIsNotTakenForOneThatLoses) {
   EXPECT_LT(sender.counters().retransmits.get(), 10U);
 }
 
-TEST_F(LossTimers, ANewProcessDoesNotTakeItsNetworkToBeSound) { EXPECT_LT(time_to_probe(world.open({}, 0)), 1ms); }
-
-TEST_F(LossTimers, APeerThatWasSlowToReadDoesNotPutOffAProbe) {
-  const PathId path = world.open({.reading_time = 9ms}, 0);
-  send_strip([&] { world.pipe(path, 0).stalled_until = world.now + 1ms; });
-  EXPECT_LT(time_to_probe(path), 1ms);
-}
-
-TEST_F(LossTimers, OldProgressDoesNotExcuseTheFirstLossInALongWhile) {
-  const PathId path = world.open({}, 0);
-  for (int step = 0; step < 50; ++step) send_strip([] {});
-  const Duration took = time_to_probe(path);
-  EXPECT_GT(took, 10ms);
-  EXPECT_LT(took, 15ms);
-}
-
-TEST_F(LossTimers, AFarMachineMayStallForTenRoundTripsUnprobed) {
-  const PathId path = world.open({.latency = 2ms}, 0);
-  for (int step = 0; step < 50; ++step) send_strip([] {});
-  const Duration took = time_to_probe(path);
-  EXPECT_GT(took, 35ms);
-  EXPECT_LT(took, 45ms);
-}
-
-TEST_F(LossTimers, AQuietDoesNotSitOutAFarMachinesStall) {
-  const PathId path = world.open({.latency = 2ms}, 0);
-  for (int step = 0; step < 50; ++step) send_strip([] {});
-  world.pipe(path, 0).stalled_until = kNever;
-  sender.issue(kStream, 0, kStrip);
-  sender.begin_quiet(kStream);
-  const uint64_t before = sender.counters().probes.get();
-  EXPECT_TRUE(world.run([&] { return sender.counters().probes.get() != before; }, world.now + 15ms));
-}
-
 TEST_F(LossTimers, APathThatCannotRepairItselfAsksForAnotherButABusyPeerDoesNot) {
   const PathId path = world.open({}, 0);
-  const auto stalled = [&] { return sender.link().recovery().stalled(); };
-  world.side(1).paused_until = world.now + 30ms;
+  const auto needs_new_path = [&] { return sender.link().recovery().needs_new_path(); };
+  observe_loss();
+  world.side(1).paused_until = world.now + 300ms;
   sender.issue(kStream, 0, kStrip);
-  EXPECT_FALSE(world.run(stalled, world.now + 40ms));
+  EXPECT_FALSE(world.run(needs_new_path, world.now + 400ms));
 
   time_to_probe(path);
-  EXPECT_TRUE(world.run(stalled, world.now + 5ms));
+  EXPECT_TRUE(world.run(needs_new_path, world.now + 5ms));
   world.open({}, 1);
-  EXPECT_FALSE(world.run(stalled, world.now + 1s));
+  EXPECT_FALSE(world.run(needs_new_path, world.now + 1s));
 }
 
 TEST_F(LossTimers, ASmallPutDoesNotQueueBehindAWindowOfALongOne) {

@@ -6,18 +6,19 @@
 #include "base/path_stats.h"
 #include "link/dice.h"
 #include "link/staging.h"
+#include "link/tcp_model.h"
 #include "wire/frame.h"
 
 namespace halyard::sim {
 
 struct PathModel {
   Duration latency = 20us;
-  Duration reading_time{};     // which TCP's smoothed round trip includes
   size_t capacity = 1 * kMiB;  // with more than this unread, the path has a backlog
   // A path with any of these is unreliable, as an impaired one is.
   Duration jitter{};
   double drop = 0;
   double duplicate = 0;
+  TcpNetwork tcp;  // only for a reliable path
 
   bool reliable() const { return jitter == Duration::zero() && drop == 0 && duplicate == 0; }
 };
@@ -27,6 +28,9 @@ class Pipe {
   PathModel model;
   Time stalled_until{};  // kNever for a black hole
 
+  // From now on, `tcp` decides when the bytes that its end `from` writes arrive.
+  void carry_by(TcpModel& tcp, int from) { tcp_ = &tcp, from_ = from; }
+
   void send(const Header& header, ByteView payload, const Staging::Reused& reused, Time now, Dice& dice) {
     for (int copies = dice.chance(model.duplicate) ? 2 : 1; copies > 0; --copies) {
       if (dice.chance(model.drop)) continue;
@@ -35,17 +39,20 @@ class Pipe {
       for (const ByteView part : {bytes_of(header), payload}) frame.insert(frame.end(), part.begin(), part.end());
       unread_ += frame.size();
       travelling_.emplace(now + model.latency + dice.up_to(model.jitter), Frame{std::move(frame), reused});
+      if (tcp_) tcp_->write(from_, sizeof header + payload.size(), now);
     }
   }
 
   // When there will next be something to read.
   Time due() const {
     if (unread_ == 0) return kNever;
+    if (tcp_) return tcp_->delivered(from_) == progress_ ? kNever : stalled_until;
     return std::max(stalled_until, offset_ < front_.bytes.size() ? Time() : travelling_.begin()->first);
   }
 
   // Up to `most` bytes of what has arrived, whatever frames they belong to.
   Bytes read(size_t most, Time now) {
+    if (tcp_) most = std::min<uint64_t>(most, tcp_->delivered(from_) - progress_);
     Bytes bytes;
     while (bytes.size() < most && due() <= now) {
       if (offset_ == front_.bytes.size()) {
@@ -61,7 +68,6 @@ class Pipe {
       offset_ += count;
       unread_ -= count;
       progress_ += count;
-      moved_at_ = now;
     }
     return bytes;
   }
@@ -76,15 +82,14 @@ class Pipe {
   bool blocked() const { return unread_ > model.capacity; }
 
   PathStats stats(Time now) const {
+    if (tcp_) return tcp_->stats(from_);
     const bool in_flight =
         unread_ != 0 && (now < stalled_until || (!travelling_.empty() && now < travelling_.rbegin()->first));
     return {.delivered = !in_flight && !blocked(),
             .in_flight = in_flight,
             .retransmitting = in_flight && now < stalled_until,
-            .progress = progress_,
-            .silence = now - moved_at_,
-            .round_trip = 2 * model.latency + model.reading_time,
-            .least_round_trip = 2 * model.latency};
+            .bytes_acked = progress_,
+            .min_round_trip = 2 * model.latency};
   }
 
  private:
@@ -98,7 +103,8 @@ class Pipe {
   size_t offset_ = 0;
   size_t unread_ = 0;
   uint64_t progress_ = 0;
-  Time moved_at_{};
+  TcpModel* tcp_ = nullptr;
+  int from_ = 0;
 };
 
 }  // namespace halyard::sim

@@ -142,7 +142,7 @@ void Program::fail_quiet(Thread& thread) {
 size_t Program::draw_size(size_t most) {
   size_t size = dice_.between(0, dice_.chance(0.7) ? usual_size_ : 40);
   if (usual_size_ > kMaxPayload && dice_.chance(0.2))  // at the edges of the link's own limits
-    size = dice_.one_of<size_t>({SendQueue::kSmallPayload, kMaxPayload, 2 * kMaxPayload}) + dice_.below(19) - 9;
+    size = dice_.one_of<size_t>({kSmallPayloadBytes, kMaxPayload, 2 * kMaxPayload}) + dice_.below(19) - 9;
   size = std::min({size, most, std::max<size_t>(bytes_left_, 40)});
   bytes_left_ -= std::min(size, bytes_left_);
   return size;

@@ -11,7 +11,7 @@ constexpr Duration kTimeToFinish = 120s;
 class Simulation {
  public:
   Simulation(uint64_t seed, Variation variation)
-      : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}} {
+      : world_(seed, first_sequence(seed)), programs_{{{world_, 0}, {world_, 1}}}, tcp_(variation.tcp) {
     world_.quiets_fail = variation.quiets_fail;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
@@ -81,13 +81,17 @@ class Simulation {
   // The agent's rule: it dials only when its link has something in flight, and no path that works.
   bool wants_path(int side) {
     const Link& link = world_.side(side).link();
-    return link.in_flight() && link.recovery().all_stuck(world_.now - 2 * kDialPeriod);
+    return link.in_flight() && (link.paths().up().count() == 0 || link.recovery().needs_new_path());
   }
 
   void dial() {
     PathModel model{.latency = dice_.one_of<Duration>({2us, 50us, 2ms}),
                     .capacity = dice_.one_of<size_t>({2 * kKiB, 100 * kKiB, 8 * kMiB})};
-    if (impaired_) {
+    if (tcp_) {
+      model.tcp = {.mtu = dice_.one_of<size_t>({1500, 9000, 60'000}),
+                   .loss = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1}),
+                   .bytes_per_second = dice_.one_of({0.0, 125e6})};
+    } else if (impaired_) {
       model.jitter = dice_.one_of<Duration>({1ns, 100us, 5ms});
       model.drop = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
       model.duplicate = dice_.one_of({0.0, 0.01, 0.3});
@@ -107,8 +111,12 @@ class Simulation {
     if (!world_.exists(path)) return;
     if (dice_.chance(0.3)) return world_.reset(path, side, span);
     const Time until = dice_.chance(0.25) ? kNever : world_.now + span;
-    world_.pipe(path, side).stalled_until = until;
-    if (dice_.chance(0.5)) world_.pipe(path, 1 - side).stalled_until = until;
+    cut(path, side, until);
+    if (dice_.chance(0.5)) cut(path, 1 - side, until);
+  }
+
+  void cut(PathId path, int from, Time until) {
+    (tcp_ ? world_.tcp(path).lose_until[from] : world_.pipe(path, from).stalled_until) = until;
   }
 
   // Black holes stay: the links must find their way round them.
@@ -121,6 +129,7 @@ class Simulation {
   World world_;
   Dice& dice_ = world_.dice;
   std::array<Program, 2> programs_;
+  bool tcp_;
   bool impaired_ = dice_.chance(0.6);
   bool calm_ = false;
   Time dial_at_{};

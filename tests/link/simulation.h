@@ -17,6 +17,7 @@ struct Totals {
 struct Variation {
   bool quiets_fail = false;
   size_t packet_bytes = 0;
+  bool tcp = false;  // every path is a modelled TCP connection, whose packets can be lost
 };
 
 // Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.

@@ -45,6 +45,8 @@ TEST(Simulation, KeepsThemWhenFailedQuietsTakeTheirBuffersBack) { run_seeds({.qu
 
 TEST(Simulation, KeepsThemWhenPutsAreHalved) { run_seeds({.quiets_fail = true, .packet_bytes = 36'000}); }
 
+TEST(Simulation, KeepsThemOverTcpThatLosesPackets) { run_seeds({.quiets_fail = true, .tcp = true}); }
+
 TEST(Simulation, ReplaysFromItsSeed) {
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Totals once;

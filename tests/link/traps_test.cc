@@ -141,7 +141,7 @@ TEST_F(Trap, FragmentsParkedBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
   const PathId path = world.open({.capacity = 4 * kWindowBytes, .jitter = 1ns}, 0);
   Epoch epoch = 0;
   for (const size_t bytes :
-       {size_t{0}, SendQueue::kSmallPayload}) {  // the window fills with fragments, then with bytes
+       {size_t{0}, kSmallPayloadBytes}) {  // the window fills with fragments, then with bytes
     sender.issue(kStream, epoch++, kStrip);
     world.pipe(path, 0).lose_frames();
     while (!sender.link().send_queue().has_queue()) sender.issue(kStream, epoch, {.bytes = bytes, .width = 8});
@@ -202,7 +202,7 @@ TEST_F(Regression, ABlackHoleIsNoticedThoughItsBacklogKeepsEveryFragmentOut) {
   receiver.issue(kStream, 0, kNote);
   ASSERT_TRUE(eventually([&] { return world.pipe(only, 0).blocked(); }));  // by an acknowledgement
   sender.issue(kStream, 0, kStrip);
-  EXPECT_TRUE(eventually([&] { return sender.link().recovery().all_stuck(world.now); }));
+  EXPECT_TRUE(eventually([&] { return sender.link().recovery().needs_new_path(); }));
 }
 
 TEST_F(Regression, ASuspectPathThatIsTheLastOneLeftCanStillBeFoundStuck) {
@@ -217,7 +217,7 @@ TEST_F(Regression, ASuspectPathThatIsTheLastOneLeftCanStillBeFoundStuck) {
   stall(suspect);
   world.reset(spare, 0, 0s);
   sender.issue(kStream, 0, kNote);
-  EXPECT_TRUE(eventually([&] { return sender.link().recovery().all_stuck(world.now); }));
+  EXPECT_TRUE(eventually([&] { return sender.link().recovery().needs_new_path(); }));
 }
 
 TEST_F(Regression, AContextThatTakesOverAStreamKeepsItsFirstFenceWhenTheWindowIsFull) {

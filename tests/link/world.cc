@@ -91,7 +91,8 @@ void Process::send(PathId path, const Header& header, ByteView payload) {
 
 PathStats Process::stats(PathId path) {
   // TCP learns what has arrived from its own acknowledgements, which need the other direction.
-  if (world_.now < world_.pipe(path, 1 - side_).stalled_until) return {.in_flight = true};
+  const Pipe& back = world_.pipe(path, 1 - side_);
+  if (back.model.tcp.mtu == 0 && world_.now < back.stalled_until) return {.in_flight = true};
   return world_.pipe(path, side_).stats(world_.now);
 }
 
@@ -104,8 +105,10 @@ PathId World::open(const PathModel& model, uint32_t order) {
   const PathId path = (std::find(wires_.begin(), wires_.end(), std::nullopt) - wires_.begin()) % kMaxPaths;
   for (const int index : {0, 1}) close(path, index);
   wires_[path] = Wire{};
+  if (model.tcp.mtu != 0) wires_[path]->tcp.emplace(model.tcp, model.latency, dice);
   for (const int index : {0, 1}) {
     pipe(path, index).model = model;
+    if (model.tcp.mtu != 0) pipe(path, index).carry_by(tcp(path), index);
     side(index).link().on_path_up(path, order, model.reliable());
     woken_[index] = true;
   }
@@ -133,6 +136,14 @@ Time World::due(int index) {
   return std::max(due, sides_[index].paused_until);
 }
 
+// The kernels run even while their processes are paused.
+Time World::kernels_due() const {
+  Time due = kNever;
+  for (const auto& wire : wires_)
+    if (wire && wire->tcp) due = std::min(due, wire->tcp->due());
+  return due;
+}
+
 void World::step(int index) {
   const uint64_t start = dice.below(kMaxPaths);
   for (PathId count = 0; count < kMaxPaths; ++count) {
@@ -155,6 +166,12 @@ void World::step(int index) {
 bool World::run(FunctionRef<bool()> done, Time limit) {
   while (!done()) {
     const std::array due_at{std::max(now, due(0)), std::max(now, due(1))};
+    if (const Time kernels = kernels_due(); kernels < limit && kernels <= std::min(due_at[0], due_at[1])) {
+      now = std::max(now, kernels);
+      for (auto& wire : wires_)
+        if (wire && wire->tcp) wire->tcp->advance(now);
+      continue;
+    }
     const int next = due_at[0] == due_at[1] ? static_cast<int>(dice.below(2)) : due_at[1] < due_at[0];
     if (due_at[next] >= limit) {
       now = std::max(now, limit);

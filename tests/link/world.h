@@ -19,6 +19,7 @@ class Process final : private Transport, private Target {
 
   Link& link() { return link_; }
   const Counters& counters() const { return counters_; }
+  LossEstimator& loss() { return link_shared_.loss; }
   Time paused_until{};
   bool mailbox_full = false;
 
@@ -70,6 +71,7 @@ class World {
 
   Process& side(int index) { return sides_[index]; }
   Pipe& pipe(PathId path, int from) { return wires_[path]->pipes[from]; }
+  TcpModel& tcp(PathId path) { return *wires_[path]->tcp; }
   bool exists(PathId path) const { return wires_[path].has_value(); }
 
   // A path with a lower `order` is preferred. If there are too many already, the first makes way.
@@ -84,11 +86,13 @@ class World {
  private:
   struct Wire {
     std::array<Pipe, 2> pipes;
+    std::optional<TcpModel> tcp;
     std::array<Time, 2> closes_at{kNever, kNever};
     std::array<bool, 2> open{true, true};
   };
 
   Time due(int side);
+  Time kernels_due() const;
   void step(int side);
   void close(PathId path, int side);
 

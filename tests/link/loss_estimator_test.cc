@@ -1,0 +1,103 @@
+// What counts as a lost packet, and how the estimate of loss rises, spreads and decays.
+#include "link/loss_estimator.h"
+
+#include <gtest/gtest.h>
+
+#include "link/loss_sampler.h"
+
+namespace halyard {
+namespace {
+
+class LossEstimate : public testing::Test {
+ protected:
+  // Sends 1,000 packets a second, and loses one in `period` of them, or none if that is 0.
+  void run_for(Duration span, int period) {
+    for (const Time end = now + span; now < end; now += 1ms) loss.add(1, period != 0 && ++sent % period == 0, now);
+  }
+
+  LossEstimator loss;
+  Time now{1h};
+  int sent = 0;
+};
+
+TEST_F(LossEstimate, ACleanHourDoesNotHideLossThatBeginsAfterIt) {
+  run_for(1h, 0);
+  run_for(1s, 100);
+  EXPECT_TRUE(loss.heavy());
+}
+
+TEST_F(LossEstimate, ForgetsEvenTotalLossWithinTenSeconds) {
+  run_for(60s, 1);
+  run_for(10s, 0);
+  EXPECT_FALSE(loss.any() || loss.heavy());
+}
+
+TEST_F(LossEstimate, ForgetsWhileNothingIsSent) {
+  run_for(5s, 100);
+  loss.advance(now + 10s);
+  EXPECT_FALSE(loss.any());
+}
+
+TEST_F(LossEstimate, OneEarlyLossIsNotHeavyLoss) {
+  loss.add(2, 1, now);
+  EXPECT_TRUE(loss.any());
+  EXPECT_FALSE(loss.heavy());
+}
+
+TEST_F(LossEstimate, TwoProcessesDoNotKeepEachOthersReportsAlive) {
+  LossEstimator peer;
+  peer.on_report(UINT8_MAX, now);  // a report from the network is not trusted to be in range
+  EXPECT_TRUE(peer.any());
+  for (const Time end = now + 10s; now < end; now += 1ms) {
+    for (LossEstimator* each : {&loss, &peer}) each->advance(now);
+    loss.on_report(peer.level(), now);
+    peer.on_report(loss.level(), now);
+  }
+  EXPECT_FALSE(loss.any() || peer.any());
+}
+
+class LossSamples : public testing::Test {
+ protected:
+  // Returns the losses that the next sample confirms.
+  uint64_t after(uint32_t retransmissions, uint32_t duplicates, uint64_t bytes_acked = 1000) {
+    stats.retransmissions += retransmissions;
+    stats.duplicates += duplicates;
+    stats.bytes_acked += bytes_acked;
+    return sampler.sample(stats).lost;
+  }
+
+  LossSampler sampler;
+  PathStats stats;
+};
+
+TEST_F(LossSamples, CountARetransmissionOnceAtTheSampleAfterIt) {
+  EXPECT_EQ(after(2, 0), 0U);
+  EXPECT_EQ(after(0, 0), 2U);
+  EXPECT_EQ(after(0, 0), 0U);
+}
+
+TEST_F(LossSamples, DoNotCountRetransmissionsThatAreReportedAsDuplicatesASampleLater) {
+  EXPECT_EQ(after(1, 0), 0U);
+  for (int sample = 0; sample < 10; ++sample) EXPECT_EQ(after(1, 1), 0U);
+  EXPECT_EQ(after(0, 1), 0U);
+  EXPECT_EQ(after(0, 0), 0U);
+}
+
+TEST_F(LossSamples, DoNotCountRetransmissionsToAMachineThatIsPaused) {
+  for (int sample = 0; sample < 5; ++sample) EXPECT_EQ(after(1, 0, 0), 0U);
+  EXPECT_EQ(after(0, 5), 0U);
+}
+
+TEST_F(LossSamples, AreNotCancelledByEarlierDuplicatesThatTheNetworkMade) {
+  after(0, 100);
+  after(1, 0);
+  EXPECT_EQ(after(0, 0), 1U);
+}
+
+TEST_F(LossSamples, AllowForTotalsThatWrap) {
+  sampler.sample({.packets = UINT32_MAX - 1});
+  EXPECT_EQ(sampler.sample({.packets = 3}).packets, 5U);
+}
+
+}  // namespace
+}  // namespace halyard
