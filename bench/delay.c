@@ -61,7 +61,8 @@ static int64_t release(Line* line) {
   const int64_t present = now_ns();
   const uint32_t first = line->oldest;
   while (line->oldest != line->end && line->held[line->oldest % CAPACITY].release_ns <= present) line->oldest++;
-  if (line->oldest != first) nfq_set_verdict_batch(line->queue, line->held[(line->oldest - 1) % CAPACITY].id, NF_ACCEPT);
+  if (line->oldest != first)
+    nfq_set_verdict_batch(line->queue, line->held[(line->oldest - 1) % CAPACITY].id, NF_ACCEPT);
   if (line->oldest == line->end) return -1;
   const int64_t left = line->held[line->oldest % CAPACITY].release_ns - now_ns();
   return left > 0 ? left : 0;

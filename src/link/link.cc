@@ -126,7 +126,8 @@ void Link::transmit_due(Time now) {
     Fragment& fragment = window_[at];
     if (fragment.state != Fragment::State::kDue) continue;
     // A quiet that began meanwhile could not ask after this one.
-    if (fragment.transmissions != 0 || (window_.due() == 1 && recovery_.quiet_pending())) fragment.header.flags |= Header::kAckNow;
+    if (fragment.transmissions != 0 || (window_.due() == 1 && recovery_.quiet_pending()))
+      fragment.header.flags |= Header::kAckNow;
     if (!transmit(fragment, now)) return;
   }
 }

@@ -92,7 +92,7 @@ class Link final : private Receiver::Replies {
   PathMask probed_;  // and not yet answered
   PathId last_heard_ = 0;
   size_t packet_bytes_ = 0;
-  Sequence ack_ = 0;       // the cumulative acknowledgement that frames carry
+  Sequence ack_ = 0;        // the cumulative acknowledgement that frames carry
   Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke

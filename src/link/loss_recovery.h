@@ -54,8 +54,8 @@ class LossRecovery {
     Time check_at = kNever;
     Time sample_at{};
     Time last_sent{};
-    Time first_timeout{};     // of the present run of timeouts
-    Time delivered_before{};  // what was sent before this has reached the peer's kernel
+    Time first_timeout{};      // of the present run of timeouts
+    Time delivered_before{};   // what was sent before this has reached the peer's kernel
     Time recheck_at = kNever;  // a probe has overtaken a fragment, and another must follow by then
     Time checked_at{};
     uint64_t bytes_acked = 0;  // as of `checked_at`

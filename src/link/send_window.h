@@ -23,7 +23,7 @@ struct Fragment {
   State state = State::kApplied;
   PathId path = 0;
   uint8_t transmissions = 0;  // stops counting at 2
-  bool aside = false;  // it goes first by the second-best path
+  bool aside = false;         // it goes first by the second-best path
   Time sent;
   OperationId operation_id = 0;
   Stream* stream = nullptr;

@@ -1,4 +1,5 @@
-// The table of a link's timeouts. Each follows from the round-trip estimate and the loss estimate, and from nothing else.
+// The table of a link's timeouts. Each follows from the round-trip estimate and the loss estimate, and from nothing
+// else.
 #pragma once
 
 #include "link/loss_estimator.h"
@@ -13,8 +14,8 @@ class Timeouts {
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
   //
   // Without loss this is RFC 9002's probe timeout, which waits out the peer's acknowledgement delay. With loss, waiting
-  // a time T costs each fragment about T times the loss rate, while the chance of a needless probe falls roughly as 1/T.
-  // The sum is least when T is inversely proportional to the square root of the loss rate.
+  // a time T costs each fragment about T times the loss rate, while the chance of a needless probe falls roughly as
+  // 1/T. The sum is least when T is inversely proportional to the square root of the loss rate.
   Duration probe(bool prompt) const {
     const Duration without_loss = rtt_.probe_timeout() + (prompt ? kMaxReadDelay : kMaxAckDelay);
     if (!loss_.any()) return without_loss;

@@ -71,7 +71,8 @@ bool ConnectionManager::make_room_for_incoming() {
   const auto least = std::min_element(pending_.begin(), pending_.end(),
                                       [&](const auto& a, const auto& b) { return merit(a.second) < merit(b.second); });
   const PendingConnection& pending = least->second;
-  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod) return false;
+  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod)
+    return false;
   end(least, Outcome::kFailed);
   return true;
 }

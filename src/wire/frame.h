@@ -36,26 +36,26 @@ enum class FrameKind : uint8_t {
 struct Header {
   static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so read promptly and do not hold the acknowledgement
   static constexpr uint8_t kFetch = 2;   // kWrite: reply with the word's old value
-  static constexpr uint8_t kProbeAck = 4;       // kAck: `operand` is that of the probe that it answers
+  static constexpr uint8_t kProbeAck = 4;  // kAck: `operand` is that of the probe that it answers
   static constexpr uint8_t kLastOp = 6;
   static constexpr uint16_t kUnknownAckDelay = UINT16_MAX;
 
   FrameKind kind{};
   uint8_t flags = 0;
-  uint8_t op = 0;         // kWrite: how the word is updated, as a halyard_atomic_op
-  uint8_t width = 0;      // kWrite: the word's size in bytes, or 0 for no update
-  uint32_t length = 0;    // of the payload, in bytes
-  Sequence sequence = 0;  // of this fragment
-  Sequence ack = 0;       // in every frame: its sender has applied all of the receiver's fragments before this one
+  uint8_t op = 0;          // kWrite: how the word is updated, as a halyard_atomic_op
+  uint8_t width = 0;       // kWrite: the word's size in bytes, or 0 for no update
+  uint32_t length = 0;     // of the payload, in bytes
+  Sequence sequence = 0;   // of this fragment
+  Sequence ack = 0;        // in every frame: its sender has applied all of the receiver's fragments before this one
   uint16_t ack_delay = 0;  // in every frame: how long ago `ack` took its value, in kAckDelayUnit, or kUnknownAckDelay
-  uint16_t behind = 0;    // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
-  Token token = 0;     // chosen by whoever sends a request, and returned in its reply
+  uint16_t behind = 0;     // a fence: unless 0, apply this only after all fragments up to `sequence - behind`
+  Token token = 0;         // chosen by whoever sends a request, and returned in its reply
   uint8_t loss_level = 0;  // in every frame: its sender's estimate of packet loss, as a LossEstimator::Level
   uint8_t reserved = 0;
-  uint64_t address = 0;   // in the receiver's memory: a region in the top byte, and an offset
-  uint64_t word = 0;      // kWrite: the address of the signal or atomic word
-  uint64_t operand = 0;   // kWrite: the update's operand; kProbe: the sender's clock; others as above
-  uint64_t extra = 0;     // kWrite: what a compare-and-swap expects
+  uint64_t address = 0;  // in the receiver's memory: a region in the top byte, and an offset
+  uint64_t word = 0;     // kWrite: the address of the signal or atomic word
+  uint64_t operand = 0;  // kWrite: the update's operand; kProbe: the sender's clock; others as above
+  uint64_t extra = 0;    // kWrite: what a compare-and-swap expects
 
   bool is_fragment() const { return kind < FrameKind::kProbe; }
   bool is_request() const { return kind == FrameKind::kGet || (flags & kFetch); }

@@ -95,7 +95,8 @@ void TcpModel::emit(int end, uint64_t begin, uint64_t finish, bool duplicate, Ti
   own.acknowledged = own.received;
   own.link_free_at = std::max(own.link_free_at, now);
   if (network.bytes_per_second != 0)
-    own.link_free_at += Duration(std::llround(static_cast<double>(finish - begin + 52) / network.bytes_per_second * 1e9));
+    own.link_free_at +=
+        Duration(std::llround(static_cast<double>(finish - begin + 52) / network.bytes_per_second * 1e9));
   if (now < lose_until[end] || dice_->chance(network.loss)) return;
   if (begin != finish && lose_next[end] > 0) return void(--lose_next[end]);
 
@@ -124,12 +125,14 @@ void TcpModel::on_ack(const Packet& packet, Time now) {
 
   uint64_t newest_delivered = 0;
   for (Segment& segment : own.unacked) {
-    if (segment.sacked || (segment.end > packet.ack && !std::ranges::binary_search(packet.sacked, segment.begin))) continue;
+    if (segment.sacked || (segment.end > packet.ack && !std::ranges::binary_search(packet.sacked, segment.begin)))
+      continue;
     segment.sacked = true;
     segment.lost = false;
     if (window_limited) own.window += own.window < own.slow_start_threshold ? 1 : 1 / own.window;
     // An acknowledgement that comes too soon for a retransmission is for the original, and proves no loss.
-    if (!segment.retransmitted || segment.end > packet.ack) newest_delivered = std::max(newest_delivered, segment.serial);
+    if (!segment.retransmitted || segment.end > packet.ack)
+      newest_delivered = std::max(newest_delivered, segment.serial);
     if (!segment.retransmitted) own.smoothed_round_trip = (7 * own.smoothed_round_trip + (now - segment.sent)) / 8;
   }
   while (!own.unacked.empty() && own.unacked.front().end <= packet.ack) own.unacked.pop_front();

@@ -13,8 +13,8 @@
 namespace halyard::sim {
 
 struct TcpNetwork {
-  size_t mtu = 0;              // in bytes; zero means that the path is not modelled as TCP
-  double loss = 0;             // of each packet, both ways
+  size_t mtu = 0;               // in bytes; zero means that the path is not modelled as TCP
+  double loss = 0;              // of each packet, both ways
   double bytes_per_second = 0;  // of each direction; zero for no limit. The queue before the link never overflows.
 };
 

@@ -140,8 +140,7 @@ TEST_F(Trap, TwoProcessesThatFloodEachOtherWithPutsAndGetsBothFinish) {
 TEST_F(Trap, FragmentsParkedBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
   const PathId path = world.open({.capacity = 4 * kWindowBytes, .jitter = 1ns}, 0);
   Epoch epoch = 0;
-  for (const size_t bytes :
-       {size_t{0}, kSmallPayloadBytes}) {  // the window fills with fragments, then with bytes
+  for (const size_t bytes : {size_t{0}, kSmallPayloadBytes}) {  // the window fills with fragments, then with bytes
     sender.issue(kStream, epoch++, kStrip);
     world.pipe(path, 0).lose_frames();
     while (!sender.link().send_queue().has_queue()) sender.issue(kStream, epoch, {.bytes = bytes, .width = 8});

@@ -57,7 +57,8 @@ void print_counters() {
 }  // namespace
 
 void add_info_command(CLI::App& app) {
-  CLI::App* info = app.add_subcommand("info", "List the version, the interfaces, what the kernel refused, the settings and the counters");
+  CLI::App* info = app.add_subcommand(
+      "info", "List the version, the interfaces, what the kernel refused, the settings and the counters");
   info->footer("Example:\n  halyard info");
   info->callback([] {
     fmt::print("halyard {}\n", HALYARD_VERSION);
