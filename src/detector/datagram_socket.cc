@@ -38,15 +38,14 @@ DatagramSocket::DatagramSocket(Fd socket, const Secret& secret, JobId job, HostI
   if (local.port() != 0) open_deferred_socket(local);
 }
 
-// All of this only helps, so it is no error if the system refuses some of it.
+// These options are only optimizations, so it is no error if the system refuses some of them.
 void DatagramSocket::prepare(const Fd& socket) {
   set_option(socket, SOL_SOCKET, SO_RCVBUF, thresholds::kDatagramBufferBytes);
-  set_option(socket, SOL_SOCKET, SO_SNDBUF,
-             thresholds::kDatagramBufferBytes);            // datagrams for a lost host wait here for ARP to give up
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, thresholds::kDatagramBufferBytes);
   set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);  // ahead of bulk data, where the queue has bands
   set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
 
-  // A stranger's flood would crowd the beats out of the buffer.
+  // The kernel drops datagrams that lack the job's tag, so that a flood from outside cannot fill the receive buffer.
   const auto halves = std::bit_cast<std::array<uint32_t, 2>>(job_tag_);
   std::array<sock_filter, 6> program{{
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(udphdr)),
@@ -59,8 +58,8 @@ void DatagramSocket::prepare(const Fd& socket) {
   attach(socket, SO_ATTACH_FILTER, program);
 }
 
-// The port was bound without SO_REUSEPORT, so no other process has it, and other ranks, which bind the same way,
-// cannot.
+// Opens a second socket on the same port, to which the kernel steers the datagrams that can wait. No other process can
+// share the port, because every rank first binds its port without SO_REUSEPORT.
 void DatagramSocket::open_deferred_socket(const SocketAddress& local) {
   Fd quiet(::socket(local.family(), SOCK_DGRAM | SOCK_CLOEXEC, 0));
   prepare(quiet);
@@ -104,8 +103,8 @@ void DatagramSocket::send_delayed(Time now) {
     transmit(delayed_.begin()->second);
 }
 
-// A datagram that cannot be sent is one more that was lost. Unless the kernel is told that a host answers, it asks
-// again for that host's hardware address now and then, and sends nothing for seconds if a full link loses the question.
+// A failed send is treated as a lost datagram. MSG_CONFIRM tells the kernel that the host has answered. Without it the
+// kernel repeats ARP now and then, and sends nothing for seconds if a congested link loses the ARP request.
 void DatagramSocket::transmit(const Packet& packet) {
   const int confirm = heard_from_.erase(packet.address.ip()) ? MSG_CONFIRM : 0;
   sendto(socket_.get(), packet.bytes.data(), packet.bytes.size(), MSG_DONTWAIT | confirm, packet.address.get(),

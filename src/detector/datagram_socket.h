@@ -1,4 +1,5 @@
-// The datagram socket under the watch: it proves what it sends, and lets in only what is proven.
+// The failure detector's UDP socket. It adds a MAC to each datagram that it sends, and drops any that lacks a valid
+// one.
 #pragma once
 
 #include <map>
@@ -20,7 +21,7 @@ class DatagramSocket {
  public:
   DatagramSocket(Fd socket, const Secret& secret, JobId job, HostIndex own_host, const Impairment& impairment);
 
-  // Readable when something urgent has come. The rest can wait for the next `receive`, which saves most wake-ups.
+  // Readable when an urgent datagram has come. The others wait for the next `receive`, which saves most wake-ups.
   int descriptor() const { return socket_.get(); }
 
   // Sends to every address of another host, so that one dead interface loses nothing. Never waits.
@@ -30,17 +31,17 @@ class DatagramSocket {
   Time last_delayed() const { return delayed_.empty() ? Time() : delayed_.rbegin()->first; }
   void send_delayed(Time now);
 
-  // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many were unproven.
+  // Reads what has come, up to a bound that keeps a flood from starving the caller. Returns how many had no valid MAC.
   using Handler = FunctionRef<void(ByteView body, const Endpoint& source)>;
   size_t receive(Handler handle) { return drain(deferred_, handle) + drain(socket_, handle); }
 
  private:
   using JobTag = std::array<uint8_t, 8>;
-  // Leads every datagram.
+  // The start of every datagram.
   struct Preamble {
-    JobTag job_tag;    // the same for the whole job, and unknown to strangers, whom the kernel can therefore turn away
-    uint8_t can_wait;  // 0 or 1: the socket that the kernel should put it in
-    Proof proof;       // of the job's id and the body, which names both ends and the time
+    JobTag job_tag;    // derived from the job's secret, and checked by a socket filter in the kernel
+    uint8_t can_wait;  // 0 or 1: which of the two sockets the kernel should put it in
+    Proof proof;       // a MAC of the job's id and the body, which names both ends and the time
   };
   struct Packet {
     SocketAddress address;
@@ -54,7 +55,7 @@ class DatagramSocket {
   void transmit(const Packet& packet);
 
   Fd socket_;
-  Fd deferred_;  // on the same port, if the system allows
+  Fd deferred_;  // for datagrams that can wait, on the same port; closed if the system does not allow that
   Secret secret_;
   JobId job_;
   HostIndex own_host_;
@@ -62,7 +63,7 @@ class DatagramSocket {
   Impairment impairment_;
   std::minstd_rand random_;
   std::multimap<Time, Packet> delayed_;
-  std::set<IpAddress> heard_from_;  // since a datagram last went there
+  std::set<IpAddress> heard_from_;  // addresses heard from since a datagram last went to them
 };
 
 }  // namespace halyard

@@ -18,7 +18,7 @@
 namespace halyard {
 namespace {
 
-// What other threads have told the watch since it last looked. Repeats fold together, so it stays small.
+// What other threads have told the detector since its thread last looked. Repeats are merged, so it stays small.
 struct Inbox {
   struct Engagement {
     bool lasting = false;
@@ -72,7 +72,7 @@ class FailureDetector::Running {
     changed_.wait(lock, [&] { return gone_; });
   }
 
-  // The thread looks at least once a beat. What cannot wait that long rings instead.
+  // The thread reads the inbox at least once a heartbeat. Anything more urgent uses `post_and_wake`.
   void post(FunctionRef<void(Inbox&)> write) {
     const std::lock_guard lock(mutex_);
     write(inbox_);
@@ -86,8 +86,7 @@ class FailureDetector::Running {
 
  private:
   void run() {
-    setpriority(PRIO_PROCESS, gettid(),
-                thresholds::kDetectorNiceness);  // where that is allowed, busy programs cannot make a beat late
+    setpriority(PRIO_PROCESS, gettid(), thresholds::kDetectorNiceness);
     Membership membership(setup_, now());
     ExitMonitor exits;
     for (bool stop = false, busy = true; !stop;) {
@@ -96,7 +95,7 @@ class FailureDetector::Running {
       if (exited.empty())
         exited = exits.sleep({socket_.descriptor(), wake_.get(), stalls_.descriptor()}, busy ? kLongAgo : deadline);
 
-      // A process that leaves says so before it exits, so the socket is read first.
+      // A process sends its leave message before it exits, so the socket is read before exits are handled.
       receive(membership);
       for (const Identity process : exited) membership.handle_exit(process);
       liveness_.take(membership);
@@ -110,8 +109,8 @@ class FailureDetector::Running {
     }
   }
 
-  // The program may exit on hearing news, and the datagrams that HALYARD_IMPAIR is delaying would end with it. So it
-  // hears when the last of those has gone, which wakes this thread.
+  // The program may exit on hearing a verdict, which would discard the datagrams that HALYARD_IMPAIR is delaying. So
+  // the program is told only when the last of those has been sent.
   bool holds_changes_back(const Membership& membership, Time time) {
     if (!changes_due_ && membership.view().has_changes()) changes_due_ = socket_.last_delayed();
     if (changes_due_ > time) return true;
@@ -148,7 +147,7 @@ class FailureDetector::Running {
     return inbox.stop;
   }
 
-  // Returns whether there were any, in which case membership has more to do.
+  // Delivers events to the listener. Returns whether there were any, in which case membership must advance again.
   bool tell_events(Membership& membership) {
     const Time until = now() + thresholds::kEventDeliverySlice;
     bool any = false;

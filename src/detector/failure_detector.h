@@ -1,4 +1,4 @@
-// Runs membership for this process, on a thread and a datagram socket of its own, so that a heartbeat never queues
+// Runs the membership protocol for this process. It has its own thread and UDP socket, so that a heartbeat never queues
 // behind data or waits for the agent's lock.
 #pragma once
 
@@ -20,7 +20,7 @@ namespace halyard {
 
 class FailureDetector {
  public:
-  // Called on the watch's thread, one at a time, with no lock held.
+  // Called on the detector's thread, one call at a time, with no lock held.
   class Listener {
    public:
     // Another process has failed or left. Returns once nothing more from it, or from an earlier incarnation of its
@@ -28,43 +28,43 @@ class FailureDetector {
     virtual void on_verdict(const Verdict& verdict) = 0;
     // `rank` has a living replacement. Its predecessor's verdict always comes first.
     virtual void on_joined(Rank rank, const Endpoint& endpoint) = 0;
-    // This process is out. `reason` is what its calls report from now on. Nothing follows it.
+    // This process is no longer in the job. `reason` is what its calls report from now on. No call follows this one.
     virtual void on_excluded(const Verdict& reason) = 0;
     virtual void on_epoch_broadcast(const EpochBroadcast& broadcast) = 0;
-    // This process has ended a dispute. The verdict follows.
+    // This process has ended a partial partition by evicting one of its ends. The verdict follows.
     virtual void on_eviction(const Eviction& eviction) = 0;
 
    protected:
     ~Listener() = default;
   };
 
-  // `socket` is bound to `mine.datagram_port`. The references outlive the watch.
+  // `socket` is bound to `mine.datagram_port`. The references must outlive the detector.
   FailureDetector(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket, Counters& counters,
                   Listener& listener);
   ~FailureDetector();
 
-  // Returns this process's incarnation, once its fixed watchers answer (in a large job, half will do after 10 s). A
-  // replacement first learns the membership, which the listener hears as verdicts and joins, and returns when every
+  // Returns this process's incarnation once its observers have answered (in a large job, half are enough after 10 s). A
+  // replacement first learns the membership, which the listener receives as verdicts and joins, and returns when every
   // living process has fenced its predecessor.
   Incarnation join(Time deadline);
 
-  // The rest never block for long, and may be called with the agent's lock held.
+  // The functions below never block for long, and may be called with the agent's lock held.
 
-  // Watches a peer that there is traffic with: for a few seconds, or for good if `lasting`. If it has never been heard
-  // from, its silence does not count before `grace_until`.
+  // Monitors a peer that this process exchanges data with: for a few seconds, or for good if `lasting`. If the peer has
+  // never been heard from, its silence does not count before `grace_until`.
   void engage(Identity peer, bool lasting, Time grace_until);
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
   // Every peer that has owed an acknowledgement for longer than `thresholds::ping_after`. Each list replaces the last.
   // The detector finds out whether data can reach them, and a cut counts even if heartbeats get through.
   void report_backlogs(std::vector<Backlog> backlogs);
-  // Pings have found a link to be full, which is to be believed until then.
+  // The data path has found a congested link, which the job should assume until that time.
   void found_congestion(Time until);
   void broadcast_epoch(const EpochBroadcast& broadcast);
-  // This process cannot go on, though it may be long in exiting. The job hears that it has, and it is out.
+  // This process cannot go on, though it may take long to exit. The job is told that it has exited.
   void resign();
 
-  // Tells the job that this process has passed the final barrier, and lingers briefly until that has been heard.
+  // Tells the job that this process has passed the final barrier, and waits briefly for its observers to acknowledge.
   void leave();
 
  private:

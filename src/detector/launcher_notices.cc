@@ -26,7 +26,7 @@ void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> en
         socket.send(endpoints[observer], notice.encode(), true, {});
     }
   } catch (const std::exception&) {
-    // The watchers will notice the silence instead.
+    // The observers will detect the silence instead.
   }
 }
 
@@ -39,7 +39,7 @@ void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, 
         .admissions = {joiner}};
     socket.send(seed, join_request.encode(), true, {});
   } catch (const std::exception&) {
-    // It matters only if nobody is left to sponsor them, and then the start-up deadline ends the job.
+    // This matters only if no member is left to admit the joiners, and then the start-up deadline ends the job.
   }
 }
 

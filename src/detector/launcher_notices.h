@@ -1,4 +1,4 @@
-// What a launcher says to the watches, in their own datagrams. Any of it may be lost.
+// The membership datagrams that a launcher sends to failure detectors. Any of them may be lost.
 #pragma once
 
 #include <span>
@@ -10,11 +10,11 @@
 
 namespace halyard {
 
-// Tells the watchers of a process that it saw exit, which makes a verdict at once.
-// Who those watchers are depends on which ranks have `failed`, as far as the launcher knows.
+// Tells a process's observers that it has exited, which is a verdict at once. Who those observers are depends on which
+// ranks have `failed`, as far as the launcher knows.
 void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, Identity exited,
                    FunctionRef<bool(Rank)> failed) noexcept;
-// Knocks at `seed` in a claimant's name, asking for nothing, so that the two find each other.
+// Sends `seed` a join request in `joiner`'s name that asks for nothing, so that two joiners learn of each other.
 void introduce_joiner(const Secret& secret, JobId job, const Admission& joiner, Rank rank,
                       const Endpoint& seed) noexcept;
 

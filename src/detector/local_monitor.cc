@@ -10,8 +10,8 @@
 namespace halyard {
 namespace {
 
-// ppoll is exact, but it does not count the time for which the process is stopped. A watch that slept on after one
-// pause, and into the next, would take the two for one.
+// ppoll is precise, but its timeout does not run while the process is stopped. A detector that slept on after one pause
+// and into the next would take the two for one long pause. So long sleeps use poll, whose deadline is absolute.
 void poll_until(std::span<pollfd> polled, Time deadline) {
   const Duration left = deadline - now();
   if (left > 10ms) {
@@ -29,7 +29,7 @@ std::vector<Identity> ExitMonitor::follow(const std::vector<Identity>& processes
   std::vector<Identity> gone;
   for (const Identity process : processes) {
     if (pidfds_.contains(process)) continue;
-    // If the system will not give a pidfd, silence tells instead.
+    // If the system gives no pidfd, the exit is detected by silence instead.
     const long pidfd = syscall(SYS_pidfd_open, view.endpoint(process.rank).pid, 0);
     if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
     pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));

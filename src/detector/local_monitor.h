@@ -1,4 +1,4 @@
-// What the watch can learn from its own machine.
+// What the failure detector learns from its own machine's kernel, without heartbeats.
 #pragma once
 
 #include <initializer_list>
@@ -11,10 +11,10 @@
 
 namespace halyard {
 
-// The processes on this host whose exits the watch looks out for.
+// Detects the exits of other processes on this machine, through pidfds.
 class ExitMonitor {
  public:
-  // Looks out for these and no others. Returns those that turn out to have gone already.
+  // Monitors these processes and no others. Returns those that have already exited.
   std::vector<Identity> follow(const std::vector<Identity>& processes, const View& view);
   // Sleeps until one of them exits, one of `others` is readable, or the deadline. Returns those that exited.
   std::vector<Identity> sleep(std::initializer_list<int> others, Time deadline) const;
@@ -23,7 +23,7 @@ class ExitMonitor {
   std::map<Identity, Fd> pidfds_;
 };
 
-// Tells membership when the processes that it asks after last ran.
+// Reads from local processes' status pages when they last ran, for those that membership asks about.
 class LivenessMonitor {
  public:
   explicit LivenessMonitor(JobId job) : job_(job) {}

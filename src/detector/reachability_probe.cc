@@ -10,13 +10,13 @@ namespace {
 
 using namespace thresholds;
 
-// The peer takes it for a stranger's noise.
+// Sends zeros, which the peer discards as a failed handshake.
 bool send_noise(const Fd& socket, size_t bytes) {
   const Bytes noise(bytes);
   return send(socket.get(), noise.data(), noise.size(), MSG_NOSIGNAL) > 0;
 }
 
-bool has_carried(const Fd& socket) { return TcpInfo(socket).tcpi_bytes_acked > 1; }  // connecting counts as one
+bool has_carried(const Fd& socket) { return TcpInfo(socket).tcpi_bytes_acked > 1; }  // the SYN counts as one
 
 }  // namespace
 
@@ -37,7 +37,7 @@ const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
     }
     findings_.carried = now;
     if (lost >= kLostPingsForCongestion)
-      findings_.congested = now;  // a queue that is counted in bytes loses only large packets
+      findings_.congested = now;  // a queue that is limited in bytes drops only large packets
     ping = pings_.erase(ping);
   }
   return findings_;
@@ -47,7 +47,7 @@ Time ReachabilityProbe::start_of_run(int length) const {
   return lost() < length || sent_at_.empty() ? kNever : sent_at_[std::max(length - 1, 0)];
 }
 
-// The rate grows exponentially with time. So the many series that soon end cost little, and the rest are decisive.
+// The rate of pings grows exponentially with time. Most series end early and cost little, and the rest send enough.
 void ReachabilityProbe::ping(Duration least_gap, Time now) {
   const Duration gap = std::max(first_ping_gap(timeout_) / (sent_ + 1), least_gap);
   due_ = now + jittered(gap, random_word());
@@ -63,7 +63,7 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
     poller_.watch(socket, EPOLLOUT, *this);
     pings_.push_back({std::move(socket), number});
   } catch (const Error&) {
-    findings_.answered = findings_.congested = now;  // the shortage is ours, so the peer is not to blame
+    findings_.answered = findings_.congested = now;  // a local shortage is not the peer's fault
   }
 }
 

@@ -1,5 +1,6 @@
-// Asks whether TCP can reach a peer's machine. A ping is a call that proves nothing and is soon hung up. The far kernel
-// answers it even for a process that gets no time to run, and each is a fresh try, while a path backs off for seconds.
+// Tests whether TCP can reach a peer's machine. A ping is a TCP connection that is closed soon after it is made. The
+// peer's kernel accepts it even if the process gets no processor time. Each ping is a fresh attempt, whereas an
+// existing connection backs off for seconds.
 #pragma once
 
 #include <deque>
@@ -14,13 +15,13 @@ struct TcpInfo;
 
 class ReachabilityProbe final : private Poller::Handler {
  public:
-  // The latest time of each.
+  // The latest time at which each of these happened.
   struct Findings {
-    Time began{};               // a series
-    Time answered{};            // a ping connected, or the like
-    Time congested{};           // pings were slow, or many were lost before one that was not
+    Time began{};               // a series of pings began
+    Time answered{};            // a ping connected, or the machine was heard in another way
+    Time congested{};           // a ping was slow, or many were lost before one connected
     Time severely_congested{};  // dozens were lost in a row, and yet the next connected
-    Time carried{};             // the far machine took a packet of the largest size
+    Time carried{};             // the peer's machine acknowledged a full-size packet
   };
 
   ReachabilityProbe(const Endpoint& endpoint, Duration failure_timeout, Poller& poller)
@@ -28,25 +29,24 @@ class ReachabilityProbe final : private Poller::Handler {
   ReachabilityProbe(const ReachabilityProbe&) = delete;
   ~ReachabilityProbe() { keep_newest(0); }
 
-  // Begins a series, unless one is under way. If `full_size`, a ping that connects then sends a packet of the largest
-  // size.
+  // Begins a series, unless one is under way. If `full_size`, a ping that connects then sends a full-size packet.
   void proceed(bool full_size, Time now);
-  // Sends no more. Those that have gone may still be answered.
+  // Ends the series. Pings that are in flight may still be answered.
   void pause() { due_ = kNever; }
-  // The far machine has answered in some other way.
+  // The peer's machine was heard in some other way.
   void note_answer(Time when) { findings_.answered = std::max(findings_.answered, when); }
   const Findings& look(Time now);
-  // How many laden pings of the latest series have connected.
+  // How many pings of the latest series have connected and sent a full-size packet.
   int full_size_sent() const { return full_size_sent_; }
-  // The series under way has sent many that were to be laden, and not one of its pings has connected.
+  // Whether the present series has tried many full-size pings, and none of its pings has connected.
   bool many_lost() const {
     return lost() != 0 && connected_ == 0 && full_size_tried_ >= thresholds::kLostPingsForOneWayCut;
   }
 
   Time due() const { return due_; }
-  // How many the series under way has sent since one connected, or zero.
+  // How many pings the present series has sent since one last connected. Zero if no series is under way.
   int lost() const { return due_ == kNever ? 0 : in_a_row_; }
-  // When the earliest of the last `length` of those was sent, or kNever if they are fewer.
+  // When the earliest of the last `length` of those was sent, or kNever if there are fewer.
   Time start_of_run(int length) const;
   void ping(Duration least_gap, Time now);
 
@@ -70,12 +70,12 @@ class ReachabilityProbe final : private Poller::Handler {
   std::deque<Ping> pings_;
   Findings findings_;
 
-  // Of the present series.
+  // The state of the present series.
   bool full_size_ = false;
   Time due_ = kNever;
   int sent_ = 0;
   int in_a_row_ = 0;
-  std::deque<Time> sent_at_;  // of the latest
+  std::deque<Time> sent_at_;  // of the latest pings, newest first
   int connected_ = 0;
   int full_size_tried_ = 0;
   int full_size_sent_ = 0;

@@ -24,15 +24,16 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   congested_ = std::max(congested_, found.congested);
   severely_congested_ = std::max(severely_congested_, found.severely_congested);
   const bool full = is_congested(now);
-  // No excuse lasts for ever, except a full link that is seen to carry data, or has yet to be put to the test.
+  // After the start-up timeout it is a stall whatever the pings say, unless the link is congested and has either
+  // carried a full-size packet lately or not yet been offered enough of them.
   const bool untested = full && probe.full_size_sent() < kLostPingsForCongestedCut;
   if (std::max(owed, std::min(congested_, found.carried)) <= hopeless && !untested) return {owed, now};
 
-  // What comes from the peer does not show that anything reaches it.
+  // A cut may be one-way, so packets from the peer stop counting once many pings have been lost.
   const Time heard = probe.many_lost() && !full ? owed : std::max(owed, found.answered);
 
-  // Some networks pass every probe and no strip. So while data is being lost, small answers are not enough. But a full
-  // link explains the loss, and is burdened with large pings only now and then.
+  // Some networks pass small packets and drop large ones. So while TCP is timing out, only a full-size ping counts.
+  // Congestion explains the timeouts, though, and a congested link is sent full-size pings only now and then.
   const Time carried = std::max(owed, found.carried);
   const bool full_size = full ? carried < now - settings_.startup_timeout / 2 : backlog.timing_out;
   if ((full_size ? carried : heard) >= doubtful) {
@@ -42,7 +43,7 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   probe.proceed(full_size, now);
   due_ = std::min(due_, probe.due());
 
-  // Time alone is not evidence, since this process may have been too starved to ask.
+  // Elapsed time alone is not evidence, since this process may have had too little processor time to send pings.
   const Time asked = found.began - silence_before_pings(timeout);
   if (probe.full_size_sent() >= kPingsForLargePacketCut && !full) return {std::max(carried, asked), now};
   const Time proven = proven_from(probe, now);
@@ -57,8 +58,8 @@ Time StallDetector::proven_from(const ReachabilityProbe& probe, Time now) const 
                                                             : kLostPingsForCut);
 }
 
-// When many peers are lost at once, pinging each at the full rate would only starve this machine. Behind a full link
-// it takes a higher rate to be sure, and the many short series must not count against it.
+// The shortest gap between pings to one peer. It grows when many peers are lost at once, so as not to starve this
+// machine.
 Duration StallDetector::least_gap(Time now) const {
   const bool full = is_congested(now);
   const auto competes = [&](const auto& entry) { return entry.second.lost() > (full ? kLongRunOfLostPings : 0); };
@@ -75,7 +76,8 @@ void StallDetector::on_timer(Time now) {
     holders += probe.sockets() != 0;
     in_turn.push_back(&probe);
   }
-  // A starved process finds every ping due at once, and only the head of that burst gets into a full queue.
+  // A starved process finds every ping due at once, and only the start of that burst gets into a full queue. So the
+  // peer with the longest run of losses goes first.
   std::ranges::sort(in_turn, std::greater(), &ReachabilityProbe::lost);
   const Duration gap = least_gap(now);
   due_ = kNever;

@@ -1,5 +1,5 @@
-// Whether a fragment that is not being acknowledged is a sign of a cut. It is not if the peer is only starved, or the
-// network only full, and pings tell which.
+// Decides whether a missing acknowledgement means that data cannot reach a peer. It does not if the peer is only short
+// of processor time, or the network only congested. Reachability probes tell these cases apart.
 #pragma once
 
 #include <map>
@@ -34,10 +34,10 @@ class StallDetector {
   Endpoint mine_;
   Poller& poller_;
   size_t max_sockets_;
-  std::map<Rank, ReachabilityProbe> probes_;  // each lasts as long as its peer's oldest fragment is stuck
-  Time congested_{};                          // the latest that any has found
-  Time severely_congested_{};                 // the same
-  int lost_ = 0;                              // the sum of their runs of lost pings
+  std::map<Rank, ReachabilityProbe> probes_;  // one for each backlog
+  Time congested_{};                          // when any probe last found congestion
+  Time severely_congested_{};                 // when any probe last found severe congestion
+  int lost_ = 0;                              // the sum of the probes' present runs of lost pings
   Time due_ = kNever;
 };
 

@@ -5,12 +5,6 @@
 #include "membership/observer_graph.h"
 
 namespace halyard {
-namespace {
-
-// A starved process beats so seldom that a few losses in a row would otherwise look like a cut.
-constexpr int kLeastUnanswered = 8;
-
-}  // namespace
 
 Time Evaluator::stalled_since(const PeerState& peer, Time now) const {
   return now - peer.stall_reported < timing_.round_trip ? peer.stall.since : kNever;
@@ -33,7 +27,7 @@ void Evaluator::suspect(Time now) {
     const HostIndex host = view_.host_of(rank);
     if (!peer.fixed || host == own_host) continue;
     ++remote;
-    // A watcher that has gone deaf is still heard, but has no word of the others to pass on.
+    // An observer that no longer receives anything can still be heard, but has no news of other hosts to pass on.
     lost_remote += peer.suspicion || reports_.any_between(own_host, host);
   }
 
@@ -50,11 +44,12 @@ void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
   const Rank rank = peer.id.rank;
   Suspicion& suspicion = peer.suspicion ? *peer.suspicion : peer.suspicion.emplace(Suspicion{now});
   vector_.raise_alert(clock_.stamp(now) + timing_.alert, now);
-  const bool local = view_.host_of(rank) == view_.host_of(own_rank_);  // where no way has to be opened
+  const bool local = view_.host_of(rank) == view_.host_of(own_rank_);  // no network route is involved
   if (local || now >= peer.first_contact.deadline() || stalled_since(peer, now) != kNever)
     reports_.report_unreachable(own_rank_, rank, now);
 
-  // When whole hosts go, the roll of hosts says it all, and asking after each of their ranks would only swell it.
+  // A rank is probed only if its host is alive. If the whole host is silent, the host's entry in the heartbeat vector
+  // says so, and a probe for each of its ranks would only make the heartbeats larger.
   if (vector_.host_alive(view_.host_of(rank)) > since + timing_.round_trip) {
     vector_.probe_indirectly(rank, now);
     suspicion.probed_indirectly = std::min(suspicion.probed_indirectly, now);
@@ -78,11 +73,12 @@ void Evaluator::follow_pauses(const PeerState& peer, Suspicion& suspicion) const
     suspicion.run = {peer.stall.proven_from, peer.stall_reported};
 }
 
-// A process that is cut off while it waits for word of a peer must not take the lack of word for agreement.
+// Whether a majority has been heard from late enough to have answered a probe for the silent peer. A process that is
+// itself cut off must not take the lack of answers for agreement.
 bool Evaluator::quorum_has_answered(Time last_heard) const { return vector_.quorum_since(answerable_from(last_heard)); }
 
-// Nor must one whose question never got out. The rank's neighbours at home need no asking, and would have said that
-// they miss it, unless they are on a new machine that has taken over its host's index.
+// Whether the rank's own host is alive and reports no local rank missing. Its ranks monitor each other directly, so
+// this protects the rank from a remote observer whose indirect probe was never delivered.
 bool Evaluator::host_confirms_alive(Rank rank, Time last_heard) const {
   const HostIndex host = view_.host_of(rank);
   return host != view_.host_of(own_rank_) && vector_.host_alive(host) >= answerable_from(last_heard) &&
@@ -98,7 +94,8 @@ bool Evaluator::host_is_silent(const PeerState& peer, Time now) const {
            peer.quiet_since() <= now - timing_.silent_after &&
            quorum_has_answered(std::max(peer.quiet_since(), vector_.host_alive(host)));
 
-  // The edge is new, because a ring has closed. If the host's first watchers went with it, nobody else will speak up.
+  // This process became an observer only when the ring closed over another failed host. If all of the host's original
+  // observers failed with it, no one else has timed its silence, so the heartbeat vector has to do.
   return vector_.listened(now) >= timing_.quorum_poll && quorum_since_ <= now - timing_.round_trip &&
          std::ranges::all_of(first_neighbours(view_, host), silent);
 }
@@ -112,12 +109,12 @@ bool Evaluator::rank_is_silent(const PeerState& peer, Time now) const {
 
 bool Evaluator::partition_is_confirmed(const PeerState& peer, Time now) const {
   if (!peer.suspicion || peer.suspicion->partitioned > now - timing_.round_trip) return false;
-  // A peer that has paused since could not have answered, however hard it was pressed.
+  // The peer must have been alive while it was being probed. One that has paused since could not have answered.
   if (last_alive(peer) < std::max(now - timing_.recent, peer.suspicion->partitioned + timing_.least_probing))
     return false;
   const Time quiet = peer.evictably_quiet_since();
-  const bool long_quiet = quiet <= now - timing_.evict_after && peer.unanswered >= kLeastUnanswered;
-  // A stall counts only if it was still being reported once it had lasted long enough.
+  const bool long_quiet = quiet <= now - timing_.evict_after && peer.unanswered >= thresholds::kLeastUnanswered;
+  // A stall counts only if it was still being reported when it reached the limit.
   const bool long_stalled = stalled_since(peer, now) <= peer.stall_reported - timing_.stalled_after;
   if (!vector_.congested(now)) return long_quiet || long_stalled;
 
@@ -175,7 +172,7 @@ bool Evaluator::troubled_for(Duration span, Time now) const {
 }
 
 std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) const {
-  // Whoever allows a shorter span has a reason to hurry, and allows the roll call as much less.
+  // A caller that passes a shorter span already has other evidence, so the poll is shortened by the same amount.
   const Duration quorum_poll = timing_.quorum_poll - (timing_.no_quorum_after - span);
   if (vector_.listened(now) < quorum_poll || vector_.quorum_since(now - span)) return std::nullopt;
   const auto missed = [&](Rank rank, Duration within) {

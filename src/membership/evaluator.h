@@ -1,4 +1,4 @@
-// Turns silence into suspicion, and suspicion into verdicts, once the roll bears it out.
+// Turns a peer's silence into a suspicion, and a suspicion into a verdict once the heartbeat vector confirms it.
 #pragma once
 
 #include <optional>
@@ -23,18 +23,18 @@ class Evaluator {
         own_rank_(own_rank),
         pending_(timing, view, vector) {}
 
-  // Looks over every edge, raising the alarm and asking after the peers that it misses.
+  // Updates every peer's suspicion. For each suspected peer, raises the alert, reports it and starts an indirect probe.
   void suspect(Time now);
-  // The verdicts that are due, and the grounds of those that end disputes. One may name this process.
+  // The verdicts that are due, and the grounds for those that end a partial partition. One may name this process.
   struct Decision {
     std::vector<Verdict> verdicts;
     std::vector<Eviction> evictions;
   };
   Decision decide(Time now) const;
 
-  // Whether an edge has been in trouble for at least this long.
+  // Whether some peer has been silent or stalled for at least this long.
   bool troubled_for(Duration span, Time now) const;
-  // If a roll call has found no majority alive within `span`, one of the ranks that it missed.
+  // If no majority has been heard from within `span`, despite an alert, one of the processes that have not been heard.
   std::optional<Identity> missing_from_quorum(Duration span, Time now) const;
   // If a verdict is overdue and this process has stopped hearing the job, the process that the verdict is about.
   std::optional<Identity> verdict_out_of_reach(Time now) const;
@@ -65,7 +65,7 @@ class Evaluator {
   Rank own_rank_;
   PendingVerdicts pending_;
   Time awake_since_ = kLongAgo;
-  Time quorum_since_ = kNever;  // without a break
+  Time quorum_since_ = kNever;  // since when a majority has been heard without a break
 };
 
 }  // namespace halyard

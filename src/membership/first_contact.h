@@ -1,5 +1,5 @@
-// The patience that is owed to a peer on a way that has only just been asked for. It ends at the peer's first word,
-// unless that was held up: a way that a large network was slow to open may pass a few packets, and then stall again.
+// The grace period for a peer on a network route that has never been used. It ends with the peer's first packet, unless
+// that was slow to come: a route that a large network was slow to set up may pass a few packets and then stall again.
 #pragma once
 
 #include <algorithm>
@@ -21,11 +21,11 @@ class FirstContact {
     if (when >= settles_at_) deadline_ = kLongAgo;
   }
 
-  // kLongAgo once no more patience is owed.
+  // The end of the grace period, or kLongAgo if there is none.
   Time deadline() const { return deadline_; }
 
  private:
-  Time waiting_since_ = kLongAgo;  // for the next word
+  Time waiting_since_ = kLongAgo;  // for the peer's next packet
   Time settles_at_ = kLongAgo;
   Time deadline_ = kLongAgo;
 };

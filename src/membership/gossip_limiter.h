@@ -1,5 +1,6 @@
-// How often a process passes on news. A little goes at once. But when hundreds of ranks join, there is news at every
-// moment, and a host whose ranks all hurried it along would have no time left to read its beats.
+// A token bucket that limits how often a process gossips updates. A short burst is sent at once. When hundreds of ranks
+// join, updates arrive all the time, and a host whose ranks forwarded each at once would be too busy to read
+// heartbeats.
 #pragma once
 
 #include <algorithm>
@@ -14,21 +15,20 @@ class GossipLimiter {
       : timing_(timing),
         steady_(std::clamp<Duration>(timing.flush / 4 * ranks_on_host, timing.flush, timing.heartbeat)) {}
 
-  // Returns when the next may be.
+  // Records that updates were sent at `now`, and returns the earliest time for the next send.
   Time after_flush(Time now) {
     paid_until_ = std::max(paid_until_, now) + steady_;
-    return std::max(now + timing_.flush, paid_until_ - kBurst * steady_);
+    return std::max(now + timing_.flush, paid_until_ - thresholds::kGossipBurst * steady_);
   }
 
-  // How long to wait for an acknowledgement, at least. The neighbours have the same news, and so the same pace.
+  // The least time to wait for an acknowledgement. Peers have the same updates to send, so their limiters delay them
+  // too.
   Duration resend(Time now) const {
-    const bool held_back = steady_ > timing_.flush && paid_until_ > now + (kBurst - 1) * steady_;
+    const bool held_back = steady_ > timing_.flush && paid_until_ > now + (thresholds::kGossipBurst - 1) * steady_;
     return held_back ? 3 * steady_ : timing_.resend;
   }
 
  private:
-  static constexpr int kBurst = 10;
-
   const Timing& timing_;
   Duration steady_;
   Time paid_until_ = kLongAgo;

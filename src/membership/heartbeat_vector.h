@@ -1,6 +1,6 @@
-// The notes that processes compare: when anybody last heard from each host, and from each rank that somebody misses.
+// The heartbeat vector: when any process last heard from each host, and from each rank that is being probed indirectly.
 //
-// They travel only during an alarm, which any suspicion raises for the whole job.
+// It is gossiped only during an alert, which any process raises for the whole job when it suspects a peer.
 #pragma once
 
 #include <map>
@@ -19,23 +19,24 @@ class HeartbeatVector {
   bool alerted(Time now) const { return clock_.stamp(now) < alert_until_; }
   Duration alert_until() const { return alert_until_; }
   void raise_alert(Duration until, Time now);
-  // For how long this process has been listening to the present alarm.
+  // For how long this process has been running during the present alert, and so collecting the vector.
   Duration listened(Time now) const { return alerted(now) ? now - listening_since_ : Duration::zero(); }
-  // This process was not listening for a while, or its clock has jumped.
+  // Takes `gap` off that time, because this process did not run or its job clock jumped.
   void discount(Duration gap, Time now) { listening_since_ = std::min(listening_since_ + gap, now); }
 
-  // Some link of the job's is full, so what it loses and what a pause loses may add up to look like a cut.
+  // Whether some process has found a congested link. Packets lost there and packets lost in a short pause could
+  // together look like a cut, so the rules for eviction are stricter meanwhile.
   bool congested(Time now) const { return clock_.stamp(now) < congested_until_; }
   Duration congested_until() const { return congested_until_; }
   void note_congestion(Duration until) { congested_until_ = std::max(congested_until_, until); }
 
-  // `rank` was alive at `stamp`.
+  // Records that `rank` was alive at `stamp` on the job's clock.
   void note_alive(Rank rank, Duration stamp);
   void probe_indirectly(Rank rank, Time now);
 
   Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
-  Time rank_alive(Rank rank) const;  // known only for a rank that is inquired after
-  // Whether the hosts heard from since then hold more than half of the living ranks. A host cannot be split.
+  Time rank_alive(Rank rank) const;  // known only while the rank is being probed indirectly
+  // Whether the hosts heard from since that time, with this one, hold more than half of the living ranks.
   bool quorum_since(Time since) const;
 
   void merge(const Datagram& datagram);

@@ -1,7 +1,7 @@
-// One clock for the whole job, so that "it was alive at this time" can be passed on without growing any younger.
+// A logical clock shared by the whole job, so that "alive at this time" can be gossiped without appearing more recent.
 //
-// Each process starts its own at zero and moves it up to any later stamp that it receives. Delay can only leave a clock
-// behind the foremost, never push it ahead.
+// Each process starts its own at zero and advances it to any later stamp that it receives. Network delay can only leave
+// a clock behind the most advanced one, never push it ahead.
 #pragma once
 
 #include "wire/datagram.h"
@@ -10,7 +10,7 @@ namespace halyard {
 
 using Tick = int64_t;
 
-constexpr Tick kNeverHeard = -kOldest;  // as old as can be said, even when the job has only just begun
+constexpr Tick kNeverHeard = -kOldest;  // the greatest age, even when the job has just begun
 
 inline Age age_at(Tick reference, Tick then) { return std::clamp<Tick>(reference - then, 0, kOldest); }
 
@@ -28,7 +28,8 @@ class JobClock {
     return jump;
   }
 
-  // Hearsay is rounded down on a grid that everyone shares, so that rounding does not add up as it is retold.
+  // Gossiped times are rounded down to ticks that all processes share, so that rounding does not add up from hop to
+  // hop.
   Tick tick_of(Duration stamp) const { return stamp / tick_; }
   Tick tick_of(Time local) const { return tick_of(stamp(local)); }
   Time start_of(Tick tick) const { return local(tick * tick_); }

@@ -7,12 +7,6 @@
 #include "membership/observer_graph.h"
 
 namespace halyard {
-namespace {
-
-constexpr size_t kSeedsAtOnce = 8;
-constexpr size_t kExitsAtOnce = 8;
-
-}  // namespace
 
 Joiner::Joiner(const Timing& timing, const View& view, Rank rank, const Endpoint& endpoint, Time now)
     : timing_(timing),
@@ -41,25 +35,28 @@ std::vector<Joiner::Seed> Joiner::take_seeds(Time now) {
   std::vector<Seed> seeds;
   const auto add = [&](Rank rank) {
     seeds.push_back({rank, view_.endpoint(rank)});
-    // The launcher may have known of a later claimant than the last sponsor did.
+    // The launcher's table may name a later holder of the rank than the last introducer knew of.
     if (view_.first_endpoint(rank).token != view_.endpoint(rank).token)
       seeds.push_back({rank, view_.first_endpoint(rank)});
   };
   const bool few = !timing_.large_network;
   if (!few && untried_.empty()) untried_ = seeds_in_large_job(now);
-  for (; !untried_.empty() && seeds.size() < kSeedsAtOnce; untried_.pop_back()) add(untried_.back());
-  for (Rank tried = 0; few && tried < view_.size() && seeds.size() < kSeedsAtOnce && now > quiet_until_; ++tried) {
+  for (; !untried_.empty() && seeds.size() < thresholds::kSeedsAtOnce; untried_.pop_back()) add(untried_.back());
+  for (Rank tried = 0; few && tried < view_.size() && seeds.size() < thresholds::kSeedsAtOnce && now > quiet_until_;
+       ++tried) {
     next_seed_ = (next_seed_ + 1) % view_.size();
     if (next_seed_ != rank_) add(next_seed_);
   }
   auto other_joiner = other_joiners_.begin();
-  for (size_t count = 0; other_joiner != other_joiners_.end() && count < kSeedsAtOnce; ++other_joiner, ++count)
+  for (size_t count = 0; other_joiner != other_joiners_.end() && count < thresholds::kSeedsAtOnce;
+       ++other_joiner, ++count)
     seeds.push_back({other_joiner->first, other_joiner->second});
   return seeds;
 }
 
-// A large network pays dearly for each new pair of hosts, and a host that was cut off must not swamp it when the cut
-// heals. So the claimants of a host keep to their watchers, and try one strange host a second, all the same one.
+// On a large network each new pair of hosts is costly, and a host that was cut off must not flood the network when the
+// cut heals. So joiners keep to their nearest seeds, and try one other host a second. All the joiners of a host pick
+// the same one.
 std::vector<Rank> Joiner::seeds_in_large_job(Time now) {
   std::vector<Rank> ranks = nearest_seeds();
   if (now < next_distant_seed_at_) return ranks;
@@ -89,7 +86,7 @@ void Joiner::answered_by(Rank introducer, Time now) {
 
 void Joiner::start_over(Time now) {
   answered_at_ = kLongAgo;
-  if (granted()) return;  // only the sponsor was lost
+  if (granted()) return;  // the admission stands, and only the introducer was lost
   const uint64_t random = mix(endpoint_.token, view_.holder(rank_).incarnation);
   quiet_until_ = now + Duration(random % (timing_.leave_period.count() + 1));
 }
@@ -108,7 +105,7 @@ bool Joiner::holder_is_rejoining(Rank rank) const {
 std::vector<Identity> Joiner::exits_to_monitor() const {
   std::vector<Identity> monitored;
   for (const Rank rank : view_.ranks_on(endpoint_.host)) {
-    if (monitored.size() == kExitsAtOnce) break;
+    if (monitored.size() == thresholds::kExitsAtOnce) break;
     if (view_.living(rank) && view_.holder(rank).incarnation > 0 && !holder_is_rejoining(rank))
       monitored.push_back(view_.holder(rank));
   }
@@ -122,8 +119,8 @@ bool Joiner::must_admit_itself(Time now) {
                               now - answered_at_ > timing_.leave_period &&
                               (other_joiners_.empty() || other_joiners_.begin()->first >= rank_);
   no_member_since_ = no_member_left ? std::min(no_member_since_, now) : kNever;
-  // One of the others may have been admitted just before the last sponsor went. By now it would have answered, or have
-  // knocked again and told the rest which incarnations are used.
+  // Another joiner may have been admitted just before the last member failed. After this wait it would have replied, or
+  // have sent a new join request that shows which incarnations are used.
   return no_member_left &&
          (view_.size() == 1 || now - no_member_since_ >= timing_.leave_period + 2 * timing_.heartbeat);
 }

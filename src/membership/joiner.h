@@ -1,4 +1,4 @@
-// A replacement's search for a sponsor: any living process, which admits it once the rank's holder has failed.
+// A replacement's search for an introducer: any member, which admits it once the rank's holder has a verdict.
 #pragma once
 
 #include <map>
@@ -18,38 +18,38 @@ class Joiner {
     Rank rank;
     Endpoint endpoint;
   };
-  // Whom to knock at now. The cards may be stale, so in time it tries every rank.
+  // The processes to send a join request to now. Their endpoints may be stale, so in time this tries every rank.
   std::vector<Seed> take_seeds(Time now);
-  // What a knock asks for: the next incarnation, or 0 merely to ask who holds the rank.
+  // What a join request asks for: the next incarnation, or incarnation 0 just to learn who holds the rank.
   Admission request() const;
 
   void answered_by(Rank introducer, Time now);
-  // Another claimant knocked here. Its card is newer than any that this process has for that rank.
+  // Records a join request from another joiner, whose endpoint is newer than any other known for that rank.
   void met(const Admission& other_joiner) { other_joiners_[other_joiner.rank] = other_joiner.endpoint; }
-  // The admission came to nothing. After a verdict, waits a random while, in case a rival is about to try again too.
+  // The join failed. After a verdict this waits a random time, in case a rival for the same rank is about to retry too.
   void start_over(Time now);
 
   bool granted() const { return view_.living(rank_) && view_.holder(rank_).incarnation > 0 && is_mine(); }
-  // Another process holds the rank, and has outlived any doubt.
+  // Whether another process holds the rank, and has stayed alive for longer than any verdict could take.
   bool refused(Time now) const;
-  // Replacements on this host that this process has heard were admitted. With no sponsor left, nobody else may know of
-  // them, so it must see their exits for itself.
+  // Replacements on this host that are known to have been admitted. If no member is left, no one else may know of them,
+  // so this joiner must detect their exits itself.
   std::vector<Identity> exits_to_monitor() const;
-  // Every rank is known to have exited, so there is no sponsor, and of the claimants this one is to go first.
+  // Whether every rank is known to have exited, so that no introducer exists, and this joiner has the lowest rank.
   bool must_admit_itself(Time now);
 
  private:
   std::vector<Rank> nearest_seeds() const;
   std::vector<Rank> seeds_in_large_job(Time now);
   bool is_mine() const { return view_.endpoint(rank_).token == endpoint_.token; }
-  // The rank's holder was admitted, but lost its sponsor and is knocking again.
+  // Whether the rank's holder was admitted, but lost its introducer and is sending join requests again.
   bool holder_is_rejoining(Rank rank) const;
 
   const Timing& timing_;
   const View& view_;
   Rank rank_;
   Endpoint endpoint_;
-  std::vector<Rank> untried_;  // the next is last
+  std::vector<Rank> untried_;  // seeds; the next to try is last
   Rank next_seed_;
   Time next_distant_seed_at_;
   uint32_t distant_hosts_tried_ = 0;

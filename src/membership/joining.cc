@@ -1,21 +1,18 @@
-// Starting with the job, joining it later, and sponsoring those who do.
+// Membership's start-up: starting with the job, joining it as a replacement, and admitting other replacements.
 #include <algorithm>
 
 #include "membership/membership.h"
 #include "membership/observer_graph.h"
 
 namespace halyard {
-namespace {
-
-constexpr int kMostAdmissions = 5;  // each that comes to nothing is one more failure for the job to hear of
-
-}  // namespace
 
 void Membership::pursue_join(Time now) {
   if (!joiner_) return;
   if (phase_ == Phase::kCatchingUp) {
-    const auto lively = [&](const auto& entry) { return now - entry.second.quiet_since() < timing_.leave_period; };
-    if (std::ranges::none_of(peers_, lively)) restart_join(now);
+    const auto heard_lately = [&](const auto& entry) {
+      return now - entry.second.quiet_since() < timing_.leave_period;
+    };
+    if (std::ranges::none_of(peers_, heard_lately)) restart_join(now);
   }
   if (phase_ != Phase::kRequesting) return;
 
@@ -32,7 +29,7 @@ void Membership::pursue_join(Time now) {
   }
 }
 
-// Behind the door may be another claimant, with nobody else left to tell it which incarnations have gone.
+// The seed may be another joiner, so the request also carries the verdicts that show which incarnations are used.
 void Membership::send_join_request(const Joiner::Seed& seed, const Admission& request, Time now) {
   Datagram join_request = draft(Datagram::Kind::kJoinRequest, now);
   join_request.admissions = {request};
@@ -46,7 +43,7 @@ void Membership::handle_join_request(const Datagram& join_request, Time now) {
   const Admission& request = join_request.admissions.front();
   for (const Verdict& verdict : join_request.verdicts) view_.add(verdict);
   if (joiner_ && request.rank != self_.rank) {
-    joiner_->met(request);  // even with a sponsor, which may yet be lost: a launcher's introduction comes only once
+    joiner_->met(request);  // kept even after admission, in case the introducer is lost
     const bool used = view_.verdict_on({request.rank, request.endpoint.incarnation}).has_value();
     if (used && phase_ == Phase::kRequesting)
       send_join_request({request.rank, request.endpoint}, joiner_->request(), now);
@@ -54,7 +51,7 @@ void Membership::handle_join_request(const Datagram& join_request, Time now) {
   follow_view(now);
   if (!is_member()) return;
 
-  // A request names the incarnation that it wants, so an old one that is replayed asks for one that has gone.
+  // A request names the incarnation that it wants, so a replayed request asks for one that is already used.
   const Identity holder = view_.holder(request.rank);
   if (!view_.living(holder) && request.endpoint.incarnation == holder.incarnation + 1) view_.add(request);
 
@@ -71,10 +68,11 @@ void Membership::handle_join_reply(const Datagram& answer, Time now) {
   view_.add_updates_of(answer);
   if (!view_.living(introducer) || introducer.rank == self_.rank) return;
   joiner_->answered_by(introducer.rank, now);
-  if (joiner_->request().endpoint.incarnation != asked_for) next_heartbeat_ = now;  // it now knows what to ask for
+  // The verdict is new, so ask again at once.
+  if (joiner_->request().endpoint.incarnation != asked_for) next_heartbeat_ = now;
   clock_.catch_up(answer.header.stamp, now);
 
-  // This process may remember an admission that only a sponsor that has since failed ever knew of.
+  // An earlier admission counts only if this reply repeats it. The introducer that made it may have failed untold.
   const bool confirmed = std::ranges::count(answer.admissions, self_.rank, &Admission::rank) > 0;
   if (!joiner_->granted() || !confirmed) return;
   admissions_ += std::exchange(self_, view_.holder(self_.rank)) != self_;
@@ -85,7 +83,7 @@ void Membership::handle_join_reply(const Datagram& answer, Time now) {
 
 void Membership::restart_join(Time now) {
   const auto verdict = view_.verdict_on(self_);
-  if (verdict && admissions_ >= kMostAdmissions) return exclude_self(*verdict, verdict->cause, now);
+  if (verdict && admissions_ >= thresholds::kMostAdmissions) return exclude_self(*verdict, verdict->cause, now);
   phase_ = Phase::kRequesting;
   peers_.clear();
   graph_digest_.reset();
@@ -93,8 +91,8 @@ void Membership::restart_join(Time now) {
   if (joiner_) joiner_->start_over(now);
 }
 
-// Of the thousands of ways that a large job opens at once, a few may take very long, and the whole job would wait for
-// them. But it gives them time first, since a job that runs before it has formed is slow to miss a host.
+// A large job opens thousands of routes at once, and a few may take very long. After `stragglers`, half of the remote
+// observers are enough. Starting sooner would slow the detection of a host that is lost during start-up.
 bool Membership::observers_have_answered() const {
   int remote = 0;
   int unheard = 0;
@@ -112,7 +110,7 @@ void Membership::finish_starting(Time now) {
     if (!barrier_.complete()) return;
     for (auto& [rank, peer] : peers_) peer.gossip_until = std::min(peer.gossip_until, awake_at_ + timing_.linger);
   } else {
-    // A verdict is an answer too, and the caller must not be kept from it by a watcher that is slow to start.
+    // If there is already a verdict, start-up ends without the slow observers, so that the caller learns of it in time.
     if (observers_have_answered())
       grace_until_ = std::min(grace_until_, awake_at_ + timing_.linger);
     else if (view_.digest() == 0)

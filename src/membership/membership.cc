@@ -1,14 +1,14 @@
-// Membership's phases, and its turn of work.
+// Membership's phases, and the work that it does each time the clock advances.
 #include "membership/membership.h"
 
 #include <algorithm>
 
+#include "base/assert.h"
 #include "membership/observer_graph.h"
 
 namespace halyard {
 namespace {
 
-constexpr int kFormedDepth = 6;
 constexpr int kMostDepth = UINT8_MAX;
 
 bool may_still_run(const std::optional<Verdict>& verdict) {
@@ -50,12 +50,13 @@ Membership::Membership(const Setup& setup, Time now)
 
 void Membership::handle_exit(Identity process) {
   if (!is_member() && phase_ != Phase::kRequesting) return;
-  // This may be the only witness, and its program may exit as soon as it is told. So the news cannot wait for company.
+  // This process may be the only one that saw the exit, and its program may exit on hearing of it. So the verdict is
+  // sent at once and not batched.
   if (view_.living(process)) next_flush_ = kLongAgo;
   view_.add(Verdict{process, HALYARD_CAUSE_EXITED});
 }
 
-// It needs no second opinion, since a process that wakes after so long finds by itself that it is out.
+// This verdict needs no quorum, because a process that wakes after such a pause excludes itself.
 void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
   if (when <= now - timing_.suspect_after) reports_.report_unreachable(self_.rank, process.rank, now);
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
@@ -92,7 +93,8 @@ void Membership::advance(Time now) {
   const bool heartbeat = now >= next_heartbeat_ || new_alert || forming;
   if (heartbeat)
     next_heartbeat_ = now + (alerted || joiner_ || !failed_peers_.empty() ? timing_.fast_heartbeat : timing_.heartbeat);
-  // A program may exit on the first news that it hears, and must not then be taken for the first to fail.
+  // A program may exit on the first verdict that it hears, and others must not learn of that exit before its cause. So
+  // the first update after a quiet second is sent at once, in several copies.
   const bool first_change = view_.has_changes() && std::exchange(latest_change_, now) < now - timing_.leave_period;
   if (heartbeat || first_change || now >= next_flush_) send_due(heartbeat, new_alert || forming, now);
   if (first_change) repeat_outgoing();
@@ -145,7 +147,8 @@ bool Membership::shares_machine(Rank rank) const {
   return same_machine(endpoint, mine_) && endpoint.addresses == mine_.addresses;
 }
 
-// Comes before anything else, so that a process that slept too long acts on nothing that it finds when it wakes.
+// Detects a pause of this process. It runs before any input is handled, so that a process that was paused for longer
+// than the failure timeout acts on nothing that it finds when it wakes.
 void Membership::wake(Time now) {
   const Duration gap = now - std::exchange(awake_at_, now);
   if (gap > 2 * timing_.heartbeat) {
@@ -166,6 +169,7 @@ void Membership::follow_view(Time now) {
   for (const Identity failed : peers_.prune(now))
     if (may_still_run(view_.verdict_on(failed))) failed_peers_.push_back({failed, now + timing_.leave_period});
   if (!is_member() || graph_digest_ == view_.digest()) return;
+  HALYARD_ASSERT(view_.living(self_));
   graph_digest_ = view_.digest();
   depth_ = 0;
   peers_.follow_graph(now, formed_ ? now : std::max(now, grace_until_));
@@ -176,22 +180,24 @@ void Membership::follow_view(Time now) {
 void Membership::evaluate_suspicions(Time now) {
   if (!timing_.enforced) return;
   vector_.note_alive(self_.rank, clock_.stamp(now));
-  for (bool more = true; more && is_member();) {  // a verdict closes a ring, which may expose the next lost host
+  for (bool more = true; more && is_member();) {  // a verdict gives this process new peers to judge
     evaluator_.suspect(now);
     const auto [verdicts, evictions] = evaluator_.decide(now);
     events_.insert(events_.end(), evictions.begin(), evictions.end());
+    HALYARD_SLOW_ASSERT(verdicts.empty() || vector_.quorum_since(now - timing_.recent));
     for (const Verdict& verdict : verdicts) view_.add(verdict);
     more = !verdicts.empty();
     if (more) follow_view(now);
   }
-  // While the job is still starting, a majority may simply not be there yet.
+  // While the job is still starting, a majority may not have started yet.
   if (!is_member() || !(formed_ || evaluator_.troubled_for(timing_.no_quorum_after, now))) return;
   std::optional<Identity> silent = evaluator_.missing_from_quorum(timing_.no_quorum_after, now);
   if (!silent) silent = evaluator_.verdict_out_of_reach(now);
   if (silent) exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
 }
 
-// Returns whether the neighbours are waiting to hear of the change, as they are while the job is forming.
+// Updates `depth_` (see Datagram::Header) and `formed_`. Returns whether to send the new depth at once, which is the
+// case while the job is still forming.
 bool Membership::measure_depth() {
   if (view_.has_changes()) return false;
   int nearest = kMostDepth - 1;
@@ -199,15 +205,16 @@ bool Membership::measure_depth() {
     if (peer.fixed) nearest = std::min<int>(nearest, peer.digest == view_.digest() ? peer.depth : 0);
   const bool awaited = !formed_ && nearest >= depth_ && depth_ > 0;
   depth_ = std::max<int>(depth_, nearest + 1);
-  formed_ = formed_ || depth_ >= std::min(view_.size(), kFormedDepth) ||
+  formed_ = formed_ || depth_ >= std::min(view_.size(), thresholds::kFormedDepth) ||
             (depth_ > 1 && fixed_observers(view_, self_.rank).size() + 1 == size_t(view_.living_count()));
   return awaited;
 }
 
 void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time now) {
+  HALYARD_ASSERT(phase_ != Phase::kExcluded && phase_ != Phase::kOver);
   leave_verdicts_ = verdicts_on_host({self_, told});
   leave_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoQuorum : 0;
-  // A claimant with no sponsor has no incarnation of its own to give up.
+  // A joiner that has not been admitted has no incarnation to report as failed.
   if (phase_ == Phase::kRequesting) peers_.clear();
   phase_ = Phase::kExcluded;
   events_.emplace_back(Excluded{reason});
@@ -215,7 +222,7 @@ void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time no
   leave_until_ = now + timing_.leave_period;
 }
 
-// One verdict stands for all who leave: it shows that every rank has reached the final barrier.
+// The first LEFT verdict ends the job, since it proves that every rank has reached the final barrier.
 void Membership::end_job(const Verdict& left, Time now) {
   while (const auto update = view_.take_change())
     std::visit([&](const auto& change) { events_.emplace_back(change); }, *update);

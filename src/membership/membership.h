@@ -1,7 +1,8 @@
-// One process's part in deciding who is in the job. docs/membership.md explains the protocol.
+// One process's side of the membership protocol, which decides who is in the job. docs/membership.md explains it.
 //
-// Bytes and the time go in through `handle_*`. After any input, and at `next_wake`, the owner calls `advance`, sends
-// what `take_outgoing` gives, and acts on each event. An event counts as acted on by the next `advance`.
+// This class does no I/O. Datagrams and the time go in through `handle_*`. After any input, and at `next_wake`, the
+// owner calls `advance`, sends what `take_outgoing` returns, and acts on each event. The next `advance` assumes that
+// the owner has acted on every event taken.
 #pragma once
 
 #include <deque>
@@ -19,11 +20,11 @@ namespace halyard {
 
 class Membership {
  public:
-  // Of what may be the last thing that a process says, or that is said of it.
+  // How many copies are sent of a datagram whose sender may exit before it could retransmit.
   static constexpr int kFinalMessageCopies = 3;
 
   struct Setup {
-    std::span<const Endpoint> endpoints;  // outlive the membership
+    std::span<const Endpoint> endpoints;  // one for each rank; they must outlive the membership
     Rank rank = 0;
     Endpoint mine;  // says which host and machine this process is on
     bool replacement = false;
@@ -35,10 +36,10 @@ class Membership {
   struct Outgoing {
     Endpoint to;
     Bytes bytes;
-    bool urgent;  // if not, the receiver need not read it before its own next beat
+    bool urgent;  // if false, the receiver need not wake up for it
   };
 
-  // Start-up ends with Ready, Refused or Out. Nothing follows Refused or Out, except Gone.
+  // Start-up ends with Ready, Refused or Excluded. Only Gone can follow Refused or Excluded.
   struct Ready {
     Incarnation incarnation;
   };
@@ -48,27 +49,27 @@ class Membership {
   struct Excluded {
     Verdict reason;
   };
-  struct Gone {};  // after `leave`: the watchers have been told, or have had long enough to listen
+  struct Gone {};  // after `leave`: the observers have acknowledged it, or the time for that is up
   using Event = std::variant<Verdict, Admission, EpochBroadcast, Eviction, Ready, Refused, Excluded, Gone>;
 
   Membership(const Setup& setup, Time now);
   Membership(const Membership&) = delete;
 
-  // The datagram must already have proved that it comes from this job. Returns false if it is malformed.
-  // `source` is enough of a card to reply to, for a sender that the view has no place for.
+  // The caller must already have authenticated the datagram. Returns false if it is malformed. `source` holds the
+  // address to reply to if the sender is not in the view.
   bool handle_datagram(ByteView bytes, const Endpoint& source, Time now);
   void handle_exit(Identity process);
-  // One of `liveness_stamps_to_read` had not run since `when`, at `now`.
+  // Reports that at `now`, one of `liveness_stamps_to_read` had not run since `when`.
   void handle_liveness_stamp(Identity process, Time when, Time now);
 
-  // As in detector/failure_detector.h.
+  // See the functions of the same names in detector/failure_detector.h.
   void engage(Identity process, bool lasting, Time grace_until, Time now);
   void heard(Identity process, Time when) { peers_.heard(process, when); }
   void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
   void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }
   void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }
   void leave(Time now);
-  // This process is giving up without having passed the final barrier.
+  // This process gives up without having passed the final barrier.
   void resign(Time now);
 
   void advance(Time now);
@@ -76,19 +77,20 @@ class Membership {
   std::vector<Outgoing> take_outgoing() { return std::exchange(outgoing_, {}); }
   std::optional<Event> take_event();
 
-  // The processes on this host whose exits `handle_exit` should hear of.
+  // The processes on this machine whose exits the owner must report with `handle_exit`.
   std::vector<Identity> exits_to_monitor() const;
-  // Those on this host that it has only just come to watch, and that may have stopped along with their last watchers.
+  // Local peers that this process has just begun to observe. They may have stopped together with their previous
+  // observers, so the owner should report when each last ran.
   std::vector<Identity> liveness_stamps_to_read(Time now) const;
   const View& view() const { return view_; }
 
  private:
   enum class Phase {
-    kRequesting,  // a claimant with no sponsor
-    kCatchingUp,  // admitted, and reading its sponsor's log
-    kStarting,    // a full member, waiting for its watchers or for its predecessor to be fenced
+    kRequesting,  // a joiner that has not been admitted
+    kCatchingUp,  // admitted, and reading its introducer's log
+    kStarting,    // a member, waiting to hear from its observers or for the fence barrier
     kRunning,
-    kOver,  // somebody has passed the final barrier
+    kOver,  // some process has passed the final barrier
     kExcluded,
   };
   bool is_member() const { return phase_ == Phase::kStarting || phase_ == Phase::kRunning; }
@@ -140,7 +142,7 @@ class Membership {
   const Endpoint mine_;
   const bool replacement_;
   const Time started_at_;
-  Time grace_until_;  // with a new watcher, which may not have started yet
+  Time grace_until_;  // for observers that have never been heard, and may not have started yet
   Identity self_;
   Phase phase_;
 
@@ -158,10 +160,10 @@ class Membership {
   std::optional<uint64_t> graph_digest_;
   std::vector<Identity> exit_observers_;
   uint8_t depth_ = 0;    // see Datagram::Header
-  bool formed_ = false;  // everyone nearby has started, so that a new edge's silence means something
+  bool formed_ = false;  // every process nearby in the graph has started, so a new peer's silence counts
 
   Time awake_at_;
-  Time advanced_at_;  // whatever is read now came after this
+  Time advanced_at_;  // a datagram that is read now arrived after this time
   Time next_heartbeat_;
   Time next_flush_;
   Time next_fast_probe_ = kNever;
@@ -173,8 +175,8 @@ class Membership {
     Identity process;
     Time until;
   };
-  std::vector<FailedPeer> failed_peers_;  // former peers that may hear and not be heard, and so would never ask
-  std::vector<Verdict> leave_verdicts_;   // why the job is over, or who on this host is out
+  std::vector<FailedPeer> failed_peers_;  // they may receive but not be heard, so they are told their verdicts unasked
+  std::vector<Verdict> leave_verdicts_;  // the LEFT verdict, or the verdicts on this process and its host's other ranks
   uint8_t leave_flags_ = 0;
   Time leave_until_ = kLongAgo;
   bool leaving_ = false;

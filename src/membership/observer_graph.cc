@@ -4,16 +4,13 @@
 #include <bit>
 
 #include "base/digest.h"
+#include "membership/thresholds.h"
 
 namespace halyard {
 namespace {
 
-// The seeds of the three shuffles. With these, no host in a job of up to 1,024 has fewer than four neighbours.
+// The seeds of the three rings' shuffles. With these, no host in a job of 5 to 1,024 has fewer than four neighbours.
 constexpr std::array kRings{0, 9, 10};
-constexpr uint32_t kFew = 8;  // so few that all can watch all
-// The places on a fuller host wrap round those on an emptier one, so that its voice never hangs on one rank.
-constexpr Rank kMostLaps = 4;
-constexpr Rank kFewToTell = 32;
 
 // A shuffle of 0 to size - 1 that takes no memory: a Feistel network, repeated until the result is in range.
 class Ring {
@@ -64,7 +61,7 @@ std::vector<uint32_t> ring_neighbours(uint32_t size, std::span<const int> rings,
 }
 
 std::vector<uint32_t> neighbours(uint32_t size, uint32_t member, Presence present) {
-  if (size > kFew) return ring_neighbours(size, kRings, member, present);
+  if (size > thresholds::kFewEnoughToMesh) return ring_neighbours(size, kRings, member, present);
   std::vector<uint32_t> all;
   for (uint32_t other = 0; other < size; ++other)
     if (other != member && present(other)) all.push_back(other);
@@ -95,7 +92,9 @@ Rank living_rank_at(const View& view, HostIndex host, Rank place) {
 
 std::vector<Rank> fixed_observers(const View& view, Rank rank) {
   const HostIndex host = view.host_of(rank);
-  const bool one_ring = view.host_count() > kFew && view.ranks_on(host).size() <= kFew;  // the other hosts add enough
+  // Remote observers add the rest.
+  const bool one_ring =
+      view.host_count() > thresholds::kFewEnoughToMesh && view.ranks_on(host).size() <= thresholds::kFewEnoughToMesh;
   std::vector<Rank> observers = observers_on_own_host(view, rank, one_ring);
   if (view.host_count() == 1) return observers;
 
@@ -104,8 +103,9 @@ std::vector<Rank> fixed_observers(const View& view, Rank rank) {
   for (const HostIndex other :
        neighbours(view.host_count(), host, [&](HostIndex h) { return view.living_on(h) > 0; })) {
     const Rank there = view.living_on(other);
-    if (place < kMostLaps * there) observers.push_back(living_rank_at(view, other, place % there));
-    for (Rank far = place + here; far < std::min(there, kMostLaps * here); far += here)
+    if (place < thresholds::kMostObservedOnOneHost * there)
+      observers.push_back(living_rank_at(view, other, place % there));
+    for (Rank far = place + here; far < std::min(there, thresholds::kMostObservedOnOneHost * here); far += here)
       observers.push_back(living_rank_at(view, other, far));
   }
   return sorted_once_each(std::move(observers));
@@ -114,13 +114,13 @@ std::vector<Rank> fixed_observers(const View& view, Rank rank) {
 std::vector<Rank> observers_to_tell(std::span<const Endpoint> endpoints, Rank rank, FunctionRef<bool(Rank)> failed) {
   View view(endpoints, rank);
   std::vector<Rank> observers = fixed_observers(view, rank);
-  if (view.host_count() == 1) return observers;  // whoever is left there sees the exit too
+  if (view.host_count() == 1) return observers;  // the other local ranks see the exit themselves
 
   for (Rank other = 0; other < view.size(); ++other)
     if (other != rank && failed(other)) view.add(Verdict{{other, 0}, HALYARD_CAUSE_EXITED});
   for (const Rank observer : fixed_observers(view, rank)) observers.push_back(observer);
-  // Where few are left, one exit that goes unheard can cost them their majority.
-  for (Rank other = 0; other < view.size() && view.living_count() <= kFewToTell; ++other)
+  // When few ranks are left, missing one exit can cost them their majority, so all of them are told.
+  for (Rank other = 0; other < view.size() && view.living_count() <= thresholds::kFewEnoughToTellAll; ++other)
     if (other != rank && view.living(other)) observers.push_back(other);
   return sorted_once_each(std::move(observers));
 }

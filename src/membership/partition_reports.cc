@@ -6,12 +6,6 @@
 #include "base/assert.h"
 
 namespace halyard {
-namespace {
-
-constexpr size_t kMostReports = 1024;     // ten datagrams; a tenth of 1,000 hosts gone deaf makes about 600
-constexpr size_t kMoreWithinHosts = 512;  // a host whose own complaints were crowded out would vouch for the dead
-
-}  // namespace
 
 void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const bool are_hosts = reporter == target || view_.host_of(reporter) != view_.host_of(target);
@@ -20,7 +14,7 @@ void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
   if (const auto found = reports_.find(parties); found != reports_.end())
     found->second.made = std::max(found->second.made, made);
-  else if (reports_.size() < kMostReports + (are_hosts ? 0 : kMoreWithinHosts))
+  else if (reports_.size() < thresholds::kMostReports + (are_hosts ? 0 : thresholds::kMoreReportsWithinHosts))
     reports_.emplace(parties, Report{reporter, target, made});
 }
 
@@ -68,8 +62,8 @@ bool PartitionReports::any_within(HostIndex host) const {
   });
 }
 
-// A deaf host cannot tell that the others are alive, so it complains of every silence, and those who can tell sift
-// them.
+// A host that receives nothing reports all its peers, dead or alive. So the receiver keeps a report only if it knows
+// that both parties are alive.
 void PartitionReports::merge(const Datagram& datagram, Time now) {
   for (const PartitionReport& report : datagram.reports)
     if (both_alive(report.reporter, report.target, now - timing_.suspect_after))

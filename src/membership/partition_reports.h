@@ -1,4 +1,4 @@
-// Who cannot reach whom although both are alive, and the fixed rule that says which of the two must go.
+// Reports of partial partitions, in which two living parties cannot reach each other, and the rule for which to evict.
 #pragma once
 
 #include <map>
@@ -16,16 +16,16 @@ class PartitionReports {
   void report_unreachable(Rank reporter, Rank target, Time now) { note(reporter, target, clock_.tick_of(now)); }
   void report_no_quorum(Rank rank, Time now) { report_unreachable(rank, rank, now); }
 
-  // The one whose host hears no majority, then the one whose host is in dispute with more hosts, then the one whose
-  // host has fewer living ranks, then the one on the later host. On one host, the one in dispute with more ranks there,
-  // then the later rank.
+  // Which of two ranks to evict. Where a few hosts explain all the broken pairs, it is the rank on one of those. Hosts
+  // that hear no majority go first, then those in more broken pairs, then those with fewer living ranks, then the
+  // higher index. Two ranks of one host are compared in the same way, by the broken pairs within that host.
   Rank loser(Rank one, Rank other, Time now) const;
 
-  // Whether either of two hosts has lately missed the other.
+  // Whether either of two hosts has lately reported the other.
   bool any_between(HostIndex one, HostIndex other) const {
     return reports_.contains({true, std::min(one, other), std::max(one, other)});
   }
-  // Whether a rank of this host has lately missed another there.
+  // Whether a rank of this host has lately reported another rank of the same host.
   bool any_within(HostIndex host) const;
 
   void merge(const Datagram& datagram, Time now);
@@ -33,7 +33,7 @@ class PartitionReports {
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
 
  private:
-  // The parties to a dispute are two hosts, or two ranks of one host. A host with no majority is both.
+  // A report's parties are two hosts, or two ranks of one host. A host that hears no majority is both parties.
   struct Parties {
     bool are_hosts;
     uint32_t lower;

@@ -3,18 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/assert.h"
 #include "base/digest.h"
 #include "membership/observer_graph.h"
 
 namespace halyard {
-namespace {
-
-// Past these, an engaged peer is left to its fixed watchers and to reports of stalls, and a stall to the other stalls.
-constexpr int kMostEngaged = 16;
-constexpr size_t kMostPeers = 96;
-constexpr int kMostExtraPartners = 8;
-
-}  // namespace
 
 PeerTable::PeerTable(const Timing& timing, const View& view, Rank own_rank)
     : timing_(timing), view_(view), own_rank_(own_rank), frame_seen_(view.size()) {}
@@ -25,6 +18,7 @@ PeerState* PeerTable::find(Identity process) {
 }
 
 PeerState& PeerTable::to(Rank rank, Time now) {
+  HALYARD_ASSERT(rank != own_rank_ && view_.living(rank));
   const Identity process = view_.holder(rank);
   if (PeerState* peer = find(process)) return *peer;
   return peers_[rank] = {.id = process, .counts_from = now};
@@ -34,7 +28,8 @@ void PeerTable::follow_graph(Time now, Time grace_until) {
   const std::vector<Rank> observers = fixed_observers(view_, own_rank_);
   for (auto& [rank, peer] : peers_) {
     if (!peer.fixed || std::ranges::binary_search(observers, rank)) continue;
-    // The peer may have gone silent already, and its new watchers would start counting too late.
+    // This process keeps observing for a while. If the peer is already silent, its new observers start counting too
+    // late.
     peer.fixed = false;
     peer.observed_until = peer.gossip_until = now + timing_.linger;
   }
@@ -65,7 +60,7 @@ std::vector<Identity> PeerTable::prune(Time now) {
 }
 
 void PeerTable::add_gossip_partners(Time now) {
-  int wanted = kMostExtraPartners;
+  int wanted = thresholds::kMostExtraPartners;
   for (const auto& [rank, peer] : peers_) wanted -= !peer.observes(now) && peer.wants_gossip(now);
   const auto enlist = [&](Rank rank) {
     if (wanted <= 0 || !view_.living(rank) || view_.host_of(rank) == view_.host_of(own_rank_)) return;
@@ -76,11 +71,11 @@ void PeerTable::add_gossip_partners(Time now) {
   };
   for (const auto& [rank, peer] : peers_)
     if (!peer.suspicion) enlist(rank);
-  for (int attempt = 0; attempt < kMostExtraPartners; ++attempt)
+  for (int attempt = 0; attempt < thresholds::kMostExtraPartners; ++attempt)
     enlist(static_cast<Rank>(mix(own_rank_, attempt, now.time_since_epoch().count()) % view_.size()));
 }
 
-// One peer stands for its host, and nothing can come between two ranks of one host.
+// One engaged peer is enough for each remote host. Local peers need none, since no network lies between them.
 bool PeerTable::room_to_engage(Rank rank, Time now) const {
   const HostIndex host = view_.host_of(rank);
   if (host == view_.host_of(own_rank_)) return false;
@@ -90,7 +85,7 @@ bool PeerTable::room_to_engage(Rank rank, Time now) const {
     if (view_.host_of(other) == host) return other == rank;
     ++engaged;
   }
-  return engaged < kMostEngaged;
+  return engaged < thresholds::kMostEngagedHosts;
 }
 
 // Whether another peer on the same machine used to be heard, and is now suspected.
@@ -141,7 +136,7 @@ void PeerTable::heard(Identity process, Time when) {
 }
 
 void PeerTable::stalled(Identity process, Stall stall, Time now) {
-  if (!is_peer(process) || (!find(process) && peers_.size() >= kMostPeers)) return;
+  if (!is_peer(process) || (!find(process) && peers_.size() >= thresholds::kMostPeers)) return;
   if (const auto found = first_frames_.find(process.rank); found != first_frames_.end())
     stall.since = std::max(stall.since, found->second.deadline() - timing_.timeout);
   if (stall.since > now) return;

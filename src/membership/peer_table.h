@@ -1,4 +1,4 @@
-// The peers that this process is in touch with, and why. There are few, however large the job.
+// The peers that this process monitors or gossips with, and its state for each. They are few, however large the job.
 #pragma once
 
 #include <map>
@@ -12,16 +12,16 @@
 
 namespace halyard {
 
-// How far a spell of trouble on an edge has come.
+// What is known so far about a peer that is silent or stalled.
 struct Suspicion {
   Time began;
-  Time probed_indirectly =
-      kNever;  // when it turned out that the peer's host is alive, so that the rank itself is in question
-  Time partitioned = kNever;   // when it turned out that the peer is alive
-  Time last_seen = began;      // the latest that it is known to have been
-  Time reappeared = kLongAgo;  // when its last absence ended
+  Time probed_indirectly = kNever;  // when the peer's host was found to be alive, so that only the rank is in doubt
+  Time partitioned = kNever;        // when the peer was found to be alive and needed, so that the route is at fault
+  Time last_seen = began;           // the latest time at which any process heard it
+  Time reappeared = kLongAgo;       // when it was last heard again after a gap that may have been a pause
 
-  // A spell in which enough pings were lost. It stands still, for word of the peer to catch up with it.
+  // A period in which enough pings were lost to show a cut. It is held fixed until gossip shows whether the peer was
+  // alive throughout.
   struct Run {
     Time from = kLongAgo;
     Time until = kNever;
@@ -31,23 +31,24 @@ struct Suspicion {
 struct PeerState {
   Identity id;
 
-  // The reasons for the edge. It goes when all have run out.
+  // The reasons to keep this entry, which is dropped when none is left. `fixed` means a neighbour in the observer
+  // graph.
   bool fixed = false;
-  Time observed_until = kLongAgo;      // its silence counts
-  Time gossip_until = kLongAgo;        // this process wants beats to flow both ways
-  Time peer_gossips_until = kLongAgo;  // the peer does
-  Time engaged_until = kLongAgo;       // there is traffic
+  Time observed_until = kLongAgo;      // it was such a neighbour lately, and its silence still counts
+  Time gossip_until = kLongAgo;        // this process wants heartbeats to flow both ways
+  Time peer_gossips_until = kLongAgo;  // the peer wants that
+  Time engaged_until = kLongAgo;       // this process exchanges data with it
 
   Time heard_at = kLongAgo;
-  Time counts_from = kLongAgo;  // silence before this is nobody's fault
-  FirstContact first_contact;   // silence evicts nobody before its deadline
+  Time counts_from = kLongAgo;  // silence before this time is not held against the peer
+  FirstContact first_contact;   // nobody is evicted for silence before its deadline
   bool route_is_cut = false;    // it was engaged across a standing cut, so it gets no grace for a first contact
   Stall stall;
   Time stall_reported = kLongAgo;
-  int unanswered = 0;  // requests for a sign of life, since the last one
+  int unanswered = 0;  // requests for a reply since the peer was last heard
   std::optional<Suspicion> suspicion;
 
-  // From the peer's newest datagram.
+  // Taken from the peer's newest datagram.
   Duration stamp = -1ns;
   Time read_at = kLongAgo;
   uint64_t digest = 0;
@@ -60,7 +61,7 @@ struct PeerState {
   bool ever_heard() const { return heard_at != kLongAgo; }
   bool wants_gossip(Time now) const { return fixed || now < gossip_until; }
   bool gossips(Time now) const { return wants_gossip(now) || now < peer_gossips_until; }
-  // Whether this process is one of those that must say so if the peer goes silent.
+  // Whether this process is responsible for the verdict if the peer goes silent.
   bool observes(Time now) const { return fixed || now < observed_until; }
   bool monitored(Time now) const { return observes(now) || now < engaged_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
@@ -84,29 +85,29 @@ class PeerTable {
   auto begin() const { return peers_.begin(); }
   auto end() const { return peers_.end(); }
   PeerState* find(Identity process);
-  // Finds or makes the edge to a living rank.
+  // Finds or creates the entry for a living rank.
   PeerState& to(Rank rank, Time now);
   void clear() { peers_.clear(); }
 
-  // Makes the fixed edges match the view. Those that are new count silence from `grace_until`, until first heard.
+  // Marks the observer graph's neighbours as fixed. A new one's silence counts from `grace_until`, until it is heard.
   void follow_graph(Time now, Time grace_until);
-  // Drops the edges that have no reason left, and those to the failed, whom it returns.
+  // Drops the entries that have no reason left, and those of failed peers. Returns the failed peers.
   std::vector<Identity> prune(Time now);
-  // Asks a few more hosts to gossip, engaged ones first, because the fixed watchers no longer lead to a majority.
+  // Starts to gossip with a few more hosts, engaged ones first. For when the observers no longer lead to a majority.
   void add_gossip_partners(Time now);
 
-  // As in detector/failure_detector.h.
+  // See the functions of the same names in detector/failure_detector.h.
   void engage(Identity process, bool lasting, Time grace_until, Time now);
   void heard(Identity process, Time when);
   void stalled(Identity process, Stall stall, Time now);
-  // This process was away for so long, and what other hosts sent it may have been lost.
+  // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
   void discount_own_pause(Duration pause_gap);
 
   // Whether this process has used, or has said that it will use, a connection to that host. A partial partition between
   // two hosts that exchange no data holds up no call, so it evicts nobody.
   bool needs_host(HostIndex host, Time now) const;
 
-  // The peers that are due a datagram only so that the network does not forget the way to their hosts.
+  // The peers that are due a probe, only so that the network keeps its route to their hosts.
   std::vector<Rank> take_keep_warm_due(Time now);
 
  private:
@@ -118,8 +119,8 @@ class PeerTable {
   const View& view_;
   Rank own_rank_;
   std::map<Rank, PeerState> peers_;
-  std::vector<bool> frame_seen_;                         // by rank: a frame has come from it since it last failed
-  std::unordered_map<Rank, FirstContact> first_frames_;  // of engaged peers
+  std::vector<bool> frame_seen_;                         // by rank: data has come from its present holder
+  std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by engaged peer
   std::map<HostIndex, Rank> kept_warm_;
   std::unordered_map<HostIndex, Time> needed_until_;
   Time next_warming_ = kLongAgo;

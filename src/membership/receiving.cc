@@ -1,4 +1,4 @@
-// What membership does with each datagram.
+// How membership handles each kind of datagram.
 #include <algorithm>
 
 #include "membership/membership.h"
@@ -37,9 +37,9 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   const Datagram::Header& header = datagram.header;
   const Identity from = header.from;
   if (view_.living(from) && from.incarnation > 0 && view_.endpoint(from.rank).token != header.token)
-    view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // a rival claimant was admitted too
+    view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // two joiners were admitted as one incarnation
   if (const auto verdict = view_.verdict_on(from)) return send_failure_notice(from, source, {*verdict}, 0, now);
-  view_.add_updates_of(datagram);  // which may be the first word of the sender's own admission
+  view_.add_updates_of(datagram);  // these may include the sender's own admission
   if (!view_.living(from)) return;
 
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) vector_.discount(jump, now);
@@ -52,7 +52,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
     return;
   }
   const bool newest = header.stamp >= peer->stamp;
-  if (header.stamp > peer->stamp) {  // not a copy, nor a replay
+  if (header.stamp > peer->stamp) {  // neither a duplicate nor a replay
     peer->stamp = header.stamp;
     peer->read_at = now;
     peer->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
@@ -95,7 +95,8 @@ void Membership::handle_failure_notice(const Datagram& notice, Time now) {
   const bool is_leave_message = !notice.verdicts.empty() && notice.verdicts.front().process == from;
   if (from.rank != kNoRank && view_.verdict_on(from) && !is_leave_message) return;
 
-  // The sender may be on this side of a partition. If so, the ranks to blame are those on the other.
+  // The sender has lost its majority. If this process has too, they are on the same side of a partition, and its error
+  // must name a rank on the other side and not the sender.
   if (notice.has(Datagram::kNoQuorum) && (phase_ == Phase::kRunning || (is_member() && formed_))) {
     if (const auto silent = evaluator_.missing_from_quorum(timing_.timeout, now)) {
       exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
@@ -108,8 +109,7 @@ void Membership::handle_failure_notice(const Datagram& notice, Time now) {
 void Membership::handle_after_the_end(const Datagram& datagram, Time now) {
   const Datagram::Header& header = datagram.header;
   if (phase_ == Phase::kExcluded) {
-    // When a whole host goes out, those of its ranks that watch no other host have only their neighbours to speak for
-    // them.
+    // Some ranks have no remote observers. When a whole host is excluded, the other ranks there pass on their verdicts.
     if (header.kind != Kind::kFailureNotice || now >= leave_until_) return;
     for (const Verdict& verdict : datagram.verdicts) {
       if (view_.endpoint(verdict.process.rank).host != mine_.host || verdict.cause == HALYARD_CAUSE_LEFT ||

@@ -46,8 +46,9 @@ void Membership::repeat_outgoing() {
     outgoing_.insert(outgoing_.end(), once.begin(), once.end());
 }
 
-// A cut loses every datagram, and a full queue only a share, but beats are too few to show which. So before a silence
-// costs a living rank its place, it is put to many more. They go one at a time, since a queue loses a burst as one.
+// A cut loses every datagram and a full queue only some, but heartbeats are too few to tell which is happening. So a
+// peer that others still hear is probed hundreds of times before anyone is evicted. The probes are spread out, because
+// a full queue drops a whole burst together.
 void Membership::send_fast_probes(Time now) {
   next_fast_probe_ = kNever;
   for (const auto& [rank, peer] : peers_) {
@@ -57,13 +58,14 @@ void Membership::send_fast_probes(Time now) {
   }
 }
 
-// A pause adds to whatever silence came before it. So while a link is full, a lost beat is made up for at once.
+// Under congestion, lost heartbeats followed by a short pause could add up to a verdict. So a peer whose heartbeat is
+// missing is probed at once.
 void Membership::send_makeup_probes(Time now) {
   next_makeup_probe_ = kNever;
   if (!vector_.congested(now)) return;
   for (const auto& [rank, peer] : peers_) {
     if (!peer.fixed || view_.host_of(rank) == mine_.host) continue;
-    const Duration quiet = now - peer.read_at;  // frames will not do, since the roll does not tell of them
+    const Duration quiet = now - peer.read_at;  // data does not count, as it is not gossiped
     if (quiet < timing_.makeup_probe_after || quiet >= timing_.suspect_after) continue;
     send_probe(peer.id, Datagram::kAnswerMe, now);
     next_makeup_probe_ = now + jittered(timing_.makeup_probe, mix(self_.rank, rank, now.time_since_epoch().count()));
@@ -106,7 +108,7 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
           : send_probe(peer.id, ask, now);
 }
 
-// The roll and the disputes, which are the same for every edge.
+// The heartbeat vector and the partition reports, which are the same for every peer. Empty if there is no alert.
 std::vector<Datagram> Membership::draft_alert_data(Time now) {
   vector_.forget_old(now);
   reports_.forget_old(now);
@@ -130,9 +132,8 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std
     datagram.header.log_acked = peer.log_sync.received();
     send(datagram, peer.id, view_.endpoint(peer.id.rank), urgent || datagram.header.log_next > 0);
   };
-  // A new edge starts from the first fact. Several such at once must not fill the peer's socket, and push out beats.
-  constexpr int kMostAtOnce = 4;
-  for (int sent = 0; sent < kMostAtOnce && ((sent == 0 && alert_data.empty()) || peer.log_sync.due(view_) <= now);
+  for (int sent = 0; sent < thresholds::kMostLogDatagramsAtOnce &&
+                     ((sent == 0 && alert_data.empty()) || peer.log_sync.due(view_) <= now);
        ++sent) {
     Datagram heartbeat = draft(Kind::kHeartbeat, now);
     peer.log_sync.fill(heartbeat, view_, timing_, limiter_.resend(now), now);
@@ -141,7 +142,8 @@ void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std
   for (Datagram datagram : alert_data) post(datagram);
 }
 
-// Some ranks watch no other host, so when their whole host is condemned only their neighbours can tell them.
+// `first`, and the verdicts on the other ranks of its host. Some ranks have no remote observers, so when a whole host
+// is evicted they can learn of it only from the others there.
 std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
   std::vector<Verdict> verdicts{first};
   const Endpoint& machine = view_.endpoint(first.process.rank);
@@ -153,8 +155,8 @@ std::vector<Verdict> Membership::verdicts_on_host(const Verdict& first) const {
 }
 
 void Membership::notify_failed_peers(Time now) {
-  std::erase_if(failed_peers_, [&](const FailedPeer& condemned) {
-    return now >= condemned.until || view_.holder(condemned.process.rank) != condemned.process;
+  std::erase_if(failed_peers_, [&](const FailedPeer& failed) {
+    return now >= failed.until || view_.holder(failed.process.rank) != failed.process;
   });
   for (const auto& [process, until] : failed_peers_)
     if (const auto verdict = view_.verdict_on(process))

@@ -1,4 +1,4 @@
-// What the agent knows of a peer to which no path carries anything, though one is needed.
+// What the stall detector has found about a peer that owes an acknowledgement and that no data seems to reach.
 #pragma once
 
 #include "base/time.h"
@@ -6,8 +6,9 @@
 namespace halyard {
 
 struct Stall {
-  Time since = kNever;        // nothing has excused it since then
-  Time proven_from = kNever;  // the pings lost from then on are enough to show a cut, if the peer's machine was awake
+  Time since = kNever;  // there has been no evidence of a working route since this time
+  // The pings lost since then are enough to show a cut, unless the peer's machine was paused.
+  Time proven_from = kNever;
 };
 
 }  // namespace halyard

@@ -1,5 +1,7 @@
-// Every interval in membership. The figures in the comments are for the default failure timeout of 2 s.
+// Every threshold of the membership protocol. The times in the comments are for the default failure timeout of 2 s.
 #pragma once
+
+#include <algorithm>
 
 #include "base/ids.h"
 #include "base/time.h"
@@ -8,57 +10,112 @@ namespace halyard {
 
 constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the limit to subtract from
 
+namespace thresholds {
+
+// Hosts. A network with more may take seconds to set up the route between a new pair.
+constexpr HostIndex kLargeNetworkHosts = 32;
+
+// The observer graph.
+
+// Hosts, or ranks of one host. Up to so many all observe each other, and more stand in rings.
+constexpr uint32_t kFewEnoughToMesh = 8;
+// Ranks of a fuller host that one rank of an emptier host observes, so that no host depends on a single observer.
+constexpr Rank kMostObservedOnOneHost = 4;
+// Living ranks. With so few, a launcher tells all of an exit, since one missed exit could cost them their majority.
+constexpr Rank kFewEnoughToTellAll = 32;
+// Hops. When everyone so near has started, a new observer's silence is no longer put down to a slow start.
+constexpr int kFormedDepth = 6;
+
+// The peer table. These keep a process's cost independent of the job's size.
+
+// Hosts that are monitored because of traffic. Any others are left to their own observers and to the stall detector.
+constexpr int kMostEngagedHosts = 16;
+// Entries. Beyond this a new stall is ignored, since the stalls already listed will lead to verdicts.
+constexpr size_t kMostPeers = 96;
+// Extra gossip partners of a process whose observers no longer lead to a majority.
+constexpr int kMostExtraPartners = 8;
+// Requests for a reply that must go unanswered before an eviction. A starved process sends so few that a short run of
+// losses would otherwise look like a cut.
+constexpr int kLeastUnanswered = 8;
+
+// Gossip.
+
+// Log entries in flight to one peer: ten datagrams of verdicts.
+constexpr uint32_t kLogWindow = 1024;
+// Datagrams of updates sent to one peer at once. New peers are sent the whole log, which must not fill their sockets.
+constexpr int kMostLogDatagramsAtOnce = 4;
+// Sends of updates that may follow each other at the fastest rate, before the limiter slows them.
+constexpr int kGossipBurst = 10;
+// Partition reports kept: ten datagrams. A tenth of 1,000 hosts that stop receiving cause about 600.
+constexpr size_t kMostReports = 1024;
+// Further room for reports within a host, since a host with none is taken to confirm that its ranks are alive.
+constexpr size_t kMoreReportsWithinHosts = 512;
+
+// Joining.
+
+// Seeds that a joiner asks in each round, and local replacements whose exits it monitors.
+constexpr size_t kSeedsAtOnce = 8;
+constexpr size_t kExitsAtOnce = 8;
+// Admissions of one joiner. Each that ends in a verdict is one more failure for the whole job to handle.
+constexpr int kMostAdmissions = 5;
+
+}  // namespace thresholds
+
+// The intervals, most of which scale with HALYARD_FAILURE_TIMEOUT.
 struct Timing {
   Timing(Duration failure_timeout, Duration startup_timeout, HostIndex hosts)
       : enforced(failure_timeout > Duration::zero()),
         timeout(enforced ? failure_timeout : 2s),
         startup(startup_timeout),
-        large_network(hosts > 32) {}
+        large_network(hosts > thresholds::kLargeNetworkHosts) {}
 
   bool enforced;  // whether silence is ever a failure
   Duration timeout;
   Duration startup;
-  bool large_network;  // one that may pay dearly for each new pair of hosts
+  bool large_network;
 
-  // Sending. A longer timeout does not slow these, so that exits and joins stay quick.
+  // Sending. A longer timeout does not slow heartbeats, so that exits and joins stay quick.
+
   Duration heartbeat = std::min<Duration>(timeout / 10, 200ms);
-  Duration fast_heartbeat = heartbeat / 2;  // during an alarm or a join
-  Duration flush = heartbeat / 10;          // facts that arrive this close together travel together
-  Duration fast_probe = timeout / 800;      // between probes of a peer that others hear and this process does not
-  Duration resend = heartbeat / 5;          // doubles up to a beat
-  Duration leave_period = heartbeat * 5;    // how long a process that is out, or leaving, goes on saying so
-  Duration keep_warm = 10s;                 // networks that forget a peer do so after 30 s
-  Duration stragglers = 10s;                // how long start-up on a large network waits for the last of its watchers
+  Duration fast_heartbeat = heartbeat / 2;  // 0.1 s: during an alert or a join
+  Duration flush = heartbeat / 10;          // 20 ms: updates that arrive this close together are sent together
+  Duration resend = heartbeat / 5;          // 40 ms before updates are sent again; it doubles up to a heartbeat
+  Duration fast_probe = timeout / 800;      // 2.5 ms between probes of a peer that only others can hear
+  Duration leave_period = heartbeat * 5;    // 1 s for which a process that leaves, or is excluded, repeats that
+  Duration keep_warm = 10s;                 // between probes of an idle route, which some networks drop after 30 s
+  Duration stragglers = 10s;                // for which start-up on a large network waits for its last observers
 
-  // Silence on an edge. A pause of 1.5 s can look like 1.7 s, and whatever is decided must cross the job by 3 s.
-  Duration probe_after = percent(22);       // 0.44 s
-  Duration suspect_after = percent(45);     // 0.9 s
+  // A peer's silence. A pause of 1.5 s can look like 1.7 s, and a verdict must have crossed the job by 3 s.
+
+  Duration probe_after = percent(22);       // 0.44 s: two heartbeats are missing, so each one sent asks for a reply
+  Duration suspect_after = percent(45);     // 0.9 s: the alert is raised, in time for the vector to cross the job
   Duration partition_after = percent(50);   // 1 s: a peer that is alive this far into the silence is cut off, not dead
-  Duration silent_after = percent(115);     // 2.3 s; a process that wakes sooner knows by itself that it passed 2 s
-  Duration evict_after = percent(120);      // 2.4 s
-  Duration stalled_after = percent(125);    // 2.5 s
-  Duration no_quorum_after = percent(125);  // 2.5 s without word from a majority
-  Duration verdict_overdue = percent(137);
-  Duration deaf_after = percent(20);
-  Duration linger = percent(200);       // 4 s: how long an edge outlives its reason
-  Duration slow_contact = percent(50);  // 1 s: a new way that keeps a word this long is not to be trusted yet
-  Duration settling = percent(250);     // 5 s without that, and it is
+  Duration silent_after = percent(115);     // 2.3 s: the verdict; a process that wakes after 2 s excludes itself
+  Duration evict_after = percent(120);      // 2.4 s: one end of a partial partition is evicted
+  Duration stalled_after = percent(125);    // 2.5 s: the same if only data is cut
+  Duration no_quorum_after = percent(125);  // 2.5 s: a process that has heard no majority excludes itself
+  Duration verdict_overdue = percent(137);  // 2.74 s: the last moment to give up on a verdict and still answer in 3 s
+  Duration deaf_after = percent(20);        // 0.4 s: four fast heartbeats, missed from most observers, show a cut then
+  Duration linger = percent(200);           // 4 s for which a peer is monitored after the reason for it has ended
+  Duration slow_contact = percent(50);      // 1 s: a new route that delays a packet this long may stall again...
+  Duration settling = percent(250);         // ...until it has worked for 5 s without such a delay
 
-  // Hearsay.
-  Duration tick = std::max<Duration>(timeout / 64, 1ns);
-  Duration alert = percent(50);        // 1 s: how far ahead a suspicion keeps the alarm on
-  Duration round_trip = percent(25);   // 0.5 s for a question to reach the other watchers and come back
-  Duration quorum_poll = percent(65);  // 1.3 s for an alarm to cross the job and the roll to come back
-  Duration recent = percent(75);       // 1.5 s: older word counts for nothing
-  Duration least_probing =
-      percent(10);                    // 0.2 s for which a peer must have been alive while it was pressed for an answer
-  Duration heal_grace = percent(15);  // 0.3 s for a healed edge to be heard, once a majority is back
+  // Gossip.
 
-  // While the job is wary of a full link.
-  Duration makeup_probe_after = percent(15);  // 0.3 s: a beat has been lost
-  Duration makeup_probe = timeout / 64;       // between probes of that peer, until it is suspected
-  Duration pause_gap = percent(30);           // 0.6 s in which nobody hears a peer: it may have paused
-  Duration congested_probing = percent(45);   // 0.9 s for which it must have been pressed, with no such absence
+  Duration tick = std::max<Duration>(timeout / 64, 1ns);  // 31 ms: the unit of ages, so that a byte covers 8 s
+  Duration alert = percent(50);          // 1 s for which a suspicion, or a joiner, keeps the whole job gossiping
+  Duration round_trip = percent(25);     // 0.5 s for an indirect probe to reach the other observers and return
+  Duration quorum_poll = percent(65);    // 1.3 s for an alert to cross the job and the heartbeat vector to return
+  Duration recent = percent(75);         // 1.5 s: older signs of life and reports do not count
+  Duration least_probing = percent(10);  // 0.2 s for which a peer must have been alive under fast probes
+  Duration heal_grace = percent(15);     // 0.3 s for a peer to be heard after a cut heals, before verdicts resume
+
+  // While some link is congested.
+
+  Duration makeup_probe_after = percent(15);  // 0.3 s: a heartbeat has been lost, so the peer is probed...
+  Duration makeup_probe = timeout / 64;       // ...every 31 ms, until it is heard or suspected
+  Duration pause_gap = percent(30);           // 0.6 s: a peer that nobody hears for this long may have paused
+  Duration congested_probing = percent(45);   // 0.9 s of fast probes, with no such gap, before an eviction
 
  private:
   Duration percent(int share) const { return timeout / 100 * share; }

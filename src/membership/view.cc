@@ -82,7 +82,7 @@ void View::add(const Admission& admission) {
   const Identity newcomer{admission.rank, admission.endpoint.incarnation};
   if (newcomer.incarnation == 0 || verdict_on(newcomer)) return;
   if (living(newcomer)) {
-    // Two sponsors admitted two claimants at once. Some have heard of one and some of the other, so both must go.
+    // Two introducers admitted two joiners as the same incarnation. Processes may know of either, so both must fail.
     if (endpoint(newcomer.rank).token != admission.endpoint.token) add(Verdict{newcomer, HALYARD_CAUSE_UNREACHABLE});
     return;
   }
@@ -106,6 +106,10 @@ void View::add_updates_of(const Datagram& datagram) {
 }
 
 void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool living) {
+  // A rank's history only moves forward: to a later incarnation, or from alive to failed.
+  HALYARD_ASSERT(endpoint.incarnation > holder(rank).incarnation ||
+                 (endpoint.incarnation == holder(rank).incarnation && living_[rank] && !living));
+  HALYARD_ASSERT(!living || !living_[rank]);  // a replacement is admitted only after its predecessor's verdict
   const HostIndex old_host = host_of(rank);
   const HostIndex new_host = living ? endpoint.host : endpoints_[rank].home();
   living_on_[old_host] -= int{living_[rank]};

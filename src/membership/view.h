@@ -1,6 +1,7 @@
-// What one process knows of the job: who holds each rank, who has failed, and the notices.
+// What one process knows of the job: which incarnation holds each rank and where, which have failed, and the latest
+// epoch broadcasts.
 //
-// Facts only accumulate, and give the same view in whatever order they come, so any copy of one may be believed.
+// Updates only accumulate, and give the same view in any order, so a duplicate or late update is harmless.
 #pragma once
 
 #include <deque>
@@ -18,7 +19,7 @@ using Update = std::variant<Verdict, Admission, EpochBroadcast>;
 
 class View {
  public:
-  // Starts with incarnation 0 of every rank alive. The cards outlive the view.
+  // Starts with incarnation 0 of every rank alive. The endpoints must outlive the view.
   View(std::span<const Endpoint> endpoints, Rank own_rank);
 
   Rank size() const { return static_cast<Rank>(endpoints_.size()); }
@@ -40,10 +41,10 @@ class View {
   const Endpoint& endpoint(Rank rank) const;
   const Endpoint& first_endpoint(Rank rank) const {
     return endpoints_[rank];
-  }  // the one that this process started with
+  }  // as this process was given it at its start
   std::optional<Verdict> verdict_on(Identity process) const;
   std::optional<Verdict> latest_verdict(Rank rank) const;
-  // Equal in two views if they agree on every rank.
+  // Equal in two views if they agree on every rank's holder, and on whether it is alive.
   uint64_t digest() const { return digest_; }
 
   void add(const Verdict& verdict);
@@ -51,13 +52,14 @@ class View {
   void add(const EpochBroadcast& broadcast);
   void add_updates_of(const Datagram& datagram);
 
-  // The log lists the facts in the order in which they came here.
+  // The log lists the updates in the order in which this process learnt of them.
   uint32_t log_size() const { return log_.size(); }
-  // Copies as many entries from `first` on as fit, skipping the superseded, and returns the next entry's index.
+  // Copies as many entries from `first` on as fit, skipping superseded ones, and returns the next entry's index.
   uint32_t copy_log(uint32_t first, Datagram& datagram) const;
   void copy_update_about(Rank rank, Datagram& datagram) const;
 
-  // What has changed, oldest first, but for this process's own rank. A verdict precedes its replacement's admission.
+  // The oldest update that the owner has yet to act on. Updates about this process's own rank are left out. A verdict
+  // comes before its replacement's admission.
   std::optional<Update> take_change();
   bool has_changes() const { return !changes_.empty(); }
 
@@ -65,7 +67,7 @@ class View {
   struct Record {
     Endpoint endpoint;    // its incarnation is the holder's; the rest is stale if the holder has failed
     halyard_cause cause;  // of the holder's failure, or else of its predecessor's
-    uint32_t entry;       // in the log
+    uint32_t entry;       // its index in the log
   };
   struct Topic {
     EpochBroadcast broadcast;

@@ -1,4 +1,5 @@
-// What membership says over UDP. docs/membership.md explains the protocol; detector/datagram_socket.h adds the proof.
+// The membership protocol's UDP datagrams. docs/membership.md explains the protocol, and detector/datagram_socket.h
+// adds the authentication.
 #pragma once
 
 #include <cstdint>
@@ -19,18 +20,18 @@ struct EpochBroadcast {
   Identity author;
 };
 
-// "The process with this card now holds `rank`", which implies that every earlier incarnation has failed.
+// "The process with this endpoint now holds `rank`", which implies that every earlier incarnation has failed.
 struct Admission {
   Rank rank = kNoRank;
   halyard_cause cause = HALYARD_CAUSE_SILENT;  // of the predecessor's failure
   Endpoint endpoint;
 };
 
-// An age counts grains of the job's clock back from the datagram's stamp. A grain is 1/64 of the failure timeout.
+// An age counts ticks of the job's clock back from the datagram's stamp. A tick is 1/64 of the failure timeout.
 using Age = uint8_t;
 constexpr Age kOldest = UINT8_MAX;  // or older, or never
 
-// "Somebody misses `rank`, and this is the latest that anybody has heard from it."
+// "Some process suspected `rank` at `asked`, and the last time that any process heard from it was `alive`."
 struct IndirectProbe {
   Rank rank = kNoRank;
   Age asked = 0;
@@ -38,7 +39,7 @@ struct IndirectProbe {
   uint16_t unused = 0;
 };
 
-// "`reporter` cannot reach `target`." If the two are the same, it is a majority that it cannot reach.
+// "`reporter` cannot reach `target`." If the two are the same rank, it cannot reach a majority.
 struct PartitionReport {
   Rank reporter = kNoRank;
   Rank target = kNoRank;
@@ -47,38 +48,37 @@ struct PartitionReport {
 };
 
 struct Datagram {
-  static constexpr size_t kMaxBytes = 1368;     // with its proof, under 1,400
-  static constexpr size_t kMostVerdicts = 100;  // that fit with nothing else
+  static constexpr size_t kMaxBytes = 1368;     // under 1,400 with the socket's preamble
+  static constexpr size_t kMostVerdicts = 100;  // that fit in a datagram with no other entries
 
   enum class Kind : uint8_t {
-    kHeartbeat,      // a sign of life along an edge that gossips, with facts and, during an alarm, the roll
-    kProbe,          // a sign of life alone
-    kFailureNotice,  // verdicts that need no edge: to a process that is out, from one, from a launcher, or at the job's
-                     // end
-    kJoinRequest,    // a claimant asks for a rank
-    kJoinReply,      // what the sender knows of the claimed rank
+    kHeartbeat,      // a sign of life with gossip: updates and, during an alert, the heartbeat vector
+    kProbe,          // a sign of life with no gossip
+    kFailureNotice,  // verdicts alone: to or from an excluded process, from a launcher, or at the end
+    kJoinRequest,    // a joiner asks for a rank
+    kJoinReply,      // what the sender knows of the requested rank
   };
   enum Flag : uint8_t {
     kAnswerMe = 1,     // the sender wants a sign of life at once
-    kKeepInTouch = 2,  // the sender has its own reason for this edge, so the receiver should beat along it too
-    kNoQuorum = 4,     // the sender is out because it cannot reach a majority
+    kKeepInTouch = 2,  // the sender wants to gossip, so the receiver should send it heartbeats too
+    kNoQuorum = 4,     // the sender has excluded itself because it cannot reach a majority
   };
 
   struct Header {
     uint8_t version = 2;
     Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
-    uint8_t depth = 0;        // everyone fewer than this many hops from the sender has fenced the view in `digest`
-    uint32_t first_host = 0;  // whom `hosts` starts with
+    uint8_t depth = 0;        // every process fewer than this many hops from the sender has started, and has its view
+    uint32_t first_host = 0;  // the host that `hosts` starts with
     Identity from;            // a launcher has no rank
     Identity to;
-    uint64_t token = 0;          // from the sender's card
+    uint64_t token = 0;          // from the sender's endpoint
     Duration stamp{};            // the job's clock when this was sent; it only rises, so it exposes a replay
-    Duration alert_until{};      // on the job's clock
-    Duration congested_until{};  // the same: somebody's pings have found a full link
-    Duration joining_until{};    // the same: a joiner is waiting, so heartbeats should carry `fenced`
+    Duration alert_until{};      // on the job's clock: heartbeats carry the heartbeat vector until then
+    Duration congested_until{};  // on the job's clock: some process has found a congested link
+    Duration joining_until{};    // on the job's clock: a joiner is waiting, so heartbeats carry `fenced`
     uint64_t digest = 0;         // of the sender's view
-    uint32_t log_first = 0;      // the facts here are the entries of the sender's log from this one...
+    uint32_t log_first = 0;      // the updates here are the entries of the sender's log from this one...
     uint32_t log_next = 0;       // ...up to but not including this one
     uint32_t log_size = 0;       // of the sender's log
     uint32_t log_acked = 0;      // how much of the receiver's log the sender has, with no gap
@@ -90,7 +90,7 @@ struct Datagram {
   std::vector<Verdict> verdicts;
   std::vector<Admission> admissions;
   std::vector<EpochBroadcast> broadcasts;
-  std::vector<Age> hosts;  // since anybody last heard from each host
+  std::vector<Age> hosts;  // the heartbeat vector: how long ago any process last heard from each host
   std::vector<IndirectProbe> indirect_probes;
   std::vector<PartitionReport> reports;
   std::vector<uint8_t> fenced;  // a bit for each rank that has acted on every update in the view in `digest`

@@ -1,4 +1,4 @@
-// Whatever parses must encode back to the same bytes, and must not upset a member or a claimant that receives it.
+// Whatever parses must encode back to the same bytes, and must not upset a member or a joiner that receives it.
 #include <algorithm>
 
 #include "membership/membership.h"
@@ -10,7 +10,7 @@ namespace {
 constexpr Rank kRanks = 24;
 constexpr HostIndex kHosts = 12;
 
-void log_sync(ByteView input, bool replacement) {
+void feed_to_membership(ByteView input, bool replacement) {
   std::array<Endpoint, kRanks> endpoints{};
   for (Rank rank = 0; rank < kRanks; ++rank) endpoints[rank].host = rank % kHosts;
   Time time{1h};
@@ -34,7 +34,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const ByteView input = std::as_bytes(std::span(data, size));
   if (const auto datagram = Datagram::parse(input, kRanks, kHosts))
     HALYARD_ASSERT(std::ranges::equal(datagram->encode(), input));
-  log_sync(input, false);
-  log_sync(input, true);
+  feed_to_membership(input, false);
+  feed_to_membership(input, true);
   return 0;
 }

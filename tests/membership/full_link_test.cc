@@ -1,4 +1,4 @@
-// One host's link is full. Its queue is counted in packets, so it drops beats too, and TCP backs off for seconds.
+// One host's link is full. Its queue is counted in packets, so it drops heartbeats too, and TCP backs off for seconds.
 #include <gtest/gtest.h>
 
 #include "membership/sim/trial.h"
@@ -167,7 +167,7 @@ TEST(FullLink, MakesNoFailureOfAShortPause) {
   });
 }
 
-// In these, a spell of bad luck that is no failure by itself runs into a pause.
+// In these, a spell of bad random that is no failure by itself runs into a pause.
 TEST(FullLink, MakesNoStallOfPingsThatAreLostWhileAMachinePauses) {
   for (const Duration before : {900ms, 1400ms, 1900ms}) {
     for_each_seed([&](Crowded& job) {

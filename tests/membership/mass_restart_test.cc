@@ -7,7 +7,7 @@
 namespace halyard::sim {
 namespace {
 
-TEST(StormOfJoins, DoesNotDrownTheHostsInDatagrams) {
+TEST(ManyJoinsAtOnce, DoesNotDrownTheHostsInDatagrams) {
   constexpr int kEach = 32;
   Trial trial(1, even_placement(5, kEach));
   World& world = trial.world;
@@ -49,7 +49,7 @@ Processes replace_host(Trial& trial, HostIndex host) {
   return joiners;
 }
 
-TEST(ClaimantsThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
+TEST(JoinersThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
   Trial trial(1, large_job());
   World& world = trial.world;
   trial.start_job();
@@ -67,7 +67,7 @@ TEST(ClaimantsThatAreCutOff, CallOnFewHostsAndJoinWhenTheCutHeals) {
   EXPECT_EQ(std::ranges::count_if(joiners, &Process::in_job), 2);
 }
 
-TEST(ClaimantsWhoseWatchersHaveAllGone, FindASponsorAmongStrangers) {
+TEST(JoinersWhoseObserversHaveAllGone, FindAnIntroducerAmongDistantHosts) {
   Trial trial(1, large_job());
   World& world = trial.world;
   trial.start_job();

@@ -85,7 +85,7 @@ TEST(Membership, AHostThatMissesAnotherAndIsThenCutOffDoesNotCallItSilent) {
   }
 }
 
-TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
+TEST(Membership, AHostWhoseObserversAllWentWithItIsMissedInTime) {
   Staged job(even_placement(100, 1));
   const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
   job.world.kill(job[0]);
@@ -95,7 +95,7 @@ TEST(Membership, AHostWhoseWatchersAllWentWithItIsMissedInTime) {
     EXPECT_TRUE(process.dead || process.verdicts.size() == observers.size() + 1) << process.rank;
 }
 
-TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
+TEST(Membership, ARankThatStopsWithAllItsObserversIsMissedInTime) {
   std::vector<HostIndex> placement(100);
   for (size_t rank = 0; rank < placement.size(); ++rank) placement[rank] = rank / 20;
   for (const Duration later : {0ms, 300ms, 1500ms}) {
@@ -109,7 +109,7 @@ TEST(Membership, ARankThatStopsWithAllItsWatchersIsMissedInTime) {
   }
 }
 
-TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
+TEST(Membership, ARankThatPausesBrieflyAsItsObserversAreCondemnedStaysIn) {
   for (const Duration later : {700ms, 900ms, 1500ms}) {
     Staged job(std::vector<HostIndex>(40));
     for (const Rank observer : fixed_observers(job[0].membership->view(), 0)) job.world.pause(job[observer], 10s);
@@ -120,7 +120,7 @@ TEST(Membership, ARankThatPausesBrieflyAsItsWatchersAreCondemnedStaysIn) {
   }
 }
 
-TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
+TEST(Membership, AHostThatLosesAllItsObserversStaysIn) {
   Staged job(even_placement(100, 1));
   const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
   for (const Rank observer : observers) job.world.kill(job[observer]);
@@ -130,7 +130,7 @@ TEST(Membership, AHostThatLosesAllItsWatchersStaysIn) {
   EXPECT_FALSE(job[0].out);
 }
 
-TEST(Membership, AHostWhoseWatchersAllGoDeafStaysIn) {
+TEST(Membership, AHostWhoseObserversAllGoDeafStaysIn) {
   Staged job(even_placement(100, 1));
   const std::vector<Rank> observers = fixed_observers(job[0].membership->view(), 0);
   const auto is_deaf = [&](HostIndex host) { return std::ranges::count(observers, Rank(host)) != 0; };
@@ -230,7 +230,7 @@ TEST(View, IsTheSameInWhateverOrderTheFactsCome) {
     View view(endpoints, 0);
     for (const int index : order) std::visit([&](const auto& update) { view.add(update); }, facts[index]);
     EXPECT_TRUE(view.living(Identity{1, 2}));
-    EXPECT_FALSE(view.living(2)) << "of two claimants admitted at once, neither may stay";
+    EXPECT_FALSE(view.living(2)) << "of two joiners admitted at once, neither may stay";
     digests.insert(view.digest());
   } while (std::next_permutation(order.begin(), order.end()));
   EXPECT_EQ(digests.size(), 1);

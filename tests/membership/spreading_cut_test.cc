@@ -37,7 +37,7 @@ TEST_P(SpreadingCut, CostsNobodyElseIfItTakesASecond) {
     EXPECT_EQ(process.out.has_value(), in_tenth(process.endpoint.host)) << "rank " << process.rank;
 }
 
-TEST_P(SpreadingCut, CostsOnlyWhoeverLosesADisputeIfItTakesFive) {
+TEST_P(SpreadingCut, CostsOnlyWhoeverLosesAPartialPartitionIfItTakesFive) {
   cut_off_the_tenth(5s);
   for (const Process& process : world_.processes) {
     const bool fair = in_tenth(process.endpoint.host)
@@ -47,7 +47,7 @@ TEST_P(SpreadingCut, CostsOnlyWhoeverLosesADisputeIfItTakesFive) {
   }
 }
 
-TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
+TEST_P(SpreadingCut, AnObserverWhoseQuestionNeverGotOutCallsNobodySilent) {
   const Process& observer = world_.processes[0];
   const Process& monitored = world_.processes[fixed_observers(observer.membership->view(), 0).back()];
   const Time mute_from = world_.now() + 200ms * GetParam();
@@ -60,6 +60,29 @@ TEST_P(SpreadingCut, AWatcherWhoseQuestionNeverGotOutCallsNobodySilent) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
+
+// Host 0 is in more broken pairs than host 10, but two of those are explained by hosts that are in still more.
+TEST(PartitionReports, EvictTheFewHostsThatExplainAllTheBrokenPairs) {
+  std::vector<Endpoint> endpoints(20);
+  for (size_t rank = 0; rank < endpoints.size(); ++rank) endpoints[rank].host = rank;
+  const Time now(1h);
+  const View view(endpoints, 0);
+  const Timing timing(2s, 60s, view.host_count());
+  const JobClock clock(now, timing.tick);
+  HeartbeatVector vector(timing, view, clock, 0);
+  PartitionReports reports(timing, view, clock, vector);
+  for (Rank rank = 0; rank < view.size(); ++rank) vector.note_alive(rank, clock.stamp(now));
+  const std::map<Rank, std::vector<Rank>> broken{{10, {0, 1}}, {11, {0, 2, 3, 4}}, {12, {0, 5, 6, 7}}};
+  for (const auto& [faulty, others] : broken)
+    for (const Rank other : others) reports.report_unreachable(other, faulty, now);
+
+  for (const auto& [faulty, others] : broken) {
+    for (const Rank other : others) {
+      EXPECT_EQ(reports.loser(faulty, other, now), faulty);
+      EXPECT_EQ(reports.loser(other, faulty, now), faulty);
+    }
+  }
+}
 
 TEST(PartitionReports, ThoseBetweenHostsLeaveRoomForOneWithinAHost) {
   std::vector<Endpoint> endpoints(200);

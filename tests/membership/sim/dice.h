@@ -8,7 +8,7 @@
 
 namespace halyard::sim {
 
-// All of a run's luck. It avoids the standard distributions, which differ between libraries, so a seed replays
+// All of a run's randomness. It avoids the standard distributions, which differ between libraries, so a seed replays
 // anywhere.
 class Dice {
  public:

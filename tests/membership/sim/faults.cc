@@ -49,11 +49,11 @@ void kill_ranks(Trial& trial) {
 }
 
 // One rank at a time, until one is left: those that exited must not count against a majority.
-void dwindle(Trial& trial) {
+void exit_one_by_one(Trial& trial) {
   trial.world.conditions.loss = 0;
   trial.start_job();
-  const Processes doomed = trial.some_ranks(trial.size() - 1);
-  for (Process* process : doomed) {
+  const Processes exiting = trial.some_ranks(trial.size() - 1);
+  for (Process* process : exiting) {
     trial.fault({process});
     trial.world.kill(*process);
     trial.world.announce_exit(*process, trial.world.first_endpoints());
@@ -61,7 +61,7 @@ void dwindle(Trial& trial) {
   }
   trial.await_answers();
   Process& last = *trial.everyone().front();
-  if (!last.out) return trial.expect_told({&last}, doomed);
+  if (!last.out) return trial.expect_told({&last}, exiting);
 
   // On a cold network, every word of an exit can be held for longer than the last rank may wait before it answers.
   // Only then may it go out, and it must blame a rank on another host whose exit it has not heard of.
@@ -123,7 +123,7 @@ void cut_hosts(Trial& trial) {
   trial.expect_out(cut);
 }
 
-// However late the cut heals, those who were cut off must have condemned nobody.
+// However late the cut heals, those who were cut off must have given no verdict.
 void cut_and_heal(Trial& trial) {
   trial.start_job();
   const Hosts hosts = trial.minority_of_hosts(trial.host_count() / 4);
@@ -137,15 +137,15 @@ void expect_severed(Trial& trial, const std::vector<std::pair<Process*, Process*
   trial.await_answers();
   Processes lost;
   for (const auto& [one, other] : pairs) {
-    const auto condemned = [&](const Process* process) {
+    const auto failed_somewhere = [&](const Process* process) {
       return process->out || std::ranges::any_of(trial.world.processes, [&](const Process& listener) {
                return listener.told_of(process->identity()) != kNever;
              });
     };
-    trial.expect(condemned(one) || condemned(other), "ranks {} and {} still wait for each other", one->rank,
-                 other->rank);
+    trial.expect(failed_somewhere(one) || failed_somewhere(other), "ranks {} and {} still wait for each other",
+                 one->rank, other->rank);
     for (Process* end : {one, other})
-      if (condemned(end)) lost.push_back(end);
+      if (failed_somewhere(end)) lost.push_back(end);
   }
   Processes listeners = trial.all_but(lost);
   std::erase_if(listeners, [](const Process* process) { return process->out.has_value(); });
@@ -213,17 +213,17 @@ void even_split(Trial& trial) {
 }
 
 void exit_during_start_up(Trial& trial) {
-  Process& doomed = *trial.some_ranks(1).front();
+  Process& exiting = *trial.some_ranks(1).front();
   trial.world.conditions.loss = 0;  // a rank that is alone on its host has only its launcher to speak for it
-  trial.fault({&doomed});
-  trial.world.kill(doomed);
-  trial.world.announce_exit(doomed, trial.world.first_endpoints());
+  trial.fault({&exiting});
+  trial.world.kill(exiting);
+  trial.world.announce_exit(exiting, trial.world.first_endpoints());
   for (Process* process : trial.everyone())
     trial.world.after(trial.dice.up_to(5s), [&trial, process] { trial.world.start(*process); });
   trial.world.run_for(5s);
-  trial.fault({&doomed});  // for the slowest to start, the 3 s begin here
+  trial.fault({&exiting});  // for the slowest to start, the 3 s begin here
   trial.await_answers();
-  trial.expect_told(trial.everyone(), {&doomed});
+  trial.expect_told(trial.everyone(), {&exiting});
   for (const Process* process : trial.everyone()) trial.expect(process->in_job(), "rank {} hangs", process->rank);
 }
 
@@ -256,7 +256,7 @@ std::vector<Scenario> fault_scenarios() {
       {"saturated link", {.least_hosts = 2}, saturated_link},
       {"busy cores", {}, busy_cores},
       {"kill", {.least_ranks = 3}, kill_ranks},
-      {"dwindle", {.most_hosts = 12}, dwindle},
+      {"exit one by one", {.most_hosts = 12}, exit_one_by_one},
       {"pause ranks", {.least_ranks = 3}, pause_ranks},
       {"pause one of two", {.most_hosts = 1}, pause_ranks},
       {"pause hosts", {.least_hosts = 3}, pause_hosts},

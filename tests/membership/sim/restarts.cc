@@ -14,7 +14,8 @@ Process& crash_and_restart(Trial& trial, Process& process, const std::vector<End
   return trial.world.start_replacement(process.rank, process.identity().incarnation, endpoints);
 }
 
-// In waves, with a notice before each. Half of the time the cards are those that the job began with, so one rank stays.
+// In waves, with an epoch broadcast before each. Half of the time the endpoints are those that the job began with, so
+// one rank stays.
 void restart_in_waves(Trial& trial) {
   trial.start_job();
   const bool stale = trial.dice.chance(0.5);
@@ -32,7 +33,7 @@ void restart_in_waves(Trial& trial) {
     const auto check_fencing = trial.world.on_ready;
     trial.world.on_ready = [&](Process& process) {
       check_fencing(process);
-      trial.expect(process.rounds[wave % 2] == wave, "rank {} got in without the notices", process.rank);
+      trial.expect(process.rounds[wave % 2] == wave, "rank {} got in without the epoch broadcasts", process.rank);
     };
     trial.expect_joined(joiners);
     trial.world.on_ready = check_fencing;
@@ -53,14 +54,14 @@ void replace_host(Trial& trial) {
   trial.expect_joined(joiners);
 }
 
-void two_claimants(Trial& trial) {
+void two_joiners(Trial& trial) {
   trial.start_job();
   Process& first = crash_and_restart(trial, *trial.some_ranks(1).front(), trial.world.first_endpoints());
   trial.world.run_for(trial.dice.one_of<Duration>({0ms, 1ms, 500ms}));
   Process& second = trial.world.start_replacement(first.rank, 0, trial.world.first_endpoints());
   trial.await_joins({&first, &second});
-  trial.expect(first.in_job() != second.in_job(), "two claimants did not end as one");
-  trial.expect(first.refused != second.refused, "the claimant that lost was not told so");
+  trial.expect(first.in_job() != second.in_job(), "two joiners did not end as one");
+  trial.expect(first.refused != second.refused, "the joiner that lost was not told so");
 }
 
 void claim_a_living_rank(Trial& trial) {
@@ -68,7 +69,7 @@ void claim_a_living_rank(Trial& trial) {
   Process& joiner =
       trial.world.start_replacement(trial.dice.between(0, trial.size() - 1), {}, trial.newest_endpoints());
   trial.await_joins({&joiner});
-  trial.expect(joiner.refused, "a claimant to a living rank was not refused");
+  trial.expect(joiner.refused, "a joiner to a living rank was not refused");
 }
 
 void failure_during_a_join(Trial& trial) {
@@ -83,7 +84,7 @@ void failure_during_a_join(Trial& trial) {
   } else if (fault == 1) {
     trial.fault({victims[1]});
     trial.world.pause(*victims[1], trial.scaled(6s));
-  } else {  // the claimant itself, perhaps before its launcher knows its incarnation
+  } else {  // the joiner itself, perhaps before its launcher knows its incarnation
     trial.world.kill(*joiner);
     joiners = {&trial.world.start_replacement(joiner->rank, joiner->incarnation.value_or(0), trial.newest_endpoints())};
   }
@@ -125,7 +126,7 @@ std::vector<Scenario> restart_scenarios() {
   return {
       {"restart in waves", {.least_ranks = 3}, restart_in_waves},
       {"replace a host", {.least_hosts = 3}, replace_host},
-      {"two claimants", {}, two_claimants},
+      {"two joiners", {}, two_joiners},
       {"claim a living rank", {.most_hosts = 8}, claim_a_living_rank},
       {"failure during a join", {.least_ranks = 4}, failure_during_a_join},
       {"restart everyone", {.most_hosts = 3, .least_ranks = 1}, restart_everyone},

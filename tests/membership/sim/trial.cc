@@ -200,7 +200,7 @@ void Trial::expect_agreement() {
         expect(listener.told_of(other.identity()) == kNever, "rank {} has a verdict, and carries on", other.rank);
         const auto joined = listener.joined.find(other.rank);
         expect(other.incarnation == 0U || (joined != listener.joined.end() && joined->second.pid == other.endpoint.pid),
-               "rank {} has the wrong card for rank {}", listener.rank, other.rank);
+               "rank {} has the wrong endpoint for rank {}", listener.rank, other.rank);
       } else if (other.incarnation) {
         expect(listener.told_of(other.identity()) != kNever, "rank {} never heard that rank {} had gone", listener.rank,
                other.rank);

@@ -1,4 +1,4 @@
-// One seeded run: a job of some shape in some weather, one scenario, and the promises that it must keep.
+// One seeded run: a job of some shape in some network conditions, one scenario, and the promises that it must keep.
 // The judging reads only what the processes were told.
 #pragma once
 

@@ -30,7 +30,7 @@ Time Process::told_of(Identity process) const {
   return kNever;
 }
 
-// A card's pid is the index of its process, and serves as its address too.
+// A endpoint's pid is the index of its process, and serves as its address too.
 World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, Dice& dice)
     : dice_(dice), failure_timeout_(failure_timeout), machines_(std::ranges::max(placement) + 1) {
   for (const HostIndex host : placement) {
@@ -213,7 +213,9 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
                      violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
                  },
                  [&](const EpochBroadcast& broadcast) { process.rounds[broadcast.topic] = broadcast.round; },
-                 [&](const Eviction& eviction) { trace(fmt::format("ends its dispute with rank {}", eviction.peer)); },
+                 [&](const Eviction& eviction) {
+                   trace(fmt::format("ends its partial partition with rank {}", eviction.peer));
+                 },
                  [&](const Membership::Ready& ready) {
                    trace(fmt::format("ready as {}", ready.incarnation));
                    process.incarnation = ready.incarnation;
@@ -233,7 +235,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
              event);
 }
 
-// The way between the two is warm, as it is after a set-up call.
+// The route between the two is warm, as it is after a set-up call.
 void World::start_flow(Process& one, Process& other) {
   flows_.push_back({&one, &other, now_});
   if (one.machine() != other.machine()) warm_from_[pair_of(one.machine(), other.machine())] = now_;

@@ -5,8 +5,8 @@
 #include <csignal>
 
 #include "detector/datagram_socket.h"
+#include "detector/detector_job.h"
 #include "detector/launcher_notices.h"
-#include "watch/detector_job.h"
 
 namespace halyard {
 namespace {
@@ -68,7 +68,7 @@ TEST(FailureDetector, AJobOfOneJoinsAndLeaves) {
   job[0].watch->leave();
 }
 
-TEST(FailureDetector, StartUpEndsAtItsDeadlineIfAWatcherNeverComes) {
+TEST(FailureDetector, StartUpEndsAtItsDeadlineIfAnObserverNeverComes) {
   DetectorJob job(2, 1);
   EXPECT_THAT([&] { job.start(job[0], 300ms).get(); },
               testing::Throws<Error>(testing::Property(&Error::status, HALYARD_TIMED_OUT)));
@@ -157,7 +157,7 @@ TEST(FailureDetector, WithoutAMajorityAProcessIsOutAndNamesTheSilentRank) {
   EXPECT_THAT(record.verdicts, IsEmpty());
 }
 
-TEST(FailureDetector, AStallEvictsOneEndThoughBeatsPass) {
+TEST(FailureDetector, AStallEvictsOneEndThoughHeartbeatsPass) {
   DetectorJob job(3, 1);
   job.start_all();
   const Time since = now();

@@ -1,4 +1,4 @@
-// Real watches on loopback, all in this process, with a record of what each listener was told.
+// Real failure detectors on loopback, all in this process, with a record of what each listener was told.
 #pragma once
 
 #include <sys/socket.h>
@@ -96,7 +96,7 @@ class DetectorJob {
 
   Process& operator[](Rank rank) { return *processes_[rank]; }
 
-  // A process that has its card, and no watch yet.
+  // A process that has its endpoint, and no watch yet.
   std::unique_ptr<Process> make(Rank rank) {
     BoundSocket bound = bind_socket(SOCK_DGRAM, loopback_address(), {});
     const Endpoint endpoint{.host = endpoints[rank].host,

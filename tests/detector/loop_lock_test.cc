@@ -1,4 +1,4 @@
-// The watch needs the loop's lock for each verdict, and sends no beats while it waits for it.
+// The watch needs the loop's lock for each verdict, and sends no heartbeats while it waits for it.
 #include <gtest/gtest.h>
 #include <unistd.h>
 

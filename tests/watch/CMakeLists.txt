@@ -1,1 +1,0 @@
-halyard_unit_tests(watch)
