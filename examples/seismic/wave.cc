@@ -59,8 +59,22 @@ size_t Wave::state_size(const Survey& survey, const Box& block) {
          size_t{1} * block.length(0) * survey.model.size[2];
 }
 
-// With cubic cells the weights are the constant 1, and the compiler drops eight multiplications for each cell.
+// Wider vectors do the same arithmetic on each cell, so ranks on different processors still get the same bits.
 void Wave::advance(const Box& part, int step) {
+#ifdef __x86_64__
+  if (__builtin_cpu_supports("avx2")) return advance_with_avx2(part, step);
+#endif
+  advance_with_weights(part, step);
+}
+
+#ifdef __x86_64__
+[[gnu::target("avx2"), gnu::flatten]] void Wave::advance_with_avx2(const Box& part, int step) {
+  advance_with_weights(part, step);
+}
+#endif
+
+// With cubic cells the weights are the constant 1, and the compiler drops eight multiplications for each cell.
+void Wave::advance_with_weights(const Box& part, int step) {
   constexpr std::integral_constant<int, 1> kOne;
   if (weight_[1] == 1 && weight_[2] == 1)
     advance(part, step, kOne, kOne);

@@ -37,6 +37,8 @@ class Wave {
   uint64_t checksum(int step);
 
  private:
+  void advance_with_avx2(const Box& part, int step);
+  void advance_with_weights(const Box& part, int step);
   template <typename Weight>
   void advance(const Box& part, int step, Weight wy, Weight wz);
   void inject(int step, Point source, double amplitude);
