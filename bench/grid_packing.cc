@@ -69,7 +69,8 @@ class Comparison {
         must(halyard_grid_exchange(grid_, nullptr, 0));
       else
         exchange_by_hand();
-      times[by_grid].push_back(std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - began).count());
+      times[by_grid].push_back(
+          std::chrono::duration<double, std::micro>(std::chrono::steady_clock::now() - began).count());
       must(halyard_sync(HALYARD_WORLD));
       check_ghosts(step);
     }
@@ -93,7 +94,8 @@ class Comparison {
     const int axis = side / 2;
     for (int i = 0; i < (axis == 0 ? kGhost : kCells); ++i)
       for (int j = 0; j < (axis == 1 ? kGhost : kCells); ++j)
-        visit(i + (axis == 0 ? first : 0), j + (axis == 1 ? first : 0), axis == 2 ? first : 0, axis == 2 ? kGhost : kCells);
+        visit(i + (axis == 0 ? first : 0), j + (axis == 1 ? first : 0), axis == 2 ? first : 0,
+              axis == 2 ? kGhost : kCells);
   }
   static size_t index(int i, int j, int k) { return (size_t{kSide} * (i + kGhost) + j + kGhost) * kSide + k + kGhost; }
 

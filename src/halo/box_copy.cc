@@ -17,8 +17,12 @@ template <typename CopyRun>
     for (int64_t j = 0; j < loops.count[1]; ++j) {
       std::byte* row_to = to + k * loops.to_stride[2] + j * loops.to_stride[1];
       const std::byte* row_from = from + k * loops.from_stride[2] + j * loops.from_stride[1];
-      for (int64_t i = 0; i < loops.count[0]; ++i)
+      for (int64_t i = 0; i < loops.count[0]; ++i) {
+        // The processor predicts a constant stride, but not the jump to the next plane. A prefetch never faults.
+        __builtin_prefetch(row_to + i * loops.to_stride[0] + loops.to_stride[1], 1);
+        __builtin_prefetch(row_from + i * loops.from_stride[0] + loops.from_stride[1], 0);
         copy_run(row_to + i * loops.to_stride[0], row_from + i * loops.from_stride[0]);
+      }
     }
   }
 }
