@@ -54,7 +54,7 @@ some step overran the lease and let the background thread in. It now times twent
 - **`dwindle`** lets the last rank go out on a cold network. That is right: no word of the exits can reach it, and it must
   answer. But it could blame any dead rank, had 4 s more to do so, and nothing held it to the 3 s. Now it must within 3 s
   have heard of every exit, or be out and blame a rank on another host that it has not heard of.
-- **`Doomed.NoReplacementComes`** has its survivors wait for each other. One survivor's exit rightly fails another's
+- **`Unreplaced.NoReplacementComes`** has its survivors wait for each other. One survivor's exit rightly fails another's
   recovery, so the first form asked for more than is promised. The defect that it had exposed, a deadline that began anew
   with each call, was cured, and has its own test in which the survivors do exit.
 - **The judge's 3 s from a rank's own cut** applies only to a rank that a later cut hits before its answer is due, and

@@ -17,7 +17,7 @@ incarnation, cause and sentence.
 
 A call's body runs inside [`guarded`](../src/api/boundary.h), which keeps the error for `halyard_last_error` and returns its status.
 `std::bad_alloc` and `std::system_error` become `HALYARD_NO_RESOURCES`, and any other standard exception `HALYARD_INTERNAL_ERROR`. A wait is
-given a *concern*: a function that it calls when there is news, and that throws if the news matters to it.
+given an *abort check*: a function that it calls when the membership view changes, and that throws if the change matters to it.
 
 ## What followed from it
 

@@ -21,7 +21,7 @@ and without it every call answers as before. And ranks would disagree about whic
 allocations, which some ranks may never reach. A free needs nobody either, so the program can go back to what a replacement has.
 
 Only a call that *would have failed* goes ahead alone. If a survivor made all its remaining groups alone, a member that had noticed
-nothing would wait for it for ever. For the same reason a survivor keeps the roster that failed, where a replacement has none.
+nothing would wait for it for ever. For the same reason a survivor keeps the list of incarnations that failed, where a replacement has none.
 
 The price is that an allocation no longer proves that the others have made it.
 
@@ -38,5 +38,5 @@ Nothing can be known at once. Two threads may rightly be making groups of the sa
 with another list may have made its own group and gone on. So the call has the start-up deadline.
 
 A deadline on every round would let one member time out while the rest succeed. Only the first round has one, and whoever gives up
-ends that attempt for all with a notice. Calling again is then safe, which OpenSHMEM needs: it makes a group inside the first collective
+ends that attempt for all with an epoch broadcast. Calling again is then safe, which OpenSHMEM needs: it makes a group inside the first collective
 on an active set, to which a PE may come as late as it likes.

@@ -23,11 +23,11 @@ The 3 s are therefore not kept in two cases: while a replacement may still come,
 ## A recovery that comes too late
 
 A rank dies just as the others finish. Its replacement asks to recover; the others wait in finalize for the replacement; both
-wait for ever. The replacement's notice cannot be relied on to show this, since it may name a round that is long over, for a group
+wait for ever. The replacement's epoch broadcast cannot be relied on to show this, since it may name a round that is long over, for a group
 that has been destroyed. So a finalizing rank, for each broken group that it has ever been in, proclaims that it will not come,
 and the recovery returns `HALYARD_MISMATCH`. It is not `HALYARD_PEER_FAILED`, because programs answer that by trying again.
 
-While the world is sound, finalize is one of its collective calls, so a rank that calls a barrier instead is told so too.
+While the world is unbroken, finalize is one of its collective calls, so a rank that calls a barrier instead is told so too.
 
 ## A rank that falls silent while it waits
 

@@ -33,12 +33,12 @@ against 3.8 ms), and 1.4 times as long on TCP.
 
 ## How a call runs
 
-Every call begins with one round up and down the tree, even a broadcast, which does not need the way up. The letter that goes
+Every call begins with one round up and down the tree, even a broadcast, which does not need the way up. The eager message that goes
 up says what each member thinks that it is doing. That buys three things:
 
 - Members that disagree get `HALYARD_MISMATCH` everywhere, with both calls named, instead of a hang or a wrong answer.
-- A letter needs no flow control. A child cannot write again before its parent's answer, nor the parent before the child's
-  next letter.
+- An eager message needs no flow control. A child cannot write again before its parent's answer, nor the parent before the child's
+  next message.
 - A reduction is folded at one place and handed down, so everyone has the same bits.
 
 Up to 3 KiB rides in that round. More streams after it through four slots of 64 KiB on each edge, with the levels of the

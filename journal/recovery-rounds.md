@@ -9,12 +9,12 @@ part of it.
 ## Options
 
 1. **A round number alone, raised at each try.** When 400 ranks fail together the verdicts trickle in, each fails every
-   member's call, and each retry floods a new notice to 4,096 processes. Rejected on paper.
-2. **A leader that picks the roster.** It needs an election, and no rank is meant to be special. Rejected on paper.
-3. **A round and a roster.** Chosen. The roster is each member's living incarnation. Verdicts and joins only accumulate and
-   reach everyone, so the rosters converge with no protocol of their own. The messages' tag is a digest of both, so members
-   that differ simply do not hear each other until they agree. A failure changes the roster and leaves the round alone. Only
-   a member that has *finished* a round goes to the next, and its notice draws the rest after it.
+   member's call, and each retry floods a new epoch broadcast to 4,096 processes. Rejected on paper.
+2. **A leader that picks the list of incarnations.** It needs an election, and no rank is meant to be special. Rejected on paper.
+3. **A round and a list of incarnations.** Chosen. That list has each member's live incarnation. Verdicts and joins only accumulate and
+   reach everyone, so the list of incarnationss converge with no protocol of their own. The messages' tag is a digest of both, so members
+   that differ simply do not hear each other until they agree. A failure changes the list of incarnations and leaves the round alone. Only
+   a member that has *finished* a round goes to the next, and its broadcast draws the rest after it.
 
 ## The steps
 
@@ -26,21 +26,21 @@ last round says that all have reset.
 ## What the first plan did not say
 
 - **Forgiving is for the process, but being broken is for each group.** When a shot recovers, the agent lets puts reach the
-  replacement. The world still holds the predecessor's addresses. So each group keeps the roster that it last met with and
+  replacement. The world still holds the predecessor's addresses. So each group keeps the list of incarnations that it last opened with and
   compares it with the verdicts, and a recovery waits for calls in other broken groups to leave before it forgives.
 - **A wait can sleep through a whole recovery.** A small group recovers in less time than a sleeper takes to wake, and the
-  group is then sound again. So a wait remembers how many recoveries there had been when it began.
-- **Two recoveries in a row.** A quick member's second notice can reach a slow one before the first one's release. If the slow
+  group is then usable again. So a wait remembers how many recoveries there had been when it began.
+- **Two recoveries in a row.** A quick member's second broadcast can reach a slow one before the first one's release. If the slow
   one moved up, it would count two recoveries as one. Once it has reset it has done all that was promised, so it returns, and
   finds the group broken again.
 - **When a replacement's set-up is collective again.** "After its first recovery" fails for a replacement with several groups,
   and "once it has met each member" lets members disagree, since they cannot know whom else it has met. The rule is that one
   recovered group must hold all the new members, because then each of them knows it too.
-- **The deadline belongs to the vacancy, not to the call.** We had given each call its own. The test in which no replacement
+- **The deadline belongs to the missing rank, not to the call.** We had given each call its own. The test in which no replacement
   comes showed what follows: the first rank to time out exits, that fails the others' calls a few milliseconds before their
   own deadlines, they call again as they are told to, and the job takes one timeout for each rank to end.
 - **A mismatch must not start a new round.** It did at first, and about one run in ten of the test with a forgetful replacement
-  failed on a loaded machine: a quick member's next notice drew a slow one into the next round before it had heard the mismatch,
+  failed on a loaded machine: a quick member's next broadcast drew a slow one into the next round before it had heard the mismatch,
   and their calls were then out of step. All stop at the same point, so they can carry on under the same tag.
 
 ## Measured

@@ -35,7 +35,7 @@ typedef enum halyard_status {
 typedef enum halyard_cause {
   HALYARD_CAUSE_NONE = 0,
   HALYARD_CAUSE_EXITED,      /* its own host saw it exit or crash */
-  HALYARD_CAUSE_SILENT,      /* its watchers agree that they no longer hear it */
+  HALYARD_CAUSE_SILENT,      /* the ranks that observe it agree that its heartbeats have stopped */
   HALYARD_CAUSE_PAUSED,      /* it found that it had been paused for too long */
   HALYARD_CAUSE_UNREACHABLE, /* it and another rank could not reach each other, and it was the one evicted */
   HALYARD_CAUSE_NO_MAJORITY, /* this process is cut off from most of the job, the named rank included */

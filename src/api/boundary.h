@@ -1,4 +1,4 @@
-// Where exceptions become statuses.
+// The boundary of the C API, where exceptions become statuses, and the checks of pointer arguments.
 #pragma once
 
 #include <span>
@@ -20,14 +20,14 @@ halyard_status guarded(const Body& body) {
   }
 }
 
-// An argument through which a call gives a result.
+// Dereferences a pointer argument, and throws if it is NULL.
 template <typename T>
 T& required(T* pointer, const char* name) {
   if (!pointer) fail(HALYARD_INVALID_ARGUMENT, "{} must not be NULL", name);
   return *pointer;
 }
 
-// An array argument, which may be NULL when it is empty.
+// Returns an array argument as a span. It may be NULL only if it is empty.
 template <typename T>
 std::span<T> items(T* first, size_t count, const char* name) {
   if (count > 0) required(first, name);

@@ -23,7 +23,7 @@ inline Address checked_word(Agent& agent, const void* word, size_t width) {
   return agent.regions().symmetric_address_of(word, width);
 }
 
-// A C caller can pass any number as an enumerator.
+// A C caller can pass any number as an enumerator, so the value is read as an integer before it is used.
 template <typename Enum>
 Enum checked_choice(const Enum& choice, Enum last, const char* what) {
   unsigned number = 0;

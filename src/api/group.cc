@@ -9,7 +9,7 @@ using namespace halyard;
 
 namespace {
 
-// `count` items of `item_bytes` each.
+// Returns a buffer argument of `count` items as bytes, and throws if its size overflows.
 template <typename Byte, typename Void>
 std::span<Byte> buffer(Void* memory, size_t count, size_t item_bytes, const char* name) {
   size_t bytes = 0;

@@ -1,4 +1,4 @@
-// The calls of halyard/memory.h that make and unmake symmetric memory.
+// The calls of halyard/memory.h that allocate, free and register symmetric memory.
 #include "api/boundary.h"
 #include "api/process.h"
 #include "halyard/memory.h"

@@ -66,7 +66,8 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
     });
   } catch (const Error& error) {
     if (error.status() == HALYARD_MISMATCH)
-      completes_without_failure([&] { leave(); });  // together, so that all hear why
+      completes_without_failure(
+          [&] { leave(); });  // all leave together, so that each gets this error and not a peer's exit
     throw;
   }
 }
@@ -88,7 +89,8 @@ void Process::leave() {
   try {
     finalize_barrier(groups_, replaces_ranks(agent_));
   } catch (...) {
-    agent_.fencing().revoke_all();  // others may still be at work, and the annex outlives the library
+    // Local peers may still be running, and the shared variables outlive the library, so their direct writes must stop.
+    agent_.fencing().revoke_all();
     throw;
   }
 }

@@ -1,4 +1,4 @@
-// The library's one global: this process's part in its job, from halyard_init to halyard_finalize.
+// The state of this process's part in its job, from halyard_init to halyard_finalize.
 #pragma once
 
 #include <atomic>
@@ -26,7 +26,7 @@ class Process {
   Agent& agent() { return agent_; }
   Groups& groups() { return groups_; }
   Heap& heap() { return heap_; }
-  // `group(handle).concern()` is what a wait on that group depends on.
+  // A null handle is HALYARD_WORLD.
   Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
 
   // The grids that the program has not destroyed. They end with the process.
@@ -51,7 +51,7 @@ class Process {
   std::map<const void*, std::shared_ptr<void>> owned_;
 };
 
-// It is never destroyed at exit, when the program's other threads may still be inside a call.
+// The process is not destroyed at exit, because the program's other threads may still be inside a call.
 extern std::atomic<Process*> running_process;
 
 // Throws in a child process that a rank has forked.

@@ -10,7 +10,7 @@ Context& context_of(Agent& agent, halyard_context handle) {
   return handle ? *reinterpret_cast<Context*>(handle) : agent.completion().default_context();
 }
 
-// With no bytes, neither pointer matters.
+// A transfer of no bytes ignores both pointers.
 Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
   if (bytes == 0) return {};
   required(static_cast<const std::byte*>(local), "the local buffer");
@@ -29,7 +29,7 @@ Signal checked_signal(Agent& agent, const uint64_t* word, uint64_t value, const 
   return {checked_word(agent, word, 8), value, checked_choice(op, HALYARD_SIGNAL_ADD, "a signal operation")};
 }
 
-// From the start of the first remote block to the end of the last.
+// The bytes from the start of the first remote block to the end of the last.
 size_t remote_extent(const halyard_strides& strides) {
   if (strides.block_bytes == 0 || strides.count[0] == 0 || strides.count[1] == 0) return 0;
   size_t extent = strides.block_bytes;
@@ -50,7 +50,7 @@ void for_each_block(const halyard_strides& strides, const Visit& visit) {
             i * strides.remote_stride[0] + j * strides.remote_stride[1]);
 }
 
-// A small put costs little more than its calls, so these three take in all that is not marked noinline.
+// Function calls are much of a small put's cost, so `flatten` inlines everything that is not marked noinline.
 [[gnu::flatten]] halyard_status put(halyard_context context, void* target, const void* source, size_t bytes, int rank,
                                     Buffer buffer) {
   return guarded([&] {
@@ -138,7 +138,7 @@ halyard_status halyard_put_strided(halyard_context context, void* target, const 
     const size_t extent = remote_extent(required(strides, "strides"));
     const Address address = checked_target(agent, target, source, extent);
     const Signal checked = signal ? checked_signal(agent, signal, value, op) : Signal();
-    if (signal && overlaps(target, extent, signal)) {  // it may yet lie between the blocks
+    if (signal && overlaps(target, extent, signal)) {  // the signal is allowed to lie between two blocks
       for_each_block(*strides, [&](size_t, size_t remote) {
         if (overlaps(static_cast<std::byte*>(target) + remote, strides->block_bytes, signal)) fail_overlap(signal);
       });

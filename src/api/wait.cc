@@ -23,7 +23,7 @@ class Request {
     if (options_.ranks) checked_ranks(process_.agent(), options_.ranks, options_.rank_count);
   }
 
-  // Throws if what the wait depends on has failed.
+  // The check that aborts the wait when a rank or group that it depends on has failed.
   auto abort_check() const {
     return
         [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().view().generation()] {

@@ -1,4 +1,5 @@
-// The library's own remotely writable memory. Each process allocates by itself, and tells its partners the addresses.
+// The library's own remotely writable memory. It is not symmetric: each process allocates in it independently, and
+// sends the addresses to the peers that will write there.
 #pragma once
 
 #include <atomic>
@@ -11,11 +12,12 @@
 
 namespace halyard {
 
-// A count that partners add to with signals, and that its owner waits on.
+// A counter that peers increment with signals, and that its owner waits on.
 class alignas(kCacheLine) SignalCounter {
  public:
   halyard_condition at_least(uint64_t count) const { return {&word_, count, HALYARD_GE, HALYARD_WORD_U64}; }
-  // Only while nothing can land. The message that gives a partner the address orders this before its next signal.
+  // Call this only while no signal to it is in flight. A peer signals only after it has received the address, so that
+  // message orders the reset before the next signal.
   void reset() { std::atomic_ref(word_).store(0, std::memory_order_relaxed); }
 
  private:
@@ -29,13 +31,13 @@ class Arena {
   };
 
  public:
-  // It starts on a page, and is zero. Let go of it only when nothing more can land in it.
+  // A block is page-aligned and starts as zeros. Release it only when no write can still land in it.
   using Block = std::unique_ptr<std::byte, Release>;
 
   explicit Arena(ByteSpan region) : region_(region), allocator_(region.size()) {}
 
   Block allocate(size_t bytes);
-  // For a block that a late write may still reach: frees its pages, but never hands its addresses out again.
+  // Releases a block that a late write may still reach. Its pages are freed, but its addresses are never reused.
   void quarantine(Block block) { release(block.release(), false); }
 
   size_t capacity() const { return region_.size(); }

@@ -1,16 +1,16 @@
-// This member's end of one edge of a group's tree. It carries, each way, one short letter for each collective call,
-// and a stream of any length through a few slots.
+// One member's end of one edge of a group's tree. In each direction it carries one eager message for each collective
+// call, and a stream of any length through a ring of slots.
 #pragma once
 
 #include "collective/arena.h"
 #include "collective/collective_call.h"
 #include "collective/control_exchange.h"
+#include "collective/thresholds.h"
 
 namespace halyard {
 
 struct EagerMessage {
-  // Longer data needs a round of its own for the argument check, which at this length adds little to the whole.
-  static constexpr size_t kMaxPayload = 64 * kKiB;
+  static constexpr size_t kMaxPayload = thresholds::kEagerPayloadBytes;
 
   ArgumentCheck argument_check;
   alignas(kCacheLine) std::array<std::byte, kMaxPayload> payload;
@@ -18,12 +18,12 @@ struct EagerMessage {
 
 class Channel {
  public:
-  static constexpr size_t kSlots = 4;
-  static constexpr size_t kSlotBytes = 64 * kKiB;
+  static constexpr size_t kSlots = thresholds::kRingSlots;
+  static constexpr size_t kSlotBytes = thresholds::kRingSlotBytes;
 
-  // What the partner writes to, in the arena.
+  // The memory in this process's arena that the partner writes to.
   struct ReceiveRing {
-    SignalCounter emptied;                     // slots of the partner's own dock
+    SignalCounter emptied;                     // how many slots of the partner's ring the partner has read
     std::array<SignalCounter, kSlots> filled;  // one for each slot, since puts land in any order
     EagerMessage eager_message;
     alignas(kCacheLine) std::array<std::array<std::byte, kSlotBytes>, kSlots> slots;
@@ -34,18 +34,19 @@ class Channel {
 
   const Rank& partner() const { return partner_; }
 
-  // Starts afresh. The partner is to count its letters in `eager_count`.
+  // Resets the channel, and sends the partner its addresses. The partner will increment `eager_count` with each eager
+  // message.
   void send_addresses(ControlExchange& control, const Arena& arena, const SignalCounter& eager_count);
   void receive_addresses(ControlExchange& control);
 
-  // The caller knows that the partner has read the previous one.
+  // Sends an eager message. The caller guarantees that the partner has read the previous one.
   void post(const EagerMessage& eager_message, size_t payload_bytes);
   const EagerMessage& eager_message() const { return ring_.eager_message; }
 
-  // Each read is as long as the write that it answers.
+  // Each read must have the same length as the partner's matching write.
   void write(ByteView data, AbortCheck abort_check);
   void read(ByteSpan data, AbortCheck abort_check);
-  // Returns when the partner has read everything. Nothing more is then on its way to the dock.
+  // Returns when the partner has acknowledged every slot, after which it has no write in flight to this ring.
   void flush(AbortCheck abort_check) { await(ring_.emptied, written_, abort_check); }
 
  private:
@@ -56,7 +57,7 @@ class Channel {
 
   void await(const SignalCounter& counter, uint64_t count, AbortCheck abort_check);
   void put(Address target, ByteView data, Address counter);
-  // The place in the partner's dock that matches `field` in this one.
+  // The address in the partner's ring that corresponds to `field` in this one.
   Address remote_address(const void* field) const;
 
   Agent& agent_;

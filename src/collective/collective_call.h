@@ -1,4 +1,5 @@
-// What a member says that it is doing in a collective call, so that members who disagree get an error and not a hang.
+// Describes a collective call and its arguments. Members compare these, so that those who disagree get an error and not
+// a hang.
 #pragma once
 
 #include <array>
@@ -11,7 +12,7 @@
 namespace halyard {
 
 struct CollectiveCall {
-  // Each with its arguments.
+  // The comments list what `arguments` holds.
   enum Kind : uint64_t {
     kSync,
     kBroadcast,      // bytes, root
@@ -22,7 +23,7 @@ struct CollectiveCall {
     kFree,           // offset
     kRegister,       // bytes, skew
     kHaloCreate,
-    kHaloDestroy,        // which of the group's
+    kHaloDestroy,        // the object's position among the group's attachments
     kInit,               // whether set-up goes ahead despite a failure
     kCheckpointRestore,  // words, reduction
     kFinalize,
@@ -34,7 +35,7 @@ struct CollectiveCall {
   bool operator==(const CollectiveCall&) const = default;
 };
 
-// The calls of a subtree: its top's, or the first two that differ.
+// The result of comparing the calls in a subtree: the call that all made, or the first two that differ.
 class ArgumentCheck {
  public:
   ArgumentCheck() = default;
@@ -51,9 +52,10 @@ class ArgumentCheck {
   CollectiveCall differing_call_;
 };
 
-// Part of a collective call can fail at one member alone, which must then tell the rest before it throws.
+// Runs `part` and returns its exception, if any. A member whose own part of a collective call fails must tell the
+// others before it throws, or they would wait for it.
 std::exception_ptr capture_error(FunctionRef<void()> part);
-// Throws this member's `fault`, or else a mismatch if there is a `failed_rank`.
+// Rethrows this member's `fault`. Otherwise, if another rank's part failed, throws HALYARD_MISMATCH and names it.
 void throw_if_any_failed(const std::exception_ptr& fault, Rank failed_rank, const char* call);
 
 }  // namespace halyard

@@ -23,7 +23,8 @@ ControlExchange::ControlExchange(Agent& agent, const Members& members, const Inc
 }
 
 ControlExchange::~ControlExchange() {
-  // When all end it at the same point, even with an error, nothing is left over and the tag may be in use again.
+  // Messages can be left unread only if a receive was interrupted. Otherwise every member stopped at the same point,
+  // and a message with this tag already belongs to the next attempt.
   if (receiving_) agent_.messages().discard([&](Identity, uint64_t tag) { return tag == tag_; });
 }
 

@@ -1,7 +1,8 @@
-// A conversation among a group's members, by message, for setting up and recovering. It needs no shared addresses.
+// An exchange of control messages among a group's members, for set-up and recovery. It needs no remote addresses.
 //
-// Its tag names the subject and the roster, so what was said at an earlier attempt, or by or to an earlier
-// incarnation, is never mistaken for part of this one. Everyone must say and hear things in the same order.
+// The messages' tag is a hash of the subject and of the members' incarnations. So a message from an earlier attempt, or
+// from or to an earlier incarnation, is never taken for part of this exchange. All members must send and receive in the
+// same order.
 #pragma once
 
 #include "collective/incarnations.h"
@@ -10,7 +11,8 @@ namespace halyard {
 
 class ControlExchange {
  public:
-  // `abort_check` must throw when the roster fails. The references outlive the meeting. It opens the tree's paths.
+  // Connects to the parent and children in the tree. `abort_check` must throw when one of `incarnations` fails. The
+  // arguments must outlive the exchange.
   ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations, uint64_t subject,
                   AbortCheck abort_check, Activity activity = Activity::kSetUp);
   ControlExchange(const ControlExchange&) = delete;
@@ -29,11 +31,11 @@ class ControlExchange {
     return value;
   }
 
-  // Each returns once every member has called it, with the same result everywhere.
+  // These are all-reduces: each returns once every member has called it, with the same result everywhere.
   void sync();
   void sum(std::span<uint64_t> values);
   void maximum(std::span<uint64_t> values, Time deadline = kNever);
-  // The member that it last waited for.
+  // The member that the latest receive waited for.
   Identity awaited() const { return awaited_; }
 
  private:
@@ -49,7 +51,7 @@ class ControlExchange {
   const std::optional<Rank> parent_;
   const std::vector<Rank> children_;
   Identity awaited_;
-  bool receiving_ = false;  // still so after a wait that threw
+  bool receiving_ = false;  // stays true if a receive throws
 };
 
 }  // namespace halyard

@@ -8,9 +8,9 @@ CreationBarrier::CreationBarrier(Agent& agent, uint64_t group_name, Time deadlin
     : agent_(agent), topic_(mix(group_name)), attempt_(latest_attempt()), deadline_(deadline) {}
 
 void CreationBarrier::check() const {
-  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(topic_);
-      notice && notice->round > attempt_)
-    give_up(notice->author);
+  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(topic_);
+      broadcast && broadcast->round > attempt_)
+    give_up(broadcast->author);
 }
 
 void CreationBarrier::enter(ControlExchange& control, std::span<uint64_t> values) const {

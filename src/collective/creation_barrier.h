@@ -1,7 +1,9 @@
-// The first round of making a group, which has a deadline: members that disagree about the group never hear each other.
+// The first all-reduce in making a group. It has a deadline, because members that disagree about the group use
+// different message tags and never receive each other's messages.
 //
-// Whoever gives up says so in a notice, which ends that attempt for all who are in it, and names the next. Nobody can
-// have finished it, since the later rounds need that member too. So those need no deadline, and calling again is safe.
+// A member that times out broadcasts a higher attempt number, which ends the attempt at every member. No member can
+// have finished making the group, since the later rounds need the one that timed out. So those rounds need no deadline,
+// and it is safe to call again.
 #pragma once
 
 #include "collective/control_exchange.h"
@@ -12,11 +14,11 @@ class CreationBarrier {
  public:
   CreationBarrier(Agent& agent, uint64_t group_name, Time deadline);
 
-  // For the meeting's subject.
+  // Part of the control exchange's subject.
   uint64_t attempt() const { return attempt_; }
-  // For the meeting's concern. It throws HALYARD_TIMED_OUT once another member has given up.
+  // Part of the control exchange's abort check. It throws HALYARD_TIMED_OUT once another member has timed out.
   void check() const;
-  // Meeting::maximum, or HALYARD_TIMED_OUT.
+  // Runs ControlExchange::maximum, and throws HALYARD_TIMED_OUT at the deadline.
   void enter(ControlExchange& control, std::span<uint64_t> values) const;
 
  private:

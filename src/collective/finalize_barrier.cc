@@ -1,6 +1,6 @@
-// Each way of meeting here has three rounds. The first shows that everyone has come, some perhaps long ago. The second
-// shows that they are all still there. The third only keeps anyone from exiting before the rest know that, since the
-// news of an exit can outrun the news that it was a proper one.
+// The barrier has three rounds. The first shows that every rank has entered, though some may have done so long ago and
+// failed since. The second shows that they are all still alive. The third keeps any rank from exiting before the others
+// have finished the second, because the verdict that a process exited can arrive before its leave message.
 #include "collective/finalize_barrier.h"
 
 #include <algorithm>
@@ -19,7 +19,7 @@ class FinalizeBarrier {
   void run(bool replacements_expected);
 
  private:
-  struct AllArrived {};  // some rank has left, which proves that all have come
+  struct AllArrived {};  // some rank has left the job, so every rank has entered the barrier
 
   bool sync_in_world();
   void sync_despite_failures(bool replacements_expected);
@@ -43,7 +43,8 @@ void FinalizeBarrier::run(bool replacements_expected) {
   agent_.leave();
 }
 
-// As one of the world's collective calls, so that a rank which makes another instead is told so.
+// Runs the barrier as a collective call on the world, so that a rank which makes another collective call gets
+// HALYARD_MISMATCH. Returns false if the world is broken.
 bool FinalizeBarrier::sync_in_world() {
   const auto round = [&] {
     world_.collectively([&](AbortCheck abort_check) {
@@ -109,8 +110,9 @@ void FinalizeBarrier::sync_members(const Members& members, const Incarnations& i
   completes_without_failure([&] { control.sync(); });
 }
 
-// The job cannot end well, and this process's exit will be a failure in each of its groups. So it first waits for those
-// that are unharmed to finish their work. Everyone takes them in the same order.
+// A rank is lost for good, so this process will exit without leaving, which breaks each of its groups. It first waits
+// for the members of the groups that have lost nobody to finish their work. All ranks take the groups in the same
+// order, so they cannot deadlock.
 void FinalizeBarrier::wait_for_intact_groups() {
   std::map<uint64_t, const Members*> lists;
   for (const GroupState* state : states_) lists.emplace(state->members().digest(), &state->members());

@@ -1,12 +1,13 @@
-// Leaving the job.
+// The barrier in halyard_finalize.
 #pragma once
 
 #include "collective/groups.h"
 
 namespace halyard {
 
-// Completes this process's writes, waits until every rank has done the same, and leaves. A rank that failed counts
-// through its replacement, whichever groups have recovered; if none is expected, or none comes, it throws.
+// Completes this process's writes, waits until every rank has done the same, and leaves the job. For a rank that has
+// failed it waits for the replacement, whether or not any group has recovered. It throws if no replacement is expected,
+// or none comes.
 void finalize_barrier(Groups& groups, bool replacements_expected);
 
 }  // namespace halyard

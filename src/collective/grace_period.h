@@ -1,16 +1,14 @@
-// The way down the tree. A call that has been decided at the top should end well wherever it still can. Otherwise a
-// rank that passes a barrier and dies at once would fail that same barrier for those who are slower to leave it.
+// Handles failures while a collective call's result travels down the tree. Once the root has the result, the call
+// should succeed wherever it still can. Otherwise a rank that passes a barrier and then crashes would make that same
+// barrier fail at the members that are slower to leave it.
 #pragma once
 
 #include "base/error.h"
-#include "base/time.h"
+#include "collective/thresholds.h"
 
 namespace halyard {
 
-// How long the decision may trail the news of a failure.
-constexpr Duration kGracePeriod = 100ms;
-
-// Runs `body`, and returns whether it got to its end without a peer failing.
+// Runs `body`. Returns false if it throws HALYARD_PEER_FAILED, and passes on any other error.
 template <typename Body>
 bool completes_without_failure(const Body& body) {
   try {
@@ -22,7 +20,8 @@ bool completes_without_failure(const Body& body) {
   }
 }
 
-// `wait(abort_check, deadline)` waits for the decision.
+// Calls `wait(abort_check, deadline)`. If a peer's failure aborts that, it waits for the grace period more before it
+// reports the failure.
 template <typename Wait, typename AbortCheck>
 void wait_with_grace(const Wait& wait, const AbortCheck& abort_check) {
   try {
@@ -30,7 +29,7 @@ void wait_with_grace(const Wait& wait, const AbortCheck& abort_check) {
   } catch (const Error& failure) {
     if (failure.status() != HALYARD_PEER_FAILED) throw;
     try {
-      wait([] {}, now() + kGracePeriod);
+      wait([] {}, now() + thresholds::kGracePeriod);
     } catch (const Error&) {
       throw failure;
     }

@@ -12,7 +12,8 @@ Group::Group(Agent& agent, Arena& arena, const Members& members)
 Group::~Group() = default;
 
 Group::UseGuard::UseGuard(Group& group) : users_(group.users_) {
-  group.check();  // so that threads which keep trying a broken group cannot keep it from settling
+  // Checking before counting keeps threads that retry on a broken group from holding `users_` above zero for ever.
+  group.check();
   ++users_;
   try {
     group.check();
@@ -23,7 +24,7 @@ Group::UseGuard::UseGuard(Group& group) : users_(group.users_) {
 }
 
 void Group::wait_until_idle() const {
-  while (users_ > 0 && state_->fault()) std::this_thread::sleep_for(200us);
+  while (users_ > 0 && state_->fault()) std::this_thread::sleep_for(thresholds::kIdleCheckPeriod);
 }
 
 void Group::collectively(FunctionRef<void(AbortCheck)> body) {

@@ -1,4 +1,4 @@
-// A group as one of its members holds it.
+// One member's view of a group: its channels, its state, and the objects that are built on it.
 #pragma once
 
 #include <atomic>
@@ -14,10 +14,10 @@ namespace halyard {
 
 class Group {
  public:
-  // It needs nobody else, and stays broken until its wiring has been opened and its health restored.
+  // This needs no communication. The group is unusable until its channels are open and its state has been restored.
   Group(Agent& agent, Arena& arena, const Members& members);
   ~Group();
-  // Members settle a group's id only as they open it. Until then it can only be opened or closed.
+  // The state is attached later, because the members agree on the group's id only while they open the channels.
   void attach_state(GroupState& state) {
     state_ = &state;
     channels_.name(state.id());
@@ -31,12 +31,13 @@ class Group {
   TreeChannels& channels() { return channels_; }
 
   void check() const { state_->check(); }
-  // What a wait that depends on this group passes to the agent. Make one for each wait.
+  // The check that aborts a wait when the group breaks. Make a new one for each wait.
   auto abort_check() const { return state_->abort_check(); }
-  // Whether this is a replacement that is still repeating its predecessor's set-up, which needs nobody else.
+  // True in a replacement that has not yet recovered this group. Its set-up calls then need no other member.
   bool is_unjoined() const { return !state_->incarnations(); }
 
-  // Held by every call that writes to the members' arenas. It throws if the group is broken.
+  // Every call that writes to the members' arenas holds one, so that a recovery can wait for those calls to end. The
+  // constructor throws if the group is broken.
   class UseGuard {
    public:
     explicit UseGuard(Group& group);
@@ -46,10 +47,10 @@ class Group {
    private:
     std::atomic<int>& users_;
   };
-  // If the group is broken, waits until the calls that were using it have noticed and left.
+  // If the group is broken, waits until no thread holds a UseGuard.
   void wait_until_idle() const;
 
-  // Runs one collective call. Should it fail here alone, the others are failed too rather than left waiting.
+  // Runs one collective call. If it fails at this member alone, the group is broken so that the others stop waiting.
   void collectively(FunctionRef<void(AbortCheck)> body);
   // A collective call that carries no data.
   void agree(const CollectiveCall& call);
@@ -59,19 +60,19 @@ class Group {
     std::mutex mutex;  // a recovery holds it throughout
     std::list<std::unique_ptr<Attachment>> living;
     std::vector<Arena::Block> retired;
-    std::atomic<uint64_t> made{0};  // which gives each a name that the members share
+    std::atomic<uint64_t> made{0};  // how many have been made, which gives each a number that all members share
   };
   Attachments& attachments() { return attachments_; }
 
-  // What one call to recover leaves for the next.
+  // Kept between calls to halyard_recover, so that calling again does not restart the timeout.
   struct RecoveryState {
-    std::mutex mutex;                           // held throughout
-    std::optional<Verdict> unreplaced_failure;  // the failure whose replacement it waited for...
-    Time since;                                 // ...and when that wait began
+    std::mutex mutex;                           // held throughout a recovery
+    std::optional<Verdict> unreplaced_failure;  // the failure whose replacement the latest call waited for
+    Time since;                                 // when the first wait for that replacement began
   };
   RecoveryState& recovery_state() { return recovering_; }
 
-  // Lets go of everything, with no help from the other members. Only destruction may follow.
+  // Releases the group's resources. It works when other members have failed. Only destruction may follow.
   void close();
 
  private:
@@ -82,7 +83,7 @@ class Group {
   GroupState* state_ = nullptr;
   Attachments attachments_;
   RecoveryState recovering_;
-  std::atomic<int> users_{0};  // sequentially consistent, as Health's suspension is
+  std::atomic<int> users_{0};  // UseGuards; sequentially consistent, and pairs with GroupState::suspend
   std::mutex call_mutex_;      // held through a collective call
 };
 

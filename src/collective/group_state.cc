@@ -14,8 +14,9 @@ uint64_t GroupState::round() const {
 
 uint64_t GroupState::request_recovery() {
   const uint64_t next = round() + 1;
-  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(id_); notice && notice->round >= next)
-    return notice->round;
+  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
+      broadcast && broadcast->round >= next)
+    return broadcast->round;
   agent_.fencing().broadcast_epoch(id_, next);
   return next;
 }
@@ -29,27 +30,30 @@ void GroupState::suspend() {
 
 void GroupState::close_round(uint64_t round) {
   const std::lock_guard lock(mutex_);
+  HALYARD_SLOW_ASSERT(round >= round_);  // message tags of a finished round must never be used again
   round_ = round;
 }
 
 void GroupState::restore(const Incarnations& incarnations, uint64_t round) {
   const std::lock_guard lock(mutex_);
+  HALYARD_ASSERT(incarnations.identity(agent_.self().rank) == agent_.self());
   incarnations_ = incarnations;
   round_ = round;
   if (parent_) parent_round_ = parent_->round();
   suspended_ = false;
-  verified_at_ = kNotVerified;  // until it has been examined
+  verified_at_ = kNotVerified;  // so that the next check examines the group again
 }
 
 std::optional<Verdict> GroupState::find_fault() const {
   const std::lock_guard lock(mutex_);
   const uint64_t generation =
-      agent_.view().generation();  // first, so that what comes in meanwhile is examined next time
+      agent_.view().generation();  // read first, so that a change during this check is seen by the next
   const Verdict own_recovery{agent_.self(), HALYARD_CAUSE_RECOVERING};
   if (!incarnations_) return agent_.view().own_eviction().value_or(own_recovery);
   if (const std::optional<Verdict> failure = incarnations_->failure(agent_, members_)) return failure;
-  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(id_); notice && notice->round > round_)
-    return Verdict{notice->author, HALYARD_CAUSE_RECOVERING};
+  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
+      broadcast && broadcast->round > round_)
+    return Verdict{broadcast->author, HALYARD_CAUSE_RECOVERING};
   if (const std::optional<Verdict> fault = parent_ ? parent_->fault() : std::nullopt) return fault;
   if (suspended_ || (parent_ && parent_->round() != parent_round_)) return own_recovery;
   verified_at_ = generation;

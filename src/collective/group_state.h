@@ -1,5 +1,6 @@
-// Whether a group is sound: its members are the processes that last met, and none of them has begun to recover it.
-// The agent forgives a rank once for the whole process, but each group stays broken until it has itself recovered.
+// Tracks whether a group is usable or broken. It is usable while its members are the incarnations that last opened it
+// together, and none of them has begun to recover it. The agent acknowledges a rank's failure once for the whole
+// process, but each group stays broken until that group has been recovered.
 #pragma once
 
 #include <atomic>
@@ -11,15 +12,15 @@ namespace halyard {
 
 class GroupState {
  public:
-  // It starts broken, as a group that a replacement makes alone does. Whatever breaks `parent` breaks it too.
+  // The group starts broken, and a replacement's stays so until it recovers. It is also broken whenever `parent` is.
   GroupState(Agent& agent, const Members& members, uint64_t id, const GroupState* parent)
       : agent_(agent), members_(members), id_(id), parent_(parent) {}
 
   const Members& members() const { return members_; }
-  // The same at every member. It is also the topic of the notices that call them to recover.
+  // The same at every member. It is also the topic of the epoch broadcasts that request a recovery.
   uint64_t id() const { return id_; }
 
-  // What has broken the group. It costs two loads while there is no news.
+  // Why the group is broken, if it is. It costs two loads while the membership view has not changed.
   std::optional<Verdict> fault() const {
     return agent_.view().generation() == verified_at_ ? std::nullopt : find_fault();
   }
@@ -29,7 +30,7 @@ class GroupState {
   void check_parent() const {
     if (parent_) parent_->check();
   }
-  // For one wait. It throws even if a whole recovery has come and gone while the waiter slept.
+  // The check for one wait. It throws even if the group broke and was recovered while the waiting thread slept.
   auto abort_check() const {
     return [this, suspensions = suspensions_.load()] {
       check();
@@ -37,14 +38,14 @@ class GroupState {
     };
   }
 
-  // Who last met. There is nothing in a replacement that has not yet recovered the group.
+  // The incarnations that last opened the group. It is empty in a replacement that has not yet recovered the group.
   std::optional<Incarnations> incarnations() const;
-  // The latest round of recovery that is over for this process.
+  // The latest round of recovery that this process has finished or abandoned.
   uint64_t round() const;
 
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
-  // Keeps it broken here until `restore`.
+  // Marks the group as broken in this process, until `restore`.
   void suspend();
   void close_round(uint64_t round);
   void restore(const Incarnations& incarnations, uint64_t round);
@@ -60,14 +61,16 @@ class GroupState {
   const uint64_t id_;
   const GroupState* const parent_;
 
-  // Sequentially consistent, so that a call which Group::Use has counted either sees a suspension or is seen by it.
+  // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are
+  // sequentially consistent: a Group::UseGuard counts itself and then checks, and a recovery suspends and then reads
+  // the count, so at least one of the two sees the other.
   mutable std::atomic<uint64_t> verified_at_{kNotVerified};  // the agent's news when all was last well
   std::atomic<uint64_t> suspensions_{0};
 
   mutable std::mutex mutex_;
   std::optional<Incarnations> incarnations_;
   uint64_t round_ = 0;
-  uint64_t parent_round_ = 0;  // when this group last met
+  uint64_t parent_round_ = 0;  // the parent's round when this group was last opened
   bool suspended_ = false;
 };
 

@@ -66,8 +66,9 @@ Group& Groups::make(const Members& members, uint64_t name, const std::optional<I
       incarnations && try_collectively(agent_, [&] { group = open(members, name, ordinal, *incarnations, parent); });
   if (!opened) group = std::make_shared<Group>(agent_, arena_, members);
   GroupState& state = state_of(members, name, ordinal, parent);
-  if (incarnations &&
-      !opened) {  // the roster says who has failed, and which of the members can still make groups together
+  if (incarnations && !opened) {
+    // A failure interrupted the creation. Recording the incarnations keeps that failure as the group's fault, and shows
+    // which members can still make groups together.
     state.restore(*incarnations, state.round());
     state.suspend();
   }
@@ -79,29 +80,31 @@ Group& Groups::make(const Members& members, uint64_t name, const std::optional<I
 
 std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t& ordinal,
                                     const Incarnations& incarnations, const GroupState* parent) {
-  // The world's members cannot disagree about it, and start-up has deadlines of its own.
+  // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
   CreationBarrier creation_barrier(agent_, name, world_ ? now() + agent_.settings().startup_timeout : kNever);
   const auto abort_check = [&] {
     incarnations.check(agent_, members);
     if (parent) parent->check();
     creation_barrier.check();
   };
-  // The parent can break off a meeting without changing its roster, and the next must not hear what was left over.
+  // The parent's round is in the subject because a broken parent can interrupt an exchange with no change of
+  // incarnations, and the next attempt must not receive its leftover messages.
   ControlExchange control(agent_, members, incarnations,
                           mix(name, parent ? parent->round() : 0, creation_barrier.attempt()), abort_check);
   std::shared_ptr<Group> group;
   const std::exception_ptr fault = capture_error([&] { group = std::make_shared<Group>(agent_, arena_, members); });
   try {
-    // Members destroy groups when they please, so they may not have the same ordinal free.
+    // Members destroy groups at different times, so their lowest free ordinals may differ. They take the highest.
     std::array<uint64_t, 2> proposal{ordinal, fault ? agent_.self().rank + 1U : 0};
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[1]) - 1, "halyard_group_create");
     ordinal = proposal[0];
     group->channels().open(control);
 
-    // An earlier group may have had this id, and the notices of its recoveries must not break this one.
-    const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(mix(name, ordinal));
-    uint64_t round = notice ? notice->round : 0;
+    // An earlier group may have had this id. Starting from its last round keeps its recovery requests from breaking
+    // this one.
+    const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(mix(name, ordinal));
+    uint64_t round = broadcast ? broadcast->round : 0;
     control.maximum({&round, 1});
     state_of(members, name, ordinal, parent).restore(incarnations, round);
     return group;
@@ -116,11 +119,12 @@ const Members& Groups::intern(Members&& members) {
   return member_lists_.try_emplace(members.digest(), std::move(members)).first->second;
 }
 
-// A replacement can be in a new group once it has recovered one that holds all the new members. Every one of them then
-// knows that it has, so they agree on whether the call is collective. The world vouches for those who never failed. If
-// every roster has lost one of them, this is the one with the latest failure.
+// Chooses the incarnations with which to make a new group, or nothing if this process is to make it alone. A
+// replacement can join a new group once it has recovered one that contains all the new members. They all took part in
+// that recovery, so they agree that the call is collective. The world's incarnations serve if none of the new members
+// has failed since. If every candidate has lost a member, the one with the latest failure is chosen.
 std::optional<Incarnations> Groups::incarnations_for(const Members& members) {
-  // The usual case must not go through every group that there has been.
+  // The usual case is tried first, since a process may have made very many groups.
   if (const std::optional<Incarnations> incarnations = world_->state().incarnations();
       incarnations && !incarnations->failure(agent_, members))
     return incarnations->restricted_to(members);

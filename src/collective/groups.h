@@ -1,4 +1,4 @@
-// All of this process's groups, and what it remembers of those that are gone.
+// All of this process's groups, and the states of those that it has destroyed.
 #pragma once
 
 #include <map>
@@ -10,7 +10,7 @@ namespace halyard {
 
 class Groups {
  public:
-  // Makes the world, which is collective as `create` is.
+  // Makes the world group. This is collective, as `create` is.
   explicit Groups(Agent& agent);
 
   Agent& agent() const { return agent_; }
@@ -18,25 +18,25 @@ class Groups {
 
   // Collective over `ranks`, except in a replacement that has not yet recovered a group which holds them all.
   Group& create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent = nullptr);
-  // It needs nobody else.
+  // This needs no other member.
   void destroy(Group* group);
 
-  // Settles every group that is broken.
+  // Calls Group::wait_until_idle on every group.
   void wait_until_idle() const;
   // Tells every group's attachments that this process is entering halyard_finalize.
   void announce_finalize() const;
 
-  // Of every group that there has been.
+  // The state of every group that this process has made, destroyed ones included.
   std::vector<GroupState*> states();
 
  private:
   struct Living {
     std::shared_ptr<Group> group;
-    uint64_t name;     // from its list, tag and parent
+    uint64_t name;     // a hash of its list, tag and parent
     uint64_t ordinal;  // among the groups of that name
   };
 
-  // Without a roster, it is made alone.
+  // If `incarnations` is empty, the group is made with no communication, and starts broken.
   Group& make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
               const GroupState* parent = nullptr);
   std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal,
@@ -51,8 +51,8 @@ class Groups {
   Arena arena_;
   mutable std::mutex mutex_;                  // never held while waiting
   std::map<uint64_t, Members> member_lists_;  // by digest
-  // By id. They outlive their groups: they say which replacements this process has met, and a replacement may still
-  // ask to recover a group that the others have destroyed.
+  // By id. States outlive their groups, because they record which replacements this process has recovered with, and
+  // because a replacement may ask to recover a group that the other members have destroyed.
   std::map<uint64_t, GroupState> states_;
   std::map<const Group*, Living> living_;
   Group* world_ = nullptr;

@@ -32,7 +32,7 @@ std::byte* Heap::allocate(size_t bytes, size_t alignment) {
   std::unique_lock lock(mutex_);
   const std::optional<size_t> offset = allocator_.find(bytes, alignment);
   lock.unlock();
-  // No peer can leave the call, and write here, until this rank has joined in.
+  // Zeroing comes before the agreement, because a peer may write to the block as soon as it has left that.
   if (offset) wipe(region_.subspan(*offset, bytes));
   agree({CollectiveCall::kAlloc, {bytes, alignment, region_.size()}});
 
@@ -77,7 +77,7 @@ void Heap::add_region(ByteSpan memory) {
   const CollectiveCall call{CollectiveCall::kRegister, {memory.size(), Regions::skew(memory)}};
   agree(call);
   world_.agent().add_region(memory);
-  agree(call);  // nobody writes to it before everyone has added it
+  agree(call);  // no rank may write to the region before every rank has added it
 }
 
 uint64_t Heap::layout() const {

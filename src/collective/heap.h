@@ -1,4 +1,5 @@
-// The program's symmetric memory. Every rank keeps the same books by itself, and they only compare their calls.
+// The program's symmetric memory. Every rank runs the same deterministic allocator, so ranks need only compare their
+// calls to get the same offsets.
 #pragma once
 
 #include "collective/group.h"
@@ -15,7 +16,7 @@ class Heap {
   size_t size_of(const void* memory) const;
   void add_region(ByteSpan memory);
 
-  // Equal at two ranks when their symmetric memory is laid out alike.
+  // A hash of the allocations and registered regions, which recovery compares between ranks.
   uint64_t layout() const;
 
  private:

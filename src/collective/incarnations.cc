@@ -14,7 +14,7 @@ std::optional<Incarnations> Incarnations::living(const Agent& agent, const Membe
   if (self.incarnation > 0) listed.push_back(self);
 
   const std::vector<Verdict> verdicts = agent.view().verdicts();
-  // The latest first, since it is the likeliest to have no replacement yet.
+  // The latest verdict is checked first, since its rank is the likeliest to have no replacement yet.
   for (auto verdict = verdicts.rbegin(); verdict != verdicts.rend(); ++verdict) {
     const Rank rank = verdict->process.rank;
     if (rank == self.rank || !members.contains(rank)) continue;
@@ -26,7 +26,7 @@ std::optional<Incarnations> Incarnations::living(const Agent& agent, const Membe
     listed.push_back({rank, peer_status.incarnation});
   }
 
-  // A rank that failed twice is there twice. Should it have been replaced between the two looks, the newer one counts.
+  // A rank that failed twice is listed twice. If it was replaced between the two reads, the newer incarnation is kept.
   std::ranges::sort(listed, std::greater());
   const auto same_rank = [](Identity a, Identity b) { return a.rank == b.rank; };
   listed.erase(std::unique(listed.begin(), listed.end(), same_rank), listed.end());
@@ -76,6 +76,10 @@ Incarnations Incarnations::restricted_to(const Members& members) const {
   std::ranges::copy_if(replacements_, std::back_inserter(part.replacements_),
                        [&](Identity process) { return members.contains(process.rank); });
   return part;
+}
+
+bool Incarnations::is_no_older_than(const Incarnations& other) const {
+  return std::ranges::all_of(other.replacements_, [&](Identity process) { return identity(process.rank) >= process; });
 }
 
 uint64_t Incarnations::digest() const { return halyard::digest(std::as_bytes(replacements())); }

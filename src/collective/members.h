@@ -1,4 +1,4 @@
-// Who is in a group. It never changes, and groups with the same list share one.
+// A group's list of ranks, and its tree. It never changes, and groups with the same list share one object.
 #pragma once
 
 #include <vector>
@@ -19,14 +19,14 @@ class Members {
   bool contains(Rank rank) const { return included_[rank]; }
   bool covers(const Members& others) const;
   uint64_t digest() const { return digest_; }
-  // Each member's.
+  // The host that each member started on, which is the same for all of its incarnations.
   std::vector<HostIndex> hosts(const Agent& agent) const;
 
   const Tree& tree() const { return tree_; }
   std::optional<Rank> parent() const;
   std::vector<Rank> children() const;
 
-  // Throws unless `member` is one. `role` is what the user's call names it.
+  // Throws unless `member` is a position in the group. `role` names the argument in the message.
   void require(Member member, const char* role) const;
 
  private:

@@ -6,9 +6,7 @@
 namespace halyard {
 namespace {
 
-// Data up to this size goes in eager rounds, one after another. More is streamed, so that the levels of the tree work
-// at the same time, which pays for the extra round and the acknowledgements only once there are several pieces.
-constexpr size_t kMostEagerBytes = 4 * EagerMessage::kMaxPayload;
+using thresholds::kMostEagerBytes;
 
 using Fold = FunctionRef<void(ByteSpan into, ByteView from)>;
 
@@ -26,7 +24,7 @@ void in_pieces(ByteSpan data, size_t piece_bytes, const Visit& visit) {
     visit(data.subspan(at, std::min(piece_bytes, data.size() - at)), at);
 }
 
-// Gives everyone the top's `data`.
+// Streams the `data` of the tree's top to every member.
 void broadcast_from_top(TreeChannels& channels, ByteSpan data, AbortCheck abort_check) {
   in_pieces(data, Channel::kSlotBytes, [&](ByteSpan piece, size_t) {
     if (Channel* parent = channels.parent()) parent->read(piece, abort_check);
@@ -34,7 +32,7 @@ void broadcast_from_top(TreeChannels& channels, ByteSpan data, AbortCheck abort_
   });
 }
 
-// Brings `root`'s `data` to the top.
+// Streams the `data` of `root` up to the tree's top.
 void send_to_top(Group& group, ByteSpan data, Member root, AbortCheck abort_check) {
   const Tree& tree = group.members().tree();
   if (!tree.holds(tree.own(), root)) return;
@@ -49,7 +47,7 @@ void send_to_top(Group& group, ByteSpan data, Member root, AbortCheck abort_chec
   });
 }
 
-// Fills the top's `all`.
+// Gathers every member's share into `all` at the tree's top.
 void gather(Group& group, ByteView mine, ByteSpan all, AbortCheck abort_check) {
   const Tree& tree = group.members().tree();
   TreeChannels& channels = group.channels();
@@ -65,7 +63,7 @@ void gather(Group& group, ByteView mine, ByteSpan all, AbortCheck abort_check) {
   reorder(tree, subtree, all);
 }
 
-// Fills the top's `result`.
+// Reduces every member's data into `result` at the tree's top.
 void reduce(TreeChannels& channels, size_t element_bytes, Fold fold, ByteView mine, ByteSpan result,
             AbortCheck abort_check) {
   const size_t piece_bytes = std::max<size_t>(Channel::kSlotBytes / element_bytes, 1) * element_bytes;
@@ -119,14 +117,14 @@ void allreduce_eagerly(Group& group, const CollectiveCall& call, Fold fold, Byte
 
 }  // namespace
 
-// Even in a broken group it begins with the quiet, which gives the caller's buffers back.
+// The quiet comes first even in a broken group, because it is what releases the caller's buffers.
 void barrier(Group& group) {
   Agent& agent = group.agent();
   const auto is_member = [&](Rank rank) { return group.members().contains(rank); };
   try {
     agent.completion().quiet_ranks(agent.completion().default_context(), is_member, group.abort_check());
   } catch (const Error&) {
-    group.check();  // its account of the failure comes first
+    group.check();  // the group's error is preferred, as other collective calls report that
     throw;
   }
   group.agree({CollectiveCall::kSync});

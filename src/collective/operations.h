@@ -1,4 +1,5 @@
-// The collective calls that move data. A little rides in the round that starts each call; more streams after it.
+// The collective calls that move data. Short data travels in the round that checks the arguments, and long data is
+// streamed after it.
 #pragma once
 
 #include "collective/group.h"

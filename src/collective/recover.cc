@@ -1,8 +1,9 @@
-// An attempt is named by a round and a roster, and succeeds only if every member makes the same one.
+// An attempt to recover is identified by a round number and the members' incarnations. It succeeds only when every
+// member makes the same attempt.
 //
-// A member takes the first round that it has not finished, or a higher one if it hears of it. A failure changes the
-// roster and not the round, so hundreds of failures cost one notice. Those who finished a round that the rest did not
-// will go on to the next, and draw the rest after them.
+// A member uses the first round that it has not finished, or a higher one that it has received in an epoch broadcast. A
+// further failure changes the incarnations but not the round, so hundreds of failures cost one broadcast. If some
+// members finish a round and others do not, those that finished request the next round, and the others join it.
 #include "collective/recover.h"
 
 #include <algorithm>
@@ -42,7 +43,7 @@ class Recovery {
   void run();
 
  private:
-  struct Superseded {};  // by a higher round
+  struct Superseded {};  // another member has requested a higher round
 
   void await_replacements();
   void attempt();
@@ -72,10 +73,12 @@ void Recovery::run() {
     try {
       attempt();
     } catch (const Superseded&) {
-      // If all but the last word was said, some member has finished and begun again. Then so can this one.
+      // If only the final barrier was left, then some member has passed it and begun another recovery. This attempt has
+      // succeeded too, and `reset_` ends the loop.
     } catch (const Error& error) {
-      // An attempt that was broken off here alone cannot be taken up again, so the next needs a new name. A failure
-      // gives it one. A mismatch stops all at the same point, and a new round could make a slow member miss it.
+      // An attempt that was interrupted at this member alone cannot be resumed, so the next must use other message
+      // tags. A failure changes them through the incarnations, and otherwise the round must change. A mismatch stops
+      // every member at the same point, and keeps the round, since a new one could make a slow member miss the error.
       if (error.status() != HALYARD_MISMATCH && !incarnations_.failure(agent_, group_.members()))
         state_.close_round(round_);
       throw;
@@ -85,11 +88,13 @@ void Recovery::run() {
     }
   }
 
-  // Once forgiven, a rank's calls reach its replacement. Another group's call must not do that with old addresses.
+  // Once a failure is acknowledged, operations on that rank reach its replacement. So first wait for calls on other
+  // broken groups, which still use the predecessor's addresses.
   groups_.wait_until_idle();
   for (const Identity replacement : incarnations_.replacements())
     if (replacement != agent_.self()) agent_.fencing().acknowledge_failure(replacement);
   group_.attachments().retired.clear();
+  HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
   state_.restore(incarnations_, round_);
 }
 
@@ -106,8 +111,8 @@ void Recovery::await_replacements() {
       if (members.contains(verdict.process.rank)) throw agent_.view().error_for(verdict);
   };
 
-  // Those who give up exit, which fails the others' calls. If each next call were as patient as the first, a job would
-  // take a timeout for each of its ranks to end.
+  // The timeout counts from the first call that waited for this replacement. Ranks that time out exit, which fails the
+  // others' calls, and if each new call restarted the timeout, the job would take one timeout for each rank to end.
   Group::RecoveryState& state = group_.recovery_state();
   const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, members);
   if (std::exchange(state.unreplaced_failure, unreplaced_failure) != unreplaced_failure || !unreplaced_failure)
@@ -126,7 +131,9 @@ void Recovery::attempt() {
   ControlExchange control(agent_, group_.members(), incarnations_, mix(state_.id(), round_), abort_check,
                           Activity::kRecovery);
   compare_set_ups(control);
-  // Everyone is in, has fenced the failed, and has drained: nothing from before can land any more.
+  // Every member has now fenced the failed processes and drained its writes, so no earlier write can still land.
+  HALYARD_ASSERT(round_ > state_.round());
+  HALYARD_ASSERT(state_.fault().has_value());  // which keeps this process's other threads out of the channels
   group_.channels().open(control);
   for (const auto& attachment : group_.attachments().living) attachment->open(control);
   reset_ = true;
@@ -138,19 +145,20 @@ void Recovery::check_attempt() const {
   state_.check_parent();
   const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_));
   if (refusal && refusal->author == incarnations_.identity(refusal->author.rank)) fail_finalized(refusal->author);
-  if (const std::optional<EpochBroadcast> notice = agent_.view().latest_epoch(state_.id());
-      notice && notice->round > round_)
+  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(state_.id());
+      broadcast && broadcast->round > round_)
     throw Superseded();
 }
 
 void Recovery::compare_set_ups(ControlExchange& control) {
-  // The greatest complement is the complement of the least.
+  // The maximum of the complements is the complement of the minimum, so one all-reduce gives both.
   const uint64_t halos = group_.attachments().living.size();
   std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.is_unjoined()};
   control.maximum(values);
   const auto [most_layout, least_layout, most_halos, least_halos, any_new] = values;
 
-  // Otherwise another thread may be allocating, and be further on at some members than at others.
+  // Layouts are compared only when no other thread can be allocating, and be further on at some members than at others.
+  // That is so if the world is broken, as it is while it recovers or while a replacement is joining.
   const bool heap_is_still = any_new || &group_ == &groups_.world();
   if (heap_is_still && most_layout != ~least_layout)
     fail(HALYARD_MISMATCH,
@@ -175,7 +183,7 @@ void refuse_recovery(Agent& agent, const GroupState& state) {
   if (!state.fault()) return;
   const std::optional<Incarnations> incarnations = Incarnations::living(agent, state.members());
   if (!incarnations) return;
-  // A refusal lapses if its author is replaced, so each change of roster gets one of a higher round.
+  // A refusal lapses when its author is replaced, so each change of incarnations needs a refusal with a higher round.
   uint64_t round = 1;
   for (const Identity replacement : incarnations->replacements()) round += replacement.incarnation;
   const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic_of_refusals(state));

@@ -1,4 +1,4 @@
-// Bringing a group back after a failure.
+// halyard_recover: reopening a broken group with its members' replacements.
 #pragma once
 
 #include "collective/groups.h"
@@ -8,11 +8,11 @@ namespace halyard {
 // Whether a rank of this job that fails may be replaced.
 bool replaces_ranks(Agent& agent);
 
-// `layout` is Heap::layout.
+// `layout` is this process's Heap::layout, which the members compare.
 void recover(Groups& groups, Group& group, uint64_t layout);
 
-// For a process that is finalizing, to call whenever there is news. If the group is broken, it tells the members that
-// this one will never join them in recovering it.
+// A process in halyard_finalize calls this whenever the membership view changes. If the group is broken, it broadcasts
+// that this process will never recover it, so that the other members stop waiting.
 void refuse_recovery(Agent& agent, const GroupState& state);
 
 }  // namespace halyard

@@ -1,4 +1,4 @@
-// The reductions that halyard_allreduce knows.
+// The built-in reductions of halyard_allreduce.
 #include <algorithm>
 #include <cmath>
 #include <type_traits>
@@ -44,7 +44,7 @@ template <typename T>
 constexpr std::array<Reduction, 3> kOf{
     {{sizeof(T), combine<T, add<T>>}, {sizeof(T), combine<T, minimum<T>>}, {sizeof(T), combine<T, maximum<T>>}}};
 
-// By halyard_datatype, then by halyard_reduction.
+// Indexed by halyard_datatype, and then by halyard_reduction.
 constexpr std::array kTable{kOf<int32_t>, kOf<uint32_t>, kOf<int64_t>, kOf<uint64_t>, kOf<float>, kOf<double>};
 
 }  // namespace

@@ -6,7 +6,8 @@
 namespace halyard {
 namespace {
 
-// Deals out `count` items in runs that are as even as can be. `start(i)` is where item i begins in the order.
+// Splits `count` items into runs of nearly equal length. `start(i)` is the position in the order at which item i
+// begins.
 template <typename Start>
 void split_evenly(size_t count, const Start& start, std::vector<Tree::Branch>& branches) {
   const size_t runs = std::min(count, Tree::kFanOut);

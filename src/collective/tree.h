@@ -1,5 +1,5 @@
-// The one tree that all of a group's collective calls use, so that each member has a few partners and keeps them.
-// Each host's members hang below one of them, and only those leaders talk across the network.
+// The spanning tree that all of a group's collective calls use, so that each member needs only a few connections. The
+// members on one host form a subtree, and only the tops of those subtrees communicate across the network.
 #pragma once
 
 #include <optional>
@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "collective/thresholds.h"
 
 namespace halyard {
 
@@ -14,10 +15,9 @@ using Member = int;  // a position in a group
 
 class Tree {
  public:
-  // The most children on a member's own host, and the most on other hosts.
-  static constexpr size_t kFanOut = 8;
+  static constexpr size_t kFanOut = thresholds::kTreeFanOut;
 
-  // A subtree: a run of `order()`, which begins with its top.
+  // A subtree, as a range of `order()`. Its first element is the subtree's top.
   struct Branch {
     size_t begin = 0;
     size_t end = 0;
@@ -31,7 +31,7 @@ class Tree {
   std::span<const Member> order() const { return order_; }
   std::optional<Member> parent() const { return parent_; }
   Branch own() const { return own_; }
-  // Those on this host come first.
+  // The children on this member's host come first.
   std::span<const Branch> children() const { return children_; }
 
   Member top(Branch branch) const { return order_[branch.begin]; }

@@ -60,6 +60,7 @@ void TreeChannels::agree(const CollectiveCall& call, AbortCheck abort_check) {
 
 ByteView TreeChannels::agree(const CollectiveCall& call, const Payload& payload, Merge merge, AbortCheck abort_check) {
   HALYARD_ASSERT(std::max({payload.own.size(), payload.up_bytes, payload.down_bytes}) <= EagerMessage::kMaxPayload);
+  HALYARD_ASSERT(addresses_sent_);  // a group is broken until its channels have been opened
   EagerMessage& mine = *reinterpret_cast<EagerMessage*>(outgoing_.get());
   mine.argument_check = ArgumentCheck(agent_.self().rank, call);
   std::ranges::copy(payload.own, mine.payload.begin());
@@ -88,7 +89,7 @@ ByteView TreeChannels::agree(const CollectiveCall& call, const Payload& payload,
         abort_check);
     decision = &parent_->eager_message();
   }
-  // Those on other hosts first, since their letters have the furthest to go.
+  // The children on other hosts are answered first, since their messages take longest.
   for (auto child = children_.rbegin(); child != children_.rend(); ++child)
     completes_without_failure([&] { child->post(*decision, payload.down_bytes); });
   agent_.recorder().note_progress(posted_down());

@@ -1,6 +1,6 @@
-// A member's lanes to its parent and children, and the round up and down the tree that every collective call starts
-// with. That round is also what makes it safe to reuse a letter's place: a child writes again only after its parent's
-// answer, and a parent only after its child's next letter.
+// A member's channels to its parent and children, and the round of eager messages, up the tree and back down, with
+// which every collective call starts. That round is also the flow control for the eager buffers: a child writes again
+// only after its parent's answer, and a parent only after its child's next message.
 #pragma once
 
 #include "collective/channel.h"
@@ -11,13 +11,13 @@ class TreeChannels {
  public:
   TreeChannels(Agent& agent, Arena& arena, const Members& members);
 
-  // What the group's own puts travel on.
+  // The context of the group's own puts.
   Context& context() const { return context_; }
 
-  // Gives the topic under which the members show how far they have come.
+  // Sets the topic of the progress counter by which `halyard why` finds a late member.
   void name(uint64_t topic) { topic_ = topic; }
 
-  // Starts afresh, and swaps addresses with the partners. Nothing may be on its way here.
+  // Resets the channels, and exchanges addresses with the parent and children. No write to them may be in flight.
   void open(ControlExchange& control);
 
   // Returns once every member has entered. If their calls differ, it throws at every member.
@@ -37,18 +37,19 @@ class TreeChannels {
   std::span<Channel> children() { return children_; }
 
   void flush(AbortCheck abort_check);
-  // Only destruction may follow. Unless it has been `flushed`, a partner's write may still be on its way.
+  // Only destruction may follow. Unless they were `flushed`, a write may still be in flight, so the memory is not
+  // reused.
   void close(bool flushed, AbortCheck abort_check);
 
  private:
-  // The block starts with these, and goes on with a dock for each lane.
+  // The arena block starts with these counters, which are followed by a receive ring for each channel.
   struct MessageCounters {
-    SignalCounter from_children;  // one will do, since none of them can be a round ahead
+    SignalCounter from_children;  // one counter is enough, since no child can be a round ahead
     SignalCounter from_parent;
   };
 
   MessageCounters& counters() { return *reinterpret_cast<MessageCounters*>(block_.get()); }
-  // The two milestones of the present round.
+  // The values of the progress counter in the current round.
   ProgressCounter posted_up() const { return {topic_, 2 * rounds_ - 1}; }
   ProgressCounter posted_down() const { return {topic_, 2 * rounds_}; }
 
@@ -62,7 +63,7 @@ class TreeChannels {
   const std::vector<Rank> child_ranks_;
   uint64_t topic_ = 0;
   uint64_t rounds_ = 0;
-  bool addresses_sent_ = false;  // until then no partner knows where the block is
+  bool addresses_sent_ = false;  // until then no peer can write to the block
 };
 
 }  // namespace halyard

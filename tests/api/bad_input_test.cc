@@ -17,7 +17,7 @@ constexpr halyard_strides kTwoWords{8, {2, 1}, {8, 0}, {16, 0}};
 class BadInput : public testing::Test {
  protected:
   void TearDown() override {
-    settle();
+    quiet_and_sync();
     EXPECT_EQ(std::ranges::count(words, 0U), std::ssize(words));
     EXPECT_EQ(std::ranges::count(local, 7U), std::ssize(local));
   }

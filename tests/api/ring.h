@@ -13,7 +13,7 @@ inline int next_rank() { return (my_rank() + 1) % job_size(); }
 inline int previous_rank() { return (my_rank() + job_size() - 1) % job_size(); }
 
 // After this, everyone's writes on the default context have landed.
-inline void settle() {
+inline void quiet_and_sync() {
   ASSERT_OK(halyard_quiet(kDefault));
   ASSERT_OK(halyard_barrier(HALYARD_WORLD));
 }

@@ -38,7 +38,7 @@ TEST(Threads, EachKeepTheirOwnExchangeGoingOnSharedAndPrivateContexts) {
       await(&consumed[thread], round);
     }
   });
-  settle();
+  quiet_and_sync();
   EXPECT_EQ(total[0], my_rank() == 0 ? kThreads * kRounds * job_size() : 0);
 }
 

@@ -22,9 +22,9 @@ TEST(Put, OfAnySizeAndAlignmentHasLandedWhenTheSendersQuietReturns) {
       auto source = pattern(my_rank() + bytes, bytes);
       ASSERT_OK(put(kDefault, place.data(), source.data(), bytes, next_rank()));
       if (put == halyard_put) std::ranges::fill(source, 0);
-      settle();
+      quiet_and_sync();
       expect_only(place, previous_rank() + bytes);
-      settle();
+      quiet_and_sync();
     }
   }
 }
@@ -56,7 +56,7 @@ TEST(PutSignal, FromEveryRankToOneWordIsCountedExactly) {
   constexpr uint64_t kEach = 6000;  // more than a window's worth of fragments
   const Symmetric<uint64_t> count(1);
   for (uint64_t sent = 0; sent < kEach; ++sent) signal_to(0, count.data());
-  settle();
+  quiet_and_sync();
   EXPECT_EQ(count[0], my_rank() == 0 ? kEach * job_size() : 0);
 }
 
@@ -66,14 +66,14 @@ TEST(Get, OfAnySizeAndAlignmentFillsJustItsDestination) {
   for (const auto get : {halyard_get, halyard_get_nbi}) {
     for (const size_t bytes : kSizes) {
       std::ranges::copy(pattern(my_rank() + bytes, bytes), buffer.begin() + bytes % 5);
-      settle();
+      quiet_and_sync();
       const auto place = std::span(local).subspan(kMargin + bytes % 11, bytes);
       ASSERT_OK(get(kDefault, place.data(), &buffer[bytes % 5], bytes, next_rank()));
       if (get == halyard_get_nbi) {
         ASSERT_OK(halyard_quiet(kDefault));
       }
       expect_only(place, next_rank() + bytes);
-      settle();
+      quiet_and_sync();
     }
   }
 }
@@ -108,10 +108,10 @@ TEST(PutStrided, FillsItsBlocksAndNothingBetweenThemBeforeItsSignal) {
                                     HALYARD_SIGNAL_ADD, next_rank()));
       std::vector<uint8_t> expected(kGridBytes);
       copy_blocks(expected, shape.remote_stride, pattern(previous_rank(), kGridBytes), shape.local_stride, shape);
-      signal ? await(signal, ++round) : settle();
+      signal ? await(signal, ++round) : quiet_and_sync();
       EXPECT_TRUE(std::ranges::equal(grid, expected)) << "blocks of " << shape.block_bytes;
       std::ranges::fill(grid, 0);
-      settle();
+      quiet_and_sync();
     }
   }
   EXPECT_EQ(arrived[0], round);
@@ -129,7 +129,7 @@ TEST(PutStrided, MayHaveItsSignalBetweenItsBlocks) {
 TEST(GetStrided, FillsItsBlocksAndNothingBetweenThem) {
   const Symmetric<uint8_t> grid(kGridBytes);
   std::ranges::copy(pattern(my_rank(), kGridBytes), grid.begin());
-  settle();
+  quiet_and_sync();
   for (const halyard_strides& shape : kShapes) {
     std::vector<uint8_t> got(kGridBytes);
     std::vector<uint8_t> expected(kGridBytes);
@@ -165,7 +165,7 @@ void try_every_atomic(decltype(halyard_atomic)* atomic) {
     }
     EXPECT_THAT(fetched, testing::ElementsAre(std::exchange(before, step.after), 1)) << "operation " << step.op;
   }
-  settle();
+  quiet_and_sync();
   EXPECT_THAT(std::vector(words.begin(), words.end()), testing::ElementsAre(0, 9, 0));
 }
 
@@ -188,7 +188,7 @@ TEST(Atomic, FetchingAddsFromEveryRankHandOutEachTicketOnce) {
     ASSERT_LT(ticket, taken.size());
     ASSERT_OK(halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, &taken[ticket], 4, 1, 0, nullptr, 0));
   }
-  settle();
+  quiet_and_sync();
   EXPECT_EQ(std::ranges::count(taken, 1U), my_rank() == 0 ? std::ssize(taken) : 0);
 }
 
@@ -251,7 +251,7 @@ TEST(RegisteredRegion, TakesPutsSignalsGetsAndAtomicsThoughItsStartIsNotAligned)
   await(&words[0], 1);
   await(&words[1], 1);
   EXPECT_TRUE(holds_pattern(place, previous_rank()));
-  settle();
+  quiet_and_sync();
   std::vector<uint8_t> back(place.size());
   ASSERT_OK(halyard_get(kDefault, back.data(), place.data(), back.size(), next_rank()));
   EXPECT_TRUE(back == source);

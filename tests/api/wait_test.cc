@@ -63,7 +63,7 @@ TEST(Wait, TimesOutNoSoonerThanAskedAndLeavesTheJobUsable) {
   const auto began = std::chrono::steady_clock::now();
   EXPECT_STATUS(halyard_wait(word.data(), HALYARD_NE, 0, &options, nullptr), HALYARD_TIMED_OUT);
   EXPECT_GE(std::chrono::steady_clock::now() - began, 30ms);
-  settle();
+  quiet_and_sync();
 
   ASSERT_OK(halyard_put_signal(kDefault, nullptr, nullptr, 0, word.data(), 42, HALYARD_SIGNAL_SET, next_rank()));
   const halyard_wait_options for_ever{.size = sizeof options, .timeout_ns = UINT64_MAX};
@@ -81,7 +81,7 @@ TEST(Wait, ForAnyGivesTheFirstThatHoldsAndForAllNeedsEach) {
     EXPECT_OK(halyard_test_all(conditions.data(), 3, nullptr, &met));
     EXPECT_EQ(met, 0);
     EXPECT_STATUS(halyard_wait_all(conditions.data(), 3, &kBrief), HALYARD_TIMED_OUT);
-    settle();
+    quiet_and_sync();
     if (my_rank() == 0) std::this_thread::sleep_for(20ms);  // so that the next rank is asleep
     signal_to(next_rank(), &words[raised]);
     size_t index = 9;
@@ -134,7 +134,7 @@ TEST(Wait, NeverSeesHalfOfAWordThatALongPutIsWriting) {
       ASSERT_OK(halyard_wait(&words[index], HALYARD_NE, (round - 1) * kEveryByte, nullptr, &seen));
       ASSERT_EQ(seen, round * kEveryByte);
     }
-    settle();
+    quiet_and_sync();
   }
 }
 

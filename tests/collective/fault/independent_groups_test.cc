@@ -72,7 +72,7 @@ TEST(Shots, EachGroupNeedsItsOwnRecovery) {
 }
 
 // Rank 3 dies and cannot be replaced. Rank 0 finalizes long before rank 1 has taken its last strips.
-TEST(Doomed, UnharmedGroupFinishesItsWork) {
+TEST(Unreplaced, UnharmedGroupFinishesItsWork) {
   join();
   const int first = my_rank() / 2 * 2;
   const halyard_group shot = make_group({first, first + 1});

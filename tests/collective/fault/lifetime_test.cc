@@ -36,7 +36,7 @@ TEST(Init, MayFollowFinalize) {
   }
 }
 
-// The group has recovered before and is gone, so the replacement's call to recover it is no news to anyone.
+// The group has recovered before and is gone, so the round that the replacement requests is an old one.
 TEST(Finalize, TurnsAwayARecoveryThatComesTooLate) {
   const uint32_t incarnation = join();
   const halyard_group group = make_group(ranks_from(0, 4));

@@ -45,21 +45,21 @@ void oversleep(const std::function<halyard_status(uint64_t* memory)>& call) {
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(Oversleep, AWaitOnARankStillFails) {
+TEST(MissedRecovery, AWaitOnARankStillFails) {
   oversleep([](uint64_t* word) {
     const halyard_wait_options options{.size = sizeof options, .ranks = &kVictim, .rank_count = 1};
     return halyard_wait(word, HALYARD_NE, 0, &options, nullptr);
   });
 }
 
-TEST(Oversleep, AQuietStillFails) {
+TEST(MissedRecovery, AQuietStillFails) {
   oversleep([](uint64_t* word) {
     EXPECT_OK(halyard_put(nullptr, word, word, 8, kVictim));
     return halyard_quiet(nullptr);
   });
 }
 
-TEST(Oversleep, ALongGetStillFails) {
+TEST(MissedRecovery, ALongGetStillFails) {
   oversleep([](uint64_t* memory) { return halyard_get(nullptr, memory, memory, kBytes, kVictim); });
 }
 

@@ -13,9 +13,9 @@
 namespace halyard::test {
 namespace {
 
-class Storm : public testing::Test {
+class RandomFaults : public testing::Test {
  protected:
-  Storm()
+  RandomFaults()
       : incarnation_(join()), received_(allocate<uint64_t>()), exchange_(HALYARD_WORLD, torus(HALYARD_WORLD, 30'000)) {}
 
   // Runs until no rank is `doomed` any longer. `harm` is called once it is safe to fail, on a thread of its own.
@@ -87,7 +87,7 @@ class Storm : public testing::Test {
 };
 
 // In a job of 12, the victims are the top of the tree, members in the middle of it, and leaves.
-TEST_F(Storm, Kills) {
+TEST_F(RandomFaults, Kills) {
   const bool doomed = my_rank() % 3 == 0 && incarnation_ < 3;
   std::mt19937 random(my_rank() * 10 + incarnation_);
   const auto delay = std::chrono::microseconds(random() % (random() % 2 ? 5'000 : 300'000));
@@ -111,7 +111,7 @@ void pause_briefly() {
 }
 
 // Two ranks stop for good. Another stops briefly meanwhile, and has not failed: there is no restart to spare for it.
-TEST_F(Storm, Pauses) {
+TEST_F(RandomFaults, Pauses) {
   const bool doomed = my_rank() % 5 == 0 && incarnation_ == 0;
   const auto harm = [doomed] {
     std::this_thread::sleep_for(50ms + my_rank() * 30ms);

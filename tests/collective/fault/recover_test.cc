@@ -85,7 +85,7 @@ TEST(Recover, TellsAReplacementThatLeftSomethingOut) {
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(Doomed, NoReplacementComes) {
+TEST(Unreplaced, NoReplacementComes) {
   join();
   // Finalizing waits for this group, so that no survivor's exit is a second failure while another still recovers.
   if (my_rank() != 3) make_group({0, 1, 2});
@@ -96,7 +96,7 @@ TEST(Doomed, NoReplacementComes) {
 }
 
 // The start-up timeout is longer than the test may take.
-TEST(Doomed, RecoverSaysAtOnceThatNoReplacementCanCome) {
+TEST(Unreplaced, RecoverSaysAtOnceThatNoReplacementCanCome) {
   join();
   if (my_rank() != 3) make_group({0, 1, 2});
   lose(3, HALYARD_WORLD);
@@ -107,7 +107,7 @@ TEST(Doomed, RecoverSaysAtOnceThatNoReplacementCanCome) {
 }
 
 // With a timeout of 5 s, rank 0 gives up and exits after 5, which fails the others' calls when they have 1 s left.
-TEST(Doomed, CallingRecoverAgainDoesNotPutOffTheDeadline) {
+TEST(Unreplaced, CallingRecoverAgainDoesNotPutOffTheDeadline) {
   join();
   lose(3, HALYARD_WORLD);
   if (my_rank() != 0) std::this_thread::sleep_for(1s);

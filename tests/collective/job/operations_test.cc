@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Either side of what fits in a letter, in a slot, and in all of a lane's slots.
+// Sizes on either side of what fits in an eager message, in a slot, and in a channel's whole ring.
 constexpr std::array<size_t, 8> kSizes{0, 1, 3072, 3073, 65'536, 65'537, 262'145, 700'001};
 
 TEST(Barrier, CompletesEveryonesWritesAndLetsNobodyThroughEarly) {

@@ -1,0 +1,33 @@
+// The thresholds of the collective layer.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard::thresholds {
+
+// The most children that a member has on its own host, and the most on other hosts. It bounds a member's connections,
+// and gives a tree of 1,000 hosts five levels.
+constexpr size_t kTreeFanOut = 8;
+
+// The most data in one eager message. Longer data needs a round of its own for the argument check, which at this
+// length adds little to the whole.
+constexpr size_t kEagerPayloadBytes = 64 * kKiB;
+// Data up to this size goes in eager rounds, one after another. More is streamed, so that the levels of the tree work
+// at the same time, which pays for the extra round and the acknowledgements only once there are several pieces.
+constexpr size_t kMostEagerBytes = 4 * kEagerPayloadBytes;
+
+// A channel's ring for streamed data. A slot is large enough to hide the cost of its put, and the slots keep a sender
+// busy while the acknowledgement of the first is on its way.
+constexpr size_t kRingSlots = 4;
+constexpr size_t kRingSlotBytes = 64 * kKiB;
+
+// How long a member still waits for a collective call's result after it has learnt of a failure. It covers the result's
+// way down the tree, and counts against the 3 s within which a failure must be reported.
+constexpr Duration kGracePeriod = 100ms;
+
+// How often a recovery checks whether the other threads have left the group's calls. They have been woken already, so
+// the wait is about one scheduling delay.
+constexpr Duration kIdleCheckPeriod = 200us;
+
+}  // namespace halyard::thresholds
