@@ -1,3 +1,5 @@
+add_subdirectory(python)
+
 if(NOT CMAKE_Fortran_COMPILER)
   message(STATUS "No Fortran compiler: the Fortran module is left out")
   return()

@@ -30,6 +30,9 @@ typedef struct halyard_init_options {
    * allocating memory and any rank's use of it, and again before freeing it. Make none of them while another thread is
    * in halyard_recover. If only some ranks ask for it, halyard_init returns HALYARD_MISMATCH. */
   int set_up_despite_failure;
+  /* If it is not 0, the symmetric heap stays mapped after halyard_finalize, with its last contents. This is for
+   * bindings to languages whose arrays may outlive the job. */
+  uint64_t keep_memory;
 } halyard_init_options;
 
 /* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the
@@ -42,6 +45,11 @@ HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* op
  * the status. No other thread may be inside a call. If failed ranks may be replaced, it waits for their replacements
  * too. Once it has succeeded, the ranks may call halyard_init again, and start a new job. */
 HALYARD_API halyard_status halyard_finalize(void);
+
+/* Leaves the job as a failed process. Every call that other threads are blocked in, and every later one, returns
+ * HALYARD_PEER_FAILED, nothing more lands here, and the other ranks are told as of a crash. The process should then
+ * exit. It is how a language's runtime interrupts a blocked call. It must not be called from a signal handler. */
+HALYARD_API halyard_status halyard_resign(void);
 
 /* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. If ranks can be
  * replaced, it first waits up to 0.5 s for every host's launcher to have heard. */

@@ -53,6 +53,12 @@ void Agent::leave() {
   core_.detector->leave();
 }
 
+void Agent::resign() {
+  fencing_.revoke_all();
+  Progress::Guard guard(progress_);
+  fencing_.resign(guard, Error(Verdict{self(), HALYARD_CAUSE_EXITED}, "this process has resigned from the job"));
+}
+
 void Agent::add_region(ByteSpan memory) {
   core_.regions.add(memory);
   core_.segment.on_registered(regions().count() - 1, memory);

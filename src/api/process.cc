@@ -109,6 +109,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     Settings settings = Settings::from_environment();
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
     settings.set_up_despite_failure = options.set_up_despite_failure != 0;
+    settings.keep_memory = options.keep_memory != 0;
     ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
     if (!settings.use_shm || !settings.share_variables) variables = {};
     Fd heap =
@@ -126,6 +127,14 @@ halyard_status halyard_init_resilient(const halyard_init_options* given) {
   if (const halyard_status status = guarded([&] { options = given ? complete(*given) : options; })) return status;
   options.set_up_despite_failure = 1;
   return halyard_init(&options);
+}
+
+halyard_status halyard_resign() {
+  return guarded([] {
+    const std::unique_lock lock(lifetime, std::try_to_lock);
+    if (!lock) fail(HALYARD_NOT_STARTED, "another thread is in halyard_init or halyard_finalize");
+    process().agent().resign();
+  });
 }
 
 halyard_status halyard_finalize() {

@@ -82,7 +82,7 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
 }
 
 Mapping::~Mapping() {
-  if (bytes_.data()) munmap(bytes_.data(), bytes_.size());
+  if (bytes_.data() && !kept_) munmap(bytes_.data(), bytes_.size());
 }
 
 }  // namespace halyard

@@ -43,18 +43,22 @@ class Mapping {
   Mapping() = default;
   // Maps all of `file`, shared, with its byte `aligned_offset` at a multiple of `alignment`.
   Mapping(const Fd& file, Access access, size_t alignment = 0, size_t aligned_offset = 0);
-  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})), kept_(other.kept_) {}
   Mapping& operator=(Mapping other) noexcept {
     std::swap(bytes_, other.bytes_);
+    std::swap(kept_, other.kept_);
     return *this;
   }
   ~Mapping();
 
   std::byte* data() const { return bytes_.data(); }
   size_t size() const { return bytes_.size(); }
+  // The destructor will leave the memory mapped.
+  void keep_forever() { kept_ = true; }
 
  private:
   ByteSpan bytes_;
+  bool kept_ = false;
 };
 
 }  // namespace halyard

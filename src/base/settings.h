@@ -58,6 +58,7 @@ struct Settings {
   std::string trace_file;
   uint16_t status_port{};
   bool set_up_despite_failure{};  // only the program can ask for it
+  bool keep_memory{};             // the same
   std::vector<Misspelling> misspellings;
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value. Unknown names are ignored.

@@ -36,6 +36,7 @@ class Segment {
   explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const SharedData& shared_data = {});
 
   const std::byte* start() const { return mapping_.data(); }
+  void keep_mapped_forever() { mapping_.keep_forever(); }
   WaitQueue& wait_queue() const { return control().wait_queue; }
   WriterGuard& writer_guard(uint32_t index) const { return control().writer_guards[index]; }
   // The heap or the arena.

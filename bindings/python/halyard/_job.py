@@ -1,0 +1,115 @@
+"""Joining and leaving the job, and asking about it."""
+from __future__ import annotations
+
+import atexit
+import os
+import sys
+from typing import Any, Iterable
+
+from . import _interrupt
+from ._errors import Error, check, result_of
+from ._library import c_string, ffi, lib, sized
+
+_joined_pid: int | None = None  # a forked child inherits it, and must not finalize
+_keep_alive: list[Any] = []  # what the library may use until it has finalized
+
+
+def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> None:
+    """Joins the job. Collective. A program that was not started by a launcher is a job of one rank.
+
+    Args:
+        comm: An mpi4py communicator, whose ranks become the job. By default the launcher says who is in it.
+        resilient: Another rank's failure does not fail this call or later set-up calls. A program that recovers needs
+            it. Allocations are then no barriers, so pass one before any rank uses new symmetric memory.
+        heap_bytes: Overrides ``HALYARD_HEAP_SIZE``.
+    """
+    global _joined_pid
+    options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True)
+    failures: list[BaseException] = []
+    if comm is not None:
+        def allgather(mine: Any, everyone: Any, size: int, _: Any) -> int:
+            comm.Allgather(ffi.buffer(mine, size), ffi.buffer(everyone, size * options.ranks))
+            return 0
+
+        callback = ffi.callback("halyard_allgather_callback", allgather, error=1,
+                                onerror=lambda _type, error, _traceback: failures.append(error))
+        _keep_alive.append(callback)
+        options.allgather, options.rank, options.ranks = callback, comm.Get_rank(), comm.Get_size()
+    _interrupt.start()
+    status = lib.halyard_init(options)
+    if failures:
+        raise failures[0]
+    check(status)
+    _joined_pid = os.getpid()
+
+
+def finalize() -> None:
+    """Completes this process's writes, waits for every rank to do the same, and leaves the job.
+
+    It is called at exit, unless an exception ended the program: the other ranks must then see a failure. Arrays from
+    :func:`zeros` can still be read afterwards.
+    """
+    global _joined_pid
+    _joined_pid = None
+    sys.stdout.flush()
+    status = lib.halyard_finalize()
+    _keep_alive.clear()
+    check(status)
+
+
+@atexit.register
+def _finalize_at_exit() -> None:
+    if _joined_pid != os.getpid():
+        return
+    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+        lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
+        return
+    try:
+        finalize()
+    except Error as error:  # an exception here would leave the exit status at 0
+        print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
+        os._exit(1)
+
+
+def abort(exit_status: int = 1) -> None:
+    """Ends the whole job with that status, and raises SystemExit."""
+    global _joined_pid
+    check(lib.halyard_abort(exit_status))
+    _joined_pid = None
+    raise SystemExit(exit_status)
+
+
+def rank() -> int:
+    """This process's rank in the job."""
+    return int(result_of("int", lib.halyard_rank))
+
+
+def size() -> int:
+    """How many ranks the job has."""
+    return int(result_of("int", lib.halyard_size))
+
+
+def incarnation() -> int:
+    """0 in a process that started with the job, and higher in each replacement."""
+    return int(result_of("uint32_t", lib.halyard_incarnation))
+
+
+def host_of(rank: int, *, current: bool = False) -> int:
+    """The host that a rank started on, or with ``current`` the one that it runs on now."""
+    return int(result_of("int", lib.halyard_current_host_of if current else lib.halyard_host_of, rank))
+
+
+def is_out() -> bool:
+    """Whether the job has given up on this process, which can then only exit."""
+    return bool(result_of("int", lib.halyard_is_out))
+
+
+def connect(ranks: Iterable[int]) -> None:
+    """Opens the paths to these ranks ahead of their first use. It is never required."""
+    listed = list(ranks)
+    check(lib.halyard_connect(listed, len(listed)))
+
+
+def counter(name: str) -> int:
+    """One of this process's counters. ``halyard info`` lists them."""
+    return int(result_of("uint64_t", lib.halyard_counter, c_string(name)))

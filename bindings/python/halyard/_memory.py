@@ -1,0 +1,54 @@
+"""Symmetric arrays: each rank has its own, and names a peer's by its own."""
+from __future__ import annotations
+
+from typing import Any
+
+from numpy.typing import DTypeLike
+
+from . import _job
+from ._arrays import Array, Shape, bytes_for, contiguous, view
+from ._errors import check, result_of
+from ._library import ffi, lib
+
+
+def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
+    """Allocates a symmetric array. Collective over the job, with equal arguments everywhere.
+
+    It is not garbage-collected, since freeing is collective too.
+    """
+    return view(result_of("void*", lib.halyard_alloc, max(1, bytes_for(shape, dtype)), 0), shape, dtype)
+
+
+def signals(count: int = 1) -> Array:
+    """Allocates signal words, which are 0. Collective. Name one of several by a slice, as in ``words[i:i + 1]``."""
+    return zeros(count, "uint64")
+
+
+def free(array: Array) -> None:
+    """Frees an array from :func:`zeros` or :func:`signals`. Collective. No view of it may be used afterwards."""
+    pointer = contiguous(array, "the array")
+    if array.nbytes:
+        check(lib.halyard_free(pointer))
+
+
+def register(array: Array) -> None:
+    """Makes an existing array symmetric until :func:`finalize`. Collective, with equal sizes everywhere."""
+    check(lib.halyard_register(contiguous(array, "the array", writable=True), array.nbytes))
+    _job._keep_alive.append(array)
+
+
+def word_of(array: Any, what: str, widths: tuple[int, ...] = (8,)) -> Any:
+    """A pointer to an array that must be one integer."""
+    pointer = contiguous(array, what)
+    if array.size != 1 or array.dtype.kind not in "iu" or array.itemsize not in widths or not array.dtype.isnative:
+        raise TypeError(f"{what} must be one integer of {' or '.join(str(8 * width) for width in widths)} bits, "
+                        f"not an array of {array.size} {array.dtype}")
+    return ffi.cast("uint64_t*", pointer)
+
+
+def bits_of(value: int, word: Array) -> int:
+    """An integer as the C API takes it, after checking that the word can hold it."""
+    bits, value = 8 * word.itemsize, value.__index__()
+    if not -(1 << bits - 1) <= value < 1 << bits:
+        raise OverflowError(f"{value} does not fit in {word.dtype}")
+    return value & (1 << 64) - 1

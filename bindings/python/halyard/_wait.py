@@ -1,0 +1,80 @@
+"""Waiting for words in this process's symmetric memory."""
+from __future__ import annotations
+
+import math
+import time
+from typing import Any, Callable, Iterable, Literal, Sequence, Tuple
+
+from ._arrays import Array
+from ._errors import check
+from ._group import Group, world
+from ._library import choose, ffi, lib, sized
+from ._memory import bits_of, word_of
+
+Compare = Literal["==", "!=", ">", ">=", "<", "<="]
+Condition = Tuple[Array, Compare, int]
+
+_COMPARES = {"==": lib.HALYARD_EQ, "!=": lib.HALYARD_NE, ">": lib.HALYARD_GT, ">=": lib.HALYARD_GE,
+             "<": lib.HALYARD_LT, "<=": lib.HALYARD_LE}
+_WORD_TYPES = {(kind, size): getattr(lib, f"HALYARD_WORD_{kind.upper()}{8 * size}") for kind in "ui" for size in (2, 4, 8)}
+# A wait returns to Python this often, so that signal handlers run and Ctrl-C leaves the job usable.
+_SLICE_SECONDS = 0.1
+
+
+def _conditions(conditions: Sequence[Condition]) -> Any:
+    return ffi.new("halyard_condition[]", [
+        (word_of(word, "the word", (2, 4, 8)), bits_of(value, word), choose("the comparison", compare, _COMPARES),
+         _WORD_TYPES[word.dtype.kind, word.itemsize]) for word, compare, value in conditions])
+
+
+def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Group, timeout: float | None) -> None:
+    """Calls `function` with wait options, again after each slice of the timeout."""
+    options = sized("halyard_wait_options", group=group._handle)
+    if ranks is not None:
+        listed = list(ranks)
+        options.ranks = kept = ffi.new("int[]", listed or 1)  # noqa: F841, it owns the memory
+        options.rank_count = len(listed)
+    left = math.inf if timeout is None else timeout
+    deadline = time.monotonic() + left
+    while True:
+        options.timeout_ns = max(1, int(1e9 * min(left, _SLICE_SECONDS)))
+        status = function(options)
+        if status != lib.HALYARD_TIMED_OUT or (left := deadline - time.monotonic()) <= 0:
+            return check(status)
+
+
+def wait(signal: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world,
+         timeout: float | None = None) -> int:
+    """Waits until ``signal compare value`` holds, and returns the value that satisfied it.
+
+    It raises :class:`PeerFailed` if one of ``ranks``, or else a member of ``group``, has failed, and :class:`TimedOut`
+    after ``timeout`` seconds.
+    """
+    word, seen = word_of(signal, "the signal"), ffi.new("uint64_t*")
+    if signal.dtype.kind != "u":
+        raise TypeError("a signal is a uint64; wait_any takes other integers")
+    arguments = word, choose("the comparison", compare, _COMPARES), bits_of(value, signal)
+    _call(lambda options: lib.halyard_wait(*arguments, options, seen), ranks, group, timeout)
+    return int(seen[0])
+
+
+def wait_any(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = None, group: Group = world,
+             timeout: float | None = None) -> int:
+    """Waits until one ``(word, compare, value)`` holds, and returns the index of the first that does."""
+    listed, index = _conditions(conditions), ffi.new("size_t*")
+    _call(lambda options: lib.halyard_wait_any(listed, len(listed), options, index), ranks, group, timeout)
+    return int(index[0])
+
+
+def wait_all(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = None, group: Group = world,
+             timeout: float | None = None) -> None:
+    """Waits until each ``(word, compare, value)`` has been seen to hold."""
+    listed = _conditions(conditions)
+    _call(lambda options: lib.halyard_wait_all(listed, len(listed), options), ranks, group, timeout)
+
+
+def test(word: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world) -> bool:
+    """Whether ``word compare value`` holds now. It does not wait."""
+    listed, met = _conditions([(word, compare, value)]), ffi.new("int*")
+    _call(lambda options: lib.halyard_test_all(listed, 1, options, met), ranks, group, None)
+    return bool(met[0])

@@ -1,0 +1,185 @@
+"""Whole Python programs, as a user starts, interrupts and installs them. PYTHON names an interpreter with NumPy."""
+import os
+import subprocess
+import tempfile
+import textwrap
+import unittest
+from pathlib import Path
+
+from harness import LoopbackJob
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ["BINARIES"]).parent
+PYTHON = os.environ["PYTHON"]
+PACKAGE = {"PYTHONPATH": str(BUILD / "python"), "PYTHONUNBUFFERED": "1", "PYTHONDONTWRITEBYTECODE": "1"}
+WAVE = ROOT / "examples/python/wave2d.py"
+
+
+def script(text):
+    return PYTHON, "-c", "import halyard, numpy as np, os, sys, time\n" + textwrap.dedent(text)
+
+
+def start(ranks, command, restarts=0, **more):
+    return LoopbackJob(["run"], ["-n", ranks, "--restarts", restarts, "--", *command], **PACKAGE, **more)
+
+
+class WithFolder(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def output_of(self, *command, **environment):
+        run = subprocess.run(list(map(str, command)), env=os.environ | environment, cwd=self.folder, text=True,
+                             capture_output=True, stdin=subprocess.DEVNULL, timeout=LoopbackJob.LONGEST)
+        self.assertEqual(run.returncode, 0, run.stdout + run.stderr)
+        return run.stdout
+
+
+class Endings(unittest.TestCase):
+    def test_a_program_that_forgets_to_finalize_ends_well_once(self):
+        with start(3, script("halyard.init(); halyard.world.barrier(); print('done')"), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines, job.errors), (0, ["done"] * 3, []), job)
+
+    def test_an_exception_at_one_rank_is_a_failure_at_the_others(self):
+        with start(3, script("""
+            halyard.init()
+            assert halyard.rank() != 1, "my own bug"
+            try:
+                halyard.world.barrier()
+            except halyard.PeerFailed as error:
+                print("lost", error.rank)
+            """)) as job:
+            self.assertEqual((job.finish(), job.count("lost")), (1, 2), job)
+            self.assertIn("lost 1", job.lines)
+            self.assertIn("rank 1", job.errors[-1])
+
+    def test_symmetric_arrays_can_be_read_after_the_job_and_in_a_forked_child(self):
+        with start(2, script("""
+            halyard.init()
+            array = halyard.zeros(1 << 20)
+            array += 2
+            if os.fork() == 0:
+                sys.exit()
+            assert os.wait()[1] == 0
+            halyard.finalize()
+            print(array.sum())
+            """)) as job:
+            self.assertEqual((job.finish(), job.lines, job.errors), (0, ["2097152.0"] * 2, []), job)
+
+    def test_an_abort_gives_the_job_its_status(self):
+        with start(3, script("halyard.init(); halyard.abort(7) if halyard.rank() == 2 else time.sleep(600)")) as job:
+            self.assertEqual(job.finish(), 7, job)
+
+
+class Interrupts(unittest.TestCase):
+    """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
+
+    def interrupted(self, call, afterwards="pass"):
+        job = self.enterContext(start(2, script(f"""
+            import signal, threading
+            signal.signal(signal.SIGINT, signal.default_int_handler)  # a test runner may have had it ignored
+            halyard.init()
+            word = halyard.signals()
+            halo = halyard.Halo([halyard.Edge(1 - halyard.rank(), 8)])
+            if halyard.rank() == 1:
+                halyard.wait(word, "==", 1)
+                sys.exit()
+            threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+            try:
+                {call}
+            except KeyboardInterrupt:
+                print("caught")
+                {afterwards}
+            """), HALYARD_GRACE="1s"))
+        return job.finish(), job
+
+    def test_an_interrupted_wait_leaves_the_job_usable(self):
+        status, job = self.interrupted("halyard.wait(word, '==', 1)", "halyard.signal(word, 1, rank=1)")
+        self.assertEqual((status, job.lines), (0, ["caught"]), job)
+
+    def test_an_interrupted_collective_call_raises_and_the_others_are_told(self):
+        for call in "halyard.world.barrier()", "halo.outbox(0); halo.start(); halo.wait()":
+            status, job = self.interrupted(call, "assert halyard.is_out(); time.sleep(0.2)")
+            self.assertEqual(job.lines, ["caught"], job)
+            self.assertIn("PeerFailed", "".join(job.errors))
+            self.assertNotEqual(status, 0)
+
+    def test_an_interrupted_finalize_ends_the_process(self):
+        status, job = self.interrupted("halyard.finalize()")
+        self.assertIn("KeyboardInterrupt", job.errors, job)
+        self.assertNotEqual(status, 0)
+
+
+class Recovery(WithFolder):
+    def wave(self, ranks, *arguments, **more):
+        with start(ranks, ["env", "-C", self.folder, PYTHON, WAVE, "--steps", 200, *arguments], restarts=1, **more) as job:
+            self.assertEqual(job.finish(), 0, job)
+            return job.lines, (self.folder / "wave.png").read_bytes()
+
+    def test_the_example_draws_the_same_picture_after_a_rank_is_killed(self):
+        (_, result), picture = self.wave(1)
+        self.assertGreater(len(picture), 10000)
+        for hosts, victim in (1, 2), (3, 0):
+            lines, again = self.wave(6, "--crash", victim, hosts=hosts)
+            self.assertEqual((lines[-1], again), (result, picture))
+            self.assertRegex(lines[-2], "starting at step (50|100)$")
+
+    def test_a_loop_of_the_programs_own(self):
+        with start(3, script("""
+            halyard.init(resilient=True)
+            if halyard.incarnation() > 0:
+                halyard.world.recover()
+            elif halyard.rank() == 1:
+                os._exit(3)
+            while True:
+                try:
+                    print(halyard.world.allreduce(halyard.incarnation() + 1))
+                    break
+                except halyard.PeerFailed:
+                    assert halyard.world.recover()
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (0, ["4"] * 3), job)
+
+
+class Starting(WithFolder):
+    def test_with_no_launcher(self):
+        self.assertEqual(self.output_of(*script("halyard.init(); print(halyard.rank(), halyard.size())"), **PACKAGE), "0 1\n")
+
+    def test_from_mpi4py_communicators(self):
+        if subprocess.run([PYTHON, "-c", "import mpi4py"], capture_output=True).returncode:
+            self.skipTest(f"{PYTHON} has no mpi4py")
+        output = self.output_of("mpirun.openmpi", "--oversubscribe", "--mca", "btl", "self,vader", "-n", 4, *script("""
+            from mpi4py import MPI
+            rank = MPI.COMM_WORLD.rank
+            halyard.init(MPI.COMM_WORLD.Split(rank % 2))
+            sums = MPI.COMM_WORLD.gather(halyard.world.allreduce(rank))
+            if rank == 0:
+                print(sums)
+            """), **PACKAGE, TMPDIR=str(self.folder), OMPI_ALLOW_RUN_AS_ROOT="1", OMPI_ALLOW_RUN_AS_ROOT_CONFIRM="1")
+        self.assertEqual(output, "[2, 4, 2, 4]\n")
+
+
+class Installing(WithFolder):
+    SUM = "import halyard; halyard.init(); total = halyard.world.allreduce(1); halyard.rank() or print(total)"
+
+    def test_an_installation_can_be_moved(self):
+        self.output_of("cmake", "--install", BUILD, "--prefix", self.folder / "first")
+        prefix = (self.folder / "first").rename(self.folder / "moved")
+        (packages,) = prefix.glob("lib/python3*/*-packages")
+        self.assertEqual(self.output_of(prefix / "bin/halyard", "run", "-n", 2, "--", PYTHON, "-c", self.SUM,
+                                        PYTHONPATH=str(packages)), "2\n")
+
+    def test_pip_installs_the_package_and_the_command_offline(self):
+        self.output_of(PYTHON, "-m", "venv", "--system-site-packages", "--without-pip", "venv")
+        python = self.folder / "venv/bin/python"
+        self.output_of(python, "-m", "pip", "install", "--no-index", "--no-cache-dir", "--ignore-installed", "--no-deps",
+                       "--config-settings", f"build-dir={BUILD}", ROOT, PYTHONDONTWRITEBYTECODE="1")
+        self.assertEqual(self.output_of(self.folder / "venv/bin/halyard", "run", "-n", 2, "--", python, "-c", self.SUM), "2\n")
+
+    def test_the_type_hints_are_right(self):
+        if subprocess.run([PYTHON, "-c", "import mypy"], capture_output=True).returncode:
+            self.skipTest(f"{PYTHON} has no mypy")
+        self.output_of(PYTHON, "-m", "mypy", "--config-file", ROOT / "pyproject.toml", ROOT / "bindings/python/halyard")
+
+
+if __name__ == "__main__":
+    unittest.main()
