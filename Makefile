@@ -6,7 +6,7 @@ CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 
-.PHONY: all setup demo test test-quick install format check-format tidy clean
+.PHONY: all setup demo test test-quick install docs deb release format check-format tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -32,9 +32,20 @@ test-quick:
 	@$(MAKE) --no-print-directory test CTEST_FLAGS="--tests-regex '^($$(grep -v '^#' tests/quick-tier.txt | paste -sd '|'))\$$\$$' $(CTEST_FLAGS)"
 
 install: all
-	@mkdir -p $(PREFIX) 2>/dev/null && test -w $(PREFIX) || \
+	@mkdir -p $(DESTDIR)$(PREFIX) 2>/dev/null && test -w $(DESTDIR)$(PREFIX) || \
 	  { echo "Cannot write to $(PREFIX). Use sudo, or: make install PREFIX=~/.local" >&2; false; }
 	@cmake --install $(BUILD) --prefix $(PREFIX)
+
+docs: all
+	@scripts/install-packages docs
+	@docs/site/build $(BUILD)
+
+deb: all
+	@scripts/install-packages deb
+	@packaging/deb/build $(BUILD) $(BUILD)/dist
+
+release:
+	@packaging/release $(BUILD)/dist
 
 format:
 	@clang-format -i $(SOURCES)

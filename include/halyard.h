@@ -12,6 +12,7 @@
 #include "halyard/memory.h"
 #include "halyard/status.h"
 #include "halyard/transfer.h"
+#include "halyard/version.h"
 #include "halyard/wait.h"
 
 #endif

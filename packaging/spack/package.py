@@ -1,14 +1,20 @@
-"""A Spack recipe. docs/installing.md says how to use it."""
+"""The template of a Spack recipe. `make release` fills in the version, the address and the checksum of its archive."""
+import os
+
 from spack.package import *
 
 
 class Halyard(CMakePackage):
     """Put-with-signal over shared memory and TCP, with failures as answers, and OpenSHMEM 1.6 on top."""
 
-    # Halyard has no public address yet, so this recipe builds a checkout, through `spack dev-build`.
-    has_code = False
+    url = "@URL@"
+    license("Apache-2.0")
 
-    version("0.1.0")
+    version("@VERSION@", sha256="@SHA256@")
+
+    variant("pmix", default=True, description="Start under Open MPI's mpirun and srun --mpi=pmix")
+    variant("uring", default=True, description="Send a step's strips in one system call")
+    variant("python", default=False, description="Make the Python package importable")
 
     depends_on("c", type="build")
     depends_on("cxx", type="build")
@@ -16,17 +22,22 @@ class Halyard(CMakePackage):
     depends_on("cmake@3.22:", type="build")
     depends_on("pkgconfig", type="build")
 
-    # Used for their headers alone. PMIx is loaded at run time, if the launcher speaks it.
+    depends_on("help2man", type="build")
     depends_on("cli11@2:", type="build")
-    depends_on("fmt@9:", type="build")
     depends_on("nlohmann-json", type="build")
     depends_on("xxhash@0.8:", type="build")
-    depends_on("pmix", type=("build", "link"))
 
+    depends_on("fmt@9:")
     depends_on("hwloc@2:")
     depends_on("libsodium")
     depends_on("isa-l")
-    depends_on("liburing@2.2:")
+    depends_on("liburing@2.2:", when="+uring")
+    depends_on("pmix", when="+pmix")
+
+    with when("+python"):
+        extends("python@3.9:")
+        depends_on("py-numpy@1.21:", type=("build", "run"))
+        depends_on("py-cffi@1.14:", type=("build", "run"))
 
     conflicts("%gcc@:11", msg="Halyard needs C++20 as GCC 12 has it")
     requires("platform=linux", msg="Halyard uses epoll, memfd and pidfd")
@@ -34,7 +45,12 @@ class Halyard(CMakePackage):
     def cmake_args(self):
         # The tests need two MPI libraries and more, which `make test` installs from Debian. The seismic example
         # needs segyio, which Spack lacks.
-        return [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False)]
+        arguments = [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False),
+                     self.define_from_variant("HALYARD_WITH_PMIX", "pmix"),
+                     self.define_from_variant("HALYARD_WITH_LIBURING", "uring")]
+        if self.spec.satisfies("+python"):
+            arguments.append(self.define("HALYARD_PYTHON_DIR", os.path.relpath(python_platlib, self.prefix)))
+        return arguments
 
     def test_openshmem(self):
         """Builds an OpenSHMEM program with oshcc and runs it on two PEs."""
