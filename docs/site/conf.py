@@ -19,3 +19,4 @@ breathe_domain_by_extension = {"h": "c"}
 autodoc_member_order = "bysource"
 autodoc_typehints = "none"
 autodoc_preserve_defaults = True
+toc_object_entries = False  # Breathe 4.34 cannot give Sphinx 5.3 the anchors for them

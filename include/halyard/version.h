@@ -7,8 +7,8 @@
 #define HALYARD_VERSION_PATCH 0
 #define HALYARD_VERSION_STRING "0.1.0"
 
-/* For use in #if. */
-#define HALYARD_VERSION_AT_LEAST(major, minor, patch)                                           \
+/* For use in a preprocessor condition. */
+#define HALYARD_VERSION_AT_LEAST(major, minor, patch)                                        \
   (HALYARD_VERSION_MAJOR * 1000000 + HALYARD_VERSION_MINOR * 1000 + HALYARD_VERSION_PATCH >= \
    (major)*1000000 + (minor)*1000 + (patch))
 

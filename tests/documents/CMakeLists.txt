@@ -1,2 +1,2 @@
 halyard_python_tests(documents documents_test.py Programs Pages)
-set_tests_properties(documents.Programs PROPERTIES LABELS unsanitized)
+set_tests_properties(documents.Programs PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})

@@ -1,6 +1,6 @@
 """Holds the documents to the code.
 
-A block fenced as c, cpp or fortran is one of two things:
+A block fenced as c, cpp, fortran or python is one of two things:
 - A whole program. The next block is a `console` one, whose `$` lines build and run it. The program is saved under the
   name that they use, they are run against a fresh installation, and they must print the block's other lines.
 - An excerpt, after a line `<!-- from PATH -->`. It must be in that file, which the build compiles. Spacing may differ.
@@ -17,7 +17,7 @@ from harness import LoopbackJob
 
 ROOT = Path(__file__).resolve().parents[2]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md")])
-CODE = re.compile(r"^(?:<!-- from (?P<origin>\S+) -->\n+)?```(?:c|cpp|fortran)\n(?P<code>.*?)^```\n"
+CODE = re.compile(r"^(?:<!-- from (?P<origin>\S+) -->\n+)?```(?:c|cpp|fortran|python)\n(?P<code>.*?)^```\n"
                   r"(?:\n```console\n(?P<console>.*?)^```)?", re.M | re.S)
 
 
@@ -43,6 +43,8 @@ class Programs(unittest.TestCase):
             "PATH": f"{prefix}/bin:{os.environ['PATH']}", "PKG_CONFIG_PATH": str(next(prefix.rglob("pkgconfig"))),
             "TMPDIR": str(home), "OMPI_MCA_rmaps_base_oversubscribe": "1", "OMPI_MCA_btl": "self,vader",
             "OMPI_ALLOW_RUN_AS_ROOT": "1", "OMPI_ALLOW_RUN_AS_ROOT_CONFIRM": "1"}
+        (prefix / "bin/python3").symlink_to(os.environ["PYTHON"])  # the one that has NumPy
+        environment["PYTHONPATH"] = str(next(prefix.glob("lib/python*/*-packages")))
         programs = [(where, block) for where, block in blocks() if block["console"]]
         self.assertGreater(len(programs), 0)
         for where, block in programs:
@@ -51,7 +53,7 @@ class Programs(unittest.TestCase):
                 script = "\n".join(line[2:] for line in lines if line.startswith("$ ") and "make install" not in line)
                 if "mpicc" in script and not shutil.which("mpicc"):
                     self.skipTest("there is no MPI")
-                (home / re.search(r"\w+\.(c|cc|f90)\b", script)[0]).write_text(block["code"])
+                (home / re.search(r"\w+\.(c|cc|f90|py)\b", script)[0]).write_text(block["code"])
                 run = subprocess.run(["bash", "-ec", script], cwd=home, env=environment, text=True, capture_output=True,
                                      stdin=subprocess.DEVNULL, timeout=LoopbackJob.LONGEST)
                 expected = [line for line in lines if not line.startswith("$ ")]
@@ -76,9 +78,9 @@ class Pages(unittest.TestCase):
                     if anchor:
                         self.assertIn(anchor, anchors(target))
 
-    def test_the_readme_leads_to_every_page(self):
-        table = (ROOT / "README.md").read_text().split("## Where next")[1]
-        self.assertEqual([page.name for page in ROOT.glob("docs/*.md") if f"(docs/{page.name})" not in table], [])
+    def test_the_index_or_the_readme_leads_to_every_page(self):
+        links = (ROOT / "docs/index.md").read_text() + (ROOT / "README.md").read_text().replace("(docs/", "(")
+        self.assertEqual([page.name for page in ROOT.glob("docs/*.md") if f"({page.name})" not in links], [])
 
     def test_the_journals_index_leads_to_every_entry(self):
         index = ROOT / "journal/README.md"

@@ -73,6 +73,7 @@ _BY_STATUS: dict[int, type[Error]] = {
     lib.HALYARD_PEER_FAILED: PeerFailed, lib.HALYARD_TIMED_OUT: TimedOut, lib.HALYARD_INVALID_ARGUMENT: InvalidArgument,
     lib.HALYARD_HEAP_FULL: HeapFull, lib.HALYARD_NO_RESOURCES: NoResources, lib.HALYARD_MISMATCH: Mismatch,
     lib.HALYARD_BAD_SETTING: BadSetting, lib.HALYARD_NOT_STARTED: NotStarted, lib.HALYARD_LAUNCH_FAILED: LaunchFailed,
+    lib.HALYARD_NO_CHECKPOINT: NoCheckpoint,
 }
 
 
