@@ -39,13 +39,14 @@ class Shot {
       try {
         agreement_.check();
         announce(step);
-        status = step_from(static_cast<int>(step));
+        status = step_from(step);
         if (status == HALYARD_OK) publish();
       } catch (const PeerFailed&) {
         status = HALYARD_PEER_FAILED;
       }
       if (const halyard_error* error = halyard_last_error(); status == HALYARD_PEER_FAILED)
-        if (team_.member == (error->rank == team_.rank_of(0) ? 1 : 0)) print(stderr, error->message);
+        if (team_.member == (error->rank == team_.rank_of(0) ? 1 : 0))
+          print(stderr, fmt::format("stopped at step {}: {}", step, error->message));
     }
     return status == HALYARD_OK ? 0 : give_up(*halyard_last_error());
   }
@@ -74,8 +75,9 @@ class Shot {
     return checkpoint;
   }
 
-  halyard_status step_from(int step) {
-    while (step < survey_.steps) {
+  // It counts in `next`, which is left at the step that failed.
+  halyard_status step_from(uint64_t& next) {
+    for (auto step = static_cast<int>(next); step < survey_.steps; next = step) {
       stopwatch_.begin_step(step);
       if (!survey_.no_checkpoints)
         if (const halyard_status status = halyard_checkpoint_step(checkpoint_, step)) return status;

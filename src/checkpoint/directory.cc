@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/error.h"
@@ -67,6 +68,31 @@ Directory::Directory(fs::path root, std::string name, Provenance provenance)
 
 fs::path Directory::folder_of(Member member) const { return root_ / fmt::format("{}.{}", name_, member); }
 
+bool Directory::is_ours(const Provenance& found) const {
+  Provenance wanted = provenance_;
+  if (is_orphan_) wanted.layout = found.layout;
+  return found == wanted;
+}
+
+std::vector<Directory> Directory::orphans(std::span<const uint64_t> machines) const {
+  const uint64_t here = machines[member()];
+  const auto sharers = std::ranges::count(machines, here);
+  const auto share = std::ranges::count(machines.first(member()), here);
+  std::vector<Directory> found;
+  std::error_code error;  // a directory that cannot be listed has none
+  for (fs::directory_iterator each(root_, error), end; !error && each != end; each.increment(error)) {
+    const std::string suffix = each->path().extension();
+    Member owner = -1;
+    if (!suffix.empty()) std::from_chars(suffix.data() + 1, suffix.data() + suffix.size(), owner);
+    if (owner < 0 || owner >= provenance_.members || each->path() != folder_of(owner)) continue;
+    if (machines[owner] == here || owner % sharers != share) continue;
+    Provenance provenance = provenance_;
+    provenance.member = owner;
+    found.emplace_back(root_, name_, provenance).is_orphan_ = true;
+  }
+  return found;
+}
+
 std::vector<Directory::Entry> Directory::list() const try {
   make_folder(folder_);
   std::vector<Entry> entries;
@@ -82,7 +108,7 @@ bool Directory::inspect(std::span<const Entry> entries) const {
   for (const Entry& entry : entries) {
     if (entry.is_temporary) continue;
     const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-    if (file && file->provenance() != provenance_)
+    if (file && !is_ours(file->provenance()))
       fail(HALYARD_MISMATCH, "the checkpoint {} {}; give another directory, or empty this one", entry.path.c_str(),
            describe_difference(file->provenance(), provenance_));
     was_whole |= !file || file->has_predecessor();  // an interrupted write never leaves a damaged file under this name
@@ -92,7 +118,7 @@ bool Directory::inspect(std::span<const Entry> entries) const {
 
 std::shared_ptr<Generation> Directory::load(const Entry& entry, BufferPool& pool) const {
   const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-  return file && file->provenance() == provenance_ && file->label().id == entry.id ? file->load(pool) : nullptr;
+  return file && is_ours(file->provenance()) && file->label().id == entry.id ? file->load(pool) : nullptr;
 }
 
 int Directory::write(const Generation& generation, std::span<const Shard> shards, bool has_predecessor) const {
@@ -117,7 +143,7 @@ void Directory::remove(FunctionRef<bool(GenerationId)> is_obsolete) const try {
     if (!is_obsolete(entry.id)) continue;
     // A spare's disk may hold another job's checkpoints under the same name.
     const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-    if (!file || file->provenance() == provenance_) unlink(entry.path.c_str());
+    if (!file || is_ours(file->provenance())) unlink(entry.path.c_str());
   }
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next checkpoint tries again
 }

@@ -43,12 +43,21 @@ class Directory {
   void remove_marker() const;
 
   std::filesystem::path folder_of(Member member) const;
+  Member member() const { return provenance_.member; }
+
+  // Where each host has its own directory, a machine may have folders of members that now run elsewhere, since spares
+  // change which machine has which index. This machine's members share those out, and it returns this one's share.
+  // `machines` has each member's.
+  std::vector<Directory> orphans(std::span<const uint64_t> machines) const;
 
  private:
-  const std::filesystem::path root_;
-  const std::string name_;
-  const Provenance provenance_;
-  const std::filesystem::path folder_ = folder_of(provenance_.member);
+  bool is_ours(const Provenance& found) const;
+
+  std::filesystem::path root_;
+  std::string name_;
+  Provenance provenance_;
+  std::filesystem::path folder_ = folder_of(provenance_.member);
+  bool is_orphan_ = false;  // then the layout of its member's memory is not known here
 };
 
 }  // namespace halyard::checkpoint

@@ -1,6 +1,7 @@
 #include "checkpoint/reassembly.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/digest.h"
 #include "checkpoint/shard_exchange.h"
@@ -8,17 +9,22 @@
 namespace halyard::checkpoint {
 namespace {
 
-// Who holds the shards of one missing state.
-struct Holders {
-  uint64_t needed = 0;                                 // the code's data shards; 0 if nobody holds any
-  std::array<uint64_t, kMaxShards> member_plus_one{};  // by shard
+// A whole snapshot is sent as the one shard of a code with no parity. In the table it has a column of its own.
+constexpr int kWholeSnapshot = kMaxShards;
 
-  // The members that are to send theirs. It is empty if there are too few.
-  std::vector<Member> senders() const {
-    std::vector<Member> members;
-    for (const uint64_t holder : member_plus_one)
-      if (holder != 0 && members.size() < needed) members.push_back(static_cast<Member>(holder - 1));
-    return members.size() == needed ? members : std::vector<Member>();
+// Who holds the pieces of one missing state.
+struct Holders {
+  uint64_t needed = 0;                                     // the code's data shards; 0 if nobody holds any
+  std::array<uint64_t, kMaxShards + 1> member_plus_one{};  // by column
+
+  Member holder(int column) const { return static_cast<Member>(member_plus_one[column]) - 1; }
+  // The columns whose pieces are to be sent. It is empty if there are too few.
+  std::vector<int> chosen() const {
+    if (holder(kWholeSnapshot) >= 0) return {kWholeSnapshot};
+    std::vector<int> columns;
+    for (int column = 0; column < kMaxShards && columns.size() < needed; ++column)
+      if (holder(column) >= 0) columns.push_back(column);
+    return columns.size() == needed ? columns : std::vector<int>();
   }
 };
 
@@ -27,15 +33,15 @@ class Reassembly {
   Reassembly(Store& store, Session& session, Agreement& agreement, GenerationId id)
       : store_(store), session_(session), agreement_(agreement), id_(id), self_(session.group().members().self()) {}
 
-  bool run();
+  bool run(FindPart find_part);
 
  private:
   void find_missing();
+  void collect_pieces(FindPart find_part);
   bool find_holders();
   std::vector<Shard> fetch();
   void decode(std::span<const Shard> shards);
 
-  std::span<const Shard> held() const { return store_.stable ? store_.stable->held : std::span<const Shard>(); }
   Holders* holders_of(Member owner);
 
   Store& store_;
@@ -43,13 +49,16 @@ class Reassembly {
   Agreement& agreement_;
   const GenerationId id_;
   const Member self_;
-  std::vector<Member> missing_;   // sorted
-  std::vector<Holders> holders_;  // for each of those
+  std::vector<Member> missing_;                     // sorted
+  std::vector<Holders> holders_;                    // for each of those
+  std::map<std::pair<Member, int>, Shard> pieces_;  // those that this member can send, by owner and column
 };
 
-bool Reassembly::run() {
+bool Reassembly::run(FindPart find_part) {
   find_missing();
   if (!missing_.empty()) {
+    holders_.resize(missing_.size());
+    agreement_.attempt([&] { collect_pieces(find_part); });
     if (!find_holders()) return false;
     const std::vector<Shard> shards = fetch();
     if (!shards.empty()) agreement_.attempt([&] { decode(shards); });
@@ -71,31 +80,54 @@ void Reassembly::find_missing() {
     if (bitmap[member / 64] >> member % 64 & 1) missing_.push_back(member);
 }
 
+void Reassembly::collect_pieces(FindPart find_part) {
+  const auto collect_held = [&](const Generation& part) {
+    for (const Shard& shard : part.held)
+      if (holders_of(shard.label.owner)) pieces_[{shard.label.owner, shard.label.index}] = shard;
+  };
+  if (store_.stable) collect_held(*store_.stable);
+  for (const Member owner : missing_) {
+    const std::shared_ptr<Generation> part = find_part(owner);
+    if (!part) continue;
+    collect_held(*part);
+    Shard& whole = pieces_[{owner, kWholeSnapshot}] = {{part->label, owner, 0}, part->snapshot};
+    whole.label.state.code = {};
+  }
+}
+
 bool Reassembly::find_holders() {
-  if (std::ssize(missing_) == session_.group().members().size()) return false;
-  holders_.resize(missing_.size());
-  for (const Shard& shard : held()) {
-    if (Holders* holders = holders_of(shard.label.owner)) {
-      holders->needed = shard.label.state.code.data;
-      holders->member_plus_one[shard.label.index] = self_ + 1;
-    }
+  for (const auto& [key, shard] : pieces_) {
+    Holders& holders = *holders_of(key.first);
+    holders.member_plus_one[key.second] = self_ + 1;
+    if (key.second != kWholeSnapshot) holders.needed = shard.label.state.code.data;
   }
   const std::span<uint64_t> first_row = Messenger::words_of(holders_.front());
   agreement_.maximum_of_each({first_row.data(), first_row.size() * holders_.size()});
-  return std::ranges::none_of(holders_, [](const Holders& holders) { return holders.senders().empty(); });
+  return std::ranges::none_of(holders_, [](const Holders& holders) { return holders.chosen().empty(); });
 }
 
+// Both ends take the pieces of one state in the order of their columns.
 std::vector<Shard> Reassembly::fetch() {
   std::vector<OutgoingShard> outgoing;
-  for (const Shard& shard : held())
-    if (const Holders* holders = holders_of(shard.label.owner);
-        holders && std::ranges::count(holders->senders(), self_))
-      outgoing.push_back({shard.label.owner, shard.label, shard.data.bytes()});
-  const Holders* const mine = holders_of(self_);
+  std::vector<Shard> found_here;  // a shard of this member's own state, from another member's file
+  for (const auto& [key, shard] : pieces_) {
+    const Holders& holders = *holders_of(key.first);
+    if (holders.holder(key.second) != self_ || std::ranges::count(holders.chosen(), key.second) == 0) continue;
+    if (key.first == self_)
+      found_here.push_back(shard);
+    else
+      outgoing.push_back({key.first, shard.label, shard.data.bytes().first(shard.label.state.shard_bytes())});
+  }
+  std::vector<Member> senders;
+  if (const Holders* const mine = holders_of(self_))
+    for (const int column : mine->chosen())
+      if (mine->holder(column) != self_) senders.push_back(mine->holder(column));
   try {
     const Group::UseGuard use(session_.group());
     Messenger messenger(session_, true);
-    return exchange_shards(messenger, outgoing, mine ? mine->senders() : std::vector<Member>(), store_.landing_pool);
+    std::vector<Shard> shards = exchange_shards(messenger, outgoing, senders, store_.landing_pool);
+    shards.insert(shards.end(), found_here.begin(), found_here.end());
+    return shards;
   } catch (const std::exception&) {
     session_.fail(current_error());
     throw;
@@ -128,8 +160,8 @@ Holders* Reassembly::holders_of(Member owner) {
 
 }  // namespace
 
-bool reassemble(Store& store, Session& session, Agreement& agreement, GenerationId id) {
-  return Reassembly(store, session, agreement, id).run();
+bool reassemble(Store& store, Session& session, Agreement& agreement, GenerationId id, FindPart find_part) {
+  return Reassembly(store, session, agreement, id).run(find_part);
 }
 
 }  // namespace halyard::checkpoint

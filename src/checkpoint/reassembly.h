@@ -11,6 +11,8 @@ namespace halyard::checkpoint {
 
 // Collective. `store.stable` is this member's part of the checkpoint `id`, or null. It returns true at every member if
 // each now has its own verified snapshot there, all of one step, and otherwise false at every member.
-bool reassemble(Store& store, Session& session, Agreement& agreement, GenerationId id);
+// `find_part` is asked for the part of each member that lacks its own, and returns it if it is on this machine's disk.
+using FindPart = FunctionRef<std::shared_ptr<Generation>(Member)>;
+bool reassemble(Store& store, Session& session, Agreement& agreement, GenerationId id, FindPart find_part);
 
 }  // namespace halyard::checkpoint

@@ -1,6 +1,7 @@
 #include "checkpoint/restore.h"
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "base/digest.h"
@@ -45,35 +46,41 @@ class Restore {
     Unanimous machines;
   };
 
+  struct Folder {
+    Directory directory;
+    std::vector<Directory::Entry> files;
+  };
+
   Summary open_session(const Timings& timings);
   [[noreturn]] void fail_different_options(uint64_t greatest);
   bool restore_from_memory(GenerationId id);
-  bool restore_from_directory();
+  void find_out_if_directory_is_shared(const Directory& directory);
+  bool restore_from_directory(const Directory& own);
+  GenerationId agree_on_newest_below(GenerationId limit);
+  std::shared_ptr<Generation> load(Member member, GenerationId id);
 
   Store& store_;
   Session& session_;
   Group& group_;
   Agreement agreement_;
-  std::vector<Directory::Entry> files_;
+  std::map<Member, Folder> folders_;  // this member's own, and its share of the orphans on this machine
 };
 
 Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
   const Summary summary = open_session(timings);
-  uint64_t is_unshared = store_.directory && !store_.directory->sees_marker(session_.token());
+  if (store_.directory) find_out_if_directory_is_shared(*store_.directory);
 
   halyard_origin origin = HALYARD_ORIGIN_MEMORY;
   if (summary.complement_of_oldest == 0 || !restore_from_memory(~summary.complement_of_oldest)) {
     store_.stable = store_.pending = nullptr;
-    if (store_.directory && restore_from_directory())
+    if (store_.directory && restore_from_directory(*store_.directory))
       origin = HALYARD_ORIGIN_DIRECTORY;
     else
       origin = store_.history.has_saved ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START;
   }
 
   agreement_.attempt([&] { apply(origin); });
-  agreement_.maximum(is_unshared);
-  if (store_.directory && group_.members().self() == 0) store_.directory->remove_marker();
-  store_.directory_is_shared = !is_unshared;
+  agreement_.maximum_of_each({});
   store_.history.has_restored = 1;
   return {origin, summary.timings};
 }
@@ -89,8 +96,9 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
   if (newest) summary.complement_of_oldest = ~newest->label.id;
   if (store_.directory) {
-    agreement_.attempt([&] { files_ = store_.directory->list(); });
-    for (const Directory::Entry& file : files_)
+    Folder& own = folders_.emplace(group_.members().self(), Folder{*store_.directory, {}}).first->second;
+    agreement_.attempt([&] { own.files = own.directory.list(); });
+    for (const Directory::Entry& file : own.files)
       summary.history.sequence = std::max(summary.history.sequence, sequence_of(file.id));
     if (is_first_member) store_.directory->leave_marker(summary.token);
   }
@@ -119,36 +127,58 @@ bool Restore::restore_from_memory(GenerationId id) {
   if (const auto pending = std::exchange(store_.pending, nullptr); pending && pending->label.id == id)
     store_.stable = pending;
   if (store_.stable && store_.stable->label.id != id) store_.stable = nullptr;
-  return reassemble(store_, session_, agreement_, id);
+  return reassemble(store_, session_, agreement_, id, [](Member) { return std::shared_ptr<Generation>(); });
 }
 
-bool Restore::restore_from_directory() {
-  std::erase_if(files_, [](const Directory::Entry& file) { return file.is_temporary; });
-  // Later in a job, another job's files can only be on a spare's disk, and are passed over.
-  if (!store_.history.has_restored) {
-    uint64_t was_whole = 0;
-    agreement_.attempt([&] { was_whole = store_.directory->inspect(files_); });
-    agreement_.maximum(was_whole);
-    store_.history.has_saved |= was_whole;
-  }
+void Restore::find_out_if_directory_is_shared(const Directory& directory) {
+  uint64_t is_local = !directory.sees_marker(session_.token());
+  agreement_.maximum(is_local);
+  if (group_.members().self() == 0) directory.remove_marker();
+  store_.directory_is_shared = !is_local;
+}
 
-  for (GenerationId tried = UINT64_MAX;;) {
-    GenerationId id = kNoGeneration;
-    for (const Directory::Entry& file : files_)
-      if (file.id < tried) id = std::max(id, file.id);
-    agreement_.maximum(id);
-    if (id == kNoGeneration) return false;
+bool Restore::restore_from_directory(const Directory& own) {
+  uint64_t was_whole = 0;
+  agreement_.attempt([&] {
+    if (!store_.directory_is_shared)
+      for (const Directory& orphan : own.orphans(session_.machines()))
+        folders_.emplace(orphan.member(), Folder{orphan, orphan.list()});
+    // Later in a job, another job's files can only be on a spare's disk, and are passed over.
+    if (!store_.history.has_restored)
+      for (const auto& [member, folder] : folders_) was_whole |= folder.directory.inspect(folder.files);
+  });
+  agreement_.maximum(was_whole);
+  store_.history.has_saved |= was_whole;
 
-    if (const auto file = std::ranges::find(files_, id, &Directory::Entry::id); file != files_.end())
-      agreement_.attempt([&] { store_.stable = store_.directory->load(*file, store_.private_pool); });
-    if (reassemble(store_, session_, agreement_, id)) {
+  for (GenerationId id = agree_on_newest_below(UINT64_MAX); id != kNoGeneration; id = agree_on_newest_below(id)) {
+    store_.history.sequence = std::max(store_.history.sequence, sequence_of(id));
+    agreement_.attempt([&] { store_.stable = load(own.member(), id); });
+    const auto find_orphan = [&](Member member) { return member == own.member() ? nullptr : load(member, id); };
+    if (reassemble(store_, session_, agreement_, id, find_orphan)) {
       store_.history.has_saved = 1;
       store_.history.in_directory = id;
       return true;
     }
     store_.stable = nullptr;
-    tried = id;
   }
+  return false;
+}
+
+GenerationId Restore::agree_on_newest_below(GenerationId limit) {
+  GenerationId id = kNoGeneration;
+  for (const auto& [member, folder] : folders_)
+    for (const Directory::Entry& file : folder.files)
+      if (!file.is_temporary && file.id < limit) id = std::max(id, file.id);
+  agreement_.maximum(id);
+  return id;
+}
+
+std::shared_ptr<Generation> Restore::load(Member member, GenerationId id) {
+  const auto folder = folders_.find(member);
+  if (folder == folders_.end()) return nullptr;
+  for (const Directory::Entry& file : folder->second.files)
+    if (!file.is_temporary && file.id == id) return folder->second.directory.load(file, store_.private_pool);
+  return nullptr;
 }
 
 }  // namespace

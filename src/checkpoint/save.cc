@@ -16,7 +16,7 @@ Save::Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> lea
     : store_(store),
       generation_(store.pending),
       previous_in_directory_(store.history.in_directory),
-      writes_shards_(!store.directory_is_shared),
+      directory_is_local_(!store.directory_is_shared),
       leaving_(std::move(leaving)),
       task_(std::move(session), "halyard-save", [this](Messenger& messenger) { run(messenger); }) {}
 
@@ -33,7 +33,7 @@ void Save::run(Messenger& messenger) {
     DiskError disk_error;
   } vote{Unanimous(generation_->label.step), {}};
   if (store_.directory) {
-    const std::span<const Shard> shards = writes_shards_ ? generation_->held : std::span<const Shard>();
+    const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
     if (const int error = store_.directory->write(*generation_, shards, previous_in_directory_ != kNoGeneration))
       vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
   }
@@ -43,7 +43,7 @@ void Save::run(Messenger& messenger) {
          vote.step.least(), vote.step.greatest);
 
   outcome_.disk_error = vote.disk_error;
-  if (store_.directory) remove_obsolete_files();
+  if (store_.directory) remove_obsolete_files(messenger.session());
   outcome_.processor_time = thread_time();
 }
 
@@ -75,12 +75,15 @@ void Save::spread(Messenger& messenger) {
 
 // The two newest whole checkpoints stay, so that a damaged one has another to fall back on. A process that wakes here
 // after it was replaced removes nothing newer than what it knew of, and so nothing that is still needed.
-void Save::remove_obsolete_files() const {
+void Save::remove_obsolete_files(const Session& session) const {
   const GenerationId saved = generation_->label.id;
-  store_.directory->remove([&](GenerationId id) {
+  const auto is_obsolete = [&](GenerationId id) {
     if (outcome_.disk_error.word != 0) return id == saved;
     return sequence_of(id) < sequence_of(saved) && id != previous_in_directory_;
-  });
+  };
+  store_.directory->remove(is_obsolete);
+  if (directory_is_local_)
+    for (const Directory& orphan : store_.directory->orphans(session.machines())) orphan.remove(is_obsolete);
 }
 
 }  // namespace halyard::checkpoint

@@ -40,14 +40,14 @@ class Save {
  private:
   void run(Messenger& messenger);
   void spread(Messenger& messenger);
-  void remove_obsolete_files() const;
+  void remove_obsolete_files(const Session& session) const;
 
   // After a failure the thread may outlive its session, blocked on a disk. So of the store it uses only what never
   // changes and the pools, and it has its own copies of the rest.
   Store& store_;
   std::shared_ptr<Generation> generation_;
   const GenerationId previous_in_directory_;
-  const bool writes_shards_;
+  const bool directory_is_local_;
   const std::vector<bool> leaving_;
   Outcome outcome_;
   BackgroundTask task_;  // last, since it starts the thread

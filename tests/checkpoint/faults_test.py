@@ -291,6 +291,14 @@ class Directories(Test):
             shutil.rmtree(self.saved / str(host))
         self.assertEqual(self.resumed(**local), {(30, "directory")})
 
+    def test_and_the_machines_may_come_back_under_other_indices(self):
+        self.resumed(ranks=10, hosts=5, directory=lambda host: self.saved / str(host))
+        for shift in 1, 3:
+            shutil.rmtree(self.saved / "2")
+            self.assertEqual(self.resumed(ranks=10, hosts=5, directory=lambda host: self.saved / str((host + shift) % 5)),
+                             {(30, "directory")})
+        self.assertEqual(len({path.name for path in self.saved.glob("*/*/*")}), 2, "older files were left behind")
+
     def test_it_serves_when_too_much_is_lost_from_memory(self):
         job = self.start(6, restarts=5, every=20, step_us=500, stop=self.stop, directory=self.saved)
         job.await_save_after(0)
