@@ -5,6 +5,7 @@ A block fenced as c, cpp, fortran or python is one of two things:
   name that they use, they are run against a fresh installation, and they must print the block's other lines.
 - An excerpt, after a line `<!-- from PATH -->`. It must be in that file, which the build compiles. Spacing may differ.
 """
+import difflib
 import os
 import re
 import shutil
@@ -68,6 +69,13 @@ class Pages(unittest.TestCase):
                     self.assertTrue(block["origin"], "this code is never compiled; see the top of this test")
                     whole = "".join((ROOT / block["origin"]).read_text().split())
                     self.assertTrue("".join(block["code"].split()) in whole, f"{block['origin']} no longer says this")
+
+    def test_the_tutorial_moves_its_stencil_in_the_lines_that_it_claims_and_no_more_than_twenty(self):
+        text = (ROOT / "docs/tutorial.md").read_text()
+        before, after = [block["code"].splitlines() for block in CODE.finditer(text)][:2]
+        marks = [line[0] for line in difflib.ndiff(before, after)]
+        self.assertLessEqual(max(marks.count("+"), marks.count("-")), 20)
+        self.assertIn(f"{marks.count('+')} lines are new, and {marks.count('-')} go", text)
 
     def test_every_link_leads_somewhere(self):
         for page in [*PAGES, *ROOT.glob("journal/*.md")]:
