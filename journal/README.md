@@ -52,6 +52,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [errors](errors.md) | Why is a failure thrown inside the library, when its calls return statuses? |
 | [one-tree](one-tree.md) | Why do all of a group's collectives use one tree? |
 | [halo-object](halo-object.md) | Why does the halo object need no quiet? |
+| [grid-object](grid-object.md) | Why does the grid object look as it does, is its packing as fast as by hand, and do wider ghosts pay? |
 | [openshmem-layer](openshmem-layer.md) | How are 1,800 calls built on `halyard.h` alone? |
 | [openshmem-recovery](openshmem-recovery.md) | How are locks and teams recovered? |
 | [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |

@@ -9,9 +9,29 @@ A Fortran programmer's face of a grid is `u(1, :, :)`. The module should take th
 | A generic for each type and rank | Four types by seven ranks for each array argument, and still no derived types |
 | `type(*), dimension(..)` into C | Chosen |
 
-Fortran 2018 hands C a descriptor with the element size and every stride. `arrays.c` reads it, packs a section straight into the halo's
-outbox, turns a remote section into one strided put, and checks sizes, which the C API cannot. The cost is one C file that must be built
+Fortran 2018 hands C a descriptor with the element size and every stride. The C files beside the module read it. They pack a section straight into the halo's
+outbox, turn a remote section into one strided put, and check sizes, which the C API cannot. The cost is that they must be built
 against the Fortran compiler's own header.
 
 Only `halyard_alloc` is a generic, since a pointer cannot be of assumed type. The non-blocking calls are left out: a packed copy of a section
 would have to outlive the call. The halo object gives the overlap that they would be wanted for.
+
+## Types
+
+At first only the sizes in bytes were compared, so two `real(8)` went into four `real(4)` with no error. The descriptor has the type too, and a put
+or a get sees both arrays. An unpack, a broadcast and an allgather see only one side.
+
+| For an unpack | Why not |
+|---|---|
+| Require one type for an edge's pack and unpack | It misses two ranks that differ, and refuses integers one way with reals the other |
+| Require each edge to declare its type | Existing programs would stop working |
+| End each strip with 8 bytes that name the type | Chosen, for edges with no declared type. Both ends must then be in Fortran. |
+
+A broadcast and an allgather make one small reduction first, which costs a round and fails at every member.
+
+## Starting from a communicator
+
+Open MPI and MPICH differ in their handles and constants, so a module built against one fails with the other. Shipping a source file for users to
+compile would work, and is one more step in every build. But both export `mpi_allgather_` with integer arguments, and `MPI_Type_create_f90_integer`
+gives a one-byte datatype with no constant. So `mpi.c` looks the routines up in the running program, and one build is tested with both. It cannot
+work with an MPI that is linked statically.
