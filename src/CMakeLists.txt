@@ -31,6 +31,8 @@ target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR
                                           $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 halyard_reuse_headers(halyard halyard_objects)
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
+# The library registers an exit handler, so dlclose must leave it in memory.
+target_link_options(halyard PRIVATE -Wl,-z,nodelete)
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
 if(HALYARD_LTO)

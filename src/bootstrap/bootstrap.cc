@@ -88,6 +88,13 @@ int launcher_variable(const char* name) {
   }
 }
 
+std::string describe_timeout_mismatch(std::string_view one, Duration its_timeout, std::string_view other,
+                                      Duration others_timeout) {
+  const auto text = [](Duration timeout) { return timeout == 0s ? "off" : fmt::format("{:g}s", in_seconds(timeout)); };
+  return fmt::format("{} has HALYARD_FAILURE_TIMEOUT={}, and {} has {}; it must be the same throughout a job", one,
+                     text(its_timeout), other, text(others_timeout));
+}
+
 void fail_overdue() {
   fail(HALYARD_TIMED_OUT,
        "some rank did not call halyard_init, or the launcher did not answer, within HALYARD_STARTUP_TIMEOUT");

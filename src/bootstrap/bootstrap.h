@@ -15,13 +15,13 @@
 
 namespace halyard {
 
-// What a process knows once it has swapped cards with the others.
+// What a process knows once it has swapped endpoints with the others.
 struct Job {
   JobId id = 0;
   Rank rank = 0;
   Secret secret;
-  // One card for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of date:
-  // they are only where it starts to look for the living.
+  // One endpoint for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of
+  // date: they are only where it starts to look for the living.
   std::span<const Endpoint> endpoints;
   // The job was already running. Membership then settles this process's incarnation.
   bool replacement = false;
@@ -45,10 +45,16 @@ struct Job {
   Rank size() const { return static_cast<Rank>(endpoints.size()); }
 };
 
-// The cards' tokens are random, so everyone who has a new job's cards can work out an id for it, with no leader.
+// The endpoints' tokens are random, so everyone who has a new job's endpoints can work out an id for it, with no
+// leader.
 JobId job_id_of(std::span<const Endpoint> endpoints);
 // Throws unless every rank uses the same version of IP as `mine`.
 void check_ip_version(const Job& job, const Endpoint& mine);
+
+// The error for two parts of a job, such as "host 3" and "host 0", whose failure timeouts differ. The one with the
+// shorter timeout would evict healthy ranks of the other, so this setting must be the same everywhere.
+std::string describe_timeout_mismatch(std::string_view one, Duration its_timeout, std::string_view other,
+                                      Duration others_timeout);
 
 constexpr std::string_view kSecretNeeded =
     "a job on several hosts needs a secret: make one with `head -c 24 /dev/urandom | base64`, and set HALYARD_SECRET "
@@ -62,14 +68,13 @@ class Bootstrap {
 
   // Where to listen: only loopback for a job on one host.
   virtual AddressList addresses() = 0;
-  // Gives this process's card, whose host and incarnation are ignored, and waits for everyone's.
+  // Gives this process's endpoint, whose host and incarnation are ignored, and waits for everyone's.
   virtual Job exchange(const Endpoint& mine, Time deadline) = 0;
-  // Whether a rank that fails may be replaced. Known once the cards have been swapped.
+  // Whether a rank that fails may be replaced. Known once the endpoints have been swapped.
   virtual bool replaces_ranks() const { return false; }
 
   // News for the launcher. These may be called from any thread, and never throw.
-  virtual void report_joined(Rank /*rank*/, const Endpoint& /*card*/) {
-  }  // this process, or a replacement that it heard of
+  virtual void report_joined(Rank /*rank*/, const Endpoint& /*endpoint*/) {}  // itself, or a replacement
   virtual void report_page(const Fd& /*status_page*/) {}
   virtual void report_verdict(const Verdict& /*verdict*/) {}
   virtual void report_eviction(const Eviction& /*eviction*/) {}
@@ -87,7 +92,7 @@ class Bootstrap {
   // The group has saved its state and stands still. Once all those ranks have said so, the launcher kills them.
   virtual void report_ready_to_move() {}
 
-  // Called again and again while this process waits for a replacement. A rank that exited with status 0 is replaced
+  // This process has begun to wait for a replacement. A rank that exited with status 0 is replaced
   // only after some rank has called this.
   virtual void report_awaiting_replacement() {}
   // Whether the launchers have stopped trying to replace `rank`.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 
 #include "base/endpoint.h"
@@ -13,15 +14,23 @@ namespace halyard {
 // From a rank to its launcher.
 struct Report {
   enum class Kind : uint32_t {
-    kEndpoint = 1,  // `endpoint` is mine, and I wait for a Welcome; may carry my pidfd
-    kOverdue,       // my start-up deadline has passed: say who is missing
-    kJoined,        // `rank` is now `endpoint`
-    kVerdict,       // `verdict`
-    kOut,           // for the reason in `verdict`
+    kEndpoint = 1,  // `endpoint` is this process's, and it waits for a Welcome; may carry its pidfd
+    kOverdue,       // its start-up deadline has passed, and it asks who is missing
+    kJoined,        // `rank` is now at `endpoint`
+    kVerdict,       // it has heard `verdict`
+    kEvicted,       // it is out of the job, for the reason in `verdict`
     kFinalized,
-    kAbort,  // `exit_status`; a refusal answers it, once every launcher knows
-    kPage,   // it carries my status page, for a trace if the job fails
-    kEviction,
+    kAbort,     // with `exit_status`; a refusal answers it, once every launcher knows
+    kPage,      // carries its status page, for a trace if the job fails
+    kEviction,  // it has decided `eviction`
+    kStarting,  // it has entered halyard_init
+    kExiting,   // it has called exit with `exit_status`, which a wrapper might not pass on
+    // The rest are explained in bootstrap.h.
+    kCheckpointing,
+    kNotCheckpointing,
+    kReadyToMove,
+    kAwaitingReplacement,
+    kStranded,
   };
 
   Kind kind{};
@@ -30,9 +39,17 @@ struct Report {
   Verdict verdict;
   Eviction eviction;
   int32_t exit_status = 0;
+  uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
 };
 
-// The launcher's answer to a card. With HALYARD_OK it carries a descriptor: the sealed table of every rank's card.
+// What a launcher tells its ranks while they run lies in a page that it shares with them, one byte for each rank.
+using RankFlags = std::atomic<uint8_t>;
+constexpr uint8_t kListedToMove = 1;
+constexpr uint8_t kAskedToMove = 2;  // set only once every rank of the move is listed
+constexpr uint8_t kGivenUp = 4;
+
+// The launcher's answer to an endpoint. With HALYARD_OK it carries a descriptor, the sealed table of every rank's
+// endpoint, and a second copy follows that carries the page of flags.
 struct Welcome {
   halyard_status status = HALYARD_OK;
   Rank rank = kNoRank;

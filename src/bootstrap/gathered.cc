@@ -1,4 +1,4 @@
-// A job that is found by two allgathers: the first to learn which ranks share a host, and the second for the cards.
+// A job that is found by two allgathers: the first to learn which ranks share a host, and the second for the endpoints.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -19,6 +19,7 @@ struct Introduction {
   // the launcher, which may be on another machine.
   int32_t pid = 0;
   int32_t secret_file = -1;
+  Duration failure_timeout{};
 };
 
 struct SignedEndpoint {
@@ -58,12 +59,17 @@ class Gathered final : public Bootstrap {
     const bool makes_secret = passphrase_.empty() && allgather_->rank() == 0;
     if (makes_secret) secret_file_ = make_secret_file();
     const auto introductions =
-        gather(Introduction{identify_host(), getpid(), secret_file_.get()}, now() + settings.startup_timeout);
+        gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout},
+               now() + settings.startup_timeout);
 
     std::map<uint64_t, HostIndex> hosts;
     for (const Introduction& each : introductions)
       endpoints_.push_back({.host = hosts.try_emplace(each.host, hosts.size()).first->second});
     const Introduction& first = introductions.front();
+    const auto name = [&](size_t rank) { return fmt::format("rank {} on host {}", rank, endpoints_[rank].host); };
+    for (size_t rank = 0; rank < introductions.size(); ++rank)
+      if (const Duration timeout = introductions[rank].failure_timeout; timeout != first.failure_timeout)
+        fail(HALYARD_BAD_SETTING, "{}", describe_timeout_mismatch(name(rank), timeout, name(0), first.failure_timeout));
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));

@@ -2,10 +2,12 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdlib>
 
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
@@ -15,7 +17,7 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kLauncherPatience = 1s;
+constexpr Duration kLauncherPatience = 1s;       // for one that is busy or stopped
 constexpr Duration kForAnAbortToSpread = 500ms;  // half of what the launcher then leaves this process
 
 // The inherited descriptor stays open, so that a start-up that failed can be tried again.
@@ -37,17 +39,46 @@ Fd pidfd_if_wrapped(const Fd& control) {
   return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
 }
 
+// The launcher cannot learn the exit status of a process that is not its child, so such a process sends it. One that
+// ends without doing so has died. The socket is the inherited one, since the Bootstrap may be gone by then.
+void report_exit_status_later(int control) {
+  struct Reporter {
+    pid_t owner = 0;
+    int control = -1;
+    ino_t socket = 0;
+  };
+  static Reporter reporter;
+  struct stat facts {};
+  fstat(control, &facts);
+  if (std::exchange(reporter, {getpid(), control, facts.st_ino}).owner != 0) return;
+  on_exit(
+      [](int status, void*) {
+        const Report report{.kind = Report::Kind::kExiting, .exit_status = status & 255};
+        struct stat facts {};
+        if (getpid() == reporter.owner && fstat(reporter.control, &facts) == 0 && facts.st_ino == reporter.socket)
+          send(reporter.control, &report, sizeof report, MSG_DONTWAIT | MSG_NOSIGNAL);
+      },
+      nullptr);
+}
+
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
-      : secret_(settings.secret), addresses_(select_addresses(settings)), control_(borrow(control)) {}
+      : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
+    insist({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
+    report_exit_status_later(control);
+    addresses_ = select_addresses(settings);
+  }
 
   // The launcher has put its choice in HALYARD_INTERFACES.
   AddressList addresses() override { return addresses_; }
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
-    insist({.kind = Report::Kind::kEndpoint, .endpoint = mine}, self ? &self : nullptr);
+    insist({.kind = Report::Kind::kEndpoint,
+            .endpoint = mine,
+            .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms)},
+           self ? &self : nullptr);
     const Welcome welcome = await_welcome(deadline);
     Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
     job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
@@ -60,7 +91,7 @@ class Launched final : public Bootstrap {
 
   bool replaces_ranks() const override { return replaces_ranks_; }
 
-  // Every rank hears every verdict, and the watch must not wait for a launcher that is stopped, so these may be lost.
+  // These may be lost: every rank hears every verdict, and the failure detector must not wait for a stopped launcher.
   void report_joined(Rank rank, const Endpoint& endpoint) override {
     offer({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
   }
@@ -72,7 +103,7 @@ class Launched final : public Bootstrap {
   }
 
   void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
-  void report_evicted(const Verdict& reason) override { insist({.kind = Report::Kind::kOut, .verdict = reason}); }
+  void report_evicted(const Verdict& reason) override { insist({.kind = Report::Kind::kEvicted, .verdict = reason}); }
   void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
 
   // A launcher that heard of this process's exit first would replace the ranks that fail because of it.
@@ -81,7 +112,30 @@ class Launched final : public Bootstrap {
     if (replaces_ranks_) await_socket(control_.get(), POLLIN, now() + kForAnAbortToSpread);
   }
 
+  void report_checkpointing(bool saves_checkpoints) override {
+    insist({.kind = saves_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
+  }
+  bool move_requested() const override { return has_flag(rank_, kAskedToMove); }
+  std::vector<Rank> ranks_to_move() const override {
+    std::vector<Rank> ranks;
+    if (!move_requested()) return ranks;
+    for (Rank rank = 0; rank < static_cast<Rank>(flags_.size()); ++rank)
+      if (has_flag(rank, kListedToMove)) ranks.push_back(rank);
+    return ranks;
+  }
+  void report_ready_to_move() override { insist({.kind = Report::Kind::kReadyToMove}); }
+
+  void report_awaiting_replacement() override { offer({.kind = Report::Kind::kAwaitingReplacement}); }
+  bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
+  void report_stranded() override { insist({.kind = Report::Kind::kStranded}); }
+
  private:
+  // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.
+  bool has_flag(Rank rank, uint8_t flag) const {
+    return static_cast<size_t>(rank) < flags_.size() &&
+           (reinterpret_cast<const RankFlags*>(flags_.data())[rank].load(std::memory_order_acquire) & flag) != 0;
+  }
+
   bool offer(const Report& report) { return send_packet(control_, bytes_of(report)); }
 
   void insist(const Report& report, const Fd* attachment = nullptr) {
@@ -105,13 +159,23 @@ class Launched final : public Bootstrap {
     if (welcome.status != HALYARD_OK) throw Error(welcome.status, welcome.reason.data());
     if (!table) fail(HALYARD_NO_RESOURCES, "no descriptor is free for the table of ranks; raise ulimit -n");
     table_ = Mapping(table, Mapping::Access::kRead);
+    table = {};
+    Fd flags;
+    if (!await_socket(control_.get(), POLLIN, std::max(deadline, now() + kLauncherPatience)) ||
+        !receive_packet(control_, writable_bytes_of(welcome), flags) || !flags)
+      fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
+    flags_ = Mapping(flags, Mapping::Access::kRead);
+    rank_ = welcome.rank;
     return welcome;
   }
 
   Secret secret_;
   AddressList addresses_;
   Fd control_;
+  Duration failure_timeout_;
   Mapping table_;
+  Mapping flags_;
+  Rank rank_ = kNoRank;
   bool replaces_ranks_ = false;
 };
 

@@ -93,8 +93,9 @@ Incarnations FinalizeBarrier::await_replacements(AbortCheck abort_check) {
     return Incarnations::await(agent_, world_.members(), abort_check, now());
   } catch (const Error& error) {
     const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, world_.members());
-    if (error.status() == HALYARD_TIMED_OUT && unreplaced_failure) throw Error(*unreplaced_failure, error.what());
-    throw;
+    if (error.status() != HALYARD_TIMED_OUT || !unreplaced_failure) throw;
+    wait_for_intact_groups();
+    throw Error(*unreplaced_failure, error.what());
   }
 }
 

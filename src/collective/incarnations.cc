@@ -7,6 +7,20 @@
 
 namespace halyard {
 
+namespace {
+
+// The verdict on a member that the launchers will never replace.
+std::optional<Verdict> given_up_failure(Agent& agent, const Members& members) {
+  for (const Verdict& verdict : agent.view().verdicts()) {
+    const Rank rank = verdict.process.rank;
+    if (members.contains(rank) && agent.bootstrap().given_up(rank) && !agent.view().peer_status(rank).alive)
+      return verdict;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
 std::optional<Incarnations> Incarnations::living(const Agent& agent, const Members& members, Rank* missing) {
   const Identity self = agent.self();
   Incarnations incarnations;
@@ -37,18 +51,25 @@ std::optional<Incarnations> Incarnations::living(const Agent& agent, const Membe
 Incarnations Incarnations::await(Agent& agent, const Members& members, AbortCheck abort_check, Time since) {
   Incarnations incarnations;
   Rank missing = kNoRank;
+  Rank reported = kNoRank;
   const auto complete = [&] {
     std::optional<Incarnations> found = living(agent, members, &missing);
-    if (found) incarnations = std::move(*found);
-    if (!found) agent.bootstrap().report_awaiting_replacement();
-    return found.has_value();
+    if (found) {
+      incarnations = std::move(*found);
+      return true;
+    }
+    if (std::exchange(reported, missing) != missing) agent.bootstrap().report_awaiting_replacement();
+    if (given_up_failure(agent, members)) fail(HALYARD_TIMED_OUT, "the launchers have given a rank up");
+    return false;
   };
   const Duration timeout = agent.settings().startup_timeout;
   try {
     agent.waits().wait_for(complete, abort_check, {Activity::kReplacement, {&missing, 1}}, since + timeout);
   } catch (const Error& error) {
-    const std::optional<Verdict> verdict = unreplaced_failure(agent, members);
+    std::optional<Verdict> verdict = given_up_failure(agent, members);
+    if (!verdict) verdict = unreplaced_failure(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;
+    agent.bootstrap().report_stranded();
     fail(HALYARD_TIMED_OUT, "rank {} {}, and no replacement came within {} s; see --restarts and {}",
          verdict->process.rank, describe(verdict->cause), in_seconds(timeout), "HALYARD_STARTUP_TIMEOUT");
   }

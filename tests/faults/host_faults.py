@@ -5,11 +5,10 @@ A fault's time is read before it is applied, so any delay in applying it counts 
 
 import contextlib
 import signal
-import subprocess
 import time
 from pathlib import Path
 
-from harness import expect, send_signal, sleep_until
+from harness import TimedOut, expect, send_signal, sleep_until, until
 
 CUT_SECONDS = 3.3
 
@@ -161,9 +160,9 @@ def host_pause(job, rng):
 
 
 def replaced_and_woken(job, rng):
-    """A spare machine takes over from one that is paused. The old one wakes, and must go without a fight."""
+    """A spare machine takes over from one that is paused. The old one wakes, and must become a spare."""
     host = rng.randrange(1, job.hosts)  # the rendezvous stays at host 0's address
-    old_launcher = job.launchers[host].process
+    old_launcher = job.launchers[host]
     pids = job.network.processes(job.machines_of([host]))
     at = time.time()
     send_signal(pids, signal.SIGSTOP)
@@ -174,14 +173,19 @@ def replaced_and_woken(job, rng):
     job.await_running()
     replacements = job.event_files_on(host)
     send_signal(pids, signal.SIGCONT)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        old_launcher.wait(15)
+
+    def stood_down():
+        return "stands by as a spare" in old_launcher.out and not any(map(old_launcher.pids_of, range(job.ranks)))
+    with contextlib.suppress(TimedOut):
+        until(stood_down, "the old launcher to stand down", 15)
     job.record_fault("replaced-and-woken", "pause", at, time.time(), [host])
-    expect(old_launcher.returncode, "the old launcher did not end with an error")
+    expect(stood_down(), "the old launcher did not become a spare, or still runs ranks")
     # The judge cannot tell the two machines apart.
     time.sleep(1)
     job.await_running()
     expect(job.event_files_on(host) == replacements, "the old machine brought down its replacement")
+    old_launcher.process.terminate()  # so that the next fault finds no spare
+    old_launcher.wait()
 
 
 def held_frames(job, rng):

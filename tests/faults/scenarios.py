@@ -321,7 +321,7 @@ def unheard_verdict(setting):
     network.heal()
     time.sleep(8)  # for TCP, which has backed off
     expect(f"so rank {accused} is evicted" in job.launchers[accuser].out, f"no verdict:\n{job.output()}")
-    expect(re.findall(r"rank (\d+) .*replacing it", job.output()) == [str(accuser)], job.output())
+    expect(re.findall(r"mkdir: .*/ran-(\d+)", job.output()) == [str(accuser)], job.output())  # who started again
     return {}
 
 

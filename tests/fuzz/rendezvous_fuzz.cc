@@ -21,7 +21,7 @@ Message plausible(fuzz::Script& script) {
     case 2:
       return End{{.kind = static_cast<launcher::Ending::Kind>(small(4)), .firsthand = small(2) > 0}};
     case 3:
-      return Offer{.host = small(kHosts + 1)};
+      return Routed{small(5), small(5), 1, launcher::placement::Envelope{small(3), launcher::placement::Promise{}}};
     case 4:
       return Done{};
     case 5:
@@ -29,7 +29,7 @@ Message plausible(fuzz::Script& script) {
     case 6:
       return Heard{};
     default:
-      return Join{kHosts, kHosts, small(kHosts + 1), small(5), small(3), small(3)};
+      return Join{kHosts, kHosts, small(kHosts + 2) - 1, small(5), small(3), small(3)};
   }
 }
 
@@ -37,7 +37,7 @@ void feed(Hub& hub, ConnectionId caller, ByteView bytes) {
   try {
     for (ByteView before = bytes; std::optional<Message> message = decode(bytes); before = bytes) {
       HALYARD_ASSERT(std::ranges::equal(encode(*message), before.first(before.size() - bytes.size())));
-      hub.handle(caller, std::move(*message), Time{});
+      hub.handle(caller, std::move(*message));
     }
   } catch (const Error&) {
     hub.hang_up(caller);
@@ -48,7 +48,10 @@ void feed(Hub& hub, ConnectionId caller, ByteView bytes) {
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   fuzz::Script script(data, size);
-  Hub hub({.ranks = kHosts, .hosts = kHosts}, 1);
+  const JobOptions options{.ranks = kHosts, .hosts = kHosts};
+  const Settings settings;
+  const launcher::Self self{options, settings, 1, 0};
+  Hub hub(self);
   while (!script.over()) {
     const ConnectionId caller = script.take() % 6;
     const uint8_t action = script.take() % 8;

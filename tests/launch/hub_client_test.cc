@@ -7,9 +7,7 @@ namespace {
 
 constexpr unsigned kTicks = 120;
 
-bool pings(HostIndex host, HostIndex hosts, unsigned tick) {
-  return is_time_to_ping(tick, {.hosts = hosts, .host_index = host});
-}
+bool pings(HostIndex host, HostIndex hosts, unsigned tick) { return is_time_to_ping(tick, host, hosts); }
 
 TEST(Pings, OfAThousandHostsComeToTheHubAtFewerThanAHundredInAnySecond) {
   for (unsigned tick = 0; tick < kTicks; ++tick) {

@@ -14,17 +14,18 @@ using testing::SizeIs;
 // Caller N is host N unless a test says otherwise.
 class HubTest : public testing::Test {
  protected:
-  explicit HubTest(HostIndex hosts = 3) : hosts_(hosts), hub_({.ranks = 4096, .hosts = hosts}, 1) {}
+  explicit HubTest(HostIndex hosts = 3) : hosts_(hosts), options_{.ranks = 4096, .hosts = hosts} {}
 
-  void tell(ConnectionId caller, Message message) { hub_.handle(caller, std::move(message), Time{} + 1h); }
-  void join(ConnectionId caller, HostIndex host, SessionId session = 0, uint32_t age_ms = 0) {
-    tell(caller, Join{4096, hosts_, host, 100 + caller, session, age_ms});
+  void tell(ConnectionId caller, Message message) { hub_.handle(caller, std::move(message)); }
+  void join(ConnectionId caller, HostIndex host, SessionId session = 0, placement::Version version = 0) {
+    tell(caller, Join{4096, hosts_, host, 100 + caller, session, version});
   }
+  void route(ConnectionId caller, Token to) { tell(caller, Routed{to, 100 + caller, 1, WantJob{}}); }
 
   SessionId begin() {
     for (HostIndex host = 0; host < hosts_; ++host) join(host, host);
     const SessionId session = heard<Begin>(0).at(0).session;
-    for (HostIndex host = 0; host < hosts_; ++host) join(host, host, session, 1000);
+    for (HostIndex host = 0; host < hosts_; ++host) join(host, host, session, 5);
     return session;
   }
 
@@ -43,11 +44,14 @@ class HubTest : public testing::Test {
   }
 
   HostIndex hosts_;
-  Hub hub_;
+  JobOptions options_;
+  Settings settings_;
+  Self self_{options_, settings_, 100, 0};
+  Hub hub_{self_};
   std::vector<Delivery> sent_;
 };
 
-TEST_F(HubTest, AHostThatLeavesDuringTheRollCallIsMissingAgain) {
+TEST_F(HubTest, AHostThatLeavesBeforeTheJobBeginsIsMissingAgain) {
   join(0, 0);
   join(1, 1);
   hub_.hang_up(1);
@@ -79,8 +83,8 @@ TEST_F(HubTest, OneSurvivorKeepsNewLaunchersFromStartingASecondJob) {
   join(12, 2, 77);
   join(2, 2);
   EXPECT_THAT(heard<Begin>(0), IsEmpty());
-  pass(1s);
-  EXPECT_THAT(heard<Vacancy>(12), testing::Not(IsEmpty()));
+  route(2, placement::kAnyHolder);
+  EXPECT_THAT(heard<Routed>(12), SizeIs(1));
 
   hub_.hang_up(12);
   EXPECT_THAT(heard<Begin>(0), SizeIs(1));
@@ -91,16 +95,45 @@ TEST_F(HubTest, ALauncherOfAnEarlierJobCannotEndThisOne) {
   tell(11, End{});
   EXPECT_FALSE(heard<Refusal>(11).at(0).final);
   EXPECT_THAT(heard<End>(0), IsEmpty());
-  EXPECT_TRUE(hub_.seated(1));
+  EXPECT_TRUE(hub_.has_slot(1));
 }
 
-TEST_F(HubTest, TheYoungerOfTwoLaunchersKeepsTheSeatWhicheverCallsFirst) {
+TEST_F(HubTest, TheLauncherWithTheLaterPlacementKeepsTheSlotWhicheverCallsFirst) {
   const SessionId session = begin();
-  join(11, 1, session, 10);
-  join(12, 2, session, 5000);
-  EXPECT_TRUE(heard<Refusal>(1).at(0).final);
-  EXPECT_TRUE(heard<Refusal>(12).at(0).final);
-  EXPECT_TRUE(hub_.seated(11) && hub_.seated(2));
+  join(11, 1, session, 6);
+  join(12, 2, session, 4);
+  EXPECT_TRUE(hub_.has_slot(11) && hub_.has_slot(2));
+  tell(1, End{});
+  tell(12, End{});
+  EXPECT_THAT(heard<End>(0), IsEmpty());
+}
+
+TEST_F(HubTest, AHostWhoseIndexIsVacantCannotEndTheJobAndIsNotWaitedFor) {
+  begin();
+  const placement::Placement placement(options_, 6, {.holders = {{100}, {101}, {}}});
+  self_.placement = &placement;
+  tell(2, End{});
+  tell(0, Done{});
+  tell(1, Done{});
+  EXPECT_THAT(heard<End>(0), IsEmpty());
+  EXPECT_THAT(heard<Done>(2), SizeIs(1));
+}
+
+TEST_F(HubTest, ASpareHearsHowTheJobEndsWhetherItCameBeforeOrDuringItButNotAfter) {
+  join(20, kNoHost);
+  begin();
+  join(21, kNoHost);
+  tell(1, End{});
+  join(22, kNoHost);
+  EXPECT_THAT(heard<End>(20), SizeIs(1));
+  EXPECT_THAT(heard<End>(21), SizeIs(1));
+  EXPECT_THAT(heard<End>(22), IsEmpty());
+}
+
+TEST_F(HubTest, ASpareThatHasOutlivedItsJobDoesNotKeepTheNextFromStarting) {
+  join(20, kNoHost, 77);
+  EXPECT_NE(begin(), 77);
+  EXPECT_FALSE(hub_.in_session(20));
 }
 
 TEST_F(HubTest, AHostIsLostOnlyUntilItCallsAgain) {
@@ -153,7 +186,7 @@ TEST(Message, CannotClaimMoreThanItHolds) {
   EXPECT_THROW(decode(view), Error);
 }
 
-TEST(Placement, EveryRankLiesInItsHostsBlock) {
+TEST(Blocks, EveryRankLiesInItsHostsBlock) {
   for (Rank ranks = 1; ranks < 40; ++ranks) {
     for (Rank hosts = 1; hosts <= ranks; ++hosts) {
       const JobOptions options{.ranks = ranks, .hosts = static_cast<HostIndex>(hosts)};

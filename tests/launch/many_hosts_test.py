@@ -127,6 +127,19 @@ class Meeting(LaunchTest):
         self.expect(self.host(1, 2, 2, MEMBER, SECRET="another long enough secret"), 1, "does not have this host's HALYARD_SECRET")
         self.expect([self.host(1, 2, 2, MEMBER), first], 0)
 
+    def test_a_host_with_another_failure_timeout_is_refused_by_name(self):
+        first = self.host(0, 2, 2, MEMBER)
+        self.listening()
+        self.expect(self.host(1, 2, 2, MEMBER, FAILURE_TIMEOUT="10s"), 1,
+                    "host 1 has HALYARD_FAILURE_TIMEOUT=10s, and host 0 has 2s")
+        self.expect([first, self.host(1, 2, 2, MEMBER, FAILURE_TIMEOUT="2000ms")], 0)
+
+    def test_so_is_a_rank_whose_wrapper_sets_another(self):
+        script = f"[ $HALYARD_RANK = 3 ] && export HALYARD_FAILURE_TIMEOUT=off; exec {MEMBER}"
+        launchers = self.hosts(2, 4, "sh", "-c", script)
+        self.expect(launchers, 9)
+        self.assertIn("rank 3 on host 1 has HALYARD_FAILURE_TIMEOUT=off", launchers[0].err)
+
     def test_hosts_may_run_different_commands_if_all_say_so(self):
         self.expect([self.host(index, 2, 2, "echo", index, options=["--mixed"]) for index in range(2)], 0)
 
@@ -304,7 +317,7 @@ class Failing(LaunchTest):
 
 class Replacing(LaunchTest):
     def member(self, index, restarts=6, **settings):
-        options = ["--restarts", restarts]
+        options = ["--restarts", restarts, "--max-guests", 0]
         return self.host(index, 4, 8, MEMBER, "steps", self.stop_file, options=options, GRACE="0", **settings)
 
     def running(self, **settings):
@@ -362,12 +375,14 @@ class Replacing(LaunchTest):
         self.steps_again()
         self.finishes()
 
-    def test_a_host_that_wakes_after_it_was_replaced_stands_down(self):
+    def test_a_host_that_wakes_after_it_was_replaced_becomes_a_spare(self):
         self.running()
         old = self.replace(2, signal.SIGSTOP)
         old.signal_all(signal.SIGCONT)
-        self.expect(old, 1, "another launcher has taken over as host 2")
+        old.wait_for("no longer host 2, and stands by as a spare")
         self.finishes()
+        self.expect(old, 0)
+        self.assertEqual(old.out.count("incarnation"), 2)
 
     def test_a_paused_rank_that_is_alone_on_its_host_is_replaced(self):
         self.launchers = self.hosts(3, 3, *WRAPPER, MEMBER, "steps", self.stop_file, options=["--restarts", 1])

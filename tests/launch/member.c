@@ -2,6 +2,7 @@
  *
  *   hello             nothing
  *   steps FILE        steps, recovering from failures, until FILE exists
+ *   groups FILE       the same, but in groups of four ranks, each of which recovers by itself
  *   fragile           steps until a call fails, and exits with status 9
  *   stubborn          steps until a call fails, and then never exits
  *   abort N           the last rank aborts the job with status N, and the others never exit
@@ -23,6 +24,8 @@
 static int rank;
 static int ranks;
 static uint32_t incarnation;
+static halyard_group group = HALYARD_WORLD;
+static int64_t sum_of_ranks; /* in the group */
 
 static int failed(halyard_status status) {
   if (status != HALYARD_OK) fprintf(stderr, "rank %d: %s\n", rank, halyard_last_error()->message);
@@ -40,6 +43,7 @@ static void join(void) {
   require(halyard_size(&ranks));
   require(halyard_host_of(rank, &host));
   require(halyard_incarnation(&incarnation));
+  sum_of_ranks = (int64_t)ranks * (ranks - 1) / 2;
   printf("rank %d of %d on host %d, incarnation %u\n", rank, ranks, host, incarnation);
 }
 
@@ -47,9 +51,9 @@ static void join(void) {
 static halyard_status step(const char* stop_file, int* stop) {
   const int64_t mine[2] = {rank, stop_file && access(stop_file, F_OK) == 0};
   int64_t sums[2] = {0, 0};
-  const halyard_status status = halyard_allreduce(HALYARD_WORLD, mine, sums, 2, HALYARD_INT64, HALYARD_SUM);
+  const halyard_status status = halyard_allreduce(group, mine, sums, 2, HALYARD_INT64, HALYARD_SUM);
   if (status != HALYARD_OK) return status;
-  if (sums[0] != (int64_t)ranks * (ranks - 1) / 2) abort();
+  if (sums[0] != sum_of_ranks) abort();
   *stop = sums[1] > 0;
   usleep(2000);
   return HALYARD_OK;
@@ -60,7 +64,7 @@ static void step_and_recover(const char* stop_file) {
     halyard_status status = step(stop_file, &stop);
     if (status == HALYARD_OK && fresh) printf("rank %d is stepping\n", rank);
     fresh = failed(status);
-    while (status == HALYARD_PEER_FAILED && failed(status = halyard_recover(HALYARD_WORLD))) usleep(100000);
+    while (status == HALYARD_PEER_FAILED && failed(status = halyard_recover(group))) usleep(100000);
     require(status);
   }
 }
@@ -91,6 +95,13 @@ int main(int argc, char** argv) {
   join();
   if (strcmp(mode, "steps") == 0) {
     step_and_recover(argv[2]);
+  } else if (strcmp(mode, "groups") == 0) {
+    const int first = rank / 4 * 4;
+    const int members[4] = {first, first + 1, first + 2, first + 3};
+    sum_of_ranks = 4 * first + 6;
+    require(halyard_group_create(members, 4, 0, &group));
+    step_and_recover(argv[2]);
+    printf("rank %d has finished\n", rank);
   } else if (strcmp(mode, "fragile") == 0) {
     step_until_failure();
     return 9;

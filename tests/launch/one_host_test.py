@@ -173,6 +173,12 @@ class Ending(LaunchTest):
     def test_a_rank_that_deserts_is_blamed_for_what_follows(self):
         self.expect(self.run_job(3, MEMBER, "desert"), 9, "rank 2 exited early")
 
+    def test_a_wrapper_cannot_hide_that_its_rank_died(self):
+        for mode, account in ("crash", "died"), ("give-up", "exited with status 3"):
+            job = self.run_job(2, "sh", "-c", f"{MEMBER} {mode} | cat")
+            self.expect(job, 1 if mode == "crash" else 3, f"rank 1 {account}.*though its wrapper exited with status 0")
+        self.expect(self.run_job(2, "sh", "-c", f"{MEMBER} no-finalize | cat"), 0)
+
     def test_abort_sets_the_status(self):
         for status, expected in (0, 0), (42, 42), (256, 1):
             self.expect(self.run_job(3, MEMBER, "abort", status, GRACE="1000s"), expected)
@@ -291,6 +297,12 @@ class Restarting(LaunchTest):
         job.wait_for("is stepping", 4)
         self.assertIn("rank 3 exited without finalizing; replacing it (1 of 1)", job.err)
         self.finishes(job)
+
+    def test_a_program_whose_ranks_all_exit_with_0_and_do_not_finalize_runs_once(self):
+        for wrapper in [], ["sh", "-c", '"$@" | cat', "wrapper"]:
+            job = self.run_job(4, *wrapper, MEMBER, "no-finalize", options=["--restarts", 8])
+            self.expect(job, 0)
+            self.assertEqual(job.out.count("incarnation"), 4, job)
 
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])

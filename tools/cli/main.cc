@@ -30,6 +30,7 @@ int main(int argc, char** argv) {
   app.failure_message(explain);
 
   halyard::add_run_command(app, exit_status, {argv, argv + argc});
+  halyard::add_drain_command(app);
   halyard::add_check_command(app, exit_status);
   halyard::add_bench_command(app, exit_status, {argv, argv + argc});
   halyard::add_inspect_commands(app, exit_status);

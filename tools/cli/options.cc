@@ -18,15 +18,24 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   hosts->type_name("H")->group(kManyHosts);
   CLI::Option* index = command.add_option("--host-index", options.host_index, "Which host this is, from 0");
   index->type_name("I")->group(kManyHosts)->needs(hosts);
+  CLI::Option* spare =
+      command.add_flag("--spare", options.spare, "Stand by, and take the ranks of a host that is lost");
+  spare->group(kManyHosts)->needs(hosts)->excludes(index);
   command.add_option("--rendezvous", options.rendezvous, "Where the hosts meet: an address of one, or of several")
       ->type_name("ADDR:PORT[,...]")
       ->group(kManyHosts)
       ->needs(hosts)
-      ->needs(index);
+      ->check([=](const std::string&) { return *index || *spare ? "" : "it needs --host-index or --spare"; });
+  command
+      .add_option("--max-guests", options.most_guests,
+                  "With no spare, run at most this many of a lost host's ranks here; by default, as many as fit")
+      ->type_name("N")
+      ->group(kManyHosts);
 }
 
 std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own) {
-  each_hosts_own.insert(each_hosts_own.end(), {"--host-index", "--rendezvous", "--restarts", "--bind"});
+  each_hosts_own.insert(each_hosts_own.end(),
+                        {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind"});
   std::string work = command.get_name();
   for (const CLI::Option* option : command.get_options())
     if (std::ranges::count(each_hosts_own, option->get_name()) == 0)

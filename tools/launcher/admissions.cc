@@ -2,83 +2,152 @@
 
 #include <algorithm>
 
+#include "bootstrap/bootstrap.h"
 #include "detector/launcher_notices.h"
 #include "launcher/wording.h"
 
 namespace halyard::launcher {
+namespace {
 
-Admissions::Admissions(const JobOptions& options, std::string_view secret)
-    : options_(options), block_(options.block_of(options.host_index)), secret_(secret), places_(block_.count) {}
+// What is gathered for each rank.
+struct Entry {
+  Rank rank = kNoRank;
+  uint32_t failure_timeout_ms = 0;
+  Endpoint endpoint;
+};
 
-void Admissions::take_over(JobId job, std::vector<Endpoint> endpoints) {
-  took_over_ = true;
-  RankTable& rank_table = rank_table_.emplace(job, std::move(endpoints));
-  for (Rank rank = block_.first; rank < block_.end(); ++rank) {
-    place(rank).in_job = true;
-    rank_table.note_failed({rank, rank_table.endpoints()[rank].incarnation}, now());
-  }
+Error timeout_mismatch(const Entry& odd, std::string_view other, uint32_t others_timeout_ms) {
+  return Error(HALYARD_BAD_SETTING,
+               describe_timeout_mismatch(fmt::format("rank {} on host {}", odd.rank, odd.endpoint.host),
+                                         odd.failure_timeout_ms * 1ms, other, others_timeout_ms * 1ms));
 }
 
-std::optional<Bytes> Admissions::request(Rank rank, Endpoint endpoint, const Fd& control) {
-  endpoint.host = options_.host_index;
+}  // namespace
+
+Admissions::Admissions(const Self& self) : self_(self), secret_(self.settings.secret), flags_(self.options.ranks) {}
+
+void Admissions::add(Rank rank) {
+  places_[rank] = {.in_job = rank_table_.has_value()};
+  if (rank_table_)
+    rank_table_->note_failed({{rank, rank_table_->endpoints()[rank].incarnation}, HALYARD_CAUSE_EXITED}, now());
+}
+
+void Admissions::remove(Rank rank) {
+  places_.erase(rank);
+  waiting_.erase(rank);
+  founders_.erase(rank);
+}
+
+std::vector<Rank> Admissions::ranks() const {
+  std::vector<Rank> ranks;
+  ranks.reserve(places_.size());
+  for (const auto& [rank, place] : places_) ranks.push_back(rank);
+  return ranks;
+}
+
+void Admissions::enter(const rendezvous::RunningJob& job) {
+  took_over_ = true;
+  rank_table_.emplace(job.job, job.endpoints);
+  failure_timeout_ms_ = job.failure_timeout_ms;
+}
+
+void Admissions::forget_job() {
+  rank_table_.reset();
+  founder_.reset();
+  gathering_ = false;
+}
+
+rendezvous::RunningJob Admissions::describe_job() const {
+  if (!rank_table_) return {};
+  return {.job = rank_table_->job(),
+          .failure_timeout_ms = failure_timeout_ms_,
+          .endpoints = {rank_table_->endpoints().begin(), rank_table_->endpoints().end()}};
+}
+
+std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const Fd& control) {
+  Endpoint endpoint = report.endpoint;
+  endpoint.set_host(self_.host, self_.options.host_of(rank));
+  endpoint.launcher_id = launcher_id_of(self_.token);
   endpoint.incarnation = 0;
-  const bool predecessor_exited = !std::exchange(place(rank).endpoint, endpoint);
-  const Waiter waiter{&control, in_job(rank) && predecessor_exited && replaces_ranks()};
+  Place& place = places_.at(rank);
+  const bool predecessor_exited = !std::exchange(place.endpoint, endpoint);
+  place.failure_timeout_ms = report.failure_timeout_ms;
+  const Waiter waiter{&control, place.in_job && predecessor_exited && replaces_ranks()};
   if (waiter.replacement && rank_table_ && !gathering_) {
     answer(*rank_table_, rank, waiter);
     return std::nullopt;
   }
   waiting_[rank] = waiter;
   if (!waiter.replacement) founders_.insert(rank);
-  if (gathering_ || std::ssize(founders_) < block_.count) return std::nullopt;
+  if (gathering_ || founders_.size() < places_.size()) return std::nullopt;
 
   gathering_ = true;
   founders_.clear();
-  Bytes endpoints;
-  for (Place& each : places_) {
+  Bytes entries;
+  for (auto& [each_rank, each] : places_) {
     each.in_job = true;
-    std::ranges::copy(bytes_of(each.endpoint.value_or(Endpoint{})), std::back_inserter(endpoints));
+    const Entry entry{each_rank, each.failure_timeout_ms, each.endpoint.value_or(Endpoint{})};
+    std::ranges::copy(bytes_of(entry), std::back_inserter(entries));
   }
-  return endpoints;
+  return entries;
 }
 
 void Admissions::admit(ByteView gathered) {
-  std::vector<Endpoint> endpoints(options_.ranks);
-  if (gathered.size() != endpoints.size() * sizeof(Endpoint))
+  const RankRange job{0, self_.options.ranks};
+  std::vector<Entry> entries(job.count);
+  if (gathered.size() != entries.size() * sizeof(Entry))
     return refuse(Error(HALYARD_LAUNCH_FAILED, "the hosts run different versions of Halyard"));
-  std::ranges::copy(gathered, std::as_writable_bytes(std::span(endpoints)).begin());
+  std::ranges::copy(gathered, std::as_writable_bytes(std::span(entries)).begin());
+  gathering_ = false;
+  const Entry& first = entries.front();
+  std::vector<Endpoint> endpoints(job.count);
+  for (const Entry& entry : entries) {
+    if (entry.failure_timeout_ms != first.failure_timeout_ms) {
+      for (auto& [rank, place] : places_) place.in_job = false;
+      return refuse(timeout_mismatch(entry, fmt::format("rank {} on host {}", first.rank, first.endpoint.host),
+                                     first.failure_timeout_ms));
+    }
+    if (job.holds(entry.rank)) endpoints[entry.rank] = entry.endpoint;
+  }
+  failure_timeout_ms_ = first.failure_timeout_ms;
   RankTable& rank_table = rank_table_.emplace(std::move(endpoints));
-  gathering_ = over_ = false;
+  over_ = false;
   founder_.reset();
-  for (Rank rank = block_.first; rank < block_.end(); ++rank) settle_exit(rank);
+  for (const auto& [rank, place] : places_) settle_exit(rank);
   for (const auto& [rank, waiter] : std::exchange(waiting_, {})) answer(rank_table, rank, waiter);
 }
 
 void Admissions::answer(RankTable& rank_table, Rank rank, const Waiter& waiter) {
+  const Place& place = places_.at(rank);
+  if (place.failure_timeout_ms != failure_timeout_ms_)
+    return send_refusal(*waiter.control, timeout_mismatch({rank, place.failure_timeout_ms, {.host = self_.host}},
+                                                          "the job", failure_timeout_ms_));
   const Endpoint& predecessor = rank_table.endpoints()[rank];
   const Welcome welcome{.rank = rank,
                         .job = rank_table.job(),
+                        .host = self_.host,
+                        .launcher_id = launcher_id_of(self_.token),
                         .replaces_ranks = replaces_ranks(),
                         .replacement = waiter.replacement,
-                        .saw_exit = place(rank).exited.contains(predecessor.token),
+                        .saw_exit = place.exited.contains(predecessor.token),
                         .seen_exit = predecessor.incarnation};
   send_packet(*waiter.control, bytes_of(welcome), &rank_table.table());
-  const std::optional<Endpoint>& endpoint = place(rank).endpoint;
-  if (welcome.saw_exit && endpoint) rank_table.note_claimant(rank, *endpoint);
+  send_packet(*waiter.control, bytes_of(welcome), &flags_.file());
+  if (welcome.saw_exit && place.endpoint) rank_table.note_joiner(rank, *place.endpoint);
   introduce(rank);
 }
 
 std::optional<Endpoint> Admissions::successor(Rank rank) const {
-  return rank_table_ && !place(rank).exited.empty() ? place(rank).endpoint : std::nullopt;
+  return rank_table_ && owns(rank) && !places_.at(rank).exited.empty() ? places_.at(rank).endpoint : std::nullopt;
 }
 
 void Admissions::note_founder(JobId job, const Endpoint& endpoint) {
   if (!rank_table_ || rank_table_->job() != job) return;
   founder_ = endpoint;
-  for (Rank rank = block_.first; rank < block_.end(); ++rank) introduce(rank);
+  for (const auto& [rank, place] : places_) introduce(rank);
 }
 
-// One that has joined already is told too, since the founder may have no other card for a living rank.
+// One that has joined already is told too, since the founder may have no other endpoint for a living rank.
 void Admissions::introduce(Rank rank) const {
   const std::optional<Endpoint> endpoint = rank != 0 ? successor(rank) : std::nullopt;
   if (rank_table_ && founder_ && endpoint)
@@ -95,50 +164,67 @@ void Admissions::refuse_as_overdue(Rank rank) {
   if (!waiter) return;
   founders_.erase(rank);
   std::vector<uint32_t> late;
-  for (Rank other = block_.first; other < block_.end() && !gathering_; ++other)
-    if (!place(other).endpoint) late.push_back(other);
+  for (const auto& [other, place] : places_)
+    if (!gathering_ && !place.endpoint) late.push_back(other);
   const std::string who = late.empty() ? "some rank on another host" : name_some("rank", late, late.size());
   send_refusal(*waiter.mapped().control,
                Error(HALYARD_TIMED_OUT, who + " did not call halyard_init within HALYARD_STARTUP_TIMEOUT"));
 }
 
 bool Admissions::joined(Rank rank) const {
-  const std::optional<Endpoint>& endpoint = place(rank).endpoint;
-  return rank_table_ && endpoint && in_job(rank) && rank_table_->endpoints()[rank].token == endpoint->token;
+  if (!rank_table_ || !in_job(rank)) return false;
+  const std::optional<Endpoint>& endpoint = places_.at(rank).endpoint;
+  return endpoint && rank_table_->endpoints()[rank].token == endpoint->token;
 }
 
-void Admissions::note_joined(Rank rank, const Endpoint& endpoint) {
+bool Admissions::any_member() const {
+  return std::ranges::any_of(places_, [&](const auto& place) {
+    return joined(place.first) && rank_table_ && !rank_table_->vacant(place.first);
+  });
+}
+
+bool Admissions::note_joined(Rank rank, const Endpoint& endpoint) {
   if (founder_ && founder_->token == endpoint.token) founder_.reset();
+  if (!rank_table_ || !rank_table_->note_joined(rank, endpoint)) return false;
   // A replacement can be let in, and die, before it has said so itself.
-  if (rank_table_ && rank_table_->note_joined(rank, endpoint) && block_.holds(rank)) settle_exit(rank);
+  if (owns(rank)) settle_exit(rank);
+  return true;
 }
 
-void Admissions::note_verdict(Identity process) {
-  if (rank_table_) rank_table_->note_failed(process, now());
+void Admissions::note_verdict(const Verdict& verdict) {
+  if (rank_table_) rank_table_->note_failed(verdict, now());
 }
 
 void Admissions::note_finalized(Rank rank) {
-  place(rank) = {};
+  places_.at(rank) = {};
   over_ = true;
 }
 
 void Admissions::note_exit(Rank rank) {
+  if (!owns(rank)) return;
   waiting_.erase(rank);
   founders_.erase(rank);
-  const std::optional<Endpoint> endpoint = std::exchange(place(rank).endpoint, std::nullopt);
+  Place& place = places_.at(rank);
+  const std::optional<Endpoint> endpoint = std::exchange(place.endpoint, std::nullopt);
   if (!endpoint) return;
-  place(rank).exited.insert(endpoint->token);
+  place.exited.insert(endpoint->token);
   settle_exit(rank);
 }
 
 void Admissions::settle_exit(Rank rank) {
-  if (!rank_table_ || !place(rank).exited.contains(rank_table_->endpoints()[rank].token)) return;
-  const Identity process{rank, rank_table_->endpoints()[rank].incarnation};
-  rank_table_->note_failed(process, now());
-  // Late word of a dead one's admission must not hide its successor from those who come after.
-  if (const std::optional<Endpoint>& endpoint = place(rank).endpoint) rank_table_->note_claimant(rank, *endpoint);
-  announce_exit(secret_, rank_table_->job(), rank_table_->endpoints(), process,
-                [&](Rank other) { return rank_table_->vacant(other); });
+  const Place& place = places_.at(rank);
+  if (!rank_table_ || !place.exited.contains(rank_table_->endpoints()[rank].token)) return;
+  // Late word of a dead process's admission must not hide its successor from the replacements that come after it.
+  if (place.endpoint) rank_table_->note_joiner(rank, *place.endpoint);
+  announce_exit_of(rank);
+}
+
+void Admissions::announce_exit_of(Rank rank) {
+  if (!rank_table_) return;
+  RankTable& table = *rank_table_;
+  const Identity process{rank, table.endpoints()[rank].incarnation};
+  table.note_failed({process, HALYARD_CAUSE_EXITED}, now());
+  announce_exit(secret_, table.job(), table.endpoints(), process, [&](Rank other) { return table.vacant(other); });
 }
 
 }  // namespace halyard::launcher

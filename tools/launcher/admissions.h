@@ -1,55 +1,73 @@
-// Answers the cards of this host's ranks, and keeps the roster that a replacement is handed.
+// Lets this host's ranks into the job. When a job starts, it collects their endpoints for gathering and hands each the
+// whole table. Later it keeps that table up to date, for their replacements.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "bootstrap/control.h"
-#include "launcher/launch.h"
+#include "launcher/rank_flags.h"
 #include "launcher/rank_table.h"
+#include "launcher/rendezvous/peer_message.h"
+#include "launcher/self.h"
 #include "path/secret.h"
 
 namespace halyard::launcher {
 
 class Admissions {
  public:
-  Admissions(const JobOptions& options, std::string_view secret);
+  explicit Admissions(const Self& self);
 
-  // This host takes the place of one that was lost.
-  void take_over(JobId job, std::vector<Endpoint> endpoints);
+  // Which ranks are this host's. A rank that is added once there is a job is a replacement in it.
+  void add(Rank rank);
+  void remove(Rank rank);
+  bool owns(Rank rank) const { return places_.contains(rank); }
+  bool empty() const { return places_.empty(); }
+  std::vector<Rank> ranks() const;
+  // This launcher has taken an index in a job that is running, or has lost its index and with it its news of the job.
+  void enter(const rendezvous::RunningJob& job);
+  void forget_job();
+  // What another launcher needs in order to do so, as far as it is known here.
+  rendezvous::RunningJob describe_job() const;
 
-  // `control` must stay open until `note_exit`. Returns this host's cards once it has them all, for gathering.
-  std::optional<Bytes> request(Rank rank, Endpoint endpoint, const Fd& control);
+  // `control` must stay open until `note_exit`. Returns this host's endpoints once it has them all, for gathering.
+  std::optional<Bytes> request(Rank rank, const Report& report, const Fd& control);
   void admit(ByteView gathered);
   // Fails the start-up of every rank that waits.
   void refuse(const Error& error);
   void refuse_as_overdue(Rank rank);
   bool anyone_waits() const { return !waiting_.empty(); }
 
-  void note_joined(Rank rank, const Endpoint& endpoint);
-  void note_verdict(Identity process);
+  // Returns whether that was news.
+  bool note_joined(Rank rank, const Endpoint& endpoint);
+  void note_verdict(const Verdict& verdict);
   // Rank 0's replacement. If every rank has exited, the replacements here may have no other way to find it.
   void note_founder(JobId job, const Endpoint& endpoint);
   void note_finalized(Rank rank);
-  // The process that last gave a card for `rank` has exited. Unless it had finalized, the job is told.
+  // The process that last gave an endpoint for `rank` has exited. Unless it had finalized, the job is told.
   void note_exit(Rank rank);
+  // Tells the job that the process that holds `rank` has exited, which makes a verdict on it at once.
+  void announce_exit_of(Rank rank);
 
   // A launcher that has taken over belongs to a job that does, even if it has no restarts of its own.
-  bool replaces_ranks() const { return options_.restarts > 0 || took_over_; }
+  bool replaces_ranks() const { return self_.options.restarts > 0 || took_over_; }
   // The job counts on `rank`, so a new process for it is a replacement.
-  bool in_job(Rank rank) const { return place(rank).in_job; }
+  bool in_job(Rank rank) const { return owns(rank) && places_.at(rank).in_job; }
   // The job counts on the process that is running as `rank`, and knows it.
   bool joined(Rank rank) const;
-  // The card of the process that is running as `rank`, if one before it was seen to exit.
+  // Some rank here has joined, and has not failed since.
+  bool any_member() const;
+  // The endpoint of the process that is running as `rank`, if one before it was seen to exit.
   std::optional<Endpoint> successor(Rank rank) const;
   // A rank here has finalized, so the job has passed its last barrier.
   bool over() const { return over_; }
   // Null until a job has started.
   const RankTable* rank_table() const { return rank_table_ ? &*rank_table_ : nullptr; }
+  RankFlagsPage& flags() { return flags_; }
 
  private:
   struct Place {
     std::optional<Endpoint> endpoint;  // of the running process
+    uint32_t failure_timeout_ms = 0;   // likewise
     std::set<uint64_t> exited;         // the tokens of those that were seen to exit
     bool in_job = false;
   };
@@ -58,22 +76,21 @@ class Admissions {
     bool replacement;
   };
 
-  Place& place(Rank rank) { return places_[rank - block_.first]; }
-  const Place& place(Rank rank) const { return places_[rank - block_.first]; }
   void answer(RankTable& rank_table, Rank rank, const Waiter& waiter);
   void settle_exit(Rank rank);
   void introduce(Rank rank) const;
 
-  const JobOptions& options_;
-  RankRange block_;
+  const Self& self_;
   Secret secret_;
-  std::vector<Place> places_;
+  RankFlagsPage flags_;
+  std::map<Rank, Place> places_;
   std::map<Rank, Waiter> waiting_;
-  std::set<Rank> founders_;  // those of them whose cards are for the next job
+  std::set<Rank> founders_;  // those of them whose endpoints are for the next job
   bool took_over_ = false;
   bool gathering_ = false;
   bool over_ = false;
   std::optional<RankTable> rank_table_;
+  uint32_t failure_timeout_ms_ = 0;  // that every rank of the job has
   std::optional<Endpoint> founder_;  // until a rank here has heard that it joined
 };
 

@@ -3,6 +3,7 @@
 
 #include <sys/resource.h>
 
+#include <algorithm>
 #include <string_view>
 
 #include "base/error.h"
@@ -15,6 +16,10 @@ constexpr int kFirstKeptDescriptor = 256;
 
 // Two streams, the control socket and PMI's.
 constexpr size_t descriptors_for(Rank ranks) { return kFirstKeptDescriptor + size_t{4} * ranks; }
+
+constexpr size_t ranks_for_descriptors(size_t limit) {
+  return (limit - std::min<size_t>(limit, kFirstKeptDescriptor)) / 4;
+}
 
 // The hard limit, to which the launcher raises its own soft one.
 inline size_t descriptor_limit() {

@@ -8,12 +8,6 @@ namespace halyard::launcher {
 
 using namespace inspect;
 
-FailureTrace::FailureTrace(const std::string& path, HostIndex host, HostIndex hosts) : path_(path) {
-  if (path.empty() || hosts == 1) return;
-  std::filesystem::path name(path);
-  path_ = name.replace_extension(fmt::format(".host{}{}", host, name.extension().string())).string();
-}
-
 void FailureTrace::keep(const Fd& page) {
   if (path_.empty() || writer_.joinable() || !page) return;
   try {
@@ -25,6 +19,8 @@ void FailureTrace::keep(const Fd& page) {
 
 void FailureTrace::on_failure() {
   if (writer_.joinable() || readers_.empty()) return;
+  if (std::filesystem::path name(path_); self_.options.hosts > 1)
+    path_ = name.replace_extension(fmt::format(".host{}{}", self_.host, name.extension().string())).string();
   writer_ = start_thread("halyard-trace", [this] {
     try {
       std::vector<Snapshot> snapshots;

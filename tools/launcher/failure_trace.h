@@ -5,13 +5,14 @@
 
 #include "base/threads.h"
 #include "inspect/reader.h"
+#include "launcher/self.h"
 
 namespace halyard::launcher {
 
 class FailureTrace {
  public:
-  // Where there are several hosts, each puts its number into the name. With no path, it does nothing.
-  FailureTrace(const std::string& path, HostIndex host, HostIndex hosts);
+  // On several hosts, each puts its index into the file's name. Without HALYARD_TRACE, it does nothing.
+  explicit FailureTrace(const Self& self) : self_(self), path_(self.settings.trace_file) {}
 
   void keep(const Fd& page);
   // Only the first call that finds any pages counts. It writes on a thread of its own.
@@ -20,6 +21,7 @@ class FailureTrace {
   std::optional<std::string> finish();
 
  private:
+  const Self& self_;
   std::string path_;
   std::map<Rank, inspect::Reader> readers_;
   std::optional<std::string> outcome_;

@@ -24,9 +24,11 @@ void check_options(const JobOptions& options, const Settings& settings) {
          options.ranks);
   if (options.host_index >= options.hosts)
     fail(HALYARD_INVALID_ARGUMENT, "--host-index must be from 0 to {}", options.hosts - 1);
+  if (options.spare && options.hosts == 1)
+    fail(HALYARD_INVALID_ARGUMENT, "--spare needs a job on several hosts, with --hosts and --rendezvous");
   if (options.hosts == 1) return;
   if (options.rendezvous.empty())
-    fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --host-index and --rendezvous ADDR:PORT");
+    fail(HALYARD_INVALID_ARGUMENT, "a job on several hosts needs --rendezvous ADDR:PORT, and --host-index or --spare");
   if (settings.secret.empty()) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
   if (!settings.use_tcp) fail(HALYARD_BAD_SETTING, "HALYARD_PATHS: a job on several hosts needs tcp");
   if (!settings.interfaces.empty()) select_addresses(settings);

@@ -28,15 +28,17 @@ struct JobOptions {
   Rank ranks = 0;  // in the whole job
   HostIndex hosts = 1;
   HostIndex host_index = 0;
+  bool spare = false;      // it has no index, and stands by to take that of a host that is lost
   std::string rendezvous;  // ADDR:PORT, or several with commas between
   unsigned restarts = 0;
+  unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
   bool bind = false;
   // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
   std::string work;
 
   // Where the ranks do not divide evenly, the first hosts take one more each.
   RankRange block_of(HostIndex host) const;
-  HostIndex host_of(Rank rank) const;
+  HostIndex host_of(Rank rank) const;  // when the job starts
 };
 
 enum class Stream { kOut = 1, kError = 2 };

@@ -1,100 +1,84 @@
-// One host's launcher: it starts its ranks, replaces those that fail, and decides when and how the job ends here.
+// One host's launcher. This class only connects the parts, each of which owns its own state:
+//
+//   Rendezvous        talks to the other launchers
+//   PlacementService  agrees with them on who holds each host index, and where each rank runs
+//   Takeover          starts and drops ranks to match that placement
+//   LocalRanks        runs the processes
+//   Admissions        lets them into the job
+//   Supervisor        decides what their reports and exits mean
+//   Restarts          replaces those that fail
+//   Vacancies         gives up on ranks that are never replaced
+//   Drains            moves running ranks away
+//   Shutdown          ends the job early
 #pragma once
 
-#include <unordered_map>
-
-#include "inspect/server.h"
-#include "launcher/admissions.h"
-#include "launcher/failure_trace.h"
-#include "launcher/input.h"
-#include "launcher/orphan_killer.h"
-#include "launcher/output.h"
-#include "launcher/pmi_server.h"
-#include "launcher/rank_process.h"
-#include "launcher/rendezvous/rendezvous.h"
 #include "launcher/signals.h"
-#include "launcher/spawner.h"
+#include "launcher/supervisor.h"
 
 namespace halyard::launcher {
 
-class Launcher final : rendezvous::Rendezvous::Listener, RankProcess::Listener, PmiServer::Listener {
+class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, placement::Node::Host {
  public:
   Launcher(const JobOptions& options, const Settings& settings, const std::vector<std::string>& command,
            const LaunchHooks& hooks);
+  // Returns the job's exit status.
   int run();
 
  private:
-  // A launcher that may be the one that is cut off keeps an ending to itself, so that it takes no healthy host with it.
-  enum class Tell { kEveryHost, kNobody };
-
-  // Starting, in launcher.cc.
-  void on_begin(IpAddress address, std::optional<rendezvous::Offer> running) override;
-  void serve_status(IpAddress address);
-  void start_some(Rank first);
-  void start(RankRange ranks);
-  void adopt(Spawned& spawned);
-  void on_report(RankProcess& process, const Report& report, const Fd& attachment) override;
-  void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
-  void on_absence() override { review_waits(); }
-  void on_barrier_entered() override { review_waits(); }
-  void on_barrier_full(Bytes news) override;
-  void review_waits();
-  std::optional<rendezvous::Offer> offer_for(HostIndex host) override;
-  void on_remark(std::string_view text) override { output_.say(text); }
+  void run_until_the_end();
+  bool local_work_done() const;
   void on_signal(int signal);
-  void reap();
-  void signal_all(int signal);
+  void on_interrupt(int signal);
+  void on_shutdown(const Ending& ending);
+  void on_placement_changed();
 
-  // Failing and ending, in launcher_faults.cc.
-  void on_verdict(const Verdict& verdict, Rank witness);
-  void on_eviction(Rank witness, const Eviction& eviction);
-  void on_relayed(JobId job, const Verdict& verdict, Identity witness) override;
+  // Rendezvous::Listener
+  void on_begin(const IpAddress& address, bool founder) override;
+  void on_gathered(rendezvous::Topic topic, ByteView bytes) override;
+  void on_absence() override { supervisor_.review_waits(); }
+  void on_relayed(JobId job, const Verdict& verdict, Identity witness) override {
+    supervisor_.on_relayed(job, verdict, witness);
+  }
   void on_founder(const rendezvous::Founder& founder) override {
     admissions_.note_founder(founder.job, founder.endpoint);
   }
-  void on_long_stop(RankProcess& process) override;
-  void on_out(RankProcess& process, const Verdict& reason);
-  void review_vacancies();
-  void on_hosts_lost() override;
-  bool has_vacancy(HostIndex host) const;
-  void on_member_exit(RankProcess& process) override;
-  void on_exit(RankProcess& process, int wait_status) override;
-  void on_abort(Rank rank, int exit_status) override;
-  void on_all_heard() override;
-  void on_interrupt(int signal);
-  void on_ending(const Ending& ending) override;
-  void end(const Ending& ending, Tell tell);
-  void kill_after(Duration grace);
+  void on_given_up(std::span<const Rank> ranks) override { vacancies_.note_given_up_elsewhere(ranks); }
+  void on_ending(const Ending& ending) override { shutdown_.follow(ending); }
+  void on_all_heard() override { supervisor_.on_all_heard(); }
+  void on_hosts_lost() override { supervisor_.on_hosts_lost(); }
+  void on_remark(std::string_view text) override { output_.say(text); }
 
-  const JobOptions& options_;
-  const Settings& settings_;
-  const LaunchHooks& hooks_;
-  RankRange block_;
+  // PmiServer::Listener
+  void on_barrier_entered() override { supervisor_.review_waits(); }
+  void on_barrier_full(Bytes puts) override { rendezvous_.contribute(rendezvous::Topic::kPmi, std::move(puts)); }
+  void on_abort(Rank rank, int exit_status) override { supervisor_.on_abort(rank, exit_status); }
+
+  // placement::Node::Host
+  std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) override {
+    return vacancies_.failed_hosts(placement);
+  }
+  bool any_rank_vacant() override { return admissions_.rank_table() && !admissions_.rank_table()->vacancies().empty(); }
+  placement::Capacity capacity() override { return drains_.leaving() ? placement::Capacity{} : takeover_.capacity(); }
+
+  Self self_;
   Spawner spawner_;
   OrphanKiller orphan_killer_;  // forked before there is any thread
   Loop loop_;
   Output output_;
   Signals signals_;  // gone before the output, so that Ctrl-C can end a wait for a reader
-  std::optional<Input> input_;
+  Input input_;
   PmiServer pmi_;
+  FailureTrace trace_;
   Admissions admissions_;
   rendezvous::Rendezvous rendezvous_;
-  std::optional<inspect::Server> status_server_;
-  FailureTrace trace_{settings_.trace_file, options_.host_index, options_.hosts};
-
-  std::map<Rank, RankProcess> processes_;
-  std::unordered_map<pid_t, Rank> children_;
-  bool all_started_ = false;
-  unsigned restarts_used_ = 0;
-  bool someone_cut_off_ = false;
-  Time interrupted_at_ = kNever;
-  Outcome outcome_;
-  std::optional<Time> account_due_;  // from the launcher of a rank that was heard to have exited
-  Time kill_time_ = kNever;
-  Timer starter_{loop_};
-  Timer vacancy_timer_{loop_};
-  Timer explainer_{loop_};
-  Timer killer_{loop_};
+  PlacementService placement_;
+  LocalRanks ranks_;
+  Shutdown shutdown_;
+  Restarts restarts_;
+  Vacancies vacancies_;
+  Takeover takeover_;
+  Drains drains_;
+  Supervisor supervisor_;
 };
 
 }  // namespace halyard::launcher

@@ -8,14 +8,9 @@
 #include <csignal>
 
 #include "launcher/descriptors.h"
+#include "launcher/thresholds.h"
 
 namespace halyard::launcher {
-namespace {
-
-constexpr Duration kTimeToReportError = 500ms;
-constexpr Duration kVerdictsHeadStart = 1500ms;
-
-}  // namespace
 
 RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener)
     : loop_(loop), rank_(rank), pid_(pid), listener_(listener), control_(std::move(control)) {
@@ -34,11 +29,33 @@ void RankProcess::hear() {
       return;
     }
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
+    note(report);
     listener_.on_report(*this, report, attachment);
   }
 }
 
-// Where descriptors are short it goes unwatched, and still dies with its process group.
+void RankProcess::note(const Report& report) {
+  using Kind = Report::Kind;
+  if (report.kind == Kind::kStarting) {
+    const auto pid = static_cast<pid_t>(report.endpoint.pid);
+    reached_init_ = true;
+    if (wrapped_ && wrapped_->pid != pid) conclude_wrapped_member();  // the wrapper has gone on to another program
+    if (pid != pid_) wrapped_ = {pid, std::nullopt};
+  }
+  if (report.kind == Kind::kExiting && wrapped_) wrapped_->exit_status = report.exit_status;
+  if (report.kind == Kind::kFinalized) wrapped_.reset();
+  has_checkpointed_ |= report.kind == Kind::kCheckpointing;
+  ready_to_move_ |= report.kind == Kind::kReadyToMove;
+  stranded_ |= report.kind == Kind::kStranded;
+}
+
+// A member that the launcher has killed did not fail by itself.
+void RankProcess::conclude_wrapped_member() {
+  if (wrapped_ && wrapped_->exit_status != 0 && !member_failure_ && !killed_) member_failure_ = {wrapped_->exit_status};
+  wrapped_.reset();
+}
+
+// Where descriptors are short the member goes unwatched. It still dies with its process group.
 void RankProcess::adopt(const Fd& member) {
   member_exit_.reset();
   member_ = member ? Fd(fcntl(member.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
@@ -51,14 +68,16 @@ void RankProcess::member_exited() {
   member_ = {};
   hear();
   if (member_) return;  // the wrapper has started another
+  conclude_wrapped_member();
   listener_.on_member_exit(*this);
   if (wait_status_) listener_.on_exit(*this, *wait_status_);
 }
 
-// The two steps give a launcher that was itself stopped a turn in which to learn that the child has gone on.
+// The two steps give a launcher that was itself stopped one pass of its loop, in which to learn that the child
+// has been continued.
 void RankProcess::time_stop(Duration limit) {
   if (limit == 0s) return stop_.cancel();
-  stop_.set(limit, [this] { stop_.set(kVerdictsHeadStart, [this] { listener_.on_long_stop(*this); }); });
+  stop_.set(limit, [this] { stop_.set(kVerdictHeadStart, [this] { listener_.on_long_stop(*this); }); });
 }
 
 void RankProcess::exited(int wait_status) {
@@ -80,8 +99,13 @@ void RankProcess::kill() {
   signal(SIGKILL);
 }
 
+void RankProcess::dismiss() {
+  dismissed_ = true;
+  kill();
+}
+
 void RankProcess::kill_soon() {
-  if (!execution_.pending()) execution_.set(kTimeToReportError, [this] { kill(); });
+  if (!killer_.pending()) killer_.set(kTimeToReportError, [this] { kill(); });
 }
 
 }  // namespace halyard::launcher

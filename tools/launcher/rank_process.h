@@ -16,7 +16,7 @@ class RankProcess {
   class Listener {
    public:
     virtual void on_report(RankProcess& process, const Report& report, const Fd& attachment) = 0;
-    // Its last report has been heard, and it can run no more.
+    // The member has exited, and its last report has been heard.
     virtual void on_member_exit(RankProcess& process) = 0;
     virtual void on_long_stop(RankProcess& process) = 0;
     // The child and the member have both exited. The listener may destroy `process`.
@@ -37,19 +37,42 @@ class RankProcess {
   // Leaves it a moment to see the error that it is getting, and to say so.
   void kill_soon();
   bool killed() const { return killed_; }
-  // The child has stopped, and may stay so for `limit`. With zero there is no limit, or it has gone on.
+  // Kills it for good: its rank is no longer this launcher's to run, so nothing that it says or does matters.
+  void dismiss();
+  bool dismissed() const { return dismissed_; }
+  // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
   void time_stop(Duration limit);
   // The child has been reaped.
   void exited(int wait_status);
 
-  // What the launcher has learnt of it.
-  std::string fault;             // completes "rank 3 ...", if the job has rejected it
+  // What the process has said about itself.
+  bool reached_init() const { return reached_init_; }
+  bool has_checkpointed() const { return has_checkpointed_; }
+  bool ready_to_move() const { return ready_to_move_; }
+  bool stranded() const { return stranded_; }
+  // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
+  struct MemberFailure {
+    std::optional<int> exit_status;  // empty if it never called exit, as when a signal killed it
+  };
+  const std::optional<MemberFailure>& member_failure() const { return member_failure_; }
+
+  // What the supervisor has learnt of it.
+  std::string fault;             // completes "rank 3 ...", if the job has evicted it
   bool cut_off = false;          // by its own account
   bool aborting = false;         // and waiting for an answer
-  std::optional<Verdict> heard;  // a failure that its own may only echo
+  bool was_member = false;       // it had joined the job when it exited
+  std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own
 
  private:
+  // A member that is not the launcher's child, and has not finalized.
+  struct WrappedMember {
+    pid_t pid;
+    std::optional<int> exit_status;
+  };
+
   void hear();
+  void note(const Report& report);
+  void conclude_wrapped_member();
   void adopt(const Fd& member);
   void member_exited();
 
@@ -61,9 +84,16 @@ class RankProcess {
   std::optional<FdWatch> reports_;
   Fd member_;  // a pidfd, if the member is not the child
   std::optional<FdWatch> member_exit_;
-  Timer execution_{loop_};
+  std::optional<WrappedMember> wrapped_;
+  std::optional<MemberFailure> member_failure_;
+  Timer killer_{loop_};
   Timer stop_{loop_};
   bool killed_ = false;
+  bool dismissed_ = false;
+  bool reached_init_ = false;
+  bool has_checkpointed_ = false;
+  bool ready_to_move_ = false;
+  bool stranded_ = false;
   std::optional<int> wait_status_;
 };
 

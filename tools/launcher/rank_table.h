@@ -1,13 +1,13 @@
-// What a launcher knows of the job's processes: each rank's latest card, and whether that process has failed.
+// What a launcher knows of the job's processes, from its own ranks' reports: each rank's latest endpoint, and whether
+// that process has failed.
 #pragma once
 
 #include <map>
-#include <optional>
-#include <set>
 #include <span>
 #include <vector>
 
 #include "base/endpoint.h"
+#include "base/error.h"
 #include "base/handles.h"
 #include "base/time.h"
 
@@ -15,6 +15,12 @@ namespace halyard::launcher {
 
 class RankTable {
  public:
+  // A rank that has failed, and for which no replacement has joined.
+  struct Vacancy {
+    Time since;
+    halyard_cause cause;
+  };
+
   // A job that is just starting.
   explicit RankTable(std::vector<Endpoint> endpoints);
   RankTable(JobId job, std::vector<Endpoint> endpoints);
@@ -22,33 +28,25 @@ class RankTable {
   JobId job() const { return job_; }
   std::span<const Endpoint> endpoints() const { return endpoints_; }
   bool failed(Identity process) const { return process.incarnation < first_living_[process.rank]; }
-  // It has failed, and no replacement has joined.
-  bool vacant(Rank rank) const { return vacant_since_[rank] != kNever; }
-
-  struct Vacancy {
-    Time since;
-    Rank rank;
-    auto operator<=>(const Vacancy&) const = default;
-  };
-  std::optional<Vacancy> oldest_vacancy() const;
+  bool vacant(Rank rank) const { return vacancies_.contains(rank); }
+  const std::map<Rank, Vacancy>& vacancies() const { return vacancies_; }
 
   // Returns whether that was news.
   bool note_joined(Rank rank, const Endpoint& endpoint);
-  void note_failed(Identity process, Time time);
+  void note_failed(const Verdict& verdict, Time time);
   // A replacement that has not yet joined takes its dead predecessor's place in the table, so that later ones find it.
   // If every rank has exited, that is how they come together.
-  void note_claimant(Rank rank, const Endpoint& endpoint);
+  void note_joiner(Rank rank, const Endpoint& endpoint);
 
-  // The cards in a sealed file, one copy for all the ranks that are handed it.
+  // The endpoints in a sealed file, one copy for all the ranks that are handed it.
   const Fd& table();
 
  private:
   JobId job_;
   std::vector<Endpoint> endpoints_;
   std::vector<Incarnation> first_living_;
-  std::vector<Time> vacant_since_;
-  std::set<Vacancy> vacancies_;
-  std::map<Rank, Endpoint> claimants_;
+  std::map<Rank, Vacancy> vacancies_;
+  std::map<Rank, Endpoint> joiners_;
   Fd table_;
 };
 

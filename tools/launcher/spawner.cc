@@ -84,13 +84,12 @@ rlimit raise_descriptor_limit(Rank ranks) {
 }  // namespace
 
 Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command)
-    : block_(options.block_of(options.host_index)),
+    : bind_(options.bind),
       command_(std::move(command)),
       program_(find_program(command_.at(0))),
-      ranks_limit_(raise_descriptor_limit(block_.count)),
+      ranks_limit_(raise_descriptor_limit(options.block_of(options.host_index).count)),
       nothing_(Fd::checked(open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null")) {
-  terminals_ = isatty(STDOUT_FILENO) && block_.count <= kMostTerminals;
-  if (options.bind) cores_ = share_cores(block_.count);
+  terminals_ = isatty(STDOUT_FILENO) && options.block_of(options.host_index).count <= kMostTerminals;
   for (char** entry = environ; *entry; ++entry) {
     const std::string_view variable = *entry;
     const bool outer_launcher = variable.starts_with("PMI_") || variable.starts_with("PMIX_") ||
@@ -108,12 +107,18 @@ void Spawner::set_variable(std::string_view name, std::string_view value) {
   environment_.push_back(prefix + std::string(value));
 }
 
-std::vector<Spawned> Spawner::spawn(RankRange ranks, int input) {
+void Spawner::bind_cores(RankRange ranks) {
+  if (!bind_) return;
+  cores_ = share_cores(ranks.count);
+  bound_ = ranks;
+}
+
+std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input) {
   const std::vector<char*> arguments = pointers_to(command_);
   std::deque<ChildResources> resources;
   std::vector<ExecRequest> requests;
   std::vector<Spawned> spawned;
-  for (Rank rank = ranks.first; rank < ranks.end(); ++rank) {
+  for (const Rank rank : ranks) {
     const ChildResources& its = resources.emplace_back(rank, terminals_, environment_);
     spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
     ExecRequest& request = requests.emplace_back(
@@ -122,7 +127,7 @@ std::vector<Spawned> Spawner::spawn(RankRange ranks, int input) {
                     .environment = its.environment.data(),
                     .standard = {rank == 0 ? input : nothing_.get(), its.out.write.get(), its.error.write.get()},
                     .inherited = {its.control.theirs.get(), its.pmi.theirs.get()},
-                    .cores = cores_.empty() ? nullptr : &cores_[rank - block_.first],
+                    .cores = bound_.holds(rank) ? &cores_[rank - bound_.first] : nullptr,
                     .descriptor_limit = &ranks_limit_});
     request.first_unwanted =
         std::max({kFirstKeptDescriptor - 1, std::ranges::max(request.standard), std::ranges::max(request.inherited)}) +

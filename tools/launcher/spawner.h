@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,15 +33,18 @@ class Spawner {
   Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command);
 
   void set_variable(std::string_view name, std::string_view value);
+  // With --bind, shares the cores among these ranks. Any other rank may use them all.
+  void bind_cores(RankRange ranks);
   // No more than `kBatch` ranks, which start in parallel. `input` is for rank 0.
-  std::vector<Spawned> spawn(RankRange ranks, int input);
+  std::vector<Spawned> spawn(std::span<const Rank> ranks, int input);
 
  private:
-  RankRange block_;
+  bool bind_;
+  RankRange bound_;
   std::vector<std::string> command_;
   std::string program_;
   std::vector<std::string> environment_;
-  std::vector<cpu_set_t> cores_;  // for each rank of the block, if they are bound
+  std::vector<cpu_set_t> cores_;  // for each rank of `bound_`
   rlimit ranks_limit_{};
   Fd nothing_;
   bool terminals_ = false;

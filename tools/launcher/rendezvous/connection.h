@@ -10,12 +10,12 @@
 
 namespace halyard::launcher::rendezvous {
 
-// Shared, so that a table of cards for a thousand hosts is held once.
+// Shared, so that a table of endpoints for a thousand hosts is held once.
 using Encoded = std::shared_ptr<const Bytes>;
 
 class Connection {
  public:
-  // `on_ready` should call `pump`. The socket of a dialler may still be connecting.
+  // `on_ready` should call `pump`. The socket of a caller may still be connecting.
   Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready);
 
   // Moves what bytes it can, and returns the messages that are now whole. The connection may be closed afterwards.

@@ -1,123 +1,177 @@
 #include "launcher/rendezvous/hub.h"
 
-#include <xxhash.h>
-
+#include "base/assert.h"
+#include "base/digest.h"
 #include "base/error.h"
+#include "bootstrap/bootstrap.h"
 
 namespace halyard::launcher::rendezvous {
 namespace {
 
-constexpr int kTicksToRedial = 1500ms / Hub::kTick;
+constexpr int kTicksToReconnect = 1500ms / Hub::kTick;
 constexpr int kTicksToFindNewHub = 20s / Hub::kTick;
 constexpr size_t kMostNamed = 8;
 
-// Empty if the caller was started for the same job.
-std::string misfit(const JobOptions& options, const Join& join) {
-  if (join.ranks != options.ranks || join.hosts != options.hosts || join.host >= options.hosts)
-    return fmt::format("host {} was started with -n {} --hosts {}, and this one with -n {} --hosts {}",
-                       options.host_index, options.ranks, options.hosts, join.ranks, join.hosts);
-  if (join.work != digest_of_work(options.work))
+std::string name_of(const Join& join) { return join.host == kNoHost ? "a spare" : fmt::format("host {}", join.host); }
+
+// Why two launchers cannot be of one job. Empty if they can.
+std::string misfit(const Join& hub, const Join& caller) {
+  if (caller.ranks != hub.ranks || caller.hosts != hub.hosts || (caller.host >= hub.hosts && caller.host != kNoHost))
+    return fmt::format("{} was started with -n {} --hosts {}, and this one with -n {} --hosts {}", name_of(hub),
+                       hub.ranks, hub.hosts, caller.ranks, caller.hosts);
+  if (caller.work != hub.work)
     return fmt::format(
-        "host {} and host {} were started with different commands; if that is meant, give halyard run --mixed on every "
-        "host",
-        options.host_index, join.host);
+        "{} and {} were started with different commands; if that is meant, give halyard run --mixed on every host",
+        name_of(hub), name_of(caller));
+  if (caller.failure_timeout != hub.failure_timeout)
+    return describe_timeout_mismatch(name_of(caller), Duration(caller.failure_timeout), name_of(hub),
+                                     Duration(hub.failure_timeout));
   return {};
 }
 
 }  // namespace
 
-Hub::Hub(JobOptions options, Token token) : options_(std::move(options)), token_(token) { reset(0); }
+Hub::Hub(const Self& self) : self_(self) { reset(0); }
 
 void Hub::reset(SessionId id) {
-  session_ = {.id = id, .slots = std::vector<Slot>(options_.hosts, {.patience = kTicksToFindNewHub})};
+  session_ = {.id = id, .slots = std::vector<Slot>(self_.options.hosts, {.ticks_left = kTicksToFindNewHub})};
 }
 
-bool Hub::seated(ConnectionId id) const {
+bool Hub::has_slot(ConnectionId id) const {
   const auto caller = callers_.find(id);
-  return caller != callers_.end() && session_.slots[caller->second.join.host].caller == id;
+  return caller != callers_.end() && caller->second.host != kNoHost && session_.slots[caller->second.host].caller == id;
 }
 
-void Hub::handle(ConnectionId id, Message message, Time time) {
+bool Hub::in_session(ConnectionId id) const {
+  const auto caller = callers_.find(id);
+  return has_slot(id) || (caller != callers_.end() && session_.id != 0 && caller->second.session == session_.id);
+}
+
+void Hub::handle(ConnectionId id, Message message) {
+  if (has_slot(id) && is_deposed(callers_.at(id))) leave_slot(id);
   if (const Join* join = std::get_if<Join>(&message))
-    admit(id, {*join, time - std::chrono::milliseconds(join->age_ms)});
+    admit(id, *join);
   else if (std::holds_alternative<Ping>(message))
-    send(id, hub_status());
-  else if (seated(id))
+    send(id, status());
+  else if (Routed* routed = std::get_if<Routed>(&message))
+    route(id, *routed);
+  else if (has_slot(id))
     std::visit([&](auto& body) { on(id, body); }, message);
 }
 
 void Hub::hang_up(ConnectionId id) {
-  unseat(id);
-  callers_.erase(id);
+  forget(id);
   check_heard();
   if (session_.id == 0 || session_.taken > 0) return;
-  // Nothing is left of the running job, so the candidates are the beginnings of a new one.
+  // Nothing is left of the running job, so those that came late are the beginnings of a new one.
   reset(0);
-  for (const auto& [other, caller] : std::exchange(callers_, {})) admit(other, caller);
+  connection_of_.clear();
+  for (const auto& [other, join] : std::exchange(callers_, {})) admit(other, join);
 }
 
-void Hub::admit(ConnectionId id, const Caller& caller) {
-  const Join& join = caller.join;
-  unseat(id);
-  if (std::string reason = misfit(options_, join); !reason.empty())
-    return refuse(id, session_.id == 0 && join.session == 0, std::move(reason));
-  if (join.session != 0 && session_.id == 0) reset(join.session);  // whoever had a seat is now a candidate
-  if (join.session != 0 && join.session != session_.id) return refuse(id, false, "another job is meeting there");
+void Hub::admit(ConnectionId id, const Join& join) {
+  forget(id);
+  if (const std::string reason = misfit(join_of(self_, 0), join); !reason.empty())
+    return refuse_misfit(id, join, reason);
+  // Only a holder shows that a job is running. A spare may have outlived its job.
+  if (join.session != 0 && join.host != kNoHost && session_.id == 0) reset(join.session);
+  if (join.session != 0 && session_.id != 0 && join.session != session_.id)
+    return refuse(id, false, "another job is meeting there");
 
-  callers_[id] = caller;
-  send(id, hub_status());
-  if (session_.id == 0) return call_roll(id, join);
-  if (join.session != 0) return contest(id, caller);
-  if (join.token != session_.slots[join.host].founder) return ask_about(join.host);
-  send(id, Begin{session_.id});
+  // A launcher that calls again has given up its earlier connection.
+  if (const auto earlier = connection_of_.find(join.token); earlier != connection_of_.end()) forget(earlier->second);
+  callers_[id] = join;
+  connection_of_[join.token] = id;
+  send(id, status());
+  if (join.host == kNoHost)
+    add_spare(id);
+  else if (session_.id == 0)
+    add_founder(id, join);
+  else if (join.session != 0)
+    claim_slot(id, join);
+  else if (join.token == session_.slots[join.host].founder)
+    send(id, Begin{session_.id});
 }
 
-void Hub::call_roll(ConnectionId id, const Join& join) {
-  Slot& place = session_.slots[join.host];
-  if (place.caller && place.founder != join.token)
+// A caller with another command may belong to the job before or after this one, so it can try again. One that differs
+// only in a setting was meant for this job. If it is the caller whose job is running, the mistake is at this end.
+void Hub::refuse_misfit(ConnectionId id, const Join& join, const std::string& reason) {
+  Join corrected = join;
+  corrected.failure_timeout = self_.settings.failure_timeout.count();
+  const bool only_a_setting = misfit(join_of(self_, 0), corrected).empty();
+  if (join.session == 0) last_refusal_ = reason;
+  if (const auto own = connection_of_.find(self_.token); own != connection_of_.end())
+    if (only_a_setting && join.session != 0 && callers_.at(own->second).session == 0) refuse(own->second, true, reason);
+  refuse(id, join.session == 0 && (session_.id == 0 || only_a_setting), reason);
+}
+
+void Hub::add_founder(ConnectionId id, const Join& join) {
+  if (session_.slots[join.host].caller)
     return refuse(id, true, fmt::format("another launcher was also started with --host-index {}", join.host));
-  seat(id, join.host);
-  place.founder = join.token;
+  take_slot(id, join.host);
+  session_.slots[join.host].founder = join.token;
   catch_up(id);
-  if (session_.taken < options_.hosts) return;
+  if (session_.taken < self_.options.hosts) return;
 
   // Every hub of a list comes to the same id.
-  for (const Slot& each : session_.slots)
-    session_.id = XXH3_64bits_withSeed(&each.founder, sizeof(Token), session_.id) | 1;
-  broadcast(hub_status());
+  for (const Slot& slot : session_.slots) session_.id = mix(session_.id, slot.founder) | 1;
+  broadcast(status());
   broadcast(Begin{session_.id});
+  for (const auto& [other, caller] : callers_) {
+    if (caller.host != kNoHost || caller.session != 0) continue;
+    send(other, status());
+    add_spare(other);
+  }
 }
 
-void Hub::contest(ConnectionId id, const Caller& caller) {
-  const HostIndex host = caller.join.host;
-  const std::optional<ConnectionId> holder = session_.slots[host].caller;
-  if (holder && callers_.at(*holder).join.token != caller.join.token) {
-    const ConnectionId older = callers_.at(*holder).born < caller.born ? *holder : id;
-    refuse(older, true, fmt::format("another launcher has taken over as host {}", host));
-    if (older == id) return;
+void Hub::add_spare(ConnectionId id) {
+  Join& join = callers_.at(id);
+  if (session_.id != 0 && join.session == 0 && !is_ending()) {
+    join.session = session_.id;
+    send(id, Begin{session_.id});
   }
-  seat(id, host);
+  if (in_session(id)) catch_up(id);
+}
+
+// The loser stays connected, and learns from the other launchers that it has become a spare.
+void Hub::claim_slot(ConnectionId id, const Join& join) {
+  const std::optional<ConnectionId> rival = session_.slots[join.host].caller;
+  if (!is_deposed(join) && (!rival || callers_.at(*rival).version < join.version)) {
+    if (rival) leave_slot(*rival);
+    take_slot(id, join.host);
+  }
   catch_up(id);
 }
 
-void Hub::seat(ConnectionId id, HostIndex host) {
-  Slot& place = session_.slots[host];
-  if (place.caller)
-    callers_.erase(*place.caller);  // the same launcher, on a connection that it has given up
-  else
-    ++session_.taken;
-  place = {.caller = id, .founder = place.founder, .patience = kTicksToRedial};
+// Whether this hub's own launcher knows that the caller has since lost its index.
+bool Hub::is_deposed(const Join& join) const {
+  const placement::Placement* known = self_.placement;
+  return known && join.session != 0 && known->version() > join.version && known->holder(join.host).token != join.token;
 }
 
-void Hub::unseat(ConnectionId id) {
-  if (!seated(id)) return;
-  session_.slots[callers_.at(id).join.host].caller.reset();
+// Such a host has no part to give and nothing to finish, so nobody waits for it.
+bool Hub::has_no_ranks(HostIndex host) const { return self_.placement && self_.placement->votes_of(host) == 0; }
+
+void Hub::take_slot(ConnectionId id, HostIndex host) {
+  Slot& slot = session_.slots[host];
+  HALYARD_ASSERT(!slot.caller);
+  ++session_.taken;
+  slot = {.caller = id, .founder = slot.founder, .ticks_left = kTicksToReconnect};
+}
+
+void Hub::leave_slot(ConnectionId id) {
+  if (!has_slot(id)) return;
+  session_.slots[callers_.at(id).host].caller.reset();
   --session_.taken;
 }
 
+void Hub::forget(ConnectionId id) {
+  leave_slot(id);
+  if (const auto caller = callers_.extract(id)) connection_of_.erase(caller.mapped().token);
+}
+
 void Hub::refuse(ConnectionId id, bool final, std::string reason) {
-  unseat(id);
-  callers_.erase(id);
+  forget(id);
   send(id, Refusal{final, std::move(reason)});
 }
 
@@ -126,44 +180,55 @@ void Hub::catch_up(ConnectionId id) {
     if (gathering.absence) send(id, *gathering.absence);
   if (const auto& ending = session_.outcome.first()) send(id, End{*ending});
   if (!session_.lost.empty()) send(id, Lost{session_.lost});
-  if (session_.finished) send(id, Done{});
+  if (!session_.given_up.empty()) send(id, GivenUp{{session_.given_up.begin(), session_.given_up.end()}});
+  if (session_.finished) send(id, session_.done);
 }
 
 void Hub::tick() {
-  if (session_.id == 0 || session_.finished || session_.outcome.first()) return;
+  if (session_.id == 0 || is_ending()) return;
   std::vector<HostIndex> lost;
-  for (HostIndex host = 0; host < options_.hosts; ++host) {
-    Slot& place = session_.slots[host];
-    if (place.caller || place.done) continue;
-    place.patience = std::max(place.patience - 1, -1);
-    if (place.patience < 0) lost.push_back(host);
+  for (HostIndex host = 0; host < self_.options.hosts; ++host) {
+    Slot& slot = session_.slots[host];
+    if (has_no_ranks(host)) slot.ticks_left = std::max(slot.ticks_left, kTicksToReconnect);
+    if (slot.caller || slot.done || has_no_ranks(host)) continue;
+    slot.ticks_left = std::max(slot.ticks_left - 1, -1);
+    if (slot.ticks_left < 0) lost.push_back(host);
   }
   if (std::exchange(session_.lost, lost) != lost) broadcast(Lost{lost});
+  if (!session_.newly_given_up.empty()) broadcast(GivenUp{std::exchange(session_.newly_given_up, {})});
   check_finished();
-  for (const auto& [id, caller] : callers_)
-    if (!seated(id)) ask_about(caller.join.host);
 }
 
-// A different launcher each time, since any of them may be dead or cut off.
-void Hub::ask_about(HostIndex host) {
-  for (HostIndex tries = 0; tries < options_.hosts; ++tries) {
-    next_asked_ = (next_asked_ + 1) % options_.hosts;
-    const std::optional<ConnectionId> asked = session_.slots[next_asked_].caller;
-    if (asked && next_asked_ != host) return send(*asked, Vacancy{host});
-  }
-}
-
+// A hub whose own launcher is cut off loses every other host, which is not the end of the job.
 void Hub::check_finished() {
-  for (const Slot& place : session_.slots)
-    if (!place.done && place.patience >= 0) return;
-  if (!std::exchange(session_.finished, true)) broadcast(Done{});
+  for (HostIndex host = 0; host < self_.options.hosts; ++host)
+    if (!session_.slots[host].done && session_.slots[host].ticks_left >= 0 && !has_no_ranks(host)) return;
+  if (std::ranges::none_of(session_.slots, &Slot::done)) return;
+  if (!std::exchange(session_.finished, true)) broadcast(session_.done);
 }
 
 void Hub::check_heard() {
   if (!session_.outcome.first()) return;
-  for (const Slot& place : session_.slots)
-    if (place.caller && !place.heard) return;
+  for (const Slot& slot : session_.slots)
+    if (slot.caller && !slot.heard) return;
   if (!std::exchange(session_.all_heard, true)) broadcast(Heard{});
+}
+
+void Hub::route(ConnectionId id, Routed& routed) {
+  const auto sender = callers_.find(id);
+  if (sender == callers_.end() || session_.id == 0 || sender->second.token != routed.from) return;
+  if (!in_session(id) && (sender->second.session != 0 || is_ending())) return;
+  if (routed.to == placement::kEveryone) return broadcast(std::move(routed), id);
+  if (const auto receiver = connection_of_.find(routed.to); receiver != connection_of_.end())
+    return send(receiver->second, std::move(routed));
+  if (routed.to != placement::kAnyHolder) return;
+
+  // A different holder each time, since any of them may be dead or cut off.
+  for (HostIndex tries = 0; tries < self_.options.hosts; ++tries) {
+    next_asked_ = (next_asked_ + 1) % self_.options.hosts;
+    const std::optional<ConnectionId> holder = session_.slots[next_asked_].caller;
+    if (holder && holder != id && !has_no_ranks(next_asked_)) return send(*holder, std::move(routed));
+  }
 }
 
 void Hub::on(ConnectionId id, Gather& part) {
@@ -172,22 +237,16 @@ void Hub::on(ConnectionId id, Gather& part) {
   if (part.round < gathering.round) return;
   if (part.round > gathering.round) gathering.parts.clear();  // another hub completed it
   gathering.round = part.round;
-  gathering.parts[callers_.at(id).join.host] = std::move(part.bytes);
-  if (gathering.parts.size() < options_.hosts) return;
+  gathering.parts[callers_.at(id).host] = std::move(part.bytes);
+  HostIndex expected = 0;
+  for (HostIndex host = 0; host < self_.options.hosts; ++host) expected += !has_no_ranks(host);
+  if (gathering.parts.size() < expected) return;
 
   Gather whole{part.topic, part.round};
   for (const auto& [host, bytes] : std::exchange(gathering.parts, {}))
     whole.bytes.insert(whole.bytes.end(), bytes.begin(), bytes.end());
   gathering.last = whole;
   broadcast(std::move(whole));
-}
-
-void Hub::on(ConnectionId /*id*/, Offer& offer) {
-  for (const auto& [id, caller] : callers_) {
-    if (caller.join.host != offer.host || seated(id)) continue;
-    send(id, hub_status());
-    return send(id, std::move(offer));
-  }
 }
 
 // Every host has the same news to give, so only the first of its kind is passed on.
@@ -199,39 +258,51 @@ void Hub::on(ConnectionId /*id*/, Absence& absence) {
 }
 
 void Hub::on(ConnectionId /*id*/, Relay& relay) {
-  if (relay.host >= options_.hosts) return;
+  if (relay.host >= self_.options.hosts) return;
   if (const std::optional<ConnectionId> caller = session_.slots[relay.host].caller) send(*caller, relay);
 }
 
 void Hub::on(ConnectionId /*id*/, Founder& founder) { broadcast(founder); }
 
 void Hub::on(ConnectionId /*id*/, End& end) {
-  if (session_.outcome.consider(end.ending)) broadcast(std::move(end));
+  if (!session_.outcome.consider(end.ending)) return;
+  // If the hosts have given up before beginning, the spares that were waiting for them end too.
+  for (const auto& [other, caller] : callers_)
+    if (session_.id == 0 && caller.host == kNoHost && caller.session == 0) send(other, end);
+  broadcast(std::move(end));
 }
 
 void Hub::on(ConnectionId id, Heard& /*heard*/) {
-  session_.slots[callers_.at(id).join.host].heard = true;
+  session_.slots[callers_.at(id).host].heard = true;
   check_heard();
 }
 
-void Hub::on(ConnectionId id, Done& /*done*/) {
-  session_.slots[callers_.at(id).join.host].done = true;
+void Hub::on(ConnectionId id, Done& done) {
+  session_.slots[callers_.at(id).host].done = true;
+  if (session_.done.loss.empty()) session_.done = std::move(done);
   check_finished();
 }
 
-HubStatus Hub::hub_status() const {
-  HubStatus hub_status{token_, options_.host_index, address_, session_.id};
-  if (session_.id != 0) return hub_status;
-  hub_status.missing = options_.hosts - session_.taken;
-  for (HostIndex host = 0; host < options_.hosts && hub_status.first_missing.size() < kMostNamed; ++host)
-    if (!session_.slots[host].caller) hub_status.first_missing.push_back(host);
-  return hub_status;
+void Hub::on(ConnectionId /*id*/, GivenUp& given_up) {
+  for (const Rank rank : given_up.ranks)
+    if (rank >= 0 && rank < self_.options.ranks && session_.given_up.insert(rank).second)
+      session_.newly_given_up.push_back(rank);
 }
 
-void Hub::broadcast(Message message) {
+HubStatus Hub::status() const {
+  HubStatus status{self_.token, self_.host, address_, session_.id};
+  if (session_.id != 0) return status;
+  status.missing = self_.options.hosts - session_.taken;
+  for (HostIndex host = 0; host < self_.options.hosts && status.first_missing.size() < kMostNamed; ++host)
+    if (!session_.slots[host].caller) status.first_missing.push_back(host);
+  status.refusal = last_refusal_;
+  return status;
+}
+
+void Hub::broadcast(Message message, std::optional<ConnectionId> except) {
   Delivery& delivery = deliveries_.emplace_back(Delivery{.message = std::move(message)});
-  for (const Slot& place : session_.slots)
-    if (place.caller) delivery.to.push_back(*place.caller);
+  for (const auto& [id, caller] : callers_)
+    if (id != except && in_session(id)) delivery.to.push_back(id);
 }
 
 }  // namespace halyard::launcher::rendezvous

@@ -1,18 +1,19 @@
-// What serves a rendezvous, with no I/O. It calls the roll, gathers, and passes news on. It decides nothing about the
-// ranks and holds nothing that the launchers cannot tell it again, so any launcher can start a new one at any time.
+// The server of a rendezvous, with no I/O. It waits until every host has come, gathers their parts, and forwards
+// messages. It decides nothing about ranks or hosts, and holds nothing that the launchers cannot tell it again, so any
+// launcher can start a new hub at any time.
 #pragma once
 
 #include <array>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/time.h"
-#include "launcher/launch.h"
 #include "launcher/rendezvous/message.h"
 
 namespace halyard::launcher::rendezvous {
 
-using ConnectionId = uint64_t;  // names one connection
+using ConnectionId = uint64_t;
 
 struct Delivery {
   std::vector<ConnectionId> to;
@@ -24,27 +25,27 @@ class Hub {
   // Absences are counted in ticks and not by the clock, so that a hub that was stopped blames nobody.
   static constexpr Duration kTick = 250ms;
 
-  Hub(JobOptions options, Token token);
+  // `self` is the launcher that serves the hub.
+  explicit Hub(const Self& self);
 
   // A caller from another machine came to `address`.
-  void reached_at(IpAddress address) { address_ = address; }
-  void handle(ConnectionId id, Message message, Time time);
+  void reached_at(const IpAddress& address) { address_ = address; }
+  void handle(ConnectionId id, Message message);
   void hang_up(ConnectionId id);
   void tick();
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
-  // Whether the caller speaks for a host. One that has joined a running job and has no seat is a candidate for one.
-  bool seated(ConnectionId id) const;
+  // Whether the caller speaks for a host index.
+  bool has_slot(ConnectionId id) const;
+  // Whether it has a slot, or is a spare of this session. Any other caller came late, and may be for the next job.
+  bool in_session(ConnectionId id) const;
 
  private:
-  struct Caller {
-    Join join;
-    Time born;
-  };
+  // One for each host index.
   struct Slot {
     std::optional<ConnectionId> caller;
-    Token founder = 0;  // who answered the roll call
-    int patience = 0;   // ticks left before an empty seat is lost
+    Token founder = 0;   // the launcher that started the job with this index
+    int ticks_left = 0;  // before an empty slot counts as lost
     bool done = false;
     bool heard = false;  // of the outcome
   };
@@ -62,40 +63,50 @@ class Hub {
     Outcome outcome;
     bool all_heard = false;
     std::vector<HostIndex> lost;
+    std::set<Rank> given_up;
+    std::vector<Rank> newly_given_up;
+    Done done;
     bool finished = false;
   };
 
   void reset(SessionId id);
-  void admit(ConnectionId id, const Caller& caller);
-  void call_roll(ConnectionId id, const Join& join);
-  void contest(ConnectionId id, const Caller& caller);
-  void seat(ConnectionId id, HostIndex host);
-  void unseat(ConnectionId id);
+  void admit(ConnectionId id, const Join& join);
+  void refuse_misfit(ConnectionId id, const Join& join, const std::string& reason);
+  void add_founder(ConnectionId id, const Join& join);
+  void add_spare(ConnectionId id);
+  void claim_slot(ConnectionId id, const Join& join);
+  bool is_deposed(const Join& join) const;
+  bool has_no_ranks(HostIndex host) const;
+  void take_slot(ConnectionId id, HostIndex host);
+  void leave_slot(ConnectionId id);
+  void forget(ConnectionId id);
   void refuse(ConnectionId id, bool final, std::string reason);
   void catch_up(ConnectionId id);
-  void ask_about(HostIndex host);
+  bool is_ending() const { return session_.finished || session_.outcome.first(); }
   void check_finished();
   void check_heard();
+  void route(ConnectionId id, Routed& routed);
 
   void on(ConnectionId id, Gather& part);
-  void on(ConnectionId id, Offer& offer);
   void on(ConnectionId id, Absence& absence);
   void on(ConnectionId id, Relay& relay);
   void on(ConnectionId id, Founder& founder);
   void on(ConnectionId id, End& end);
   void on(ConnectionId id, Heard& heard);
   void on(ConnectionId id, Done& done);
+  void on(ConnectionId id, GivenUp& given_up);
   void on(ConnectionId /*id*/, auto& /*only_from_a_hub*/) {}
 
-  HubStatus hub_status() const;
+  HubStatus status() const;
   void send(ConnectionId id, Message message) { deliveries_.push_back({{id}, std::move(message)}); }
-  void broadcast(Message message);
+  void broadcast(Message message, std::optional<ConnectionId> except = std::nullopt);
 
-  JobOptions options_;
-  Token token_;
+  const Self& self_;
   IpAddress address_;
-  std::map<ConnectionId, Caller> callers_;
+  std::map<ConnectionId, Join> callers_;
+  std::unordered_map<Token, ConnectionId> connection_of_;
   Session session_;
+  std::string last_refusal_;
   HostIndex next_asked_ = 0;
   std::vector<Delivery> deliveries_;
 };

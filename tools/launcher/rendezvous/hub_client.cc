@@ -16,35 +16,36 @@ constexpr Duration kTick = 1s;
 constexpr int kTicksToConnect = 8;  // on a large virtual network the first packet can take seconds
 constexpr int kTicksOfSilence = 20;
 constexpr int kTicksInDoubt = 3;
+constexpr int kTicksInHurry = 1;
+constexpr HostIndex kMostHostsToHurry = 32;  // a larger network pays dearly for each new connection
 
 constexpr Duration kShortestBackoff = 20ms;
 constexpr Duration kLongestBackoff = 1s;
-constexpr Duration kTimeToRedial = 1500ms;
+constexpr Duration kTimeToReconnect = 1500ms;
 constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
 constexpr Duration kHeadStart = 1s;            // for host 0, where launchers share a machine
 
 }  // namespace
 
-bool is_time_to_ping(unsigned tick, const JobOptions& options) {
-  return (tick + options.host_index) % std::clamp<unsigned>(options.hosts / 64, 5, 12) == 0;
+bool is_time_to_ping(unsigned tick, HostIndex host, HostIndex hosts) {
+  return (tick + host) % std::clamp<unsigned>(hosts / 64, 5, 12) == 0;
 }
 
-HubClient::HubClient(Loop& loop, HubAddress hub_address, const Secret& secret, const JobOptions& options, Token token,
+HubClient::HubClient(Loop& loop, HubAddress hub_address, Kind kind, const Secret& secret, const Self& self,
                      Owner& owner)
     : loop_(loop),
       hub_address_(std::move(hub_address)),
       secret_(secret),
-      options_(options),
-      token_(token),
+      self_(self),
       owner_(owner),
-      serves_from_(now() + (options.host_index == 0 ? 0s : kHeadStart)),
+      serves_from_(kind == Kind::kBackup ? kNever : now() + (self.host == 0 ? 0s : kHeadStart)),
       trouble_(fmt::format("nothing answers at {}", hub_address_.text())) {
-  timer_.set(0s, [this] { dial(); });
+  timer_.set(0s, [this] { connect(); });
 }
 
 // The name is looked up afresh each time, since a replacement machine may have a new address.
-void HubClient::dial() {
-  if (!redialling_) return;
+void HubClient::connect() {
+  if (!reconnecting_) return;
   address_ = hub_address_.resolve();
   await_address();
 }
@@ -54,8 +55,7 @@ void HubClient::await_address() {
   const std::optional<IpAddress> address = address_.get();
   if (!address) return give_up(fmt::format("the name {} does not resolve", hub_address_.name));
   if (!server_ && now() >= serves_from_)
-    if (Fd listener = hub_address_.try_listen(*address))
-      server_.emplace(loop_, std::move(listener), secret_, options_, token_);
+    if (Fd listener = hub_address_.try_listen(*address)) server_.emplace(loop_, std::move(listener), secret_, self_);
   connect_to(*address);
 }
 
@@ -64,7 +64,7 @@ void HubClient::connect_to(IpAddress address) {
   Fd socket(::socket(hub.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // In case the kernel gives this socket the very port that a hub is about to want.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (connect(socket.get(), hub.get(), hub.size()) != 0 && errno != EINPROGRESS)
+  if (::connect(socket.get(), hub.get(), hub.size()) != 0 && errno != EINPROGRESS)
     return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(errno)));
   connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
                       [this] { pump(); });
@@ -99,6 +99,7 @@ void HubClient::pump() {
 
 void HubClient::note(Message& message) {
   doubted_for_.reset();
+  hurried_ = false;
   if (const HubStatus* hub_status = std::get_if<HubStatus>(&message)) {
     if (hub_status_ && hub_status_->hub != hub_status->hub) detach();
     if (hub_status_ && hub_status_->hub == hub_status->hub && !attached_) lost_hub_.reset();
@@ -119,22 +120,25 @@ void HubClient::note(Message& message) {
 // Silence is counted in ticks and not by the clock, so that a launcher that was stopped does not blame the hub.
 void HubClient::tick() {
   const int silence = connection_->count_silence();
-  if (silence > (connected() ? kTicksOfSilence : kTicksToConnect) || (doubted_for_ && ++*doubted_for_ > kTicksInDoubt))
+  const int to_connect = hurried_ ? kTicksInHurry : kTicksToConnect;
+  if (silence > (connected() ? kTicksOfSilence : to_connect) ||
+      (doubted_for_ && ++*doubted_for_ > (hurried_ ? kTicksInHurry : kTicksInDoubt)))
     return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", hub_address_.text()));
-  const bool calling_roll = hub_status_ && hub_status_->session == 0;
+  const bool awaiting_hosts = hub_status_ && hub_status_->session == 0;
   // However much the hub says, it must hear something in return.
-  if (calling_roll || is_time_to_ping(++ticks_, options_)) send(Ping{});
+  if (awaiting_hosts || is_time_to_ping(++ticks_, self_.host, self_.options.hosts)) send(Ping{});
   timer_.set(kTick, [this] { tick(); });
 }
 
 void HubClient::give_up(std::string trouble) {
   connection_.reset();
   doubted_for_.reset();
+  hurried_ = false;
   trouble_ = std::move(trouble);
-  if (attached_ && !detachment_.pending()) detachment_.set(kTimeToRedial, [this] { detach(); });
+  if (attached_ && !detachment_.pending()) detachment_.set(kTimeToReconnect, [this] { detach(); });
   backoff_ = std::clamp(backoff_ * 3 / 2, kShortestBackoff, kLongestBackoff);
   const Duration jitter(random_word() % (backoff_.count() / 2));
-  timer_.set(backoff_ / 2 + jitter, [this] { dial(); });
+  timer_.set(backoff_ / 2 + jitter, [this] { connect(); });
   owner_.on_changed();
 }
 
@@ -149,6 +153,15 @@ void HubClient::send(const Message& message) {
   if (connected()) connection_->send(message);
 }
 
+void HubClient::send(const Encoded& bytes) {
+  if (connected()) connection_->send(bytes);
+}
+
+void HubClient::hurry() {
+  hurried_ = self_.options.hosts <= kMostHostsToHurry;
+  doubt();
+}
+
 void HubClient::doubt() {
   if (!connected() || doubted_for_) return;
   doubted_for_ = 0;
@@ -156,7 +169,7 @@ void HubClient::doubt() {
 }
 
 void HubClient::hang_up() {
-  stop_redialling();
+  stop_reconnecting();
   timer_.cancel();
   if (connected())
     connection_->finish();

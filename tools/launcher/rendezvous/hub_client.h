@@ -1,5 +1,5 @@
-// Keeps a launcher connected to the hub at one endpoint, and serves that endpoint if it is this machine's and nobody
-// else does.
+// Keeps a launcher connected to the hub at one address. If --rendezvous lists the address, it is this machine's, and
+// nobody else serves it, the client starts a hub there too.
 #pragma once
 
 #include "launcher/rendezvous/hub_address.h"
@@ -7,9 +7,9 @@
 
 namespace halyard::launcher::rendezvous {
 
-// The hub shares its machine with ranks that the whole job waits for, so many hosts ping it seldom, and in turn. A tick
-// is a second.
-bool is_time_to_ping(unsigned tick, const JobOptions& options);
+// A hub shares its machine with ranks that the whole job waits for, so in a large job the hosts ping it seldom, and in
+// turn. A tick is a second.
+bool is_time_to_ping(unsigned tick, HostIndex host, HostIndex hosts);
 
 class HubClient {
  public:
@@ -25,14 +25,18 @@ class HubClient {
     ~Owner() = default;
   };
 
-  HubClient(Loop& loop, HubAddress hub_address, const Secret& secret, const JobOptions& options, Token token,
-            Owner& owner);
+  enum class Kind { kListed, kBackup };
+  HubClient(Loop& loop, HubAddress hub_address, Kind kind, const Secret& secret, const Self& self, Owner& owner);
 
   // Dropped if there is no connection.
   void send(const Message& message);
+  void send(const Encoded& bytes);
   // There is reason to think that the hub's host has failed, so it gets only a few seconds to answer.
   void doubt();
-  void stop_redialling() { redialling_ = false; }
+  // As `doubt`, and an attempt to connect is started afresh sooner than TCP would try again.
+  void hurry();
+  void stop_reconnecting() { reconnecting_ = false; }
+  uint16_t port() const { return hub_address_.port; }
   // Stops for good, and closes the connection once everything is sent.
   void hang_up();
 
@@ -54,7 +58,7 @@ class HubClient {
   Server* server() { return server_ ? &*server_ : nullptr; }
 
  private:
-  void dial();
+  void connect();
   void await_address();
   void connect_to(IpAddress address);
   void pump();
@@ -66,8 +70,7 @@ class HubClient {
   Loop& loop_;
   HubAddress hub_address_;
   const Secret& secret_;
-  const JobOptions& options_;
-  Token token_;
+  const Self& self_;
   Owner& owner_;
   Time serves_from_;
   std::optional<Server> server_;
@@ -76,7 +79,8 @@ class HubClient {
   std::optional<Connection> connection_;
   Duration backoff_{};
   unsigned ticks_ = 0;
-  bool redialling_ = true;
+  bool reconnecting_ = true;
+  bool hurried_ = false;
   std::optional<int> doubted_for_;  // ticks
   std::optional<Time> wrong_secret_since_;
   std::string trouble_;
@@ -89,7 +93,7 @@ class HubClient {
   bool finished_ = false;
   bool all_done_ = false;
 
-  Timer timer_{loop_};  // the next step of dialling, or the next tick
+  Timer timer_{loop_};  // the next step of connecting, or the next tick
   Timer detachment_{loop_};
 };
 

@@ -1,48 +1,41 @@
 // What launchers and a hub say to each other once both have proved the secret. On the wire a message is a 32-bit
-// length, a byte that is its place in `Message`, and its fields in order; a list or a text starts with a 32-bit count.
+// length, and then the `Message` as launcher/encoding.h describes.
 #pragma once
 
 #include <optional>
 #include <string>
-#include <tuple>
-#include <variant>
-#include <vector>
 
-#include "base/bytes.h"
-#include "base/endpoint.h"
 #include "launcher/outcome.h"
+#include "launcher/rendezvous/peer_message.h"
+#include "launcher/self.h"
 
 namespace halyard::launcher::rendezvous {
 
-using Token = uint64_t;      // random; names one launcher
 using SessionId = uint64_t;  // names one set of launchers that began together; zero before they have
 
 // What the hosts gather. Each topic counts its own rounds from zero.
-enum class Topic : uint8_t { kEndpoints, kPmi };
-constexpr size_t kTopics = 2;
-using Round = uint32_t;
+enum class Topic : uint8_t { kLaunchers, kEndpoints, kPmi };
+constexpr size_t kTopics = 3;
 
-#define HALYARD_FIELDS(...) \
-  auto fields() { return std::tie(__VA_ARGS__); }
-
-// To the hub: first on every connection, and again on beginning.
+// To the hub: first on every connection, and again whenever the session or the host index changes.
 struct Join {
   Rank ranks = 0;
   HostIndex hosts = 0;
-  HostIndex host = 0;
+  HostIndex host = 0;  // as in Self
   Token token = 0;
   SessionId session = 0;
-  uint32_t age_ms = 0;  // of two launchers for one host of a running job, the younger is the replacement
+  placement::Version version = 0;  // of two launchers that claim one index, the one with the later placement is right
   uint64_t work = 0;
-  HALYARD_FIELDS(ranks, hosts, host, token, session, age_ms, work)
+  int64_t failure_timeout = 0;  // in nanoseconds
+  HALYARD_FIELDS(ranks, hosts, host, token, session, version, work, failure_timeout)
 };
 
-// To the hub, which answers with the Roll.
+// To the hub, which answers with its HubStatus.
 struct Ping {
   HALYARD_FIELDS()
 };
 
-// From the hub: who it is, and whom it waits for.
+// From the hub: who it is, and which hosts it is still waiting for.
 struct HubStatus {
   Token hub = 0;
   HostIndex hub_host = 0;
@@ -50,39 +43,24 @@ struct HubStatus {
   SessionId session = 0;
   uint32_t missing = 0;
   std::vector<HostIndex> first_missing;
-  HALYARD_FIELDS(hub, hub_host, address, session, missing, first_missing)
+  std::string refusal;  // why it last refused a host, which may be one of those
+  HALYARD_FIELDS(hub, hub_host, address, session, missing, first_missing, refusal)
 };
 
-// From the hub: it will not seat this launcher.
+// From the hub: it will not accept this launcher.
 struct Refusal {
   uint8_t final = 0;  // otherwise the hub may belong to a job that is ending, and is worth another call
   std::string reason;
   HALYARD_FIELDS(final, reason)
 };
 
-// From the hub: every host is here.
+// From the hub, to the hosts that start the job and to any spare: every host is here.
 struct Begin {
   SessionId session = 0;
   HALYARD_FIELDS(session)
 };
 
-// From the hub: a new launcher would like to take over `host`.
-struct Vacancy {
-  HostIndex host = 0;
-  HALYARD_FIELDS(host)
-};
-
-// The answer, if that host's ranks have failed, which the hub passes on: the running job.
-struct Offer {
-  HostIndex host = 0;
-  SessionId session = 0;
-  JobId job = 0;
-  Round next_round = 0;  // of cards
-  std::vector<Endpoint> endpoints;
-  HALYARD_FIELDS(host, session, job, next_round, endpoints)
-};
-
-// To the hub, one host's part. From the hub, every host's, joined in order.
+// To the hub, one host's part. From the hub, every host's part, joined in the order of the hosts.
 struct Gather {
   Topic topic{};
   Round round = 0;
@@ -108,7 +86,7 @@ struct Relay {
   HALYARD_FIELDS(host, job, process, cause, witness)
 };
 
-// Both ways: rank 0 was seen to exit, and this is its replacement, which leads the rest back if they all have too.
+// Both ways: rank 0 was seen to exit, and this is its replacement, which admits the rest if they have all exited too.
 struct Founder {
   JobId job = 0;
   Endpoint endpoint;
@@ -121,31 +99,45 @@ struct End {
   HALYARD_FIELDS(ending.kind, ending.firsthand, ending.rank, ending.exit_status, ending.text)
 };
 
-// To the hub, this host has had the End, and will replace no rank. From the hub, so has every host that has a seat.
+// To the hub: this host has had the End, and will replace no rank. From the hub: so has every host that is connected.
 struct Heard {
   HALYARD_FIELDS()
 };
 
-// From the hub: all the hosts that it has lost. They may come back.
+// From the hub: all the hosts that it has lost contact with. They may come back.
 struct Lost {
   std::vector<HostIndex> hosts;
   HALYARD_FIELDS(hosts)
 };
 
-// To the hub, this host's ranks have all ended well. From the hub, so have those of every host that is not lost.
+// To the hub: this host's ranks have all ended. From the hub: so have those of every host that is not lost.
 struct Done {
-  HALYARD_FIELDS()
+  std::string loss;  // if some ranks were given up, the job's last line
+  HALYARD_FIELDS(loss)
 };
 
-#undef HALYARD_FIELDS
+// Both ways: these ranks' own launchers will not replace them. The hub collects them, and passes them on in batches.
+struct GivenUp {
+  std::vector<Rank> ranks;
+  HALYARD_FIELDS(ranks)
+};
 
-using Message = std::variant<Join, Ping, HubStatus, Refusal, Begin, Vacancy, Offer, Gather, Absence, Relay, End, Lost,
-                             Done, Founder, Heard>;
+// From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone or kAnyHolder.
+struct Routed {
+  Token to = 0;
+  Token from = 0;
+  uint64_t sequence = 0;  // counts the sender's messages, so that a copy through a second hub can be dropped
+  PeerMessage body;
+  HALYARD_FIELDS(to, from, sequence, body)
+};
+
+using Message = std::variant<Join, Ping, HubStatus, Refusal, Begin, Gather, Absence, Relay, End, Lost, Done, Founder,
+                             Heard, GivenUp, Routed>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 
-// A command line may hold things that should stay off the wire.
-uint64_t digest_of_work(std::string_view work);
+// What `self` says when it connects.
+Join join_of(const Self& self, SessionId session);
 
 Bytes encode(Message message);
 

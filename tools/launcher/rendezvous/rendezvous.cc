@@ -4,40 +4,45 @@
 
 #include <algorithm>
 
+#include "launcher/thresholds.h"
 #include "launcher/wording.h"
 #include "path/interfaces.h"
 
 namespace halyard::launcher::rendezvous {
 namespace {
 
-constexpr Duration kQuietWait = 10s;
-constexpr Duration kLinger = 1s;
+constexpr Duration kQuietWait = 10s;  // before telling the user why nothing has started
+constexpr Duration kLinger = 1s;      // for each of the two steps of leaving
 
 }  // namespace
 
-Rendezvous::Rendezvous(Loop& loop, const JobOptions& options, const Settings& settings, Listener& listener)
-    : loop_(loop), options_(options), listener_(listener), secret_(settings.secret) {
-  if (options.hosts == 1) {
-    alone_.set(0s, [this] { listener_.on_begin(loopback_address(), std::nullopt); });
+Rendezvous::Rendezvous(Loop& loop, const Self& self, Listener& listener)
+    : loop_(loop), self_(self), listener_(listener), secret_(self.settings.secret) {
+  if (self.options.hosts == 1) {
+    alone_.set(0s, [this] { listener_.on_begin(loopback_address(), true); });
     return;
   }
-  for (HubAddress& hub_address : parse_hub_addresses(options.rendezvous))
-    clients_.emplace_back(loop, std::move(hub_address), secret_, options, token_, static_cast<Owner&>(*this));
-  reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + hold_up()); });
-  deadline_.set(settings.startup_timeout, [this, timeout = in_seconds(settings.startup_timeout)] {
-    const std::string reason = fmt::format("gave up after {:g}s (HALYARD_STARTUP_TIMEOUT): {}", timeout, hold_up());
+  for (HubAddress& address : parse_hub_addresses(self.options.rendezvous))
+    clients_.emplace_back(loop, std::move(address), HubClient::Kind::kListed, secret_, self,
+                          static_cast<Owner&>(*this));
+  reminder_.set(kQuietWait, [this] { listener_.on_remark("still waiting: " + reason_for_waiting()); });
+  deadline_.set(self.settings.startup_timeout, [this] {
+    const std::string reason = fmt::format("gave up after {:g}s (HALYARD_STARTUP_TIMEOUT): {}",
+                                           in_seconds(self_.settings.startup_timeout), reason_for_waiting());
     announce({.text = reason});
     abandon(reason);
   });
 }
 
-std::string Rendezvous::hold_up() const {
+std::string Rendezvous::reason_for_waiting() const {
   for (const HubClient& client : clients_) {
-    const std::optional<HubStatus>& hub_status = client.hub_status();
-    if (!client.attached() || !hub_status) continue;
-    if (hub_status->session == 0)
-      return name_some("host", hub_status->first_missing, hub_status->missing) + " did not turn up";
-    return fmt::format("a job is already running there, and is not waiting for a new host {}", options_.host_index);
+    const std::optional<HubStatus>& status = client.hub_status();
+    if (!client.attached() || !status) continue;
+    if (status->session != 0 && self_.host == kNoHost) return "the job that is running there is ending";
+    if (status->session != 0)
+      return fmt::format("a job is already running there, and is not waiting for a new host {}", self_.host);
+    return name_some("host", status->first_missing, status->missing) + " did not turn up" +
+           (status->refusal.empty() ? "" : ", and a launcher was refused: " + status->refusal);
   }
   return clients_.front().trouble();
 }
@@ -46,45 +51,39 @@ void Rendezvous::abandon(std::string reason) {
   listener_.on_ending({.kind = Ending::Kind::kAbort, .text = std::move(reason)});
 }
 
-Join Rendezvous::join() const {
-  const auto age = std::min<int64_t>((now() - born_) / 1ms, UINT32_MAX);
-  return {options_.ranks,
-          options_.hosts,
-          options_.host_index,
-          token_,
-          session_,
-          static_cast<uint32_t>(age),
-          digest_of_work(options_.work)};
-}
-
 void Rendezvous::on_connected(HubClient& client) {
-  client.send(join());
+  client.send(join_of(self_, session_));
   for (const Progress& each : progress_) {
     if (each.part) client.send(*each.part);
     if (each.absence) client.send(*each.absence);
   }
-  if (done_) client.send(Done{});
+  if (!given_up_.ranks.empty()) client.send(given_up_);
+  if (done_) client.send(*done_);
 }
 
 void Rendezvous::on_message(HubClient& client, Message& message) {
   if (const Refusal* refusal = std::get_if<Refusal>(&message)) {
     if (refusal->final) abandon(refusal->reason);
+  } else if (const HubStatus* status = std::get_if<HubStatus>(&message)) {
+    if (session_ == 0 && status->session != 0 && !search_.pending())
+      search_.set(0s, [this] { look_for_running_job(); });
   } else if (const Begin* start = std::get_if<Begin>(&message)) {
-    begin(client, start->session, std::nullopt);
-  } else if (Offer* running = std::get_if<Offer>(&message)) {
-    const SessionId session = running->session;
-    if (std::ssize(running->endpoints) == options_.ranks) begin(client, session, std::move(*running));
-  } else if (const Vacancy* vacancy = std::get_if<Vacancy>(&message)) {
-    if (vacancy->host < options_.hosts) offer(client, vacancy->host);
+    begin(client, start->session, self_.host != kNoHost);
+  } else if (Routed* routed = std::get_if<Routed>(&message)) {
+    deliver(client, *routed);
   } else if (const Gather* whole = std::get_if<Gather>(&message)) {
     complete(*whole);
   } else if (const Absence* absence = std::get_if<Absence>(&message)) {
     if (note(*absence)) listener_.on_absence();
   } else if (const Relay* relay = std::get_if<Relay>(&message)) {
-    if (options_.block_of(options_.host_index).holds(relay->process.rank) && relay->cause < HALYARD_CAUSE_LEFT)
+    if (relay->cause < HALYARD_CAUSE_LEFT)
       listener_.on_relayed(relay->job, {relay->process, static_cast<halyard_cause>(relay->cause)}, relay->witness);
   } else if (const Founder* founder = std::get_if<Founder>(&message)) {
     listener_.on_founder(*founder);
+  } else if (const GivenUp* given_up = std::get_if<GivenUp>(&message)) {
+    listener_.on_given_up(given_up->ranks);
+  } else if (const Done* done = std::get_if<Done>(&message)) {
+    if (loss_.empty()) loss_ = done->loss;
   } else if (const End* end = std::get_if<End>(&message)) {
     listener_.on_ending(end->ending);
     client.send(Heard{});
@@ -99,32 +98,104 @@ void Rendezvous::on_changed() {
   if (std::ranges::all_of(clients_, &HubClient::wrong_secret)) abandon(clients_.front().trouble());
 }
 
-void Rendezvous::begin(const HubClient& client, SessionId session, std::optional<Offer> running) {
+void Rendezvous::begin(const HubClient& client, SessionId session, bool founder) {
   if (session_ != 0) return;
   session_ = session;
-  deadline_.cancel();
   reminder_.cancel();
-  if (running) progress(Topic::kEndpoints).round = running->next_round;
-  send(join());
+  watch_for_silence(now());
   // A launcher on the hub's own machine may have come by loopback while the others could not.
   const IpAddress outside = client.hub_status().value_or(HubStatus{}).address;
   const IpAddress local = client.local_address();
-  listener_.on_begin(is_loopback(local) && !outside.empty() ? outside : local, std::move(running));
+  if (founder) rejoin();
+  listener_.on_begin(is_loopback(local) && !outside.empty() ? outside : local, founder);
 }
 
-void Rendezvous::offer(HubClient& client, HostIndex host) {
-  std::optional<Offer> offer = listener_.offer_for(host);
-  if (!offer) return;
-  offer->host = host;
-  offer->session = session_;
-  offer->next_round = progress(Topic::kEndpoints).round;
-  client.send(*offer);
+// A launcher that asks for an index in a job that is already running joins it as a spare, but only if a holder answers.
+// None does if the job replaces no ranks, or is ending: the launcher may then be meant for the next job.
+void Rendezvous::look_for_running_job() {
+  if (session_ != 0) return;
+  send_to(placement::kAnyHolder, placement::Envelope{.body = placement::WantSnapshot{}});
+  search_.set(kAttentionInterval, [this] { look_for_running_job(); });
+}
+
+// A spare has no ranks to tell it that the job has gone. A hub forgets its session once no holder is left.
+void Rendezvous::watch_for_silence(Time heard_at) {
+  const auto has_job = [&](const HubClient& each) {
+    return each.attached() && each.hub_status().value_or(HubStatus{}).session == session_;
+  };
+  if (self_.host != kNoHost || std::ranges::any_of(clients_, has_job)) heard_at = now();
+  if (now() - heard_at > self_.settings.startup_timeout)
+    return abandon(fmt::format("this spare has heard nothing of the job for {:g}s (HALYARD_STARTUP_TIMEOUT)",
+                               in_seconds(self_.settings.startup_timeout)));
+  deadline_.set(1s, [this, heard_at] { watch_for_silence(heard_at); });
+}
+
+void Rendezvous::send_to(Token to, PeerMessage body) { send(Routed{to, self_.token, ++sent_, std::move(body)}); }
+
+void Rendezvous::deliver(const HubClient& client, Routed& routed) {
+  uint64_t& latest = latest_from_[routed.from];
+  if (routed.sequence <= latest) return;
+  latest = routed.sequence;
+  const auto* envelope = std::get_if<placement::Envelope>(&routed.body);
+  if (envelope && std::holds_alternative<placement::Snapshot>(envelope->body))
+    begin(client, client.hub_status().value_or(HubStatus{}).session, false);
+  if (const auto& handler = handlers_[routed.body.index()]; handler && session_ != 0) handler(routed.from, routed.body);
+}
+
+// A firewall is known to pass HALYARD_PORTS and the rendezvous's own port. The ranks and the status server come first
+// in the former. The latter is not taken on loopback, where a launcher that serves the rendezvous may yet need it.
+uint16_t Rendezvous::serve_backup_hub(const IpAddress& address) {
+  PortRange ports = self_.settings.ports;
+  if (ports.first != 0 && ports.last - ports.first <= self_.options.block_of(0).count) {
+    if (is_loopback(address)) return 0;
+    ports.first = ports.last = clients_.front().port();
+  }
+  try {
+    BoundSocket listener = bind_socket(SOCK_STREAM, address, ports);
+    backup_server_.emplace(loop_, std::move(listener.socket), secret_, self_);
+    return listener.port;
+  } catch (const Error&) {
+    return 0;  // the other coordinators' hubs will have to do
+  }
+}
+
+void Rendezvous::use_backup_hubs(std::span<const placement::Holder> holders) {
+  for (auto& [token, hub] : backup_hubs_) {
+    const bool wanted = std::ranges::count(holders, token, &placement::Holder::token) > 0;
+    hub.unwanted_since = wanted ? kNever : std::min(hub.unwanted_since, now());
+    if (!wanted && !backup_cleaner_.pending())
+      backup_cleaner_.set(kBackupHubLinger, [this] { drop_unwanted_backup_hubs(); });
+  }
+  for (const placement::Holder& holder : holders) {
+    if (holder.hub_port == 0 || !reconnecting_ || backup_hubs_.contains(holder.token)) continue;
+    HubAddress address{address_text(holder.hub_address), static_cast<uint16_t>(holder.hub_port)};
+    backup_hubs_[holder.token].client =
+        clients_.emplace(clients_.end(), loop_, std::move(address), HubClient::Kind::kBackup, secret_, self_,
+                         static_cast<Owner&>(*this));
+  }
+}
+
+void Rendezvous::drop_unwanted_backup_hubs() {
+  for (auto hub = backup_hubs_.begin(); hub != backup_hubs_.end();) {
+    const Time since = hub->second.unwanted_since;
+    if (since != kNever && now() - since >= kBackupHubLinger) {
+      clients_.erase(hub->second.client);
+      hub = backup_hubs_.erase(hub);
+      continue;
+    }
+    if (since != kNever) backup_cleaner_.set(kBackupHubLinger, [this] { drop_unwanted_backup_hubs(); });
+    ++hub;
+  }
+}
+
+void Rendezvous::hurry() {
+  for (HubClient& client : clients_) client.hurry();
 }
 
 void Rendezvous::contribute(Topic topic, Bytes part) {
   Progress& state = progress(topic);
   send(state.part.emplace(Gather{topic, state.round, std::move(part)}));
-  if (options_.hosts > 1) return;
+  if (self_.options.hosts > 1) return;
   alone_.set(0s, [this] {
     for (const Progress& each : progress_)
       if (const std::optional<Gather> whole = each.part) complete(*whole);
@@ -169,61 +240,68 @@ std::vector<HostIndex> Rendezvous::hosts_lost() const {
   const ptrdiff_t hubs = std::ranges::count_if(clients_, &HubClient::attached);
   std::vector<HostIndex> lost;
   for (const auto& [host, count] : votes)
-    if (count == hubs && host < options_.hosts && host != options_.host_index) lost.push_back(host);
+    if (count == hubs && host < self_.options.hosts && host != self_.host) lost.push_back(host);
   return lost;
 }
 
-// Every host hears a verdict, so only a few pass it on: a hub's own, and those that follow the rank's by a power of
-// two.
+// Every host hears a verdict, so only a few pass it on: one that serves the rendezvous, and those whose index follows
+// the failed rank's host by a power of two.
 void Rendezvous::note_verdict(JobId job, const Verdict& verdict, Identity witness) {
-  const HostIndex host = options_.host_of(verdict.process.rank);
-  const HostIndex distance = (options_.host_index + options_.hosts - host) % options_.hosts;
+  const HostIndex host = self_.host_of(verdict.process.rank);
+  const HostIndex distance = (self_.host + self_.options.hosts - host) % self_.options.hosts;
   const bool needs_telling = distance != 0 && verdict.cause != HALYARD_CAUSE_EXITED;
   for (HubClient& client : clients_) {
     if (needs_telling && (client.server() || std::has_single_bit(distance)))
       client.send(Relay{host, job, verdict.process, verdict.cause, witness});
-    if (const std::optional<HubStatus>& hub_status = client.hub_status(); hub_status && hub_status->hub_host == host)
+    if (const std::optional<HubStatus>& status = client.hub_status(); status && status->hub_host == host)
       client.doubt();
   }
 }
 
-void Rendezvous::announce(const Ending& ending) { send(End{ending}); }
+void Rendezvous::announce_given_up(Rank rank) {
+  given_up_.ranks.push_back(rank);
+  send(GivenUp{{rank}});
+}
 
 bool Rendezvous::all_heard() const { return all_heard_ || std::ranges::none_of(clients_, &HubClient::connected); }
 
-void Rendezvous::stop_redialling() {
-  for (HubClient& client : clients_) client.stop_redialling();
+void Rendezvous::stop_reconnecting() {
+  reconnecting_ = false;
+  for (HubClient& client : clients_) client.stop_reconnecting();
 }
 
-void Rendezvous::report_done() {
-  done_ = true;
-  send(Done{});
-}
+void Rendezvous::report_done(std::string loss) { send(done_.emplace(Done{std::move(loss)})); }
 
 // A host that one hub has lost may still be at work through another. One that is done may never call the other.
 bool Rendezvous::finished() const {
+  if (!done_ && std::ranges::none_of(clients_, &HubClient::finished)) return false;
   return std::ranges::any_of(clients_, &HubClient::all_done) ||
          std::ranges::all_of(clients_, [](const HubClient& each) { return each.finished() || !each.attached(); });
 }
 
-// The diallers go first, since what they say may have to pass through this launcher's own hub.
+// The clients go first, since what they say may have to pass through this launcher's own hubs.
 void Rendezvous::leave() {
   const auto linger = [&](auto&& gone) {
     const Time limit = now() + kLinger;
-    while (!std::ranges::all_of(clients_, gone) && now() < limit) loop_.run_once(limit);
+    while (!gone() && now() < limit) loop_.run_once(limit);
   };
+  stop_reconnecting();
+  std::vector<Server*> servers;
+  if (backup_server_) servers.push_back(&*backup_server_);
   for (HubClient& client : clients_) {
     client.hang_up();
-    if (Server* server = client.server()) server->stop_listening();
+    if (Server* server = client.server()) servers.push_back(server);
   }
-  linger([](HubClient& client) { return !client.connected(); });
-  for (HubClient& client : clients_)
-    if (Server* server = client.server()) server->finish();
-  linger([](HubClient& client) { return !client.server() || client.server()->idle(); });
+  for (Server* server : servers) server->stop_listening();
+  linger([&] { return std::ranges::none_of(clients_, &HubClient::connected); });
+  for (Server* server : servers) server->finish();
+  linger([&] { return std::ranges::all_of(servers, &Server::idle); });
 }
 
 void Rendezvous::send(const Message& message) {
-  for (HubClient& client : clients_) client.send(message);
+  if (clients_.empty()) return;
+  const Encoded bytes = std::make_shared<Bytes>(encode(message));
+  for (HubClient& client : clients_) client.send(bytes);
 }
 
 }  // namespace halyard::launcher::rendezvous

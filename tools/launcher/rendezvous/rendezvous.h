@@ -1,11 +1,11 @@
-// A launcher's dealings with the job's other launchers. It says everything to every hub on the list and acts on the
-// first answer, so the hubs need not know of each other and any one will do. A job on one host has none.
+// A launcher's dealings with the job's other launchers. It says everything to every hub and acts on the first answer,
+// so the hubs need not know of each other and any one will do. The hubs are those that --rendezvous lists, and in a job
+// that replaces ranks, a few backups that the hosts serve. A job on one host has none.
 #pragma once
 
 #include <list>
 
 #include "base/error.h"
-#include "base/settings.h"
 #include "launcher/rendezvous/hub_client.h"
 
 namespace halyard::launcher::rendezvous {
@@ -15,33 +15,55 @@ class Rendezvous final : HubClient::Owner {
   // Called from the loop, never from inside one of the calls below.
   class Listener {
    public:
-    // Time to start the ranks. With `running`, they are replacements in that job. `address` reaches the other hosts.
-    virtual void on_begin(IpAddress address, std::optional<Offer> running) = 0;
+    // This launcher now belongs to a job: as a `founder`, which starts its ranks at once, or else as a spare.
+    // `address` is the one by which it reaches the other hosts.
+    virtual void on_begin(const IpAddress& address, bool founder) = 0;
     virtual void on_gathered(Topic topic, ByteView bytes) = 0;
     // `absent` may have a new answer.
     virtual void on_absence() = 0;
     virtual void on_relayed(JobId job, const Verdict& verdict, Identity witness) = 0;
     virtual void on_founder(const Founder& founder) = 0;
+    virtual void on_given_up(std::span<const Rank> ranks) = 0;
     virtual void on_ending(const Ending& ending) = 0;
     virtual void on_all_heard() = 0;
     // `hosts_lost` may have a new answer.
     virtual void on_hosts_lost() = 0;
-    // The running job's id and cards, if a new launcher may take over `host`.
-    virtual std::optional<Offer> offer_for(HostIndex host) = 0;
     virtual void on_remark(std::string_view text) = 0;
 
    protected:
     ~Listener() = default;
   };
 
-  Rendezvous(Loop& loop, const JobOptions& options, const Settings& settings, Listener& listener);
+  Rendezvous(Loop& loop, const Self& self, Listener& listener);
+
+  SessionId session() const { return session_; }
+  // Self::host has changed.
+  void rejoin() { send(join_of(self_, session_)); }
 
   // Gives this host's part of the topic's next round.
   void contribute(Topic topic, Bytes part);
+  Round next_round(Topic topic) const { return progress_[static_cast<size_t>(topic)].round; }
+  void skip_to_round(Topic topic, Round round) { progress(topic) = {.round = round}; }
   // `rank`, of this host, has exited and will not be replaced.
   void excuse(Rank rank);
   // A rank for want of which the topic's present round can never complete.
   std::optional<Rank> absent(Topic topic) const;
+
+  // To one launcher, or to placement::kEveryone (but this one) or kAnyHolder.
+  void send_to(Token to, PeerMessage body);
+  // Each kind of message has one handler, which is given the sender.
+  template <typename Body>
+  void subscribe(std::function<void(Token, Body&)> handler) {
+    handlers_[PeerMessage(Body{}).index()] = [handler = std::move(handler)](Token from, PeerMessage& message) {
+      handler(from, std::get<Body>(message));
+    };
+  }
+
+  // Starts a hub that the others call only if the placement makes this host a coordinator. Returns its port, or zero.
+  uint16_t serve_backup_hub(const IpAddress& address);
+  void use_backup_hubs(std::span<const placement::Holder> holders);
+  // Something urgent has gone unanswered, so no connection gets longer than a few seconds to show that it works.
+  void hurry();
 
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;
@@ -49,16 +71,19 @@ class Rendezvous final : HubClient::Owner {
   void note_verdict(JobId job, const Verdict& verdict, Identity witness);
 
   void announce(const Founder& founder) { send(founder); }
-  void announce(const Ending& ending);
+  void announce(const Ending& ending) { send(End{ending}); }
+  void announce_given_up(Rank rank);
   // Every host that can be reached knows that the job is ending.
   bool all_heard() const;
   // This launcher is ending, and must not turn up at the next job to use the address.
-  void stop_redialling();
-  // This host's ranks have all ended well.
-  void report_done();
-  // The other hosts' ranks have too, or there is nobody left to ask.
+  void stop_reconnecting();
+  // This host's ranks have all ended. `loss` says which ranks the job gave up, if any.
+  void report_done(std::string loss);
+  // The other hosts' ranks have ended too, or this host is done and there is nobody left to ask.
   bool finished() const;
-  // Turns the loop until the last words have gone out, for two seconds at most.
+  // What the first host to report a loss said of it.
+  const std::string& loss() const { return loss_; }
+  // Runs the loop until the last messages have gone out, for two seconds at most.
   void leave();
 
  private:
@@ -67,34 +92,51 @@ class Rendezvous final : HubClient::Owner {
     std::optional<Gather> part;  // this host's, if it has been given
     std::optional<Absence> absence;
   };
+  struct BackupHub {
+    std::list<HubClient>::iterator client;
+    Time unwanted_since = kNever;
+  };
 
   void on_connected(HubClient& client) override;
   void on_message(HubClient& client, Message& message) override;
   void on_changed() override;
 
-  void begin(const HubClient& client, SessionId session, std::optional<Offer> running);
+  void begin(const HubClient& client, SessionId session, bool founder);
+  void look_for_running_job();
+  void watch_for_silence(Time heard_at);
+  void deliver(const HubClient& client, Routed& routed);
+  void drop_unwanted_backup_hubs();
   void complete(const Gather& whole);
   bool note(const Absence& absence);
-  void offer(HubClient& client, HostIndex host);
   void abandon(std::string reason);
-  std::string hold_up() const;
-  Join join() const;
+  std::string reason_for_waiting() const;
   void send(const Message& message);
   Progress& progress(Topic topic) { return progress_[static_cast<size_t>(topic)]; }
 
   Loop& loop_;
-  const JobOptions& options_;
+  const Self& self_;
   Listener& listener_;
   Secret secret_;
-  Token token_ = random_word();
-  Time born_ = now();
   SessionId session_ = 0;
-  bool done_ = false;
-  bool all_heard_ = false;
   std::array<Progress, kTopics> progress_;
+  GivenUp given_up_;
+  std::optional<Done> done_;
+  std::string loss_;
+  bool all_heard_ = false;
+  bool reconnecting_ = true;
+
   std::list<HubClient> clients_;
+  std::map<Token, BackupHub> backup_hubs_;
+  std::optional<Server> backup_server_;
+
+  uint64_t sent_ = 0;
+  std::unordered_map<Token, uint64_t> latest_from_;
+  std::array<std::function<void(Token, PeerMessage&)>, std::variant_size_v<PeerMessage>> handlers_;
+
   Timer deadline_{loop_};
   Timer reminder_{loop_};
+  Timer search_{loop_};
+  Timer backup_cleaner_{loop_};
   Timer alone_{loop_};  // stands in for the hub on one host
 };
 

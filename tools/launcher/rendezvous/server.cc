@@ -22,25 +22,25 @@ constexpr Duration kBurstGap = 10ms;
 // Every launcher may call at once, and each is a stranger at first.
 size_t room_for_strangers(const JobOptions& options) {
   constexpr size_t kLeast = 16;
-  const size_t needed = descriptors_for(options.block_of(options.host_index).count) + options.hosts;
+  const size_t needed = descriptors_for(options.block_of(0).count) + options.hosts;
   require_descriptors(needed + kLeast, fmt::format("serve the rendezvous for {} hosts", options.hosts));
   return std::min<size_t>(options.hosts + 1024, std::max(kLeast, (descriptor_limit() - needed) / 2));
 }
 
 }  // namespace
 
-Server::Server(Loop& loop, Fd listener, const Secret& secret, const JobOptions& options, Token token)
+Server::Server(Loop& loop, Fd listener, const Secret& secret, const Self& self)
     : loop_(loop),
       secret_(secret),
-      most_strangers_(room_for_strangers(options)),
-      hub_(options, token),
+      most_strangers_(room_for_strangers(self.options)),
+      hub_(self),
       listener_(std::move(listener)) {
   listening_.emplace(loop_, listener_.get(), [this] { accept_some(); });
-  tick();
 }
 
-// Fewer than the queue holds, so that each gets a turn of the loop before it can be evicted.
+// Fewer than the queue holds, so that each gets one pass of the loop before it can be evicted.
 void Server::accept_some() {
+  if (!ticker_.pending()) ticker_.set(Hub::kTick, [this] { tick(); });
   for (size_t count = 0; count < std::min<size_t>(64, most_strangers_ / 4); ++count) {
     Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
@@ -68,7 +68,7 @@ void Server::serve(ConnectionId id) {
   if (connection.state() != Handshake::State::kWantsHello && mute_.erase(id)) unproven_.insert(id);
   if (connection.proven() && unproven_.erase(id) && !is_loopback(connection.local_address()))
     hub_.reached_at(connection.local_address());
-  for (Message& message : messages) hub_.handle(id, std::move(message), now());
+  for (Message& message : messages) hub_.handle(id, std::move(message));
   if (connection.closed()) drop(id);
   deliver();
 }
@@ -88,7 +88,7 @@ void Server::tick() {
   if (listening_) listening_->await(EPOLLIN);
   hub_.tick();
   deliver();
-  ticker_.set(Hub::kTick, [this] { tick(); });
+  if (!idle()) ticker_.set(Hub::kTick, [this] { tick(); });  // most backup hubs are never called
 }
 
 void Server::deliver() {
@@ -113,10 +113,10 @@ void Server::deliver() {
 void Server::stop_listening() {
   listening_.reset();
   listener_ = {};
-  std::vector<ConnectionId> unseated;
+  std::vector<ConnectionId> outsiders;
   for (const auto& [id, connection] : connections_)
-    if (!hub_.seated(id)) unseated.push_back(id);
-  for (const ConnectionId id : unseated) drop(id);
+    if (!hub_.in_session(id)) outsiders.push_back(id);
+  for (const ConnectionId id : outsiders) drop(id);
 }
 
 void Server::finish() {

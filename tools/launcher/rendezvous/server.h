@@ -10,9 +10,9 @@ namespace halyard::launcher::rendezvous {
 
 class Server {
  public:
-  Server(Loop& loop, Fd listener, const Secret& secret, const JobOptions& options, Token token);
+  Server(Loop& loop, Fd listener, const Secret& secret, const Self& self);
 
-  // Keeps only the callers that have a seat, so that the next job can have the port.
+  // Keeps only the callers that belong to this job, so that the next job can have the port.
   void stop_listening();
   // Sends what is left, and closes every connection.
   void finish();

@@ -1,0 +1,238 @@
+"""Hosts are lost, paused, cut off and drained while a job steps. See cluster.py for what is checked throughout."""
+import re
+import signal
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from cluster import Cluster
+from harness import Network, enter_private_namespaces, send_signal, test_program, until
+
+MEMBER = test_program("launch_member")
+network = None
+
+
+class ClusterTest(unittest.TestCase):
+    def cluster(self, spares=(), running=True, **keywords):
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.job = self.enterContext(Cluster(network, folder, **keywords))
+        self.addCleanup(self.repair_network)
+        if running:
+            self.job.start_all(spares).await_stepping()
+        return self.job
+
+    def repair_network(self):
+        network.heal()
+        for machine in network:
+            machine.plug(True)
+
+    def takers_of(self, index):
+        return [machine for machine, launcher in self.job.launchers.items()
+                if f"in place of host {index}\n" in launcher.out]
+
+    def settled(self, machines=None):
+        self.job.await_stepping()
+        self.job.check_placement(machines)
+
+
+class Takeover(ClusterTest):
+    def test_one_spare_takes_each_lost_host_even_the_one_that_served_the_rendezvous(self):
+        job = self.cluster(spares=[5, 6])
+        job.start_spare(7)  # during the job
+        for lost in 3, 0:
+            job.power_off(lost)
+            self.settled()
+            (taker,) = self.takers_of(lost)
+            self.assertEqual(job.ranks_on(taker), [2 * lost, 2 * lost + 1])
+        self.assertNotRegex(job.everything_said(), r"restored \d+ lost|here until")
+        job.finish()
+
+    def test_the_rendezvous_and_a_coordinator_can_be_lost_at_once(self):
+        job = self.cluster(spares=[5, 6])
+        job.power_off(0, 2)
+        self.settled()
+        self.assertCountEqual(self.takers_of(0) + self.takers_of(2), [5, 6])
+        job.finish()
+
+    def test_a_spare_can_fail_while_it_waits_and_while_it_takes_over(self):
+        job = self.cluster(spares=[5])
+        job.start_spare(6)
+        job.start_spare(7)
+        job.await_stepping()
+        job.power_off(5, 1)
+        (first,) = until(lambda: self.takers_of(1), lambda: f"a takeover: {job}", interval=0.002)
+        job.power_off(first)
+        self.settled()
+        self.assertEqual(job.ranks_on(13 - first), [2, 3])
+        job.finish()
+
+    def test_spares_exit_with_the_status_of_a_job_that_fails(self):
+        job = self.cluster(spares=[5])
+        job.power_off(0)
+        self.settled()
+        job.power_on(0)
+        returned = job.start_host(0)
+        job.await_stepping()
+        job.drain(1)  # which shows that the returned machine has joined, since it takes the index
+        returned.wait_for("in place of host 1")
+        idle = job.start_spare(7)
+        until(lambda: len(network[7].connections()) >= 3, "the spare to call the backup hubs")
+        job.launchers[3].process.send_signal(signal.SIGINT)
+        self.assertEqual([each.wait() for each in (returned, idle, job.launchers[5])], [130] * 3, job)
+
+
+class Returning(ClusterTest):
+    def test_a_paused_host_that_wakes_after_its_spare_took_over_becomes_a_spare(self):
+        job = self.cluster(spares=[5])
+        job.signal(signal.SIGSTOP, 2)
+        self.settled([0, 1, 3, 4, 5])
+        job.signal(signal.SIGCONT, 2)
+        job.launchers[2].wait_for("stands by as a spare")
+        self.settled()
+        self.assertNotIn("replacing it", job.launchers[2].out)
+        job.power_off(4)
+        self.settled()
+        self.assertEqual(job.ranks_on(2), [8, 9])
+        job.finish()
+
+    def test_host_0_comes_back_with_an_empty_disk_and_becomes_a_spare(self):
+        job = self.cluster(spares=[5])
+        job.power_off(0)
+        self.settled()
+        job.power_on(0)
+        job.start_host(0)
+        job.power_off(3)
+        job.launchers[0].wait_for("in place of host 3")
+        self.settled()
+        job.finish()
+
+    def test_of_the_spares_on_the_two_sides_of_a_partition_only_the_majoritys_take_over(self):
+        job = self.cluster(spares=[5, 6, 7, 8])
+        minority, majority = [0, 2, 5, 6], [1, 3, 4, 7, 8]  # the rendezvous and the first coordinator are cut off
+        network.isolate([network[machine] for machine in minority])
+        self.settled(majority)
+        until(lambda: not any(job.ranks_on(machine) for machine in minority), lambda: f"the minority to stop: {job}")
+        self.assertCountEqual(self.takers_of(0) + self.takers_of(2), [7, 8])
+        network.heal()
+        for machine in 0, 2:
+            job.launchers[machine].wait_for("stands by as a spare")
+        self.settled()
+        self.assertEqual(job.everything_said().count("in place of"), 2)
+        job.finish()
+
+    def test_an_interface_that_is_down_for_6_s_uses_no_restarts(self):
+        job = self.cluster(running=False, INTERFACES="eth0")
+        job.options = ["run", "--restarts", 2]
+        job.start_all().await_stepping()
+        network[3].output("ip", "link", "set", "eth0", "down")
+        time.sleep(6)
+        network[3].output("ip", "link", "set", "eth0", "up")
+        self.settled()
+        job.finish()
+
+
+class Guests(ClusterTest):
+    def test_with_no_spare_survivors_share_the_ranks_and_hand_them_over_without_losing_a_step(self):
+        job = self.cluster(hosts=4, ranks=12)
+        job.power_off(1)
+        self.settled()
+        self.assertEqual([len(job.ranks_on(machine)) for machine in (0, 2, 3)], [4, 4, 4])
+        job.count_steps_from_now()
+        job.start_spare(5)
+        until(lambda: job.ranks_on(5) == [3, 4, 5], lambda: f"the handover: {job}")
+        self.settled()
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+    def test_a_host_that_has_guests_can_be_lost_too(self):
+        job = self.cluster(STARTUP_TIMEOUT="16s")
+        job.power_off(1)
+        self.settled()
+        job.power_off(next(machine for machine in job.launchers if 2 in job.ranks_on(machine)))
+        self.settled()
+        job.finish()
+
+    def test_a_host_lost_for_good_ends_only_its_own_group(self):
+        job = self.cluster(running=False, hosts=6, ranks=12, options=["--max-guests", 0], STARTUP_TIMEOUT="8s", GRACE="0")
+        job.program = [MEMBER, "groups", job.stop_file]
+        job.start_all().await_matches("is stepping", 12)
+        job.power_off(3)
+        until(lambda: not job.ranks_on(2), lambda: f"the lost host's group to give up: {job}")
+        job.kill(1)  # a healthy group still recovers from its own failures
+        job.launchers[0].wait_for("rank 1 is stepping", 2)
+        job.stop_file.touch()
+        for launcher in job.launchers.values():
+            self.assertEqual(launcher.wait(), 1, job)
+            self.assertRegex(launcher.out.splitlines()[-1], "lost ranks 6 and 7, of host 3")
+        self.assertCountEqual(map(int, re.findall(r"rank (\d+) has finished", job.output())), [0, 1, 2, 3, 8, 9, 10, 11])
+
+
+class Draining(ClusterTest):
+    def test_a_drain_computes_no_step_twice_with_a_spare_or_without(self):
+        job = self.cluster(spares=[5])
+        for host, machine in (0, 3), (2, None):
+            result = job.drain(host, machine)
+            self.assertEqual(result.returncode, 0, result.stdout)
+            self.assertEqual(job.launchers[host].wait(), 0, job)
+            self.assertIn("at a checkpoint", job.launchers[host].out)
+            self.settled()
+            self.assertEqual(job.index_of(5), 0)
+        self.assertIn("interrupted", job.everything_said())
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+    def test_sigterm_is_a_notice_to_move_and_two_hosts_may_get_one_at_once(self):
+        job = self.cluster(spares=[5, 6])
+        for machine in 1, 3:
+            job.launchers[machine].process.terminate()
+        self.assertEqual([job.launchers[machine].wait() for machine in (1, 3)], [143, 143], job)
+        self.settled()
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
+        job.finish()
+
+    def test_sigterm_to_every_launcher_ends_the_job(self):
+        job = self.cluster(spares=[5])
+        send_signal([launcher.process.pid for launcher in job.launchers.values()], signal.SIGTERM)
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [143] * 6, job)
+
+    def test_a_drain_with_nowhere_to_go_is_refused_and_disturbs_nothing(self):
+        job = self.cluster(options=["--max-guests", 0])
+        self.assertIn("no spare is free", job.drain(1).stdout)
+        self.assertIn("numbered from 0 to 4", job.drain(5).stdout)
+        self.assertNotIn("interrupted", job.everything_said())
+        job.finish()
+
+    def test_a_host_that_is_lost_while_it_drains_is_replaced_all_the_same(self):
+        job = self.cluster(spares=[5])
+        job.launchers[1].process.terminate()
+        job.launchers[1].wait_for("draining")
+        job.power_off(1)
+        self.settled()
+        job.finish()
+
+    def test_rank_0_reads_its_input_file_again_here_and_on_a_spare(self):
+        job = self.cluster(running=False)
+        (job.folder / "input").write_text("skipped\nthe model\n")
+        job.program = ["sh", "-c", '[ $HALYARD_RANK = 0 ] && echo "read $(cat)"; exec "$@"', "wrapper", *job.program]
+        job.start_spare(5)
+        with open(job.folder / "input", "rb", buffering=0) as file:
+            file.read(8)
+            job.start_host(0, stdin=file)
+        for machine in range(1, 5):
+            job.start_host(machine)
+        job.await_stepping()
+        job.kill(0)
+        job.launchers[0].wait_for("read the model\n", 2)
+        job.await_stepping()
+        job.drain(0)
+        job.launchers[5].wait_for("read the model\n")
+        self.settled()
+        job.finish()
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    network = Network(9)
+    unittest.main()

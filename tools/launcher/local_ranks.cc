@@ -1,0 +1,89 @@
+#include "launcher/local_ranks.h"
+
+#include <sys/wait.h>
+
+namespace halyard::launcher {
+
+LocalRanks::LocalRanks(Loop& loop, const Parts& parts, Duration failure_timeout, Listener& listener)
+    : loop_(loop), parts_(parts), failure_timeout_(failure_timeout), listener_(listener) {}
+
+void LocalRanks::start(Rank rank) {
+  queue_.push_back(rank);
+  starter_.set(0s, [this] { start_some(); });
+}
+
+void LocalRanks::start_some() {
+  std::vector<Rank> batch;
+  for (auto rank = queue_.begin(); rank != queue_.end() && batch.size() < Spawner::kBatch;) {
+    if (processes_.contains(*rank)) {
+      ++rank;
+    } else {
+      batch.push_back(*rank);
+      rank = queue_.erase(rank);
+    }
+  }
+  if (batch.empty()) return;
+  if (!queue_.empty()) starter_.set(0s, [this] { start_some(); });
+  try {
+    const int input = std::ranges::count(batch, 0) > 0 ? parts_.input.open_for_rank_0() : -1;
+    for (Spawned& spawned : parts_.spawner.spawn(batch, input)) adopt(spawned);
+  } catch (const Error& error) {
+    listener_.on_start_failed(kNoRank, error.what());
+  }
+}
+
+void LocalRanks::adopt(Spawned& spawned) {
+  const Rank rank = spawned.rank;
+  if (!spawned.failure.empty())
+    return listener_.on_start_failed(rank, fmt::format("rank {}: {}", rank, spawned.failure));
+  parts_.orphan_killer.set(rank, spawned.pid);
+  children_[spawned.pid] = rank;
+  processes_.try_emplace(rank, loop_, rank, spawned.pid, std::move(spawned.control),
+                         static_cast<RankProcess::Listener&>(*this));
+  parts_.output.open(rank, Stream::kOut, std::move(spawned.out));
+  parts_.output.open(rank, Stream::kError, std::move(spawned.error));
+  parts_.pmi.open(rank, std::move(spawned.pmi));
+  if (parts_.hooks.on_start) parts_.hooks.on_start(rank, spawned.pid);
+}
+
+// Only this thread's children, so that the caller's other threads can have their own.
+void LocalRanks::reap() {
+  int status = 0;
+  for (pid_t pid = 0; (pid = waitpid(-1, &status, WNOHANG | WUNTRACED | WCONTINUED | __WNOTHREAD)) > 0;) {
+    const auto child = children_.find(pid);
+    if (child == children_.end()) continue;
+    RankProcess& process = processes_.at(child->second);
+    if (WIFSTOPPED(status) || WIFCONTINUED(status)) {
+      process.time_stop(WIFSTOPPED(status) ? failure_timeout_ : 0s);
+    } else {
+      children_.erase(child);
+      process.exited(status);
+    }
+  }
+}
+
+void LocalRanks::on_exit(RankProcess& process, int wait_status) {
+  const Rank rank = process.rank();
+  const auto owner = processes_.extract(rank);
+  parts_.orphan_killer.set(rank, 0);
+  parts_.output.close(rank);
+  const PmiServer::Use pmi = parts_.pmi.close(rank);
+  if (parts_.hooks.on_exit) parts_.hooks.on_exit(rank, process.pid(), wait_status);
+  if (!queue_.empty()) starter_.set(0s, [this] { start_some(); });
+  listener_.on_exit(process, wait_status, pmi);
+}
+
+void LocalRanks::signal_all(int signal) const {
+  for (const auto& [rank, process] : processes_) process.signal(signal);
+}
+
+void LocalRanks::kill_all() {
+  for (auto& [rank, process] : processes_) process.kill();
+}
+
+RankProcess* LocalRanks::find(Rank rank) {
+  const auto found = processes_.find(rank);
+  return found == processes_.end() ? nullptr : &found->second;
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,175 @@
+#include "launcher/placement/node.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "launcher/thresholds.h"
+
+namespace halyard::launcher::placement {
+namespace {
+
+// The hosts take turns as coordinator in an order that every launcher can work out. It starts far from host 0, which
+// usually serves the rendezvous, and it steps by about 0.38 of the job, so that no two in a row are neighbours.
+HostIndex stride_for(HostIndex hosts) {
+  HostIndex stride = std::max<HostIndex>(1, hosts * 38 / 100);
+  while (std::gcd(stride, hosts) != 1) ++stride;
+  return stride;
+}
+
+}  // namespace
+
+Node::Node(const JobOptions& options, Token self, Patience patience, Host& host)
+    : options_(options), self_(self), host_(host), coordinator_(self, patience, outgoing_) {}
+
+void Node::found(std::vector<Holder> holders, Time now) {
+  if (!placement_) adopt(Placement(options_, kFirstVersion, {.holders = std::move(holders)}), now);
+}
+
+uint32_t Node::ask(Question::Kind kind) {
+  questions_.push_back({++questions_asked_, kind});
+  next_call_at_ = {};
+  return questions_asked_;
+}
+
+void Node::adopt(Placement placement, Time now) {
+  const std::optional<HostIndex> before = index();
+  const Placement& adopted = placement_.emplace(std::move(placement));
+  acceptor_ = {};
+  coordinator_.restart(adopted, now);
+  next_call_at_ = {};
+  next_reminder_at_ = now + kVersionReminder;
+  if (!before || before == index()) return;
+  if (standby_) standby_->preferred = *before;
+  questions_.clear();
+  released_.clear();
+  leaving_ = false;
+}
+
+void Node::handle(Token from, const Envelope& envelope, Time now) {
+  const Body& body = envelope.body;
+  if (called_since_.erase(from) || !placement_) unanswered_since_ = kNever;
+  if (const auto* snapshot = std::get_if<Snapshot>(&body)) {
+    if (envelope.version > version()) adopt(Placement(options_, envelope.version, *snapshot), now);
+    return;
+  }
+  if (envelope.version > version() && now >= next_snapshot_request_at_) {
+    next_snapshot_request_at_ = now + kAttentionInterval;
+    send(from, WantSnapshot{});
+  }
+  if (!placement_) return;
+
+  const bool calls = std::holds_alternative<Standby>(body) || std::holds_alternative<Attention>(body);
+  const bool is_reply = std::holds_alternative<Promise>(body) || std::holds_alternative<Accepted>(body) ||
+                        std::holds_alternative<Rejected>(body) || std::holds_alternative<Commit>(body);
+  if (std::holds_alternative<WantSnapshot>(body)) {
+    // A launcher that has no placement is new, and may be meant for the next job on the same address.
+    if (!retired_ || envelope.version != kNoVersion) send(from, placement_->snapshot());
+  } else if (calls || (envelope.version < version() && !is_reply)) {
+    send(from, Status{});
+  }
+  if (envelope.version == version() || std::holds_alternative<Standby>(body)) handle_current(from, envelope, now);
+}
+
+void Node::handle_current(Token from, const Envelope& envelope, Time now) {
+  if (!placement_) return;
+  coordinator_.handle(from, envelope, *placement_, now);
+  if (const auto* prepare = std::get_if<Prepare>(&envelope.body)) {
+    if (index())
+      send(from, acceptor_.on_prepare(*prepare, report(*placement_)));
+    else if (standby_ && offers_itself())
+      send(from, *standby_);
+  } else if (const auto* accept = std::get_if<Accept>(&envelope.body)) {
+    if (index()) send(from, acceptor_.on_accept(*accept));
+  } else if (const auto* commit = std::get_if<Commit>(&envelope.body)) {
+    Placement next = *placement_;
+    next.apply(commit->change);
+    adopt(std::move(next), now);
+  } else if (const auto* answer = std::get_if<Answer>(&envelope.body)) {
+    if (std::erase_if(questions_, [&](const Question& each) { return each.id == answer->question; }))
+      answers_.push_back(*answer);
+  }
+}
+
+HostReport Node::report(const Placement& placement) {
+  HostReport report{.questions = questions_, .released = released_, .leaving = leaving_};
+  for (const FailedHost& failed : host_.failed_hosts(placement)) report.failed_hosts.push_back(failed.host);
+  report.capacity = host_.capacity();
+  if (retired_) report.capacity.most_guests = 0;
+  return report;
+}
+
+void Node::advance(Time now) {
+  if (placement_) {
+    const Placement& placement = *placement_;
+    const std::vector<FailedHost> failed = host_.failed_hosts(placement);
+    const size_t position = choose_coordinators(placement, failed, now);
+    if (index() && !retired_) coordinator_.advance(placement, failed, position, acceptor_.promised(), now);
+    // A launcher that missed a Commit may be the one that has to start a rank, or to release it.
+    if (index() && position == 0 && now >= next_reminder_at_ && placement.version() > kFirstVersion &&
+        (host_.any_rank_vacant() || placement.any_can_go_home())) {
+      next_reminder_at_ = now + kVersionReminder;
+      send(kEveryone, Status{});
+    }
+  }
+  call_coordinators(now);
+  deliver_to_self(now);
+}
+
+// The list takes holders in order until it has enough that seem to work. Those that do not stay on it, since the fault
+// may be at this end. Returns how many working ones come before this launcher, or kCoordinators if it is not listed.
+size_t Node::choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now) {
+  const HostIndex hosts = placement.host_count();
+  const HostIndex stride = stride_for(hosts);
+  size_t working = 0;
+  size_t position = kCoordinators;
+  coordinators_.clear();
+  for (HostIndex step = 0, host = hosts / 2; step < hosts; ++step, host = (host + stride) % hosts) {
+    if (working == kCoordinators || coordinators_.size() == kMostCoordinators) break;
+    if (!placement.held(host)) continue;
+    const Token token = placement.holder(host).token;
+    const auto called = called_since_.find(token);
+    const bool silent = called != called_since_.end() && now - called->second > kPeerSilence;
+    if (token == self_) position = working;
+    coordinators_.push_back(host);
+    working += !silent && std::ranges::find(failed, host, &FailedHost::host) == failed.end();
+  }
+  return position;
+}
+
+void Node::call_coordinators(Time now) {
+  if (!offers_itself() && !wants_attention()) {
+    called_since_.clear();
+    unanswered_since_ = kNever;
+    return;
+  }
+  if (now < next_call_at_) return;
+  next_call_at_ = now + (placement_ && offers_itself() ? kStandbyInterval : kAttentionInterval);
+  unanswered_since_ = std::min(unanswered_since_, now);
+  if (!placement_) return send(kAnyHolder, WantSnapshot{});
+  for (const HostIndex host : coordinators_) {
+    const Token token = placement_->holder(host).token;
+    if (token != self_) called_since_.try_emplace(token, now);
+    send(token, standby_ && offers_itself() ? Body(*standby_) : Body(Attention{}));
+  }
+}
+
+// A coordinator is also a holder, and its own vote must not depend on a hub. What it sends to everyone goes to the
+// others as well. What it sends only to itself goes nowhere else.
+void Node::deliver_to_self(Time now) {
+  for (size_t index = 0; index < outgoing_.size(); ++index) {
+    if (outgoing_[index].to != self_ && outgoing_[index].to != kEveryone) continue;
+    const Envelope envelope = outgoing_[index].envelope;
+    handle(self_, envelope, now);
+  }
+  std::erase_if(outgoing_, [&](const Outgoing& each) { return each.to == self_; });
+}
+
+bool Node::busy(Time now) const {
+  if (offers_itself() || wants_attention()) return true;
+  if (!placement_ || !index() || retired_) return false;
+  if (coordinator_.in_demand(now)) return true;
+  return std::ranges::count(coordinators_, index()) > 0 &&
+         (coordinator_.has_ranks_to_place() || host_.any_rank_vacant() || placement_->any_can_go_home());
+}
+
+}  // namespace halyard::launcher::placement

@@ -1,0 +1,56 @@
+#include "launcher/placement/placement.h"
+
+#include "base/assert.h"
+
+namespace halyard::launcher::placement {
+
+Placement::Placement(const JobOptions& options, Version version, const Snapshot& snapshot)
+    : options_(&options), version_(version), holders_(snapshot.holders) {
+  holders_.resize(options.hosts);
+  for (Rank rank = 0; rank < options.ranks; ++rank) host_of_.push_back(home_of(rank));
+  move(snapshot.guests);
+}
+
+void Placement::apply(const Change& change) {
+  ++version_;
+  for (const auto& [host, holder] : change.holders) {
+    if (host >= host_count()) continue;
+    holders_[host] = holder;
+    holders_[host].since = version_;
+  }
+  move(change.ranks);
+}
+
+void Placement::move(std::span<const RankMove> moves) {
+  for (const auto& [rank, host] : moves)
+    if (rank >= 0 && rank < options_->ranks && host < host_count()) host_of_[rank] = host;
+
+  ranks_on_.assign(host_count(), {});
+  guests_.clear();
+  for (Rank rank = 0; rank < options_->ranks; ++rank) {
+    ranks_on_[host_of(rank)].push_back(rank);
+    if (host_of(rank) != home_of(rank)) guests_.push_back({rank, host_of(rank)});
+  }
+  index_of_.clear();
+  total_votes_ = 0;
+  for (HostIndex host = 0; host < host_count(); ++host) {
+    if (!held(host)) continue;
+    HALYARD_ASSERT(!index_of_.contains(holders_[host].token));  // a launcher holds one index at most
+    index_of_[holders_[host].token] = host;
+    total_votes_ += votes_of(host);
+  }
+}
+
+Snapshot Placement::snapshot() const { return {holders_, guests_}; }
+
+std::optional<HostIndex> Placement::index_of(Token token) const {
+  const auto found = index_of_.find(token);
+  if (found == index_of_.end()) return std::nullopt;
+  return found->second;
+}
+
+bool Placement::any_can_go_home() const {
+  return std::ranges::any_of(guests_, [&](const RankMove& guest) { return can_go_home(guest.rank); });
+}
+
+}  // namespace halyard::launcher::placement

@@ -1,0 +1,103 @@
+// The placement: which launcher holds each host index, and on which host each rank runs. Every launcher keeps a copy.
+// It changes only by numbered steps that the launchers have agreed on, so two copies of one version are equal.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <unordered_map>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "launcher/encoding.h"
+#include "launcher/launch.h"
+
+namespace halyard::launcher {
+
+using Token = uint64_t;  // random and never zero; names one launcher process
+
+// The short form of a token that a rank's endpoint carries.
+inline uint32_t launcher_id_of(Token token) { return static_cast<uint32_t>(token) | 1; }
+
+}  // namespace halyard::launcher
+
+namespace halyard::launcher::placement {
+
+using Version = uint32_t;
+constexpr Version kNoVersion = 0;
+constexpr Version kFirstVersion = 1;
+
+struct Holder {
+  Token token = 0;                // zero if the index is vacant
+  Version since = kFirstVersion;  // the version in which the index last changed hands
+  uint32_t hub_port = 0;          // where this launcher can serve a backup hub; zero if it cannot
+  IpAddress hub_address{};
+};
+
+struct HolderChange {
+  HostIndex host = 0;
+  Holder holder;
+};
+
+struct RankMove {
+  Rank rank = kNoRank;
+  HostIndex host = 0;
+};
+
+// One step from a version to the next.
+struct Change {
+  std::vector<HolderChange> holders;
+  std::vector<RankMove> ranks;
+  HALYARD_FIELDS(holders, ranks)
+
+  bool empty() const { return holders.empty() && ranks.empty(); }
+};
+
+// A whole placement, for a launcher that has none or has missed a change.
+struct Snapshot {
+  std::vector<Holder> holders;  // by host
+  std::vector<RankMove> guests;
+  HALYARD_FIELDS(holders, guests)
+};
+
+// A rank's *home* is the host that it started on. On any other host it is a *guest*.
+class Placement {
+ public:
+  // Entries that name no rank or host of this job are ignored, here and in `apply`.
+  Placement(const JobOptions& options, Version version, const Snapshot& snapshot);
+
+  void apply(const Change& change);
+  Snapshot snapshot() const;
+
+  Version version() const { return version_; }
+  HostIndex host_count() const { return holders_.size(); }
+  const Holder& holder(HostIndex host) const { return holders_[host]; }
+  bool held(HostIndex host) const { return holders_[host].token != 0; }
+  std::optional<HostIndex> index_of(Token token) const;
+
+  HostIndex host_of(Rank rank) const { return host_of_[rank]; }
+  HostIndex home_of(Rank rank) const { return options_->host_of(rank); }
+  std::span<const Rank> ranks_on(HostIndex host) const { return ranks_on_[host]; }
+  // Whether `rank` is a guest whose home has a holder again.
+  bool can_go_home(Rank rank) const { return host_of(rank) != home_of(rank) && held(home_of(rank)); }
+  bool any_can_go_home() const;
+
+  // A holder has one vote for each of its ranks, which is also how the ranks count their own majority.
+  size_t votes_of(HostIndex host) const { return held(host) ? ranks_on_[host].size() : 0; }
+  bool is_majority(size_t votes) const { return 2 * votes > total_votes_; }
+
+ private:
+  void move(std::span<const RankMove> moves);
+
+  const JobOptions* options_;
+  Version version_;
+  std::vector<Holder> holders_;
+  std::vector<HostIndex> host_of_;
+
+  // Derived from those above.
+  std::vector<std::vector<Rank>> ranks_on_;
+  std::unordered_map<Token, HostIndex> index_of_;
+  std::vector<RankMove> guests_;
+  size_t total_votes_ = 0;
+};
+
+}  // namespace halyard::launcher::placement

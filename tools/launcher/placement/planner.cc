@@ -1,0 +1,139 @@
+#include "launcher/placement/planner.h"
+
+#include <algorithm>
+
+#include "launcher/thresholds.h"
+
+namespace halyard::launcher::placement {
+namespace {
+
+class Planner {
+ public:
+  Planner(const Placement& placement, const Survey& survey) : placement_(placement), survey_(survey) {
+    for (const HostIndex host : survey.lost) holders_[host] = {};
+    for (const auto& [host, report] : survey.reports)
+      if (report.leaving) holders_[host] = {};
+  }
+
+  Change plan() {
+    assign_spares();
+    send_guests_home();
+    spread_over_survivors();
+    Change change;
+    for (const auto& [host, holder] : holders_) change.holders.push_back({host, holder});
+    for (const auto& [rank, host] : moves_) change.ranks.push_back({rank, host});
+    return change;
+  }
+
+ private:
+  bool will_be_held(HostIndex host) const {
+    const auto changed = holders_.find(host);
+    return changed != holders_.end() ? changed->second.token != 0 : placement_.held(host);
+  }
+  bool wants_holder(HostIndex host) const {
+    return host < placement_.host_count() && !will_be_held(host) && !survey_.given_up.contains(host);
+  }
+
+  // A spare takes the index that it prefers if that is vacant. Otherwise an index whose ranks are not running comes
+  // before one whose ranks are guests elsewhere. A spare of last resort is used only when no other is left.
+  void assign_spares() {
+    std::vector<HostIndex> vacant;
+    for (HostIndex host = 0; host < placement_.host_count(); ++host)
+      if (wants_holder(host)) vacant.push_back(host);
+    std::ranges::stable_partition(vacant, [&](HostIndex host) { return !placement_.ranks_on(host).empty(); });
+
+    for (const bool last_resort : {false, true}) {
+      std::vector<const Standby*> unassigned;
+      for (const Standby& spare : survey_.spares) {
+        if ((spare.last_resort != 0) != last_resort || placement_.index_of(spare.as_holder.token)) continue;
+        if (wants_holder(spare.preferred) && !placement_.ranks_on(spare.preferred).empty())
+          holders_[spare.preferred] = spare.as_holder;
+        else
+          unassigned.push_back(&spare);
+      }
+      for (const HostIndex host : vacant) {
+        if (unassigned.empty()) break;
+        if (!wants_holder(host)) continue;
+        auto spare = std::ranges::find(unassigned, host, &Standby::preferred);
+        if (spare == unassigned.end()) spare = unassigned.begin();
+        holders_[host] = (*spare)->as_holder;
+        unassigned.erase(spare);
+      }
+    }
+  }
+
+  // Only a guest that is not running may move: one that its host has released, or one whose host is gone.
+  void send_guests_home() {
+    const auto send_home = [&](Rank rank, HostIndex from) {
+      const HostIndex home = placement_.home_of(rank);
+      if (home != from && will_be_held(home)) moves_[rank] = home;
+    };
+    for (HostIndex host = 0; host < placement_.host_count(); ++host) {
+      const bool none_running = holders_.contains(host) || !placement_.held(host);
+      const auto report = survey_.reports.find(host);
+      for (const Rank rank : placement_.ranks_on(host))
+        if (none_running || (report != survey_.reports.end() && std::ranges::count(report->second.released, rank)))
+          send_home(rank, host);
+    }
+  }
+
+  // Nobody can measure a rank that is gone, so each is taken to be as large as the largest that still runs.
+  std::map<HostIndex, uint64_t> room_for_guests() const {
+    uint64_t rank_bytes = 1;
+    for (const auto& [host, report] : survey_.reports)
+      rank_bytes = std::max(rank_bytes, report.capacity.largest_rank_bytes);
+    std::map<HostIndex, uint64_t> room;
+    for (const auto& [host, report] : survey_.reports) {
+      const uint64_t usable = report.capacity.free_bytes / 100 * kPercentOfFreeMemoryForGuests;
+      const uint64_t guests = std::min(usable / rank_bytes, report.capacity.most_guests);
+      if (guests > 0 && !holders_.contains(host)) room[host] = guests;
+    }
+    return room;
+  }
+
+  // Each rank goes to the host with the fewest ranks. Of those, it takes the one that is farthest from its home, since
+  // hosts with neighbouring indices tend to fail together.
+  void spread_over_survivors() {
+    const HostIndex hosts = placement_.host_count();
+    std::map<HostIndex, uint64_t> room = room_for_guests();
+    std::map<HostIndex, size_t> added;
+    for (HostIndex host = 0; host < hosts; ++host) {
+      const bool left = survey_.reports.contains(host) && holders_.contains(host);
+      if (!wants_holder(host) || !(left || survey_.overdue.contains(host))) continue;
+      const auto cost = [&](const auto& entry) {
+        const HostIndex survivor = entry.first;
+        return std::pair(placement_.ranks_on(survivor).size() + added[survivor],
+                         (survivor + hosts - (host + hosts / 2) % hosts) % hosts);
+      };
+      for (const Rank rank : placement_.ranks_on(host)) {
+        if (moves_.contains(rank) || room.empty()) continue;
+        const auto best = std::ranges::min_element(room, {}, cost);
+        moves_[rank] = best->first;
+        ++added[best->first];
+        if (--best->second == 0) room.erase(best);
+      }
+    }
+  }
+
+  const Placement& placement_;
+  const Survey& survey_;
+  std::map<HostIndex, Holder> holders_;  // those that change
+  std::map<Rank, HostIndex> moves_;
+};
+
+}  // namespace
+
+Change plan(const Placement& placement, const Survey& survey) { return Planner(placement, survey).plan(); }
+
+// The other two questions are answered by planning as if the host had already left.
+bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind) {
+  if (kind == Question::Kind::kStillHolder) return true;
+  if (kind == Question::Kind::kSpareFree)
+    std::erase_if(survey.spares, [](const Standby& each) { return each.last_resort; });
+  survey.reports[host].leaving = 1;
+  Placement after = placement;
+  after.apply(plan(placement, survey));
+  return after.held(host) || (kind == Question::Kind::kRoomToLeave && after.ranks_on(host).empty());
+}
+
+}  // namespace halyard::launcher::placement

@@ -1,0 +1,98 @@
+#include "launcher/restarts.h"
+
+namespace halyard::launcher {
+
+void Restarts::replace(Rank rank, Failure failure) {
+  History& history = histories_.try_emplace(rank, History{failure, failure}).first->second;
+  history.last = failure;
+  Duration delay{};
+  if (!failure.counts)
+    delay = std::min(kFirstRestartDelay * (1 << std::min(history.attempts++, 8U)), kLongestRestartDelay);
+  if (first_failure_.empty() && !failure.only_if_awaited)
+    first_failure_ = fmt::format("rank {} {}", rank, failure.account);
+
+  // A host that was paused or cut off must not start a rank that a spare may be starting too.
+  const bool may_be_deposed = self_.placement && (failure.evicted || !failure.counts);
+  pending_[rank] = {std::move(failure), now() + delay, !may_be_deposed};
+  review();
+}
+
+void Restarts::note_awaited() {
+  for (auto& [rank, each] : pending_) each.failure.only_if_awaited = false;
+  review();
+}
+
+void Restarts::forget(Rank rank) {
+  pending_.erase(rank);
+  histories_.erase(rank);
+  if (pending_.empty()) confirming_ = false;
+}
+
+void Restarts::note_job_over() {
+  for (const auto& [rank, each] : std::exchange(pending_, {}))
+    if (!each.failure.only_if_awaited)
+      parts_.shutdown.end({.rank = rank,
+                           .exit_status = each.failure.exit_status,
+                           .text = fmt::format("rank {} {}", rank, each.failure.account)},
+                          each.failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
+}
+
+bool Restarts::pending() const {
+  return std::ranges::any_of(pending_, [](const auto& entry) { return !entry.second.failure.only_if_awaited; });
+}
+
+bool Restarts::exited_with_0(Rank rank) const {
+  const auto found = pending_.find(rank);
+  return found != pending_.end() && found->second.failure.only_if_awaited;
+}
+
+const Restarts::History* Restarts::history_of(Rank rank) const {
+  const auto found = histories_.find(rank);
+  return found == histories_.end() ? nullptr : &found->second;
+}
+
+// An index is taken only from a host on which every rank has failed. So if the other launchers cannot be asked, a rank
+// here that is still in the job is evidence enough.
+void Restarts::review() {
+  std::vector<Rank> unconfirmed;
+  for (auto entry = pending_.begin(); entry != pending_.end() && !parts_.shutdown.ending();) {
+    const auto [rank, each] = *entry;
+    const bool due = !each.failure.only_if_awaited && now() >= each.due;
+    if (due && (each.confirmed || (now() - each.due >= kConfirmationPatience && parts_.admissions.any_member()))) {
+      entry = pending_.erase(entry);
+      start_or_end(rank, each.failure);
+      continue;
+    }
+    if (due) unconfirmed.push_back(rank);
+    ++entry;
+  }
+  if (pending() && !parts_.shutdown.ending()) timer_.set(kFirstRestartDelay, [this] { review(); });
+  if (unconfirmed.empty() || std::exchange(confirming_, true)) return;
+  parts_.placement.ask(placement::Question::Kind::kStillHolder, [this](bool /*yes*/) {
+    confirming_ = false;
+    for (auto& [rank, each] : pending_) each.confirmed = each.confirmed || now() >= each.due;
+    review();
+  });
+}
+
+void Restarts::start_or_end(Rank rank, const Failure& failure) {
+  const std::string what = fmt::format("rank {} {}", rank, failure.account);
+  const unsigned most = self_.options.restarts;
+  if (!failure.counts) {
+    const History* history = history_of(rank);
+    if (history && std::has_single_bit(history->attempts))  // so as not to fill the log
+      parts_.output.say(fmt::format("{} before it joined; trying again (attempt {})", what, history->attempts + 1));
+  } else if (used_ < most) {
+    const std::string tally = fmt::format(" ({} of {})", ++used_, most);
+    parts_.output.say(fmt::format("{}; replacing it{}", what, most == JobOptions::kEndlessRestarts ? "" : tally));
+  } else {
+    const std::string first =
+        first_failure_ == what || first_failure_.empty() ? "" : "; the first failure here was that " + first_failure_;
+    return parts_.shutdown.end(
+        {.rank = rank, .exit_status = failure.exit_status, .text = what + ", and no restarts are left" + first},
+        failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
+  }
+  parts_.ranks.start(rank);
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,76 @@
+// Decides when a failed rank of this host is started again, and when the launcher has run out of restarts.
+//
+// A rank that had joined the job is replaced at once, and uses one of the restarts. An attempt that exits before it
+// joins uses none, since the fault is then usually the host's or the network's, and will pass. Such attempts are spaced
+// further and further apart, until the rank has been missing for the start-up timeout (see vacancies.h).
+#pragma once
+
+#include "launcher/admissions.h"
+#include "launcher/placement_service.h"
+#include "launcher/shutdown.h"
+
+namespace halyard::launcher {
+
+struct Failure {
+  std::string account;  // completes "rank 3 ..."
+  int exit_status = 1;
+  bool counts = true;            // against --restarts
+  bool evicted = false;          // by the job, which may since have given this host's index to a spare
+  bool cut_off = false;          // evicted for the network's fault, and not for a pause
+  bool reached_init = true;      // it got as far as calling halyard_init
+  bool only_if_awaited = false;  // it exited with status 0, perhaps along with every other rank
+};
+
+class Restarts {
+ public:
+  struct Parts {
+    LocalRanks& ranks;
+    Output& output;
+    Admissions& admissions;
+    PlacementService& placement;
+    Shutdown& shutdown;
+  };
+
+  Restarts(Loop& loop, const Self& self, const Parts& parts) : self_(self), parts_(parts), timer_(loop) {}
+
+  void replace(Rank rank, Failure failure);
+  // Some rank of the job is waiting for a replacement.
+  void note_awaited();
+  void note_joined(Rank rank) { histories_.erase(rank); }
+  // The rank is no longer this host's to replace.
+  void forget(Rank rank);
+  // A rank here has finalized, so no replacement can join any more.
+  void note_job_over();
+
+  // Whether some rank is waiting to be started again. One that exited with status 0 and is not awaited does not count.
+  bool pending() const;
+  bool exited_with_0(Rank rank) const;
+  // What has gone wrong with a rank since it was last in the job.
+  struct History {
+    Failure first;
+    Failure last;
+    unsigned attempts = 0;  // that failed before joining
+  };
+  const History* history_of(Rank rank) const;
+
+ private:
+  struct Pending {
+    Failure failure;
+    Time due;
+    bool confirmed = false;  // that this launcher still holds its index
+  };
+
+  void review();
+  void start_or_end(Rank rank, const Failure& failure);
+
+  const Self& self_;
+  Parts parts_;
+  std::map<Rank, Pending> pending_;
+  std::map<Rank, History> histories_;
+  std::string first_failure_;
+  unsigned used_ = 0;
+  bool confirming_ = false;
+  Timer timer_;
+};
+
+}  // namespace halyard::launcher

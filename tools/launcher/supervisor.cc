@@ -1,0 +1,284 @@
+#include "launcher/supervisor.h"
+
+#include <sys/wait.h>
+
+#include "launcher/open_mpi.h"
+#include "launcher/wording.h"
+
+namespace halyard::launcher {
+namespace {
+
+// An ending that is known only from a verdict, and not from the failed rank's own launcher.
+Ending second_hand(const Verdict& verdict, int exit_status = 1) {
+  const Rank rank = verdict.process.rank;
+  const std::string_view what = verdict.cause == HALYARD_CAUSE_EXITED ? "exited early" : describe(verdict.cause);
+  return {.firsthand = false, .rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, what)};
+}
+
+// The account is empty if the process ended well.
+Failure explain_exit(const RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  Failure failure{.account = process.fault,
+                  .exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status),
+                  .evicted = !process.fault.empty(),
+                  .cut_off = process.cut_off,
+                  .reached_init = process.reached_init()};
+  if (!failure.account.empty()) return failure;
+  const std::optional<RankProcess::MemberFailure>& hidden = process.member_failure();
+  // The launcher kills a wrapper that outlives its member, and the wrapper's own status then says nothing.
+  if (hidden && (wait_status == 0 || process.killed())) {
+    failure.account = hidden->exit_status ? fmt::format("exited with status {}", *hidden->exit_status) : "died";
+    failure.account +=
+        wait_status == 0 ? " without finalizing, though its wrapper exited with status 0" : " inside its wrapper";
+    failure.exit_status = hidden->exit_status.value_or(1);
+  } else if (wait_status != 0) {
+    failure.account = describe_exit(wait_status);
+  } else if (pmi == PmiServer::Use::kUnfinished) {
+    failure.account = "exited without finalizing";
+  }
+  return failure;
+}
+
+}  // namespace
+
+void Supervisor::on_report(RankProcess& process, const Report& report, const Fd& attachment) {
+  const Rank rank = process.rank();
+  if (process.dismissed() || !parts_.admissions.owns(rank)) return;
+  switch (report.kind) {
+    case Report::Kind::kEndpoint:
+      return on_endpoint(process, report);
+    case Report::Kind::kOverdue:
+      return parts_.admissions.refuse_as_overdue(rank);
+    case Report::Kind::kJoined:
+      return on_joined(report.rank, report.endpoint);
+    case Report::Kind::kVerdict:
+      if (!is_rank(report.verdict.process.rank)) return;
+      if (!process.heard && report.verdict.process.rank != rank) process.heard = report.verdict;
+      return on_verdict(report.verdict, rank);
+    case Report::Kind::kEviction:
+      return on_eviction(rank, report.eviction);
+    case Report::Kind::kEvicted:
+      return on_evicted(process, report.verdict);
+    case Report::Kind::kFinalized:
+      process.heard.reset();
+      parts_.admissions.note_finalized(rank);
+      parts_.restarts.note_job_over();
+      return parts_.drains.review();
+    case Report::Kind::kPage:
+      return parts_.trace.keep(attachment);
+    case Report::Kind::kAbort:
+      process.aborting = true;
+      on_abort(rank, report.exit_status);
+      if (parts_.rendezvous.all_heard()) on_all_heard();
+      return;
+    case Report::Kind::kAwaitingReplacement:
+      return parts_.vacancies.note_awaiting();
+    case Report::Kind::kCheckpointing:
+    case Report::Kind::kNotCheckpointing:
+    case Report::Kind::kReadyToMove:
+      return parts_.drains.review();
+    case Report::Kind::kStarting:
+    case Report::Kind::kExiting:
+    case Report::Kind::kStranded:
+      return;  // the process itself keeps these
+  }
+}
+
+void Supervisor::on_endpoint(RankProcess& process, const Report& report) {
+  const Rank rank = process.rank();
+  if (std::optional<Bytes> part = parts_.admissions.request(rank, report, process.control()))
+    parts_.rendezvous.contribute(rendezvous::Topic::kEndpoints, std::move(*part));
+  if (const std::optional<Endpoint> endpoint = rank == 0 ? parts_.admissions.successor(0) : std::nullopt)
+    parts_.rendezvous.announce(rendezvous::Founder{parts_.admissions.rank_table()->job(), *endpoint});
+  if (parts_.admissions.rank_table() && !parts_.admissions.joined(rank)) parts_.drains.note_joining();
+  review_waits();
+}
+
+void Supervisor::on_joined(Rank rank, const Endpoint& endpoint) {
+  if (!is_rank(rank) || !parts_.admissions.note_joined(rank, endpoint)) return;
+  if (parts_.admissions.joined(rank)) parts_.restarts.note_joined(rank);
+  parts_.takeover.fence_if_deposed(rank);
+  parts_.vacancies.review();
+}
+
+void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
+  Admissions& admissions = parts_.admissions;
+  const RankTable* table = admissions.rank_table();
+  if (!table || table->failed(verdict.process)) return;
+  const Rank rank = verdict.process.rank;
+  admissions.note_verdict(verdict);
+  parts_.rendezvous.note_verdict(table->job(), verdict, {witness, table->endpoints()[witness].incarnation});
+  parts_.trace.on_failure();
+
+  // Whether an exit is a failure is for that rank's launcher to say, since it has the exit status.
+  const bool exited = verdict.cause == HALYARD_CAUSE_EXITED;
+  if (RankProcess* process = parts_.ranks.find(rank); process && admissions.joined(rank)) {
+    if (!exited) process->fault = describe(verdict.cause);
+    if (admissions.replaces_ranks() && !exited) process->kill_soon();
+  }
+  if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(second_hand(verdict), Tell::kNobody);
+  on_hosts_lost();
+  parts_.vacancies.review();
+  parts_.placement.review();
+}
+
+// Everyone hears who was evicted, but only here is it known between which two hosts the network has failed.
+void Supervisor::on_eviction(Rank witness, const Eviction& eviction) {
+  if (!is_rank(eviction.peer)) return;
+  parts_.output.say(
+      fmt::format("{} between rank {} on host {} and rank {} on host {}, so rank {} is evicted",
+                  eviction.heartbeats_passed ? "heartbeats pass but data does not" : "heartbeats do not pass", witness,
+                  self_.host, eviction.peer, self_.host_of(eviction.peer), eviction.loser));
+}
+
+// A relay can wait behind a cut until it heals. If the ranks here have outlived its witness, the job never heard it.
+void Supervisor::on_relayed(JobId job, const Verdict& verdict, Identity witness) {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (table && table->job() == job && parts_.admissions.owns(verdict.process.rank) && is_rank(witness.rank) &&
+      !table->failed(witness))
+    on_verdict(verdict, witness.rank);
+}
+
+// A stopped rank would find itself evicted on waking, but the verdict may never get here: this host may have no other
+// rank and no hub, or all who could judge it may have exited. A replacement that has not joined gets no verdict at all.
+void Supervisor::on_long_stop(RankProcess& process) {
+  const Admissions& admissions = parts_.admissions;
+  const RankTable* table = admissions.rank_table();
+  const Rank rank = process.rank();
+  if (!table || !admissions.in_job(rank)) return;
+  const bool joined = admissions.joined(rank);
+  if (admissions.replaces_ranks() ? joined || table->vacant(rank) : joined && self_.options.hosts > 1)
+    on_evicted(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
+}
+
+void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
+  if (reason.cause == HALYARD_CAUSE_EXITED) return;  // of its own accord, so its exit status will tell
+  const Rank rank = process.rank();
+  process.cut_off = reason.cause != HALYARD_CAUSE_PAUSED;
+  someone_cut_off_ |= process.cut_off;
+  if (process.fault.empty())
+    process.fault = reason.process.rank == rank ? describe(reason.cause) : "lost touch with the job";
+  if (process.cut_off) parts_.drains.note_cut_off();
+  if (parts_.admissions.replaces_ranks()) return process.kill_soon();
+  on_hosts_lost();
+  parts_.shutdown.end({.rank = rank, .text = fmt::format("rank {} {}", rank, process.fault)}, Tell::kNobody);
+}
+
+// Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
+void Supervisor::on_hosts_lost() {
+  const bool watched = parts_.admissions.rank_table() != nullptr;
+  if (parts_.shutdown.ending() || !parts_.takeover.is_founder() || (watched && parts_.admissions.replaces_ranks()))
+    return;
+  std::vector<HostIndex> lost = parts_.rendezvous.hosts_lost();
+  std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_vacancy(host); });
+  if (lost.empty()) return;
+  parts_.shutdown.end(
+      {.rank = self_.options.block_of(lost.front()).first, .text = "lost " + name_some("host", lost, lost.size())},
+      Tell::kNobody);
+}
+
+bool Supervisor::has_vacancy(HostIndex host) const {
+  const RankTable* table = parts_.admissions.rank_table();
+  return table &&
+         std::ranges::any_of(table->vacancies(), [&](const auto& each) { return self_.host_of(each.first) == host; });
+}
+
+void Supervisor::on_member_exit(RankProcess& process) {
+  if (process.dismissed()) return;
+  const Rank rank = process.rank();
+  process.was_member = process.was_member || parts_.admissions.joined(rank);
+  parts_.admissions.note_exit(rank);
+  // A wrapper must not hold up the replacement. After an exit with status 0 it may have work of its own left.
+  if (parts_.admissions.replaces_ranks() && parts_.admissions.in_job(rank) && process.member_failure())
+    process.kill_soon();
+  parts_.vacancies.review();
+  parts_.placement.review();
+}
+
+void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  const Rank rank = process.rank();
+  Admissions& admissions = parts_.admissions;
+  if (process.dismissed()) return;
+  if (parts_.output.saw_open_mpi())
+    return parts_.shutdown.end({.kind = Ending::Kind::kAbort, .text = fmt::format("the program {}", kOpenMpiAdvice)},
+                               Tell::kEveryHost);
+  if (parts_.drains.note_exit(rank)) return;
+
+  Failure failure = explain_exit(process, wait_status, pmi);
+  const bool needed = admissions.replaces_ranks() && admissions.in_job(rank);
+  if (process.stranded() && needed && !failure.evicted && WIFEXITED(wait_status) && parts_.vacancies.any_given_up())
+    return parts_.vacancies.note_stranded(rank);
+  if (failure.account.empty() && !needed) {
+    parts_.rendezvous.excuse(rank);
+    return review_waits();
+  }
+  if (failure.account.empty()) failure = {.account = "exited without finalizing", .only_if_awaited = true};
+  failure.counts = !needed || process.was_member || process.fault == describe(HALYARD_CAUSE_PAUSED) ||
+                   failure.only_if_awaited || !admissions.rank_table();
+  // MPI has no way to take a replacement.
+  on_failure(
+      process, failure,
+      admissions.replaces_ranks() && pmi == PmiServer::Use::kNone && !admissions.over() && !parts_.shutdown.ending());
+}
+
+void Supervisor::on_failure(RankProcess& process, const Failure& failure, bool replaceable) {
+  const Rank rank = process.rank();
+  if (!failure.only_if_awaited) parts_.trace.on_failure();
+  if (replaceable) {
+    parts_.restarts.replace(rank, failure);
+    const Restarts::History* history = parts_.restarts.history_of(rank);
+    if (history && history->attempts >= kAttemptsBeforeGivingWay) parts_.drains.give_way();
+    return;
+  }
+  const Tell tell = failure.cut_off ? Tell::kNobody : Tell::kEveryHost;
+  if (process.heard && !parts_.admissions.replaces_ranks()) {
+    if (process.heard->cause == HALYARD_CAUSE_EXITED && !parts_.admissions.owns(process.heard->process.rank))
+      parts_.shutdown.expect_exit_status();
+    parts_.shutdown.end(second_hand(*process.heard, failure.exit_status), tell);
+  }
+  parts_.shutdown.end(
+      {.rank = rank, .exit_status = failure.exit_status, .text = fmt::format("rank {} {}", rank, failure.account)},
+      tell);
+}
+
+// A spare that cannot start the program leaves the job to another one.
+void Supervisor::on_start_failed(Rank rank, std::string reason) {
+  parts_.shutdown.end({.kind = Ending::Kind::kAbort, .rank = rank, .text = std::move(reason)},
+                      parts_.takeover.is_founder() ? Tell::kEveryHost : Tell::kNobody);
+}
+
+void Supervisor::on_abort(Rank rank, int exit_status) {
+  // Only the low byte reaches the shell, and a failure must not look like success there.
+  const int visible = exit_status != 0 && exit_status % 256 == 0 ? 1 : exit_status & 255;
+  parts_.shutdown.end({.kind = Ending::Kind::kAbort,
+                       .rank = rank,
+                       .exit_status = visible,
+                       .text = fmt::format("rank {} aborted the job with status {}", rank, exit_status)},
+                      Tell::kEveryHost);
+}
+
+// A rank that aborts is held until now, or the news of its exit would get to the other hosts first.
+void Supervisor::on_all_heard() {
+  for (auto& [rank, process] : parts_.ranks.processes())
+    if (std::exchange(process.aborting, false))
+      send_refusal(process.control(), Error(HALYARD_LAUNCH_FAILED, "the job has been aborted"));
+}
+
+void Supervisor::review_waits() {
+  using rendezvous::Topic;
+  Admissions& admissions = parts_.admissions;
+  for (const auto& [topic, waits] : {std::pair(Topic::kEndpoints, admissions.anyone_waits()),
+                                     std::pair(Topic::kPmi, parts_.pmi.barrier_in_progress())}) {
+    const std::optional<Rank> absent = parts_.rendezvous.absent(topic);
+    if (!waits || !absent || parts_.shutdown.ending()) continue;
+    parts_.shutdown.end({.firsthand = false,
+                         .rank = *absent,
+                         .text = fmt::format("rank {} exited while others waited for it", *absent)},
+                        Tell::kEveryHost);
+  }
+  const std::optional<Ending>& ending = parts_.shutdown.ending();
+  if (!ending || !admissions.anyone_waits()) return;
+  admissions.refuse(ending->rank == kNoRank ? Error(HALYARD_LAUNCH_FAILED, ending->text)
+                                            : Error(Verdict{{ending->rank, 0}, HALYARD_CAUSE_EXITED}));
+}
+
+}  // namespace halyard::launcher

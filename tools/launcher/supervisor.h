@@ -1,0 +1,59 @@
+// Hears what this host's ranks report and how they exit, and decides what each failure means: that a rank is to be
+// replaced, or that the job is to end.
+#pragma once
+
+#include "launcher/drains.h"
+#include "launcher/failure_trace.h"
+#include "launcher/takeover.h"
+#include "launcher/vacancies.h"
+
+namespace halyard::launcher {
+
+class Supervisor final : public LocalRanks::Listener {
+ public:
+  struct Parts {
+    LocalRanks& ranks;
+    Output& output;
+    PmiServer& pmi;
+    Admissions& admissions;
+    rendezvous::Rendezvous& rendezvous;
+    PlacementService& placement;
+    Shutdown& shutdown;
+    Restarts& restarts;
+    Vacancies& vacancies;
+    Takeover& takeover;
+    Drains& drains;
+    FailureTrace& trace;
+  };
+
+  Supervisor(const Self& self, const Parts& parts) : self_(self), parts_(parts) {}
+
+  void on_report(RankProcess& process, const Report& report, const Fd& attachment) override;
+  void on_member_exit(RankProcess& process) override;
+  void on_long_stop(RankProcess& process) override;
+  void on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) override;
+  void on_start_failed(Rank rank, std::string reason) override;
+
+  void on_relayed(JobId job, const Verdict& verdict, Identity witness);
+  void on_abort(Rank rank, int exit_status);
+  void on_all_heard();
+  void on_hosts_lost();
+  // Makes sure that no rank is left waiting, at start-up or in a PMI barrier, for one that will never come.
+  void review_waits();
+
+ private:
+  void on_endpoint(RankProcess& process, const Report& report);
+  void on_joined(Rank rank, const Endpoint& endpoint);
+  void on_verdict(const Verdict& verdict, Rank witness);
+  void on_eviction(Rank witness, const Eviction& eviction);
+  void on_evicted(RankProcess& process, const Verdict& reason);
+  void on_failure(RankProcess& process, const Failure& failure, bool replaceable);
+  bool has_vacancy(HostIndex host) const;
+  bool is_rank(Rank rank) const { return RankRange{0, self_.options.ranks}.holds(rank); }
+
+  const Self& self_;
+  Parts parts_;
+  bool someone_cut_off_ = false;
+};
+
+}  // namespace halyard::launcher

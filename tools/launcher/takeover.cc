@@ -1,0 +1,197 @@
+#include "launcher/takeover.h"
+
+#include "launcher/capacity.h"
+#include "launcher/wording.h"
+#include "path/interfaces.h"
+
+namespace halyard::launcher {
+
+using rendezvous::RunningJob;
+using rendezvous::Topic;
+
+Takeover::Takeover(Loop& loop, Self& self, const Parts& parts)
+    : self_(self), parts_(parts), asker_(loop), duplicate_deadline_(loop) {
+  parts.rendezvous.subscribe<rendezvous::WantJob>([this](Token from, rendezvous::WantJob& /*request*/) {
+    RunningJob job = parts_.admissions.describe_job();
+    if (job.endpoints.empty() || parts_.admissions.over() || parts_.shutdown.ending()) return;
+    job.next_round = parts_.rendezvous.next_round(Topic::kEndpoints);
+    job.input = parts_.input.copy();
+    parts_.rendezvous.send_to(from, std::move(job));
+  });
+  parts.rendezvous.subscribe<RunningJob>([this](Token /*from*/, RunningJob& job) { on_running_job(job); });
+}
+
+void Takeover::begin(const IpAddress& address, bool founder) {
+  const Settings& settings = self_.settings;
+  address_ = address;
+  if (self_.options.hosts == 1 || settings.interfaces.empty())
+    parts_.spawner.set_variable("HALYARD_INTERFACES", address_text(address));
+  if (!settings.ip_version && address.version() == IpVersion::k6)
+    parts_.spawner.set_variable("HALYARD_IP_VERSION", "6");
+
+  if (self_.options.hosts > 1) {
+    const placement::Holder holder = parts_.placement.begin(address, founder);
+    // Host 0's part comes first in what is gathered, so its copy of the input is everything before the holders.
+    Bytes part = founder && self_.host == 0 ? parts_.input.make_copy() : Bytes();
+    std::ranges::copy(bytes_of(holder), std::back_inserter(part));
+    if (founder) parts_.rendezvous.contribute(Topic::kLaunchers, std::move(part));
+  }
+  if (founder) {
+    take_index(self_.host, placement::kFirstVersion);
+    const RankRange block = self_.options.block_of(self_.host);
+    for (Rank rank = block.first; rank < block.end() && !parts_.shutdown.ending(); ++rank) {
+      parts_.admissions.add(rank);
+      parts_.ranks.start(rank);
+    }
+  } else if (!self_.options.spare) {
+    // If the launcher that started with this index never fails, then this one was started by mistake.
+    duplicate_deadline_.set(settings.startup_timeout, [this] {
+      const HostIndex wanted = self_.options.host_index;
+      if (self_.placement && self_.placement->holder(wanted).since != placement::kFirstVersion) return;
+      parts_.shutdown.end(
+          {.kind = Ending::Kind::kAbort,
+           .text = fmt::format("gave up after {:g}s (HALYARD_STARTUP_TIMEOUT): a job is already running "
+                               "there, and is not waiting for a new host {}; to stand by, give --spare",
+                               in_seconds(self_.settings.startup_timeout), wanted)},
+          Tell::kNobody);
+    });
+  }
+}
+
+void Takeover::on_launchers_gathered(ByteView bytes) {
+  std::vector<placement::Holder> holders(self_.options.hosts);
+  const ByteSpan space = std::as_writable_bytes(std::span(holders));
+  if (bytes.size() < space.size()) return;
+  std::ranges::copy(bytes.last(space.size()), space.begin());
+  parts_.input.keep_copy(bytes.first(bytes.size() - space.size()));
+  parts_.placement.found(std::move(holders));
+}
+
+void Takeover::on_placement_changed() {
+  const placement::Placement& placement = *self_.placement;
+  const std::optional<HostIndex> index = placement.index_of(self_.token);
+  const placement::Version tenure = index ? placement.holder(*index).since : placement::kNoVersion;
+  if (tenure != tenure_ && tenure_ != placement::kNoVersion) lose_index();
+  if (tenure != tenure_ && index) {
+    parts_.output.say(fmt::format("joining the running job in place of host {}", *index));
+    take_index(*index, tenure);
+    parts_.rendezvous.rejoin();
+  }
+  if (placement.version() == placement::kFirstVersion) return;
+  note_former_owners();
+  follow_placement();
+}
+
+void Takeover::take_index(HostIndex host, placement::Version since) {
+  self_.host = host;
+  tenure_ = since;
+  duplicate_deadline_.cancel();
+  parts_.spawner.bind_cores(self_.options.block_of(host));
+  serve_status();
+}
+
+void Takeover::lose_index() {
+  for (const Rank rank : parts_.admissions.ranks()) drop(rank);
+  parts_.admissions.forget_job();
+  parts_.vacancies.forget();
+  status_server_.reset();
+  asker_.cancel();
+  self_.host = kNoHost;
+  tenure_ = placement::kNoVersion;
+  parts_.rendezvous.rejoin();
+}
+
+void Takeover::follow_placement() {
+  if (self_.host == kNoHost || parts_.shutdown.ending()) return;
+  if (!parts_.admissions.rank_table()) return is_founder() ? void() : ask_for_job();
+  for (const Rank rank : parts_.admissions.ranks())
+    if (self_.host_of(rank) != self_.host) drop(rank);
+  for (const Rank rank : self_.placement->ranks_on(self_.host)) {
+    if (parts_.admissions.owns(rank)) continue;
+    if (const HostIndex home = self_.options.host_of(rank); home != self_.host)
+      parts_.output.say(fmt::format("running rank {} here until a spare takes host {}", rank, home));
+    parts_.admissions.add(rank);
+    parts_.ranks.start(rank);
+  }
+  parts_.vacancies.review();
+}
+
+void Takeover::drop(Rank rank) {
+  parts_.ranks.cancel_start(rank);
+  if (RankProcess* process = parts_.ranks.find(rank)) process->dismiss();
+  parts_.restarts.forget(rank);
+  parts_.admissions.remove(rank);
+}
+
+void Takeover::ask_for_job() {
+  parts_.rendezvous.send_to(placement::kAnyHolder, rendezvous::WantJob{});
+  asker_.set(kAttentionInterval, [this] { ask_for_job(); });
+}
+
+void Takeover::on_running_job(RunningJob& job) {
+  if (!asker_.pending() || std::ssize(job.endpoints) != self_.options.ranks) return;
+  asker_.cancel();
+  parts_.admissions.enter(job);
+  parts_.rendezvous.skip_to_round(Topic::kEndpoints, job.next_round);
+  parts_.input.keep_copy(job.input);
+  follow_placement();
+}
+
+void Takeover::note_former_owners() {
+  const placement::Placement& placement = *self_.placement;
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table) return;
+  if (owners_.empty())
+    for (const Endpoint& endpoint : table->endpoints()) owners_.push_back(endpoint.launcher_id);
+  for (Rank rank = 0; rank < self_.options.ranks; ++rank) {
+    const Token token = placement.holder(placement.host_of(rank)).token;
+    const uint32_t owner = token == 0 ? 0 : launcher_id_of(token);
+    const uint32_t former = std::exchange(owners_[rank], owner);
+    if (former == owner) continue;
+    former_owners_.insert({rank, former});
+    former_owners_.erase({rank, owner});
+    fence_if_deposed(rank);
+  }
+}
+
+// A host can be cut off after it has started a replacement, and that process can join in the moment between the cut's
+// healing and the spare's own replacement. A few launchers are enough to see to it.
+void Takeover::fence_if_deposed(Rank rank) {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (table && parts_.placement.is_coordinator() && !table->vacant(rank) &&
+      former_owners_.contains({rank, table->endpoints()[rank].launcher_id}))
+    parts_.admissions.announce_exit_of(rank);
+}
+
+placement::Capacity Takeover::capacity() const {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table || !self_.placement || parts_.admissions.over() || parts_.ranks.empty()) return {};
+  std::vector<pid_t> members;
+  size_t guests = 0;
+  for (const Rank rank : self_.placement->ranks_on(self_.host)) {
+    members.push_back(parts_.admissions.joined(rank) ? static_cast<pid_t>(table->endpoints()[rank].pid) : 0);
+    guests += self_.options.host_of(rank) != self_.host;
+  }
+  return measure_capacity(members, self_.options.most_guests - std::min<size_t>(guests, self_.options.most_guests),
+                          self_.settings.ports);
+}
+
+// On the ranks' first address, which is where a tool on another host will look. The job can run without it.
+void Takeover::serve_status() {
+  const Settings& settings = self_.settings;
+  parts_.spawner.set_variable("HALYARD_STATUS_PORT", "0");  // and not that of a job which this one was started from
+  if (self_.options.hosts == 1) return;
+  try {
+    const PortRange ports = settings.ports;
+    if (ports.first != 0 && ports.last - ports.first < self_.options.block_of(self_.host).count)
+      fail(HALYARD_NO_RESOURCES, "the ranks need all of HALYARD_PORTS");
+    const IpAddress address =
+        settings.interfaces.empty() ? address_ : select_addresses(settings, address_.version())[0];
+    status_server_.emplace(Secret(settings.secret), self_.host, address, ports);
+    parts_.spawner.set_variable("HALYARD_STATUS_PORT", std::to_string(status_server_->port()));
+  } catch (const Error& error) {
+    parts_.output.say(fmt::format("halyard top will not see this host from the others: {}", error.what()));
+  }
+}
+
+}  // namespace halyard::launcher

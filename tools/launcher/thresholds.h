@@ -1,0 +1,86 @@
+// The launcher's intervals and limits, each with its reason. Those that a user may need to change are settings instead.
+#pragma once
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace halyard::launcher {
+
+// Ending ranks and jobs.
+
+// For a rank that the job has evicted to see its error and print it, before it is killed.
+constexpr Duration kTimeToReportError = 500ms;
+// Beyond the failure timeout, before the launcher itself judges a stopped rank. A verdict normally comes first.
+constexpr Duration kVerdictHeadStart = 1500ms;
+// For ranks to exit after Ctrl-C, and after an abort.
+constexpr Duration kAfterInterrupt = 3s;
+constexpr Duration kAfterAbort = 1s;
+// A signal that is repeated within this counts once, as when it is sent to the launcher and then to its group.
+constexpr Duration kSameSignal = 300ms;
+// For a failed rank's own launcher to send its exit status, which a verdict can outrun.
+constexpr Duration kForExitStatus = 2s;
+// Before saying why a job is ending. Most have ended by then, and their last line says it.
+constexpr Duration kBeforeExplaining = 1s;
+
+// Replacing ranks.
+
+// Between attempts that fail before they join. It doubles, and the longest keeps recovery prompt once a fault clears.
+constexpr Duration kFirstRestartDelay = 100ms;
+constexpr Duration kLongestRestartDelay = 1s;
+// For the other launchers to confirm that this one still holds its index, if some rank here shows that it does.
+constexpr Duration kConfirmationPatience = 2s;
+// Between looks at the ranks that have failed and not been replaced.
+constexpr Duration kVacancyReview = 250ms;
+// A host offers its index to a spare when so many attempts in a row have failed before joining; or when no rank here
+// has managed to join for so long; or when its ranks are cut off on two occasions within the window.
+constexpr unsigned kAttemptsBeforeGivingWay = 4;
+constexpr Duration kJoiningPatience = 5s;
+constexpr Duration kEvictionWindow = 60s;
+// Evictions this close together are one occasion.
+constexpr Duration kSameEviction = 1s;
+
+// Agreeing on the placement.
+
+// How many working coordinators each launcher stays connected to, so that losing one costs no new connection.
+constexpr size_t kCoordinators = 2;
+// How many it tries when they do not answer. In a half of the job, all of them are on the other side once in 4,096.
+constexpr size_t kMostCoordinators = 12;
+// How long each coordinator leaves work to the one before it. An ordinary round takes well under this.
+constexpr Duration kCoordinatorStagger = 600ms;
+// After a majority has answered a survey, for the rest. It adds directly to the time that a takeover takes.
+constexpr Duration kAnswerWindow = 150ms;
+// Between rounds that find nothing to do, as while a verdict is still spreading.
+constexpr Duration kRoundInterval = 100ms;
+// Before a round's message is sent again, to launchers that have only just connected.
+constexpr Duration kRoundResend = 400ms;
+// Between a spare's messages to the coordinators, and between those of a launcher that wants something.
+constexpr Duration kStandbyInterval = 500ms;
+constexpr Duration kAttentionInterval = 250ms;
+// A spare or a coordinator that has been silent for this long is not counted on. Three of its messages were due.
+constexpr Duration kPeerSilence = 1500ms;
+// Between broadcasts of the version, while a launcher that had missed a change could be holding the job up.
+constexpr Duration kVersionReminder = 1s;
+// The step of the protocol's clock while it has something to do.
+constexpr Duration kPlacementTick = 20ms;
+// A backup hub that is no longer needed stays connected for this long, so that what was sent through it arrives.
+constexpr Duration kBackupHubLinger = 2s;
+
+// Guests and moves.
+
+// For a spare, or for a lost host to come back, before survivors take its ranks. Guests slow their hosts down, and
+// handing them back costs a checkpoint and a recovery.
+constexpr Duration kWaitForSpare = 10s;
+// Between attempts to find room for ranks that did not fit.
+constexpr Duration kGuestRetry = 2s;
+// The rest is left for the page cache, and for ranks that grow.
+constexpr uint64_t kPercentOfFreeMemoryForGuests = 80;
+// For a checkpoint after SIGTERM. The shortest notice that a cloud gives is 30 s.
+constexpr Duration kPreemptionPatience = 25s;
+// For the other ranks of a move once the first is ready, since that one's group stands still meanwhile.
+constexpr Duration kReadyPatience = 10s;
+// For the others to agree that a signalled host has left. After that they find out from its silence.
+constexpr Duration kLeavingPatience = 3s;
+// Rank 0's input file is copied to every host if the copies come to no more than this together.
+constexpr size_t kMostInputCopied = 64 * kMiB;
+
+}  // namespace halyard::launcher

@@ -1,0 +1,141 @@
+#include "launcher/vacancies.h"
+
+#include "launcher/wording.h"
+
+namespace halyard::launcher {
+
+void Vacancies::review() {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table || !parts_.admissions.replaces_ranks()) return;
+  // A replacement that was already on its way can join after all.
+  std::erase_if(given_up_, [&](Rank rank) {
+    if (table->vacant(rank) || lost_.erase(rank) == 0) return false;
+    parts_.admissions.flags().clear(rank, kGivenUp);
+    return true;
+  });
+  if (table->vacancies().empty())
+    awaiting_ = false;
+  else if (!timer_.pending())
+    timer_.set(kVacancyReview, [this] { tick(); });
+}
+
+void Vacancies::note_awaiting() {
+  if (!std::exchange(awaiting_, true)) next_reminder_ = now() + kVersionReminder;
+  parts_.restarts.note_awaited();
+  if (!timer_.pending()) timer_.set(kVacancyReview, [this] { tick(); });
+}
+
+// Only its own launcher knows whether a rank that exited has failed, or has simply finished without finalizing. So
+// elsewhere its deadline counts only if that launcher is gone, or a rank here is waiting for it.
+void Vacancies::tick() {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table || parts_.admissions.over() || parts_.shutdown.ending()) return;
+  std::vector<Rank> expired;
+  for (const auto& [rank, vacancy] : table->vacancies()) {
+    // A little early, so that a rank whose own wait has timed out finds the launcher already knowing why it exits.
+    if (now() + 2 * kVacancyReview - vacancy.since < self_.settings.startup_timeout || given_up_.contains(rank))
+      continue;
+    const bool host_gone = self_.placement && !self_.placement->held(self_.host_of(rank));
+    if (parts_.admissions.owns(rank) ? !parts_.restarts.exited_with_0(rank) : host_gone || awaiting_)
+      expired.push_back(rank);
+  }
+  for (const Rank rank : expired) expire(rank);
+  if (!expired.empty() && !parts_.shutdown.ending() && !parts_.ranks.empty())
+    parts_.output.say(first_loss_ + "; the ranks that do not need it carry on");
+  if (awaiting_ && now() >= next_reminder_) remind_launchers(*table);
+  review();
+}
+
+// A replacement for a rank that exited normally comes within the first interval, so this is seldom sent.
+void Vacancies::remind_launchers(const RankTable& table) {
+  next_reminder_ = now() + kVersionReminder;
+  if (!self_.placement) return;
+  std::set<HostIndex> hosts;
+  for (const auto& [rank, vacancy] : table.vacancies())
+    if (vacancy.cause == HALYARD_CAUSE_EXITED && !given_up_.contains(rank)) hosts.insert(self_.host_of(rank));
+  for (const HostIndex host : hosts)
+    if (host != self_.host && self_.placement->held(host))
+      parts_.rendezvous.send_to(self_.placement->holder(host).token, rendezvous::Awaited{});
+}
+
+void Vacancies::expire(Rank rank) {
+  const Restarts::History* history = parts_.restarts.history_of(rank);
+  std::string text =
+      fmt::format("rank {} {}, and no replacement joined within {:g}s (HALYARD_STARTUP_TIMEOUT)", rank,
+                  history ? history->first.account : "failed", in_seconds(self_.settings.startup_timeout));
+  if (history && history->attempts > 0) text += "; the last attempt " + history->last.account;
+
+  if (parts_.admissions.owns(rank)) {
+    // A program that keeps failing before it calls halyard_init would do so on any host.
+    if (history && !history->last.reached_init)
+      return parts_.shutdown.end({.rank = rank, .exit_status = history->first.exit_status, .text = text},
+                                 Tell::kEveryHost);
+    if (!parts_.admissions.any_member()) return parts_.shutdown.end({.rank = rank, .text = text}, Tell::kNobody);
+    parts_.restarts.forget(rank);
+    parts_.ranks.cancel_start(rank);
+    if (RankProcess* process = parts_.ranks.find(rank)) process->dismiss();
+    parts_.rendezvous.announce_given_up(rank);
+  }
+  if (lost_.empty()) first_loss_ = std::move(text);
+  lost_.insert(rank);
+  give_up(rank);
+}
+
+void Vacancies::note_stranded(Rank rank) {
+  give_up(rank);
+  parts_.rendezvous.announce_given_up(rank);
+}
+
+void Vacancies::note_given_up_elsewhere(std::span<const Rank> ranks) {
+  for (const Rank rank : ranks)
+    if (RankRange{0, self_.options.ranks}.holds(rank)) give_up(rank);
+}
+
+void Vacancies::give_up(Rank rank) {
+  given_up_.insert(rank);
+  parts_.admissions.flags().set(rank, kGivenUp);
+}
+
+void Vacancies::forget() {
+  for (const Rank rank : std::exchange(given_up_, {})) parts_.admissions.flags().clear(rank, kGivenUp);
+  lost_.clear();
+  awaiting_ = false;
+}
+
+std::string Vacancies::describe_loss() const {
+  if (lost_.empty()) return {};
+  const std::vector<uint32_t> ranks(lost_.begin(), lost_.end());
+  std::set<uint32_t> host_set;
+  for (const Rank rank : lost_) host_set.insert(self_.host_of(rank));
+  const std::vector<uint32_t> hosts(host_set.begin(), host_set.end());
+  return fmt::format("lost {}, of {}: {}; groups that did not need {} ran to their end",
+                     name_some("rank", ranks, ranks.size()), name_some("host", hosts, hosts.size()), first_loss_,
+                     ranks.size() == 1 ? "it" : "them");
+}
+
+std::vector<placement::FailedHost> Vacancies::failed_hosts(const placement::Placement& placement) const {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table) return {};
+  struct Count {
+    size_t vacant = 0;
+    size_t given_up = 0;
+    bool went_silent = false;
+  };
+  std::map<HostIndex, Count> counts;
+  for (const auto& [rank, vacancy] : table->vacancies()) {
+    const HostIndex host = placement.host_of(rank);
+    Count& count = counts[host];
+    ++count.vacant;
+    count.given_up += given_up_.contains(rank);
+    // Silence from before the index last changed hands says nothing about its new holder.
+    count.went_silent |= vacancy.cause != HALYARD_CAUSE_EXITED &&
+                         table->endpoints()[rank].launcher_id == launcher_id_of(placement.holder(host).token);
+  }
+  std::vector<placement::FailedHost> failed;
+  for (const auto& [host, count] : counts)
+    if (count.vacant == placement.ranks_on(host).size())
+      failed.push_back({host, count.went_silent, count.given_up == count.vacant});
+  return failed;
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,56 @@
+// Keeps the deadline for ranks that have failed and not been replaced. Every launcher keeps it for itself, so that it
+// holds whichever hosts are lost or cut off.
+//
+// A rank that has been missing for the start-up timeout is *given up*. That does not end the job: groups that do not
+// need the rank run to their end, and the job's status and last line then say what was lost.
+#pragma once
+
+#include "launcher/restarts.h"
+
+namespace halyard::launcher {
+
+class Vacancies {
+ public:
+  struct Parts {
+    LocalRanks& ranks;
+    Output& output;
+    Admissions& admissions;
+    Restarts& restarts;
+    Shutdown& shutdown;
+    rendezvous::Rendezvous& rendezvous;
+  };
+
+  Vacancies(Loop& loop, const Self& self, const Parts& parts) : self_(self), parts_(parts), timer_(loop) {}
+
+  // The rank table may have changed.
+  void review();
+  // A rank here waits for a replacement.
+  void note_awaiting();
+  // `rank`, of this host, has exited because a rank that it needs was given up.
+  void note_stranded(Rank rank);
+  void note_given_up_elsewhere(std::span<const Rank> ranks);
+  // This launcher has lost its index.
+  void forget();
+
+  bool any_given_up() const { return !given_up_.empty(); }
+  // The job's last line if any rank was given up, and otherwise empty.
+  std::string describe_loss() const;
+  std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) const;
+
+ private:
+  void tick();
+  void expire(Rank rank);
+  void give_up(Rank rank);
+  void remind_launchers(const RankTable& table);
+
+  const Self& self_;
+  Parts parts_;
+  std::set<Rank> given_up_;
+  std::set<Rank> lost_;  // those of them whose deadline passed here; the rest exited for want of them
+  std::string first_loss_;
+  bool awaiting_ = false;
+  Time next_reminder_{};
+  Timer timer_;
+};
+
+}  // namespace halyard::launcher
