@@ -130,6 +130,12 @@ class Losses(Test):
         self.assertEqual(job.restores(1)[1:], [(1000, "memory")] * 2)
         self.finish(job)
 
+    def test_a_checkpoint_survives_though_the_only_member_that_knew_it_was_saved_has_died(self):
+        # Rank 0 is the first to have the vote's result, and dies while that is still held up on its way to the others.
+        job = self.start(3, restarts=1, every=1, steps=5, die="0,0,saved,2,0",
+                         environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=30ms"}).finish()
+        self.assert_restored(job, 2)
+
     def test_every_member_is_told_when_too_much_is_lost(self):
         job = self.start(6, restarts=3, every=20, step_us=500)
         job.await_save_after(0)
