@@ -9,8 +9,8 @@
 
 namespace halyard {
 
-// A mutex for a thread that takes it again and again. A plain one would be back in that thread's hands each time before
-// a waiter had woken, for as long as the work lasted.
+// A mutex whose holder can let waiting threads go first. A thread that releases a plain mutex and takes it again at once
+// gets it back before any waiter has woken, and so can starve the waiters for as long as its work lasts.
 class FairLock {
  public:
   void lock() {
@@ -22,16 +22,16 @@ class FairLock {
   void unlock() { mutex_.unlock(); }
 
   // Returns when as many threads have had the lock as are waiting for it now.
-  void give_way() const {
+  void yield_to_waiters() const {
     for (const uint64_t asked = asked_; granted_ < asked;) std::this_thread::yield();
   }
 
-  // Calls `step` under the lock until it returns true. It gives way only after each `shift`, since on a starved core a
-  // hand-over takes far longer than a step.
-  void run_in_slices(Duration shift, FunctionRef<bool()> step) {
-    for (;; give_way()) {
+  // Calls `step` under the lock until it returns true. It yields to waiters only after each `slice`, since on an
+  // overloaded core passing the lock on takes far longer than a step.
+  void run_in_slices(Duration slice, FunctionRef<bool()> step) {
+    for (;; yield_to_waiters()) {
       const std::lock_guard guard(*this);
-      const Time end = now() + shift;
+      const Time end = now() + slice;
       do {
         if (step()) return;
       } while (now() < end);

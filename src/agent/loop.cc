@@ -76,7 +76,7 @@ void Loop::run_in_background() {
   ask_for_prompt_wakeups();  // the program may be computing on every core
   for (Poller::Events storage;;) {
     if (epoll_wait(background_epoll_.get(), storage.data(), 2, -1) <= 0) continue;
-    lock_.give_way();
+    lock_.yield_to_waiters();
     const std::lock_guard guard(lock_);
     if (stopping_) return;
     const bool rang = alarm_at_.load() <= now();
@@ -147,7 +147,7 @@ bool Loop::Leader::poll(Time now, bool look) {
     if (work) loop_.due_ = loop_.work_.poll(std::exchange(collected_, {}));
   }
   // On an overloaded core one poll follows another, and the failure detector must still get the lock.
-  if (halyard::now() - now > thresholds::kLongestLockHold) loop_.lock_.give_way();
+  if (halyard::now() - now > thresholds::kLongestLockHold) loop_.lock_.yield_to_waiters();
   return work;
 }
 

@@ -1,9 +1,10 @@
-// Messages that have arrived and have not been taken.
+// The control messages that have arrived and have not been taken yet.
 #pragma once
 
 #include <map>
 #include <optional>
 
+#include "agent/thresholds.h"
 #include "base/bytes.h"
 #include "base/function_ref.h"
 #include "base/ids.h"
@@ -12,14 +13,15 @@ namespace halyard {
 
 class Mailbox {
  public:
-  bool has_room() const { return bytes_ < kMaxBytes; }
+  // While there is no room, the link leaves messages unacknowledged, and their senders send them again.
+  bool has_room() const { return bytes_ < thresholds::kMaxMailboxBytes; }
 
   void add(Identity from, uint64_t tag, ByteView body) {
     messages_.emplace(Key{from, tag}, Bytes(body.begin(), body.end()));
     bytes_ += kOverhead + body.size();
   }
 
-  // The oldest with that sender and tag.
+  // The oldest message with that sender and tag.
   std::optional<Bytes> take(Identity from, uint64_t tag) {
     const auto oldest = messages_.lower_bound({from, tag});
     if (oldest == messages_.end() || oldest->first != Key{from, tag}) return std::nullopt;
@@ -36,8 +38,7 @@ class Mailbox {
 
  private:
   using Key = std::pair<Identity, uint64_t>;
-  static constexpr size_t kMaxBytes = 64 * kMiB;
-  static constexpr size_t kOverhead = 128;
+  static constexpr size_t kOverhead = 128;  // the memory that an empty message takes
 
   std::multimap<Key, Bytes> messages_;
   size_t bytes_ = 0;

@@ -25,6 +25,9 @@ constexpr size_t kMaxDetachedBytes = 64 * kMiB;
 // The blocks of a strided put are packed into frames of this size, which is small enough to stay in the L2 cache.
 constexpr size_t kScatterFrameBytes = 64 * kKiB;
 
+// Control messages that have not been taken may use this much memory, which is a thousand of the largest.
+constexpr size_t kMaxMailboxBytes = 64 * kMiB;
+
 // Batching
 
 // Operations that are this close on average form a burst. A send takes about three times as long.

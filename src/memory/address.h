@@ -19,7 +19,7 @@ class Address {
   constexpr uint32_t region() const { return bits_ >> kOffsetBits; }
   constexpr uint64_t offset() const { return bits_ & ((uint64_t{1} << kOffsetBits) - 1); }
   constexpr uint64_t bits() const { return bits_; }
-  // Whether it lies in memory that processes on one host can always map from each other.
+  // Whether it lies in the heap or the arena, which are always in the segment that local peers map.
   constexpr bool shareable() const { return region() < kFirstRegistered; }
 
   constexpr Address operator+(uint64_t bytes) const { return Address(bits_ + bytes); }

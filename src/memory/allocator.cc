@@ -20,7 +20,7 @@ size_t block_size(size_t bytes) { return round_up(std::max<size_t>(bytes, 1), kC
 Allocator::Allocator(size_t capacity) { add_gap(0, capacity / kCacheLine * kCacheLine); }
 
 std::optional<size_t> Allocator::find(size_t bytes, size_t alignment) const {
-  if (bytes > largest_gap()) return std::nullopt;  // and so nothing below overflows
+  if (bytes > largest_gap()) return std::nullopt;  // this also keeps the sums below from overflowing
   const size_t needed = block_size(bytes);
   for (auto gap = gaps_by_size_.lower_bound({needed, 0}); gap != gaps_by_size_.end(); ++gap) {
     const auto [size, begin] = *gap;
@@ -74,7 +74,7 @@ void wipe(ByteSpan memory) {
   const size_t whole = (memory.size() - head) / page * page;
   std::ranges::fill(memory.first(head), std::byte{0});
   std::ranges::fill(memory.subspan(head + whole), std::byte{0});
-  // The kernel refuses for pages that the program has locked.
+  // MADV_REMOVE fails for pages that the program has locked.
   if (whole > 0 && madvise(memory.data() + head, whole, MADV_REMOVE) != 0) std::memset(memory.data() + head, 0, whole);
 }
 

@@ -14,9 +14,9 @@ class Allocator {
  public:
   explicit Allocator(size_t capacity);
 
-  // The offset of the best fit, on a cache line at least. `alignment` is a power of two. It changes nothing.
+  // The offset of the best fit, aligned to a cache line at least. `alignment` is a power of two. It changes nothing.
   std::optional<size_t> find(size_t bytes, size_t alignment) const;
-  // Takes what `find` found.
+  // Allocates the block that `find` found.
   void take(size_t offset, size_t bytes);
   void release(size_t offset);
 

@@ -1,6 +1,6 @@
-// Finds out whether strips for one neighbour are better streamed, although they fit in the cache. They are if it reads
-// them all, from a far cache: taking each line back from there costs more than writing it to memory. Nothing says
-// whether that is so, and so now and then both ways are timed.
+// Finds out whether puts to one local peer are quicker with non-temporal stores, although they fit in the cache. They are
+// if the peer reads them all into a distant cache, since taking each line back from there costs more than writing it to
+// memory. Nothing tells the library that, so now and then it times both kinds of store.
 #pragma once
 
 #include <algorithm>
@@ -9,41 +9,39 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "memory/thresholds.h"
 
 namespace halyard {
 
 // Threads that race can spoil a trial, which costs only speed.
 class CopyTrial {
  public:
-  // Calls `copy(stream)` once. `clock()` gives the time.
+  // Calls `copy(nontemporal)` once. `clock()` gives the time.
   template <typename Copy, typename Clock>
   void run(size_t bytes, const Copy& copy, const Clock& clock) {
-    if (bytes < kWorthTiming) return copy(false);
-    const unsigned turn = turn_.load(kRelaxed);
-    turn_.store((turn + 1) % kPeriod, kRelaxed);
-    const bool second = turn >= kTurnsEach;
-    if (turn >= 2 * kTurnsEach || (second && cost(false) < kQuickEnough)) return copy(streaming_wins());
+    if (bytes < thresholds::kLeastTimedCopyBytes) return copy(false);
+    const unsigned index = index_.load(kRelaxed);
+    index_.store((index + 1) % thresholds::kCopyTrialPeriod, kRelaxed);
+    const bool trying_nontemporal = index >= thresholds::kCopiesPerTrial;
+    if (index >= 2 * thresholds::kCopiesPerTrial || (trying_nontemporal && cost(false) < thresholds::kQuickCopyPerKiB)) return copy(nontemporal_wins());
 
-    // A way's first turns pay for what the other left in the caches, and any turn may be interrupted.
+    // A method's first copies pay for what the other left in the caches, and any copy may be interrupted. So its cost is
+    // the least of the later ones.
     const Time began = clock();
-    copy(second);
+    copy(trying_nontemporal);
     const Duration each = (clock() - began) * kKiB / bytes;
-    costs_[second].store(turn % kTurnsEach <= kTurnsEach / 2 ? each : std::min(each, cost(second)), kRelaxed);
+    costs_[trying_nontemporal].store(index % thresholds::kCopiesPerTrial <= thresholds::kCopiesPerTrial / 2 ? each : std::min(each, cost(trying_nontemporal)), kRelaxed);
   }
 
  private:
-  static constexpr size_t kWorthTiming = 2 * kKiB;
-  static constexpr unsigned kPeriod = 512;
-  static constexpr unsigned kTurnsEach = 8;
-  static constexpr Duration kQuickEnough = 100ns;  // no memory takes a KiB from one core much faster
   static constexpr auto kRelaxed = std::memory_order_relaxed;
 
-  Duration cost(bool streamed) const { return costs_[streamed].load(kRelaxed); }
-  // It must win clearly, since the reader then has to go to memory.
-  bool streaming_wins() const { return cost(false) >= kQuickEnough && cost(true) * 3 < cost(false) * 2; }
+  Duration cost(bool nontemporal) const { return costs_[nontemporal].load(kRelaxed); }
+  // They must win by a third, since the reader then has to fetch the data from memory.
+  bool nontemporal_wins() const { return cost(false) >= thresholds::kQuickCopyPerKiB && cost(true) * 3 < cost(false) * 2; }
 
-  std::atomic<unsigned> turn_{0};
-  std::array<std::atomic<Duration>, 2> costs_{};  // of a KiB, in the latest trial
+  std::atomic<unsigned> index_{0};
+  std::array<std::atomic<Duration>, 2> costs_{};  // for a KiB, in the latest trial of each method
 };
 
 }  // namespace halyard

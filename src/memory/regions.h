@@ -40,7 +40,7 @@ class Regions {
     fail_outside(memory, bytes);
   }
 
-  // The same for an address that a program gave, which has no business in the arena.
+  // The same for an address that a program gave, which must not be in the arena.
   Address symmetric_address_of(const void* memory, size_t bytes) const {
     const Address address = address_of(memory, bytes);
     if (address.region() == Address::kArena) fail_outside(memory, bytes);
@@ -55,7 +55,8 @@ class Regions {
     return fits(region, offset, bytes) ? region.data() + offset : nullptr;
   }
 
-  // Offsets count from the start of a region's first word, so that a sender can tell where the words are.
+  // Offsets count from the aligned word in which a region starts, so that a sender can tell from an offset alone whether
+  // the target is aligned. This is the distance from that word to the region.
   static uint64_t skew(ByteView region) { return reinterpret_cast<uintptr_t>(region.data()) % 8; }
 
   static bool fits(ByteSpan region, uint64_t offset, uint64_t bytes) {

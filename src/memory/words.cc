@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "base/nontemporal_copy.h"
+#include "memory/thresholds.h"
 
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
 #define HALYARD_WIDE_STORES
@@ -13,7 +14,8 @@
 namespace halyard {
 namespace {
 
-// Stores one Word and steps past it. It releases, so that a waiter on a plain put also sees what was fenced before it.
+// Stores one Word and steps past it. The store releases, pairing with load_word, so a thread that waits for a plain put
+// also sees the puts that were fenced before it.
 template <typename Word>
 void step(std::byte*& to, ByteView& from) {
   Word value;
@@ -31,8 +33,7 @@ void step_if_misaligned(std::byte*& to, ByteView& from) {
 void store_aligned_words(std::byte*& to, ByteView& from) {
 #ifdef HALYARD_WIDE_STORES
   // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
-  constexpr size_t kWorthStarting = 256;
-  if (from.size() >= kWorthStarting) {
+  if (from.size() >= thresholds::kLeastStringMoveBytes) {
     const std::byte* source = from.data();
     size_t words = from.size() / 8;
     asm volatile("rep movsq" : "+D"(to), "+S"(source), "+c"(words) : : "memory");
@@ -64,7 +65,7 @@ void stream_whole_words(std::byte* to, ByteView from) {
 #ifdef HALYARD_WIDE_STORES
   done = std::min(from.size(), -reinterpret_cast<uintptr_t>(to) % kCacheLine);
   store_any_range(to, from.first(done));
-  _mm_sfence();  // streamed stores keep no order of their own
+  _mm_sfence();  // non-temporal stores could otherwise pass earlier ones
   const size_t lines = (from.size() - done) / kCacheLine * kCacheLine;
   nontemporal_copy(to + done, from.subspan(done, lines));
   done += lines;

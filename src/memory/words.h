@@ -1,4 +1,4 @@
-// Reading and writing memory that another thread or process may be watching.
+// Reading and writing memory that another thread or process may be reading at the same time.
 #pragma once
 
 #include <atomic>
@@ -14,10 +14,10 @@ namespace halyard {
 // stores overlap, so that a flag which its waiter has already cleared could be set again. A release store that
 // follows it cannot pass it.
 void store_whole_words(std::byte* to, ByteView from);
-// The same promises, but round the cache where the processor can: the lines are neither fetched nor kept.
+// The same promises, with non-temporal stores where the processor has them: the lines are neither fetched nor kept.
 [[gnu::noinline]] void stream_whole_words(std::byte* to, ByteView from);
 
-// Returns the word's old value. It is a full barrier, so it also releases the data that a signal stands for.
+// Returns the word's old value. It is a full barrier, so it also releases the data that a signal announces.
 template <typename Word>
 Word update_word(Word& word, halyard_atomic_op op, Word operand, Word expected) {
   const std::atomic_ref<Word> atomic(word);
@@ -48,15 +48,15 @@ inline uint64_t update_word(std::byte* word, size_t width, halyard_atomic_op op,
 
 constexpr size_t width_of(halyard_word_type type) { return size_t{8} >> (type / 2); }
 
-// Acquires, pairing with update_word and store_whole_words in the writer.
+// The load acquires, pairing with update_word and store_whole_words in the writer.
 [[gnu::always_inline]] inline uint64_t load_word(const void* word, halyard_word_type type) {
   if (width_of(type) == 8) return __atomic_load_n(static_cast<const uint64_t*>(word), __ATOMIC_SEQ_CST);
   if (width_of(type) == 4) return __atomic_load_n(static_cast<const uint32_t*>(word), __ATOMIC_SEQ_CST);
   return __atomic_load_n(static_cast<const uint16_t*>(word), __ATOMIC_SEQ_CST);
 }
 
-// For a reader that races on purpose. A waker may look at a word after its waiter has gone and the program has reused
-// it, which at worst wakes someone for nothing.
+// For a reader that races on purpose. A writer may look at a word after the wait has ended and the program has reused
+// it, which at worst wakes a thread for nothing.
 [[gnu::no_sanitize_thread]] inline uint64_t peek_word(const void* word, halyard_word_type type) {
   return load_word(word, type);
 }

@@ -8,14 +8,14 @@
 
 namespace halyard {
 
-// The C library's answer is for one cache on some processors, and for all of a socket's on others.
+// This reads sysfs, because sysconf gives the size of one cache on some processors and of a whole socket's on others.
 size_t last_level_cache_bytes() {
   size_t kibibytes = 0;
   std::ifstream("/sys/devices/system/cpu/cpu0/cache/index3/size") >> kibibytes;
 
   size_t sharers = 0;
   std::ifstream map("/sys/devices/system/cpu/cpu0/cache/index3/shared_cpu_map");
-  map.imbue(std::locale::classic());  // the program's might take the commas for part of a number
+  map.imbue(std::locale::classic());  // the program's locale might take the commas for part of a number
   for (uint32_t cores = 0; map >> std::hex >> cores; map.ignore()) sharers += std::popcount(cores);
 
   const long online = sysconf(_SC_NPROCESSORS_ONLN);

@@ -1,32 +1,32 @@
-// Tells whether a put should go round the cache. If the strips that this host's ranks write in one round cannot all
-// stay in it, fetching the lines that they overwrite is wasted, and is a third of what goes to and from memory.
+// Tells whether a put should use non-temporal stores, which bypass the cache. If what this host's ranks write in one round
+// cannot all stay in the cache, fetching the lines that they overwrite is wasted, and is a third of the memory traffic.
 //
-// A round runs from one wait to the next, and the other ranks are taken to write as much as this one.
+// A round runs from one wait to the next, and the other ranks are assumed to write as much as this one.
 #pragma once
 
 #include <atomic>
 
-#include "base/bytes.h"
+#include "memory/thresholds.h"
 
 namespace halyard {
 
-// All of this machine's last-level caches together; SIZE_MAX if it will not say.
+// All of this machine's last-level caches together; SIZE_MAX if the kernel does not say.
 size_t last_level_cache_bytes();
 
 // Threads that race can lose a count, which costs only speed.
 class WorkingSet {
  public:
   // `share` is this process's part of the cache.
-  explicit WorkingSet(size_t share) : stores_(share), frames_(share / kFramesWeight) {}
+  explicit WorkingSet(size_t share) : stores_(share), frames_(share / thresholds::kFramesCacheDivisor) {}
 
-  // Both count a put, and say whether to stream it.
+  // Both count a put, and say whether it should use non-temporal stores.
   bool store_outgrows_cache(const std::byte* to, size_t bytes) {
-    if (bytes < kWorthStreaming) return false;
+    if (bytes < thresholds::kLeastNontemporalBytes) return false;
     const bool again = latest_.load(kRelaxed) == to;
     latest_.store(to, kRelaxed);
     return stores_.overflows_with(again ? 0 : bytes);
   }
-  bool frames_outgrow_cache(size_t bytes) { return bytes >= kWorthStreaming && frames_.overflows_with(bytes); }
+  bool frames_outgrow_cache(size_t bytes) { return bytes >= thresholds::kLeastNontemporalBytes && frames_.overflows_with(bytes); }
 
   void end_round() {
     if (stores_.end_round()) latest_.store(nullptr, kRelaxed);
@@ -34,9 +34,6 @@ class WorkingSet {
   }
 
  private:
-  static constexpr size_t kWorthStreaming = 8 * kKiB;  // it ends by waiting for the memory
-  // Streaming frames pays far sooner, as it also spares the kernel fresh pages. The figure is a measured one.
-  static constexpr size_t kFramesWeight = 12;
   static constexpr auto kRelaxed = std::memory_order_relaxed;
 
   class ByteCount {
@@ -63,7 +60,7 @@ class WorkingSet {
 
   ByteCount stores_;
   ByteCount frames_;
-  std::atomic<const std::byte*> latest_{nullptr};  // storing to one place over and over takes no more room
+  std::atomic<const std::byte*> latest_{nullptr};  // the last put's target, which counts once however often it is written
 };
 
 }  // namespace halyard
