@@ -9,8 +9,8 @@
 
 namespace halyard {
 
-// A mutex whose holder can let waiting threads go first. A thread that releases a plain mutex and takes it again at once
-// gets it back before any waiter has woken, and so can starve the waiters for as long as its work lasts.
+// A mutex whose holder can let waiting threads go first. A thread that releases a plain mutex and takes it again at
+// once gets it back before any waiter has woken, and so can starve the waiters for as long as its work lasts.
 class FairLock {
  public:
   void lock() {

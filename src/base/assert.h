@@ -11,7 +11,7 @@ namespace halyard {
 #define HALYARD_ASSERT(condition) \
   (__builtin_expect(!!(condition), 1) ? void() : ::halyard::broken_invariant(#condition, __FILE__, __LINE__))
 
-// For a check that is too dear for a user's build. It is on wherever the tests are built.
+// For a check that is too slow for a user's build. It is on wherever the tests are built.
 #ifdef HALYARD_CHECK_INVARIANTS
 #define HALYARD_SLOW_ASSERT(condition) HALYARD_ASSERT(condition)
 #else

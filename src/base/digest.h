@@ -1,4 +1,4 @@
-// Short names for long things, the same in every process: to compare them, tag messages about them, or draw lots.
+// 64-bit hashes that are the same in every process, for comparing values, tagging messages and making random choices.
 #pragma once
 
 #include <xxhash.h>

@@ -8,16 +8,16 @@
 
 namespace halyard {
 
-// How to reach one process. Cards cross the network as they are.
+// How to reach one process. It crosses the network with this layout.
 struct Endpoint {
   Incarnation incarnation = 0;
   HostIndex host = 0;          // the index of the launcher that runs the process
   uint32_t pid = 0;            // meaningful on that host only
   uint16_t stream_port = 0;    // TCP, for paths
-  uint16_t datagram_port = 0;  // UDP, for watching
-  uint64_t token = 0;          // random: names the process's local sockets, and tells two claimants to a rank apart
+  uint16_t datagram_port = 0;  // UDP, for the failure detector
+  uint64_t token = 0;          // random: names the process's local sockets, and tells two joiners for one rank apart
   AddressList addresses;
-  uint16_t status_port = 0;    // TCP, at the first address: where its launcher shows the host to tools; 0 for nowhere
+  uint16_t status_port = 0;    // TCP, at the first address: where its launcher answers halyard top and why; or 0
   uint16_t home_plus_one = 0;  // see `home`; zero if the rank runs under the index that it started with
   // Random for each launcher, and zero without one. It tells a spare from the machine whose index the spare took.
   uint32_t launcher_id = 0;

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -13,7 +14,7 @@
 
 namespace halyard {
 
-// "This process has failed." Verdicts are never withdrawn.
+// The job's decision that a process has failed or left. A verdict is never withdrawn.
 struct Verdict {
   Identity process;
   halyard_cause cause = HALYARD_CAUSE_NONE;
@@ -21,18 +22,20 @@ struct Verdict {
   bool operator==(const Verdict&) const = default;
 };
 
-// Why a process ended a dispute. Only it knows, since its verdict names nobody but the loser.
+// How a process resolved a partial partition between itself and a peer. The verdict names only the rank that was
+// evicted, so this goes to the launcher, which explains it to the user.
 struct Eviction {
   Rank peer = kNoRank;
-  Rank loser = kNoRank;  // the peer, or the process itself
+  Rank loser = kNoRank;  // the evicted rank: the peer, or the process itself
   bool heartbeats_passed = false;
+  std::array<uint8_t, 3> unused{};  // so that no uninitialized padding is sent
 };
 
 class Error : public std::runtime_error {
  public:
   Error(halyard_status status, const std::string& message, Identity culprit = {})
       : std::runtime_error(message), status_(status), verdict_{culprit} {}
-  explicit Error(const Verdict& verdict);  // peer failed
+  explicit Error(const Verdict& verdict);  // with HALYARD_PEER_FAILED
   Error(const Verdict& verdict, const std::string& message, halyard_status status = HALYARD_PEER_FAILED)
       : std::runtime_error(message), status_(status), verdict_(verdict) {}
 
@@ -44,7 +47,7 @@ class Error : public std::runtime_error {
   Verdict verdict_;
 };
 
-// Completes "rank 3 ...", as in "exited".
+// Words that complete "rank 3 ...", such as "exited".
 std::string_view describe(halyard_cause cause);
 
 [[noreturn, gnu::noinline]] void throw_formatted(halyard_status status, fmt::string_view format,

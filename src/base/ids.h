@@ -1,4 +1,4 @@
-// The names of things in a job.
+// The identifiers of a job, and of its hosts and processes.
 #pragma once
 
 #include <compare>
@@ -8,7 +8,7 @@ namespace halyard {
 
 using Rank = int32_t;
 using Incarnation = uint32_t;  // 0 for a process that started with the job
-using HostIndex = uint32_t;    // dense, from 0; ranks on one host can share memory and see each other's pids
+using HostIndex = uint32_t;    // dense, from 0; one for each launcher
 using JobId = uint64_t;        // random, so that two jobs with one secret stay apart
 
 constexpr Rank kNoRank = -1;

@@ -1,5 +1,5 @@
-// A copy that this core will probably never read. It goes round the cache, so it neither fetches the lines that it
-// overwrites nor pushes out the program's.
+// A copy with non-temporal stores, for data that this core will probably never read. It neither fetches the cache lines
+// that it overwrites nor evicts the program's. On processors other than x86 it is an ordinary copy.
 #pragma once
 
 #include <cstring>
@@ -12,7 +12,8 @@
 
 namespace halyard {
 
-// `to` is the start of a cache line. Later stores come after it, but earlier ones need not come before.
+// `to` is the start of a cache line. Later stores are ordered after the copy, but earlier ones are not ordered before
+// it.
 inline void nontemporal_copy(std::byte* to, ByteView from) {
   size_t done = 0;
 #ifdef __SSE2__

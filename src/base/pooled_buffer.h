@@ -1,4 +1,4 @@
-// A buffer that goes back to where it came from.
+// A buffer that returns to its pool when it is destroyed.
 #pragma once
 
 #include <cstddef>

@@ -20,17 +20,31 @@ std::string read_proc_file(pid_t pid, const char* name) {
 }
 
 std::optional<KernelStatus> kernel_status_of(pid_t pid) {
-  enum Field { kState, kParent, kUserTicks = 11, kSystemTicks, kBirth = 19 };  // counted from the one after the name
+  enum Field {
+    kState,
+    kParent,
+    kUserTicks = 11,
+    kSystemTicks,
+    kStartTicks = 19
+  };  // counted from the one after the name
   const std::string text = read_proc_file(pid, "stat");
   const size_t open = text.find('(');
   const size_t close = text.rfind(") ");
   if (open == std::string::npos || close == std::string::npos) return std::nullopt;
   const auto fields = split(std::string_view(text).substr(close + 2), ' ');
-  if (fields.size() <= kBirth) return std::nullopt;
+  if (fields.size() <= kStartTicks) return std::nullopt;
   const auto number = [&](Field field) { return std::strtoll(fields[field].data(), nullptr, 10); };
   return KernelStatus{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
                       Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
-                      static_cast<uint64_t>(number(kBirth))};
+                      static_cast<uint64_t>(number(kStartTicks))};
+}
+
+bool is_under_valgrind() {
+  static const bool preloaded = [] {
+    const char* libraries = std::getenv("LD_PRELOAD");
+    return libraries && std::string_view(libraries).find("vgpreload_core") != std::string_view::npos;
+  }();
+  return preloaded;
 }
 
 }  // namespace halyard

@@ -16,13 +16,16 @@ struct KernelStatus {
   char state = 0;  // of the main thread, as ps gives it
   pid_t parent = 0;
   Duration cpu{};
-  uint64_t start_ticks = 0;  // in clock ticks since boot
+  uint64_t start_ticks = 0;  // when it started, in clock ticks since boot
 };
 
-// The start of /proc/PID/NAME. Empty if the process has gone, or /proc will not say.
+// The start of /proc/PID/NAME. Empty if the process has gone, or the file cannot be read.
 std::string read_proc_file(pid_t pid, const char* name);
 
-// Nothing in the same cases. One that has exited and has not been reaped still has its facts.
+// From /proc/PID/stat, which a process has until it has been reaped. Nothing if that cannot be read.
 std::optional<KernelStatus> kernel_status_of(pid_t pid);
+
+// Whether this process runs under Valgrind, whose older versions print a warning for each system call that they lack.
+bool is_under_valgrind();
 
 }  // namespace halyard

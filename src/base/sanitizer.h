@@ -1,4 +1,4 @@
-// Order that the thread sanitizer cannot see for itself. In any other build these do nothing.
+// Annotations of orderings that the thread sanitizer cannot see for itself. In any other build these do nothing.
 #pragma once
 
 #ifdef __SANITIZE_THREAD__
@@ -15,8 +15,9 @@ inline void acquire(const void* /*place*/) {}
 inline void release(const void* /*place*/) {}
 #endif
 
-// What one thread tells another process, by a frame or by a direct store, may be what leads that process to tell a
-// second thread here something. The sanitizer assumes as much of TCP sockets, but not of the mixture.
+// Two threads here can be ordered through another process: one writes to it, and it then writes to the other. The
+// sanitizer assumes so when both writes use TCP, but not when one is a direct store. These treat all other processes as
+// one synchronization variable.
 inline constexpr char kOtherProcesses = 0;
 inline void release_to_other_processes() { release(&kOtherProcesses); }
 inline void acquire_from_other_processes() { acquire(&kOtherProcesses); }

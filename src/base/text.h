@@ -1,4 +1,4 @@
-// Parsing what people type. Each parser throws HALYARD_BAD_SETTING with a description of what it expected.
+// Parsers for settings and options. Each parser throws HALYARD_BAD_SETTING with a description of what it expected.
 #pragma once
 
 #include <cstdint>

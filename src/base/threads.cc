@@ -19,26 +19,26 @@ sigset_t block_signals() {
 void restore_signals(const sigset_t& mask) { pthread_sigmask(SIG_SETMASK, &mask, nullptr); }
 
 std::jthread start_thread(const char* name, std::function<void()> body) {
-  const SignalsBlocked blocked;  // a new thread inherits its maker's mask
+  const SignalsBlocked blocked;  // a new thread inherits its creator's mask
   return std::jthread([name, body = std::move(body)] {
     pthread_setname_np(pthread_self(), name);
     body();
   });
 }
 
-// Since Linux 6.12 a thread that asks for shorter turns gets them sooner. Its share stays the same, so it needs no
-// privilege. Older kernels ignore the request.
+// Since Linux 6.12 a thread that asks for shorter time slices is scheduled sooner. Its share of the core stays the
+// same, so it needs no privilege. Older kernels ignore the request.
 void ask_for_prompt_wakeups() {
   struct {  // the kernel's sched_attr, which the C library lacks
     uint32_t size, policy;
     uint64_t flags;
     int32_t nice;
     uint32_t priority;
-    uint64_t turn_ns, deadline, period;
-  } manner{};
-  if (syscall(SYS_sched_getattr, 0, &manner, sizeof manner, 0) != 0 || manner.policy != SCHED_OTHER) return;
-  manner.turn_ns = 100'000;  // the least allowed
-  syscall(SYS_sched_setattr, 0, &manner, 0);
+    uint64_t slice_ns, deadline, period;
+  } attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) != 0 || attributes.policy != SCHED_OTHER) return;
+  attributes.slice_ns = 100'000;  // the least allowed
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
 }  // namespace halyard

@@ -24,7 +24,7 @@ class SignalsBlocked {
 
 // Starts a thread that takes none of the program's signals.
 std::jthread start_thread(const char* name, std::function<void()> body);
-// Lets the calling thread, which works in short bursts, take a core from one that computes as soon as it wakes.
+// Asks the kernel to let the calling thread, which works in short bursts, preempt a computing thread when it wakes.
 void ask_for_prompt_wakeups();
 
 }  // namespace halyard

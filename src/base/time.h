@@ -17,9 +17,9 @@ constexpr Time kNever = Time::max();
 
 inline Time now() { return std::chrono::steady_clock::now(); }
 
-// From half of `gap` to one and a half, by `luck`. A full queue takes the head of a burst and loses the rest, so probes
-// must not fall into step with anything.
-inline Duration jittered(Duration gap, uint64_t luck) { return gap / 2 + Duration(luck % (gap.count() + 1)); }
+// A time between half of `gap` and one and a half times it, chosen by `random`. A full queue drops all but the head of
+// a burst, so periodic probes must not become synchronized with each other.
+inline Duration jittered(Duration gap, uint64_t random) { return gap / 2 + Duration(random % (gap.count() + 1)); }
 
 inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 

@@ -41,6 +41,7 @@ struct Report {
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
 };
+static_assert(std::has_unique_object_representations_v<Report>, "padding would be sent uninitialized");
 
 // What a launcher tells its ranks while they run lies in a page that it shares with them, one byte for each rank.
 using RankFlags = std::atomic<uint8_t>;

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdlib>
 
+#include "base/proc.h"
 #include "bootstrap/control.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
@@ -35,6 +36,7 @@ Fd borrow(int control) {
 
 // The launcher sees its own children exit, but needs help to see any further.
 Fd pidfd_if_wrapped(const Fd& control) {
+  if (is_under_valgrind()) return {};
   if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
   return Fd(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
 }

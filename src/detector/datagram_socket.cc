@@ -21,7 +21,10 @@ constexpr std::string_view kJobTagPurpose = "datagram mark";
 constexpr size_t kBatch = thresholds::kDatagramsPerRead;
 
 bool attach(const Fd& socket, int name, std::span<sock_filter> program) {
-  const sock_fprog whole{static_cast<uint16_t>(program.size()), program.data()};
+  sock_fprog whole;
+  std::memset(&whole, 0, sizeof whole);  // its padding too, which Valgrind checks
+  whole.len = static_cast<uint16_t>(program.size());
+  whole.filter = program.data();
   return setsockopt(socket.get(), SOL_SOCKET, name, &whole, sizeof whole) == 0;
 }
 

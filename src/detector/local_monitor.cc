@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/proc.h"
+
 namespace halyard {
 namespace {
 
@@ -28,7 +30,7 @@ std::vector<Identity> ExitMonitor::follow(const std::vector<Identity>& processes
   std::erase_if(pidfds_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
   std::vector<Identity> gone;
   for (const Identity process : processes) {
-    if (pidfds_.contains(process)) continue;
+    if (pidfds_.contains(process) || is_under_valgrind()) continue;
     // If the system gives no pidfd, the exit is detected by silence instead.
     const long pidfd = syscall(SYS_pidfd_open, view.endpoint(process.rank).pid, 0);
     if (pidfd < 0 && errno == ESRCH) gone.push_back(process);

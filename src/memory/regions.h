@@ -55,8 +55,8 @@ class Regions {
     return fits(region, offset, bytes) ? region.data() + offset : nullptr;
   }
 
-  // Offsets count from the aligned word in which a region starts, so that a sender can tell from an offset alone whether
-  // the target is aligned. This is the distance from that word to the region.
+  // Offsets count from the aligned word in which a region starts, so that a sender can tell from an offset alone
+  // whether the target is aligned. This is the distance from that word to the region.
   static uint64_t skew(ByteView region) { return reinterpret_cast<uintptr_t>(region.data()) % 8; }
 
   static bool fits(ByteSpan region, uint64_t offset, uint64_t bytes) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/error.h"
+#include "base/proc.h"
 #include "memory/thresholds.h"
 
 namespace halyard {
@@ -17,12 +18,14 @@ constexpr long kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
 }  // namespace
 
 Fd Segment::make_file(SegmentSizes wanted) {
-  const SegmentSizes sizes = SegmentSizes::choose(wanted, kControlBytes, ResourceLimits::of_this_process());
+  const ResourceLimits limits = ResourceLimits::of_this_process();
+  if (wanted.arena == 0 && is_under_valgrind()) wanted.arena = thresholds::kValgrindArenaBytes;
+  const SegmentSizes sizes = SegmentSizes::choose(wanted, kControlBytes, limits);
   Fd file;
   try {
     file = make_memory_file("halyard-heap", kControlBytes + sizes.total());
-    // A trial mapping finds a lack of address space while halyard_init can still be called again.
-    const Mapping trial(file, Mapping::Access::kRead, kOwnHeapAlignment);
+    // A trial mapping finds a limit that is too low while halyard_init can still be called again.
+    if (limits.address_bytes != UINT64_MAX) const Mapping trial(file, Mapping::Access::kRead, kOwnHeapAlignment);
   } catch (const Error& error) {
     fail(error.status(), "{}, or lower HALYARD_HEAP_SIZE ({} MiB) or HALYARD_ARENA_SIZE ({} MiB)", error.what(),
          sizes.heap / kMiB, sizes.arena / kMiB);

@@ -21,6 +21,8 @@ constexpr size_t kArenaAddressDivisor = 32;
 constexpr size_t kSharedDataAddressDivisor = 8;
 // A peer's segment is mapped only if this fraction of the limit then remains for the program.
 constexpr size_t kSpareAddressDivisor = 4;
+// Valgrind gives a program only about 60 GiB of addresses, and is slow to map them.
+constexpr size_t kValgrindArenaBytes = 1 * kGiB;
 // The least that holds the world group's channels, however tight the limits are.
 constexpr size_t kLeastArenaBytes = 16 * kMiB;
 // A segment is made private a piece at a time, so that doing so needs little address space.

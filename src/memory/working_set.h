@@ -1,5 +1,6 @@
-// Tells whether a put should use non-temporal stores, which bypass the cache. If what this host's ranks write in one round
-// cannot all stay in the cache, fetching the lines that they overwrite is wasted, and is a third of the memory traffic.
+// Tells whether a put should use non-temporal stores, which bypass the cache. If what this host's ranks write in one
+// round cannot all stay in the cache, fetching the lines that they overwrite is wasted, and is a third of the memory
+// traffic.
 //
 // A round runs from one wait to the next, and the other ranks are assumed to write as much as this one.
 #pragma once
@@ -26,7 +27,9 @@ class WorkingSet {
     latest_.store(to, kRelaxed);
     return stores_.overflows_with(again ? 0 : bytes);
   }
-  bool frames_outgrow_cache(size_t bytes) { return bytes >= thresholds::kLeastNontemporalBytes && frames_.overflows_with(bytes); }
+  bool frames_outgrow_cache(size_t bytes) {
+    return bytes >= thresholds::kLeastNontemporalBytes && frames_.overflows_with(bytes);
+  }
 
   void end_round() {
     if (stores_.end_round()) latest_.store(nullptr, kRelaxed);
@@ -60,7 +63,8 @@ class WorkingSet {
 
   ByteCount stores_;
   ByteCount frames_;
-  std::atomic<const std::byte*> latest_{nullptr};  // the last put's target, which counts once however often it is written
+  std::atomic<const std::byte*> latest_{
+      nullptr};  // the last put's target, which counts once however often it is written
 };
 
 }  // namespace halyard

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "base/error.h"
+#include "base/proc.h"
 
 namespace halyard {
 
@@ -35,8 +36,9 @@ std::span<const epoll_event> Poller::collect(Events& storage, Time deadline) con
   } else {
     const Duration left = std::clamp<Duration>(deadline - now(), 0s, 1h);
     const timespec timeout = to_timespec(left);
-    count = syscall(SYS_epoll_pwait2, epoll_.get(), storage.data(), storage.size(), &timeout, nullptr, 0);
-    if (count < 0 && errno != EINTR)
+    const bool tried = !is_under_valgrind();
+    if (tried) count = syscall(SYS_epoll_pwait2, epoll_.get(), storage.data(), storage.size(), &timeout, nullptr, 0);
+    if (!tried || (count < 0 && errno != EINTR))
       count = wait_ms(std::chrono::ceil<std::chrono::milliseconds>(left).count());  // before Linux 5.11
   }
   return std::span(storage).first(std::max(count, 0L));

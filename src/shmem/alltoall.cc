@@ -1,14 +1,11 @@
 #include "shmem/alltoall.h"
+#include "shmem/thresholds.h"
 
 #include <cstring>
 #include <utility>
 
 namespace halyard::shmem {
 namespace {
-
-// journal/openshmem-layer.md has the measurements behind these.
-constexpr int kLargestDirectTeam = 64;
-constexpr size_t kLargestRelayedBlock = 1024;
 
 // A block is what one PE sends to another: `count` elements. Strides are in bytes, and hold between blocks too.
 struct Exchange {
@@ -29,7 +26,8 @@ struct Exchange {
 };
 
 bool exchange_directly(Team& team, const Exchange& exchange) {
-  // When everyone dials everyone, first contact may take longer than a put is allowed.
+  // When every PE connects to every other, a first contact can outlast the failure timeout, which this call is not held
+  // to.
   if (!team.connect()) return false;
   // The standard makes the caller see to it that every `dest` is ready, but programs that loop often do not.
   if (!team.sync()) return false;
@@ -45,8 +43,8 @@ bool exchange_directly(Team& team, const Exchange& exchange) {
   return ok(halyard_quiet(team.context())) && team.sync();
 }
 
-// Bruck's algorithm, which needs logarithmically many peers. Slot i of `dest` holds a block that has i PEs to go in
-// all, and there is a round for each bit of i.
+// Bruck's algorithm, which needs logarithmically many peers. Slot i of `dest` holds a block whose destination is i PEs
+// after its source, and there is a round for each bit of i.
 bool exchange_by_relay(Team& team, const Exchange& exchange) {
   const int size = team.size();
   const size_t packed_stride = exchange.element_bytes;
@@ -99,7 +97,7 @@ int alltoall(shmem_team_t handle, void* dest, const void* source, ptrdiff_t dest
                           element_bytes};
   return collectively(handle, [&](Team& team) {
     if (exchange.block_bytes() == 0) return true;
-    const bool relay = team.size() > kLargestDirectTeam && exchange.block_bytes() <= kLargestRelayedBlock;
+    const bool relay = team.size() > kLargestDirectTeam && exchange.block_bytes() <= kLargestRelayedBlockBytes;
     return relay ? exchange_by_relay(team, exchange) : exchange_directly(team, exchange);
   });
 }

@@ -24,8 +24,8 @@ void update(shmem_ctx_t ctx, T* word, T operand, int pe) {
   apply<T, kOp>(ctx, nullptr, word, 0, operand, pe);
 }
 
-// The standard lets this pass the caller's own earlier updates, but most networks do not, and programs have come to
-// rely on that. The fence costs little beside a round trip.
+// The standard lets a fetching atomic overtake the caller's earlier updates, but on most networks it cannot, and
+// programs rely on that. The fence costs little beside a round trip.
 template <typename T, halyard_atomic_op kOp>
 T round_trip(shmem_ctx_t ctx, T* word, T expected, T operand, int pe) {
   T old = expected == 0;  // so that a swap cut short by a failure does not look like a success

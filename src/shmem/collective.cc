@@ -11,7 +11,7 @@ namespace {
 
 bool broadcast(Team& team, void* dest, const void* source, size_t bytes, int root) {
   if (bytes == 0) return true;
-  // The root only reads.
+  // The cast is safe, since a broadcast only reads the root's buffer.
   void* data = team.me() == root ? const_cast<void*>(source) : dest;
   return ok(halyard_broadcast(team.group(), data, bytes, root));
 }
@@ -30,7 +30,8 @@ bool collect(Team& team, void* dest, const void* source, size_t bytes) {
   if (!fcollect(team, sizes.data(), &bytes, sizeof bytes)) return false;
   if (std::count(sizes.begin(), sizes.end(), bytes) == team.size()) return fcollect(team, dest, source, bytes);
 
-  // Each PE offers its part among zeros. Unlike padding the parts, that needs no more room however uneven they are.
+  // Each PE puts its part among zeros, and the results are merged. Unlike padding the parts, that needs no more room
+  // however uneven they are.
   const size_t before = std::accumulate(sizes.begin(), sizes.begin() + team.me(), size_t{0});
   const size_t total = std::accumulate(sizes.begin(), sizes.end(), size_t{0});
   auto* all = static_cast<char*>(dest);

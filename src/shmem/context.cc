@@ -6,7 +6,7 @@
 namespace halyard::shmem {
 namespace {
 
-// The options only restrict how a context is used, and ours gain nothing from that.
+// The options only restrict how a context is used, and Halyard gains nothing from that, so they are ignored.
 int create_context(shmem_team_t handle, shmem_ctx_t* ctx) {
   *ctx = SHMEM_CTX_INVALID;
   if (handle == SHMEM_TEAM_INVALID) return 1;

@@ -7,11 +7,11 @@
 #include <thread>
 
 #include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
 
-constexpr uint64_t kFarewellTimeoutNs = 1'000'000'000;
 constexpr uint64_t kGlobalExitCalled = uint64_t{1} << 32;
 
 std::atomic_flag exiting_globally;
@@ -21,9 +21,10 @@ void set_word(uint64_t* word, uint64_t value, int rank) {
   halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, value, HALYARD_SIGNAL_SET, rank);
 }
 
-// Whether every PE is exiting. This is no collective call, which another PE's barrier could be mistaken for.
+// Whether every PE is exiting. This is a dissemination barrier on words of its own, because a collective call could be
+// matched with an ordinary barrier in a PE that is still running.
 bool exit_barrier(const Pe& pe) {
-  const halyard_wait_options options{.size = sizeof options, .timeout_ns = kFarewellTimeoutNs};
+  const halyard_wait_options options{.size = sizeof options, .timeout_ns = kExitBarrierTimeoutNs};
   uint64_t* word = pe.anchor->exit_barrier;
   for (int64_t distance = 1; distance < pe.size; distance *= 2, ++word) {
     set_word(word, 1, static_cast<int>((pe.rank + distance) % pe.size));
@@ -47,7 +48,7 @@ void become_the_exiting_thread() {
   is_the_exiting_thread = true;
 }
 
-// A PE that is inside a call sees that call fail, finds the notice, and exits in good order too.
+// A PE that is inside a call sees that call fail, finds the exit status in its `global_exit` word, and exits with it.
 void notify_everyone(int status) {
   const Pe& pe = this_pe();
   if (pe.initializations == 0) return;
@@ -55,8 +56,8 @@ void notify_everyone(int status) {
     set_word(&pe.anchor->global_exit, kGlobalExitCalled | static_cast<uint32_t>(status), rank);
   }
   halyard_quiet(HALYARD_DEFAULT_CONTEXT);
-  // This fails their calls now. Our exit would too, but only after exit handlers that may outlast the launcher's
-  // patience.
+  // Starting a recovery fails the other PEs' calls at once. This PE's exit would too, but only after its exit handlers,
+  // and the launcher might kill the others before those had ended.
   std::thread([] { halyard_recover(HALYARD_WORLD); }).detach();
 }
 

@@ -10,8 +10,8 @@ void leave_job_at_exit();
 // Whether this process is a child that a PE has forked. It inherits the exit handlers, but is not in the job.
 bool is_forked_child();
 
-// Exits if the failure that this thread has just seen is a PE's call to shmem_global_exit. It returns true to a thread
-// that is doing so already, and is now in one of the program's exit handlers.
+// Exits if the failure that this thread has just seen is a PE's call to shmem_global_exit. Returns true if this thread
+// is exiting for that reason already, and has called from one of the program's exit handlers.
 bool follow_global_exit();
 bool is_exiting_globally();
 

@@ -7,8 +7,9 @@
 namespace halyard::shmem {
 namespace {
 
-// A call that went ahead alone was no barrier, which the program must be able to learn.
-void heed_failure(const Pe& pe) {
+// After a failure, an allocation may succeed without waiting for the other PEs. It was then not a barrier, so this lets
+// the program see the failure.
+void report_skipped_barrier(const Pe& pe) {
   int met = 0;
   uint64_t seen = 0;
   if (pe.carries_on && !pe.rejoining) ok(halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &seen));
@@ -23,7 +24,7 @@ void* allocate(size_t bytes, size_t alignment) {
   void* memory = nullptr;
   const halyard_status status = halyard_alloc(bytes, alignment, &memory);
   if (status == HALYARD_HEAP_FULL || status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;
-  heed_failure(pe);
+  report_skipped_barrier(pe);
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.emplace(memory, bytes);
   return memory;
@@ -42,7 +43,7 @@ void release(void* memory) {
   size_of(memory);
   if (!ok(halyard_free(memory))) return;
   Pe& pe = this_pe();
-  heed_failure(pe);
+  report_skipped_barrier(pe);
   const std::lock_guard lock(pe.allocations_mutex);
   pe.allocations.erase(memory);
 }
@@ -88,7 +89,8 @@ uint64_t symmetric_offset(const void* memory) {
 void free_all_allocations() {
   Pe& pe = this_pe();
   const std::lock_guard lock(pe.allocations_mutex);
-  // Every PE goes in the order of the offsets. They have passed their last barrier, so a failure here harms nobody.
+  // Every PE frees its blocks in the order of their offsets. All have passed their last barrier, so a failure here
+  // harms nobody.
   for (const auto& [memory, bytes] : pe.allocations) halyard_free(const_cast<void*>(memory));
   pe.allocations.clear();
 }

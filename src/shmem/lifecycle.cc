@@ -10,11 +10,10 @@
 #include "shmem/environment.h"
 #include "shmem/exit.h"
 #include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
-
-constexpr size_t kHeapSlack = size_t{4} << 20;  // for the anchor and for alignment
 
 std::mutex lifecycle_mutex;
 
@@ -33,7 +32,7 @@ bool join_job(const Image& image) {
       std::fprintf(stderr, "halyard: SHMEM_SYMMETRIC_SIZE is \"%s\"; give a size such as 512m or 1.5g\n", text);
       return false;
     }
-    options.heap_bytes = *bytes + kHeapSlack;
+    options.heap_bytes = *bytes + kHeapSlackBytes;
   }
   if (image.is_movable()) {
     options.variables = image.variables.data();
@@ -102,7 +101,8 @@ void initialize_or_exit() {
   if (!initialize()) std::exit(EXIT_FAILURE);
 }
 
-// One attempt. The PEs' epochs differ if an earlier attempt succeeded on only some of them.
+// Makes one attempt to recover, and agrees on the next epoch. The PEs' epochs differ if an earlier attempt succeeded on
+// only some of them.
 halyard_status recover_world(Pe& pe) {
   const halyard_status status = halyard_recover(HALYARD_WORLD);
   if (status != HALYARD_OK) return status;

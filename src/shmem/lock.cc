@@ -3,8 +3,8 @@
 // The program's `long` is two words. The tail, used on one PE only, names the last PE in the queue. The node, on each
 // PE in the queue, names its successor and says whether it has been granted the lock.
 //
-// Nobody alive may know which locks a dead PE held, so recovery cannot visit them. Instead the tail carries the epoch
-// in which it was written, and a tail from another epoch means that the lock is free.
+// It may be that no live PE knows which locks a dead PE held, so recovery cannot visit them. Instead the tail carries
+// the epoch in which it was written, and a tail from another epoch means that the lock is free.
 #include "shmem/pe.h"
 
 namespace halyard::shmem {

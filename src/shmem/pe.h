@@ -13,9 +13,9 @@
 
 namespace halyard::shmem {
 
-// The library's own block of the heap, and the origin of heap offsets.
+// The library's own block of the symmetric heap. Heap offsets count from its address.
 struct Anchor {
-  uint64_t exit_barrier[32];  // a word for each round
+  uint64_t exit_barrier[32];  // a word for each round of the barrier in exit.cc
   uint64_t global_exit;       // once a PE has called shmem_global_exit: bit 32, and the status below it
 };
 

@@ -6,11 +6,10 @@
 #include <vector>
 
 #include "shmem/team.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
-
-constexpr size_t kMostBytesToGather = size_t{256} << 10;
 
 template <typename T>
 bool is_nan(T value) {
@@ -63,7 +62,7 @@ bool reduce(Team& team, const Operation& op) {
   return ok(halyard_allreduce_with(team.group(), op.source, op.dest, op.count, op.element_bytes, op.combine, nullptr));
 }
 
-// One collective, in which everyone gets everything. Zero bits are zero in every type.
+// Every PE gathers all the values, and sums its own prefix. A sum starts from zero bits, which are zero in every type.
 bool scan_by_gathering(Team& team, const Operation& op, bool inclusive) {
   std::vector<std::byte> all(team.size() * op.bytes());
   if (!ok(halyard_allgather(team.group(), op.source, all.data(), op.bytes()))) return false;
@@ -96,7 +95,8 @@ bool scan_by_doubling(Team& team, const Operation& op, bool inclusive) {
 
 template <bool kInclusive>
 bool scan(Team& team, const Operation& op) {
-  return (op.bytes() <= kMostBytesToGather / team.size() ? scan_by_gathering : scan_by_doubling)(team, op, kInclusive);
+  return (op.bytes() <= kLargestGatheredScanBytes / team.size() ? scan_by_gathering : scan_by_doubling)(team, op,
+                                                                                                        kInclusive);
 }
 
 int run(shmem_team_t handle, bool (&algorithm)(Team&, const Operation&), const Operation& op) {

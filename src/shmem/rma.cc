@@ -46,7 +46,7 @@ void update_signal(shmem_ctx_t ctx, T* word, T value, int pe) {
   put_signal<T, halyard_put_signal>(ctx, nullptr, nullptr, 0, word, value, kOp, pe);
 }
 
-// All in bytes.
+// The shape of a strided transfer. Its strides are in bytes.
 struct Blocks {
   ptrdiff_t dest_stride;
   ptrdiff_t source_stride;
@@ -57,7 +57,8 @@ struct Blocks {
   static Blocks of(ptrdiff_t dst, ptrdiff_t sst, size_t elements, size_t count) {
     return {dst * ptrdiff_t{sizeof(T)}, sst * ptrdiff_t{sizeof(T)}, elements * sizeof(T), elements == 0 ? 0 : count};
   }
-  // The specification asks for this, but other libraries let strides be zero or negative, and programs have used that.
+  // The specification requires blocks that ascend without overlapping, but other libraries let strides be zero or
+  // negative, and programs have used that.
   bool ascend() const { return std::min(dest_stride, source_stride) >= static_cast<ptrdiff_t>(bytes); }
 
   void one_by_one(decltype(get<char, halyard_get>)* copy, shmem_ctx_t ctx, void* dest, const void* source,

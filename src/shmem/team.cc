@@ -1,10 +1,13 @@
 #include "shmem/team.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <initializer_list>
 #include <numeric>
 
 #include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
@@ -21,7 +24,8 @@ uint64_t mix(std::initializer_list<uint64_t> values) {
   return hash;
 }
 
-// The ranks on this host, if their heaps can be mapped. That depends only on the job's settings, so one of them tells.
+// The ranks on this host if they can all map each other's heaps, and otherwise only this one. Each must reach the same
+// answer by itself. Given enough address space that depends only on the job's settings, so trying one heap is enough.
 std::vector<int> ranks_sharing_memory(const Pe& pe) {
   std::vector<int> ranks;
   int own_host = 0;
@@ -29,6 +33,8 @@ std::vector<int> ranks_sharing_memory(const Pe& pe) {
   for (int rank = 0, host = 0; rank < pe.size; ++rank) {
     if (ok(halyard_host_of(rank, &host)) && host == own_host) ranks.push_back(rank);
   }
+  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur / ranks.size() < kAddressBytesPerPe)
+    return {pe.rank};
   const int other = ranks.front() == pe.rank ? ranks.back() : ranks.front();
   void* pointer = nullptr;
   const bool unmappable = halyard_pointer_to(pe.anchor, other, &pointer) == HALYARD_OK && !pointer;
@@ -56,7 +62,8 @@ int Team::pe_of(int rank) const {
 halyard_status Team::open() {
   if (group_) return HALYARD_OK;
   halyard_group group = nullptr;
-  // Recovery is for the whole job. A PE that goes to it must not leave the rest of an unharmed team waiting.
+  // The group is a child of the world, so it breaks whenever the world does. Otherwise a PE that left to recover the
+  // world would leave the rest of an unharmed team waiting.
   const auto create = [&] {
     return halyard_group_create_within(HALYARD_WORLD, ranks_.data(), ranks_.size(), tag_, &group);
   };

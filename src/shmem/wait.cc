@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "shmem/pe.h"
+#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
@@ -12,9 +13,7 @@ namespace {
 static_assert(SHMEM_CMP_EQ == HALYARD_EQ && SHMEM_CMP_NE == HALYARD_NE && SHMEM_CMP_GT == HALYARD_GT &&
               SHMEM_CMP_GE == HALYARD_GE && SHMEM_CMP_LT == HALYARD_LT && SHMEM_CMP_LE == HALYARD_LE);
 
-// Another thread may change a word by a plain store. That wakes nobody, so a sleeping wait looks again from time to
-// time. Halyard itself looks more often once anyone has a pointer from shmem_ptr.
-constexpr halyard_wait_options kLookAgain{.size = sizeof(halyard_wait_options), .timeout_ns = 50'000'000};
+constexpr halyard_wait_options kLookAgain{.size = sizeof(halyard_wait_options), .timeout_ns = kLookAgainNs};
 
 // `index` is set to the condition that holds.
 inline bool await(std::span<const halyard_condition> conditions, size_t& index) {
@@ -41,7 +40,8 @@ halyard_condition condition(const T* word, int cmp, T value) {
   return {word, static_cast<uint64_t>(value), static_cast<halyard_compare>(cmp), kType};
 }
 
-// Only a quick guess, since the kernel may be half way through writing the word. Halyard's own test knows when it is.
+// This is only a quick filter, since the kernel may be half way through writing the word. Halyard's own test knows when
+// it is.
 template <typename T>
 [[gnu::no_sanitize_thread]] bool seems_to_hold(const halyard_condition& condition) {
   const T seen = __atomic_load_n(static_cast<const T*>(condition.word), __ATOMIC_RELAXED);
@@ -79,7 +79,8 @@ std::span<halyard_condition> wait_set(T* words, size_t count, const int* exclude
   return conditions;
 }
 
-// A series of calls must come to every word that is ready. Taking turns could fall into step with the caller's loop.
+// Repeated calls must eventually return every word that is ready. A rotating start could fall into step with the
+// caller's loop, and never reach some.
 void start_at_random(std::span<halyard_condition> conditions) {
   thread_local std::minstd_rand random;
   std::swap(conditions.front(), conditions[random() % conditions.size()]);
@@ -152,7 +153,7 @@ SHMEMI_CALL(uint64_t, shmem_signal_wait_until, (uint64_t * sig_addr, int cmp, ui
 }
 
 SHMEMI_CALL(uint64_t, shmem_signal_fetch, (const uint64_t* sig_addr)) {
-  // Programs poll with this. A test that is never met moves what has arrived, and notices a failure.
+  // Programs poll with this. A test that can never be met still polls the network, and reports a failure.
   int met = 0;
   uint64_t seen = 0;
   ok(halyard_test(sig_addr, HALYARD_LT, 0, nullptr, &met, &seen));

@@ -1,0 +1,25 @@
+// The OpenSHMEM layer's thresholds, each with its reason. journal/openshmem-layer.md has the measurements.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace halyard::shmem {
+
+// In an all-to-all, a larger team relays blocks of up to this size through a logarithmic number of peers, since opening
+// a path to every PE would cost more than the extra copies.
+constexpr int kLargestDirectTeam = 64;
+constexpr size_t kLargestRelayedBlockBytes = 1024;
+// A scan gathers everyone's values with one collective if they total no more than this. Otherwise it takes several
+// rounds.
+constexpr size_t kLargestGatheredScanBytes = size_t{256} << 10;
+// Added to SHMEM_SYMMETRIC_SIZE, for the library's own block and for alignment.
+constexpr size_t kHeapSlackBytes = size_t{4} << 20;
+// Under a limit on address space of less than this for each PE on the host, some of their heaps may not be mapped.
+constexpr uint64_t kAddressBytesPerPe = uint64_t{32} << 30;
+// How long a PE that exits without shmem_finalize waits to see whether all the others do too.
+constexpr uint64_t kExitBarrierTimeoutNs = 1'000'000'000;
+// Another thread may change a word by a plain store, which wakes nobody. So a sleeping wait looks again this often.
+constexpr uint64_t kLookAgainNs = 50'000'000;
+
+}  // namespace halyard::shmem
