@@ -1,6 +1,4 @@
 """The template of a Spack recipe. `make release` fills in the version, the address and the checksum of its archive."""
-import os
-
 from spack.package import *
 
 
@@ -35,9 +33,9 @@ class Halyard(CMakePackage):
     depends_on("pmix", when="+pmix")
 
     with when("+python"):
-        extends("python@3.9:")
-        depends_on("py-numpy@1.21:", type=("build", "run"))
-        depends_on("py-cffi@1.14:", type=("build", "run"))
+        depends_on("python@3.9:", type="run")
+        depends_on("py-numpy@1.21:", type="run")
+        depends_on("py-cffi@1.14:", type="run")
 
     conflicts("%gcc@:11", msg="Halyard needs C++20 as GCC 12 has it")
     requires("platform=linux", msg="Halyard uses epoll, memfd and pidfd")
@@ -45,12 +43,14 @@ class Halyard(CMakePackage):
     def cmake_args(self):
         # The tests need two MPI libraries and more, which `make test` installs from Debian. The seismic example
         # needs segyio, which Spack lacks.
-        arguments = [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False),
-                     self.define_from_variant("HALYARD_WITH_PMIX", "pmix"),
-                     self.define_from_variant("HALYARD_WITH_LIBURING", "uring")]
+        return [self.define("HALYARD_TESTS", False), self.define("HALYARD_EXAMPLES", False),
+                self.define("HALYARD_PYTHON_DIR", "lib/python3/site-packages"),
+                self.define_from_variant("HALYARD_WITH_PMIX", "pmix"),
+                self.define_from_variant("HALYARD_WITH_LIBURING", "uring")]
+
+    def setup_run_environment(self, env):
         if self.spec.satisfies("+python"):
-            arguments.append(self.define("HALYARD_PYTHON_DIR", os.path.relpath(python_platlib, self.prefix)))
-        return arguments
+            env.prepend_path("PYTHONPATH", self.prefix.lib.python3.join("site-packages"))
 
     def test_openshmem(self):
         """Builds an OpenSHMEM program with oshcc and runs it on two PEs."""

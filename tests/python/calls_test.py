@@ -81,6 +81,8 @@ class Transfers(unittest.TestCase):
         inbox, signal = halyard.zeros(4), halyard.signals(2)
         for error, words, call in (
                 (TypeError, "float32", lambda: halyard.put(inbox, np.zeros(4, "float32"), NEXT)),
+                (TypeError, "int64", lambda: halyard.put(inbox, np.zeros(4, "int64"), NEXT, signal=signal[:1])),
+                (halyard.InvalidArgument, "rank", lambda: halyard.put(inbox, inbox, SIZE, signal=signal[:1])),
                 (ValueError, "shape", lambda: halyard.put(inbox, np.zeros(5), NEXT)),
                 (TypeError, "not list", lambda: halyard.put(inbox, [0.0] * 4, NEXT)),
                 (TypeError, "slice", lambda: halyard.wait(signal[0], "==", 1)),

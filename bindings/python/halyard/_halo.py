@@ -46,8 +46,8 @@ class Halo:
         self._handle = result_of("halyard_halo", lib.halyard_halo_create_typed, group._handle, described,
                                  [_strip_type(edge.dtype) for edge in edges], len(edges))
         # An edge has only a few buffers, and making an array costs more than the C call, so each is made once.
-        self._outboxes: dict[tuple[int, Any], Array] = {}
-        self._inboxes: dict[tuple[int, Any], Array] = {}
+        self._outboxes: list[dict[Any, Array]] = [{} for _ in edges]
+        self._inboxes: list[dict[Any, Array]] = [{} for _ in edges]
         self._strip = ffi.new("void**")
 
     def close(self) -> None:
@@ -58,18 +58,16 @@ class Halo:
         """Where to write the strip that the next start sends along that edge. Ask again at each step."""
         if status := lib.halyard_halo_outbox(self._handle, edge, self._strip):
             check(status)
-        key = edge, self._strip[0]
-        if (strip := self._outboxes.get(key)) is None:
-            strip = self._outboxes[key] = view(key[1], *self._sent[edge])
+        if (strip := self._outboxes[edge].get(self._strip[0])) is None:
+            strip = self._outboxes[edge][self._strip[0]] = view(self._strip[0], *self._sent[edge])
         return strip
 
     def inbox(self, edge: int) -> Array:
         """The strip that the latest wait received along that edge. It may be read until the next start."""
         if status := lib.halyard_halo_inbox(self._handle, edge, self._strip):
             check(status)
-        key = edge, self._strip[0]
-        if (strip := self._inboxes.get(key)) is None:
-            strip = self._inboxes[key] = view(key[1], *self._received[edge])
+        if (strip := self._inboxes[edge].get(self._strip[0])) is None:
+            strip = self._inboxes[edge][self._strip[0]] = view(self._strip[0], *self._received[edge])
             strip.flags.writeable = False
         return strip
 

@@ -15,6 +15,11 @@ ffi.cdef((_FOLDER / "halyard.cdef").read_text())
 lib: Any = ffi.dlopen(str((_FOLDER / (_FOLDER / "library.path").read_text().strip()).resolve()))
 
 
+# ffi.from_buffer without its Python wrapper, which would cost as much again.
+from_buffer: Any = ffi._backend.from_buffer
+BYTES, WORDS = ffi.typeof("char[]"), ffi.typeof("uint64_t[]")
+
+
 def choose(what: str, name: str, options: dict[str, int]) -> int:
     """Returns the constant for one of a few names."""
     if name not in options:

@@ -3,12 +3,16 @@ from __future__ import annotations
 
 from typing import Any
 
+import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _job
 from ._arrays import Array, Shape, bytes_for, contiguous, view
 from ._errors import check, result_of
 from ._library import ffi, lib
+
+
+SIGNAL = np.dtype("uint64")
 
 
 def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
@@ -21,7 +25,7 @@ def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
 
 def signals(count: int = 1) -> Array:
     """Allocates signal words, which are 0. Collective. Name one of several by a slice, as in ``words[i:i + 1]``."""
-    return zeros(count, "uint64")
+    return zeros(count, SIGNAL)
 
 
 def free(array: Array) -> None:

@@ -8,13 +8,14 @@ import numpy as np
 
 from ._arrays import Array, checked, first_element
 from ._errors import check, result_of
-from ._library import choose, ffi, lib
-from ._memory import bits_of, word_of
+from ._library import BYTES, WORDS, choose, ffi, from_buffer, lib
+from ._memory import SIGNAL, bits_of, word_of
 
 SignalOp = Literal["set", "add"]
 AtomicOp = Literal["set", "add", "and", "or", "xor", "compare_swap", "read"]
 
 _SIGNAL_OPS = {"set": lib.HALYARD_SIGNAL_SET, "add": lib.HALYARD_SIGNAL_ADD}
+_put_signal = lib.halyard_put_signal
 _ATOMIC_OPS = {name: getattr(lib, f"HALYARD_ATOMIC_{name.upper()}")
                for name in ("set", "add", "and", "or", "xor", "compare_swap", "read")}
 
@@ -81,6 +82,20 @@ class Context:
         It returns when ``source`` may be changed, which says nothing about arrival. With ``blocking=False``, leave
         ``source`` alone until the next :meth:`quiet`.
         """
+        # The usual case, in as few steps as possible. Whatever is unusual or wrong falls through to the general one.
+        try:
+            usual = (blocking and signal is not None and signal.dtype is SIGNAL and signal.shape == (1,)
+                     and target.dtype is source.dtype and target.shape == source.shape)
+            if usual:
+                far, near, word = from_buffer(BYTES, target), from_buffer(BYTES, source), from_buffer(WORDS, signal)
+                how = _SIGNAL_OPS[op]
+        except (AttributeError, KeyError, TypeError, ValueError):
+            usual = False
+        if usual:
+            if status := _put_signal(self._handle, far, near, len(near), word, value, how, rank):
+                check(status)
+            return
+
         update = (ffi.NULL, 0, 0) if signal is None else (
             word_of(signal, "the signal"), bits_of(value, signal), choose("op", op, _SIGNAL_OPS))
         if not _check_pair(target, source, "the source", writable=False):

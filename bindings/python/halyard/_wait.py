@@ -5,11 +5,13 @@ import math
 import time
 from typing import Any, Callable, Iterable, Literal, Sequence, Tuple
 
+import numpy as np
+
 from ._arrays import Array
 from ._errors import check
 from ._group import Group, world
-from ._library import choose, ffi, lib, sized
-from ._memory import bits_of, word_of
+from ._library import WORDS, choose, ffi, from_buffer, lib, sized
+from ._memory import SIGNAL, bits_of, word_of
 
 Compare = Literal["==", "!=", ">", ">=", "<", "<="]
 Condition = Tuple[Array, Compare, int]
@@ -19,6 +21,8 @@ _COMPARES = {"==": lib.HALYARD_EQ, "!=": lib.HALYARD_NE, ">": lib.HALYARD_GT, ">
 _WORD_TYPES = {(kind, size): getattr(lib, f"HALYARD_WORD_{kind.upper()}{8 * size}") for kind in "ui" for size in (2, 4, 8)}
 # A wait returns to Python this often, so that signal handlers run and Ctrl-C leaves the job usable.
 _SLICE_SECONDS = 0.1
+_DEFAULT_OPTIONS = sized("halyard_wait_options", timeout_ns=int(1e9 * _SLICE_SECONDS))
+_new, _WORD = ffi._backend.newp, ffi.typeof("uint64_t*")
 
 
 def _conditions(conditions: Sequence[Condition]) -> Any:
@@ -29,6 +33,10 @@ def _conditions(conditions: Sequence[Condition]) -> Any:
 
 def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Group, timeout: float | None) -> None:
     """Calls `function` with wait options, again after each slice of the timeout."""
+    if ranks is None and group is world and timeout is None:
+        while (status := function(_DEFAULT_OPTIONS)) == lib.HALYARD_TIMED_OUT:
+            pass
+        return check(status)
     options = sized("halyard_wait_options", group=group._handle)
     if ranks is not None:
         listed = list(ranks)
@@ -50,11 +58,11 @@ def wait(signal: Array, compare: Compare, value: int, *, ranks: Iterable[int] | 
     It raises :class:`PeerFailed` if one of ``ranks``, or else a member of ``group``, has failed, and :class:`TimedOut`
     after ``timeout`` seconds.
     """
-    word, seen = word_of(signal, "the signal"), ffi.new("uint64_t*")
-    if signal.dtype.kind != "u":
+    if not (isinstance(signal, np.ndarray) and signal.dtype == SIGNAL and signal.size == 1):
+        word_of(signal, "the signal")
         raise TypeError("a signal is a uint64; wait_any takes other integers")
-    arguments = word, choose("the comparison", compare, _COMPARES), bits_of(value, signal)
-    _call(lambda options: lib.halyard_wait(*arguments, options, seen), ranks, group, timeout)
+    word, how, seen = from_buffer(WORDS, signal), choose("the comparison", compare, _COMPARES), _new(_WORD)
+    _call(lambda options: lib.halyard_wait(word, how, value, options, seen), ranks, group, timeout)
     return int(seen[0])
 
 
