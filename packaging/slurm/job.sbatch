@@ -34,11 +34,13 @@ requeue() {
 }
 trap 'requeue "the time limit is near"' USR1
 
-# srun reports a failure if any node was lost, even when the job finished without it. So each launcher that ends well
-# says so in a file. It runs in the background, because bash takes a trap only between commands.
-finished=.halyard-finished-$SLURM_JOB_ID
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c '"$@" && touch "$0"' "$finished" \
+# srun reports a failure if any node was lost, even when the job finished without it. So each launcher writes down its
+# own status, and the last one stands. srun runs in the background, because bash takes a trap only between commands.
+outcome=.halyard-status-$SLURM_JOB_ID
+rm -f "$outcome"
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c '"$@"; echo $? >"$0"' "$outcome" \
   halyard run -n $((hosts * ranks_per_node)) --hosts $hosts --restarts "$restarts" -- "$@" &
 wait
 
-rm "$finished" 2>/dev/null || requeue "the job has failed"
+status=$(cat "$outcome" && rm "$outcome")
+[ "$status" = 0 ] || requeue "the job has failed"

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "launcher/slurm.h"
+
 namespace halyard {
 
 void add_job_options(CLI::App& command, JobOptions& options) {
@@ -14,23 +16,28 @@ void add_job_options(CLI::App& command, JobOptions& options) {
       ->type_name("K");
   command.add_flag("--bind", options.bind, "Give each rank its own share of this host's cores");
 
-  CLI::Option* hosts = command.add_option("--hosts", options.hosts, "How many hosts there are");
+  CLI::Option* hosts = command.add_option("--hosts", options.hosts,
+                                          "How many hosts there are; under srun, its further tasks are spares");
   hosts->type_name("H")->group(kManyHosts);
   CLI::Option* index = command.add_option("--host-index", options.host_index, "Which host this is, from 0");
   index->type_name("I")->group(kManyHosts)->needs(hosts);
   CLI::Option* spare =
       command.add_flag("--spare", options.spare, "Stand by, and take the ranks of a host that is lost");
   spare->group(kManyHosts)->needs(hosts)->excludes(index);
-  command.add_option("--rendezvous", options.rendezvous, "Where the hosts meet: an address of one, or of several")
-      ->type_name("ADDR:PORT[,...]")
-      ->group(kManyHosts)
-      ->needs(hosts)
-      ->check([=](const std::string&) { return *index || *spare ? "" : "it needs --host-index or --spare"; });
+  CLI::Option* rendezvous =
+      command.add_option("--rendezvous", options.rendezvous, "Where the hosts meet: an address of one, or of several")
+          ->type_name("ADDR:PORT[,...]")
+          ->group(kManyHosts);
   command
       .add_option("--max-guests", options.most_guests,
                   "With no spare, run at most this many of a lost host's ranks here; by default, as many as fit")
       ->type_name("N")
       ->group(kManyHosts);
+
+  command.parse_complete_callback([=, &options] {
+    if (*index || *spare || place_in_slurm_step(options, hosts->count() > 0)) return;
+    if (*rendezvous) throw CLI::ValidationError("--rendezvous", "it needs --hosts, and --host-index or --spare");
+  });
 }
 
 std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own) {

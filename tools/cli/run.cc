@@ -20,7 +20,8 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
       "Examples:\n"
       "  halyard run -n 8 -- ./wave --steps 1000\n"
       "  halyard run -n 64 --hosts 16 --host-index 3 --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave\n"
-      "  halyard run -n 64 --hosts 16 --spare --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave");
+      "  halyard run -n 64 --hosts 16 --spare --rendezvous 10.0.0.1:7000 --restarts 2 -- ./wave\n"
+      "  srun --nodes=18 --ntasks-per-node=1 halyard run -n 64 --hosts 16 --restarts 2 -- ./wave");
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
