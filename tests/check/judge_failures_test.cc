@@ -110,12 +110,12 @@ TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
   for (const size_t log : {3, 4, 5})
     for (Entry& entry : traffic(log))
       if (entry.time > 10 && entry.time < 12.2) entry.time = 12.2;
-  EXPECT_THAT(findings(), ElementsAre("Groups"));
+  EXPECT_THAT(findings(), ElementsAre("Apart"));
 }
 
 TEST_F(JudgeFailures, FindsAnotherGroupTold) {
   add(4, told(12.2, kVictim));
-  EXPECT_THAT(findings(), ElementsAre("Groups"));
+  EXPECT_THAT(findings(), ElementsAre("Apart"));
 }
 
 TEST_F(JudgeFailures, FindsAHealthyRankNamed) {

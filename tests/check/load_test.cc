@@ -63,7 +63,7 @@ TEST(Workload, PutsEachRankInOneGroup) {
 TEST(Schedule, FollowsTheSeedAndDealsEveryKind) {
   const auto story_of = [](uint64_t seed) {
     std::vector<std::tuple<double, int, std::string>> story;
-    for (const Step& step : draw_schedule({.seed = seed, .seconds = 60}, 8, default_fault_kinds()))
+    for (const Step& step : draw_schedule({.seed = seed, .seconds = 60}, 8, default_fault_kinds(Workload::kPuts)))
       story.emplace_back(step.at, step.rank, step.name);
     return story;
   };
@@ -71,7 +71,7 @@ TEST(Schedule, FollowsTheSeedAndDealsEveryKind) {
   EXPECT_EQ(story, story_of(1));
   EXPECT_NE(story, story_of(2));
   EXPECT_TRUE(std::ranges::is_sorted(story));
-  for (const std::string& kind : default_fault_kinds())
+  for (const std::string& kind : default_fault_kinds(Workload::kPuts))
     EXPECT_THAT(story, testing::Contains(testing::FieldsAre(testing::Lt(60), testing::Lt(8), kind)));
 }
 

@@ -53,7 +53,7 @@ class SampleRun : public testing::Test {
   void drop(size_t log, Kind kind) {
     std::erase_if(records.logs[log].events, [&](const Event& event) { return event.kind == kind; });
   }
-  // Puts off everything from the answer on, in a survivor's log.
+  // Delays every event from the answer on, in a survivor's log.
   void delay_answer(size_t log, double seconds) {
     for (Event& event : records.logs[log].events)
       if (event.time > 12) event.time += seconds;

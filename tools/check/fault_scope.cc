@@ -1,6 +1,7 @@
 #include "check/fault_scope.h"
 
 #include <algorithm>
+#include <set>
 
 namespace halyard::check {
 namespace {
@@ -13,6 +14,13 @@ int count_within(const std::vector<int>& hosts, Range range) {
   return static_cast<int>(std::ranges::upper_bound(hosts, range.last) - std::ranges::lower_bound(hosts, range.first));
 }
 
+int members_on_machines(const Fault& fault, Range group) {
+  std::set<int> ranks;
+  for (const Process& process : fault.on_machines)
+    if (group.contains(process.rank) && process.incarnation >= 0) ranks.insert(process.rank);
+  return static_cast<int>(ranks.size());
+}
+
 }  // namespace
 
 bool may_fail(const Fault& fault) {
@@ -21,6 +29,7 @@ bool may_fail(const Fault& fault) {
 
 bool must_fail(const Fault& fault) {
   if (fault.kind == Fault::Kind::kKill) return true;
+  if (fault.kind == Fault::Kind::kDrain) return false;  // it ends its processes only when they are ready
   return fault.until - fault.at > (fault.kind == Fault::Kind::kPause ? kFatalPauseSeconds : kAnswerSeconds);
 }
 
@@ -28,6 +37,11 @@ bool fails_all(const Fault& fault) { return must_fail(fault) && fault.others.emp
 
 bool hits(const Fault& fault, const Process& process, UnixTime started) {
   if (fault.process) return fault.process->rank == process.rank && fault.process->incarnation == process.incarnation;
+  // A process that never joined may still have been given an incarnation, which a report with no log of its own names.
+  const auto may_be_it = [&](const Process& hit) {
+    return hit == process || (hit.rank == process.rank && hit.incarnation < 0 && started == 0);
+  };
+  if (!fault.machines.empty()) return started <= fault.until && std::ranges::any_of(fault.on_machines, may_be_it);
   return started <= fault.until && (std::ranges::binary_search(fault.hosts, process.host) ||
                                     (fault.others_may_fail && std::ranges::binary_search(fault.others, process.host)));
 }
@@ -36,15 +50,42 @@ bool hits(const Fault& fault, const ProcessLog& log) { return hits(fault, log.pr
 
 bool touches_group(const Fault& fault, const Event& joined) {
   if (fault.process) return joined.group.contains(fault.process->rank);
+  if (!fault.machines.empty())
+    return std::ranges::any_of(fault.on_machines, [&](const Process& hit) { return joined.group.contains(hit.rank); });
   return count_within(fault.hosts, joined.group_hosts) + count_within(fault.others, joined.group_hosts) > 0;
 }
 
 bool breaks_group(const Fault& fault, const Event& joined) {
+  if (!fault.machines.empty()) {
+    const int hit = members_on_machines(fault, joined.group);
+    return hit > 0 && (fault.kind != Fault::Kind::kCut || hit < joined.group.size());
+  }
   if (fault.kind != Fault::Kind::kCut) return touches_group(fault, joined);
   const int near = count_within(fault.hosts, joined.group_hosts);
   const int far =
       fault.others.empty() ? joined.group_hosts.size() - near : count_within(fault.others, joined.group_hosts);
   return near > 0 && far > 0;
+}
+
+// A process that was killed leaves no last event, so its end is known only from the fault that hit it.
+bool is_alive(const Records& records, const ProcessLog& log, UnixTime time) {
+  const Event* joined = log.first(Event::Kind::kJoined);
+  if (!joined || joined->time > time) return false;
+  if (log.events.back().time >= time) return true;
+  return !log.first(Event::Kind::kEnded) && std::ranges::none_of(records.faults, [&](const Fault& earlier) {
+    return earlier.at < time && (must_fail(earlier) || earlier.kind == Fault::Kind::kDrain) && hits(earlier, log);
+  });
+}
+
+bool is_working(const ProcessLog& log, UnixTime time) {
+  bool working = false;
+  for (const Event& event : log.events) {
+    if (event.time > time) break;
+    if (event.kind == Event::Kind::kResumed) working = true;
+    if (event.kind == Event::Kind::kTold || event.kind == Event::Kind::kRestoring || event.kind == Event::Kind::kCompleted)
+      working = false;
+  }
+  return working;
 }
 
 }  // namespace halyard::check

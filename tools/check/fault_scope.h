@@ -23,4 +23,9 @@ bool touches_group(const Fault& fault, const Event& joined);
 // Does it take away a member, or come between two?
 bool breaks_group(const Fault& fault, const Event& joined);
 
+// Whether the process had joined by then, and had not ended.
+bool is_alive(const Records& records, const ProcessLog& log, UnixTime time);
+// Whether it had resumed by then, and had neither been told of a failure since, nor finished.
+bool is_working(const ProcessLog& log, UnixTime time);
+
 }  // namespace halyard::check

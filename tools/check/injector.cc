@@ -13,6 +13,9 @@
 namespace halyard::check {
 namespace {
 
+// Seconds between looks for a save or a restore, either of which can be over in a few milliseconds.
+constexpr double kBriefPhase = 0.0002;
+
 void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
 
 void end_job() { kill(getpid(), SIGTERM); }  // this process is the launcher
@@ -62,7 +65,9 @@ void Injector::run() {
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - 1) continue;  // this host is a replacement
     if (!sleep_until(*origin + step.at)) break;
-    if (step.in_recovery) await_recovery(step.rank);
+    if (step.during == Step::During::kRecovery) await_recovery(step.rank);
+    if (step.during == Step::During::kRestore) await_restore(step.rank);
+    if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
     carry_out(step);
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
@@ -104,9 +109,18 @@ void Injector::await_recovery(int rank) {
   await([&] { return pages_.at(rank)->call == ApiCall::recover && std::ranges::count_if(pages_, outside) <= 1; });
 }
 
-void Injector::await(FunctionRef<bool()> done) {
+// The replacement of the rank that was just killed is among those that must have entered the loop.
+void Injector::await_restore(int rank) {
+  const Range group = workload_.group_of(rank, ranks_);
+  const auto outside = [&](const auto& item) {
+    return group.contains(item.first) && item.second->call != ApiCall::recover;
+  };
+  await([&] { return std::ranges::none_of(pages_, outside); }, kBriefPhase);
+}
+
+void Injector::await(FunctionRef<bool()> done, double interval) {
   constexpr double kLongestWait = 2;
-  for (const UnixTime end = unix_now() + kLongestWait; unix_now() < end && sleep_until(unix_now() + 0.01);)
+  for (const UnixTime end = unix_now() + kLongestWait; unix_now() < end && sleep_until(unix_now() + interval);)
     if (done()) return;
 }
 

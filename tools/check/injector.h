@@ -35,7 +35,8 @@ class Injector {
   bool sleep_until(UnixTime time);
   void await_order_taken(int rank);
   void await_recovery(int rank);
-  void await(FunctionRef<bool()> done);  // gives up after a while
+  void await_restore(int rank);
+  void await(FunctionRef<bool()> done, double interval = 0.01);  // gives up after a while
   void carry_out(const Step& step);
   void wake_first();
   void end_hung_job();

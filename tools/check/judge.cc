@@ -8,7 +8,9 @@ Judgement judge(const Records& records, const JudgeOptions& terms) {
   Judgement judgement;
   if (records.logs.empty()) judgement.violations.push_back({"Records", "no process left a record"});
   judge_data(records, judgement);
+  judge_checkpoints(records, terms, judgement);
   if (terms.faults_known) {
+    judge_apart(records, judgement);
     judge_answers(records, terms, judgement);
     judge_failures(records, terms, judgement);
   }

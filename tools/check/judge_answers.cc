@@ -1,10 +1,11 @@
-// Was everyone who depended on a failed process told in time, and did everyone else keep running?
+// Was everyone who depended on a failed process told in time?
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "check/fault_scope.h"
 #include "check/judge.h"
+#include "check/phase.h"
 
 namespace halyard::check {
 namespace {
@@ -18,6 +19,8 @@ constexpr double kReturnSeconds = 0.5;
 bool is_one_sided(const Event& told) {
   return told.call == "put" || told.call == "get" || told.call == "atomic" || told.call == "quiet";
 }
+
+bool enters_recovery(const Event& event) { return event.kind == Kind::kRecovering || event.kind == Kind::kRestoring; }
 
 class AnswerJudge {
  public:
@@ -36,7 +39,6 @@ class AnswerJudge {
   void judge_victim(const ProcessLog& log);
   void judge_member(const ProcessLog& log);
   void judge_stickiness(const ProcessLog& log);
-  void judge_unaffected_group(const std::vector<const ProcessLog*>& group);
   void time_recovery(const ProcessLog& log, UnixTime told);
 
   const Event* find_answer(const ProcessLog& log) const;
@@ -46,7 +48,7 @@ class AnswerJudge {
     return other.kind == Fault::Kind::kCut && other.at > fault_.at && fails_all(other);
   }
   bool was_away(const ProcessLog& log, UnixTime told) const;
-  bool alive_at_start(const ProcessLog& log) const;
+  bool was_restoring(const ProcessLog& log) const;
   void violate(std::string promise, const ProcessLog& log, std::string_view what) {
     judgement_.violations.push_back(
         {std::move(promise), fmt::format("{} at {:.3f}: {} {}", fault_.name, fault_.at, describe(log.process), what)});
@@ -61,27 +63,14 @@ class AnswerJudge {
 
 Answer AnswerJudge::judge() {
   if (!must_fail(fault_)) return answer_;
-  std::map<int, std::vector<const ProcessLog*>> unaffected;  // by group
   for (const ProcessLog& log : records_.logs) {
-    if (!alive_at_start(log)) continue;
+    if (!is_alive(records_, log, fault_.at)) continue;
     const Event& joined = *log.first(Kind::kJoined);
     const bool hit = hits(fault_, log);
     if (hit) judge_victim(log);
-    if (!touches_group(fault_, joined)) unaffected[joined.group.first].push_back(&log);
     if (breaks_group(fault_, joined) && (!hit || fault_.kind == Fault::Kind::kCut)) judge_member(log);
   }
-  for (const auto& [first, group] : unaffected) judge_unaffected_group(group);
   return answer_;
-}
-
-// A process that was killed leaves no last event, so its end is told by the fault that hit it.
-bool AnswerJudge::alive_at_start(const ProcessLog& log) const {
-  const Event* joined = log.first(Kind::kJoined);
-  if (!joined || joined->time > fault_.at) return false;
-  if (log.events.back().time >= fault_.at) return true;
-  return !log.first(Kind::kEnded) && std::ranges::none_of(records_.faults, [&](const Fault& earlier) {
-    return earlier.at < fault_.at && must_fail(earlier) && hits(earlier, log);
-  });
 }
 
 // A process that the fault must fail is either killed, or is told that it has been evicted.
@@ -114,7 +103,7 @@ const Event* AnswerJudge::find_answer(const ProcessLog& log) const {
   bool first = true;
   for (const Event& event : log.events) {
     if (answer && (event.kind == Kind::kResumed || !fault_.process)) break;
-    if (event.time < start_ || (event.kind != Kind::kTold && event.kind != Kind::kRecovering)) continue;
+    if (event.time < start_ || (event.kind != Kind::kTold && !enters_recovery(event))) continue;
     if (event.kind == Kind::kTold && names_victim(event)) return &event;
     if (!answer && (event.kind == Kind::kTold ? !of_a_later_fault(event) : first)) answer = &event;
     first = false;
@@ -132,7 +121,7 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
     if (other.at > deadline.time || other.until < start_ || !hits(other, log)) continue;
     if (other.kind == Fault::Kind::kCut) {
       if (cut_off_since(other)) deadline.time = std::max(deadline.time, other.at + kAnswerSeconds);
-    } else if (must_fail(other)) {
+    } else if (must_fail(other) || other.kind == Fault::Kind::kDrain) {
       return {other.at, true};
     } else {
       deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
@@ -141,7 +130,14 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
   return deadline;
 }
 
+// The contract lets a call wait if its purpose is to wait for replacements, as that of halyard_checkpoint_loop is.
+bool AnswerJudge::was_restoring(const ProcessLog& log) const {
+  const auto after = std::ranges::upper_bound(log.events, fault_.at, {}, &Event::time);
+  return after != log.events.begin() && std::prev(after)->kind == Kind::kRestoring;
+}
+
 void AnswerJudge::judge_member(const ProcessLog& log) {
+  if (was_restoring(log)) return time_recovery(log, fault_.at);
   judge_stickiness(log);
   const Deadline deadline = deadline_of(log);
   const Event* answer = find_answer(log);
@@ -189,31 +185,13 @@ void AnswerJudge::time_recovery(const ProcessLog& log, UnixTime told) {
   }
 }
 
-// A verdict on a silent rank takes 2 s, so a group that waited for one would read nothing in this window.
-void AnswerJudge::judge_unaffected_group(const std::vector<const ProcessLog*>& group) {
-  const UnixTime from = fault_.at + 0.5;
-  const UnixTime to = fault_.at + 2;
-  const Event& joined = *group.front()->first(Kind::kJoined);
-  if (std::ssize(group) < joined.group.size()) return;
-  const auto has_its_own = [&](const Fault& other) {
-    return other.at < to && other.until + kAnswerSeconds > from && touches_group(other, joined);
-  };
-  if (std::ranges::any_of(records_.faults, has_its_own)) return;
-
-  for (const ProcessLog* log : group) {
-    const auto held_up = [&](const Event& e) { return e.kind == Kind::kComputed && e.began < to && e.time > from; };
-    if (!log->traffic || std::ranges::any_of(log->events, held_up)) return;
-    const auto next = std::ranges::lower_bound(*log->traffic, from, {}, &Entry::time);
-    if (next == log->traffic->end() || next->time <= to) return;  // it had finished, or it worked
-  }
-  violate("Groups", *group.front(), "and the rest of its group stood still, though the fault was in another");
-}
-
 }  // namespace
 
 void judge_answers(const Records& records, const JudgeOptions& terms, Judgement& judgement) {
-  for (const Fault& fault : records.faults)
+  for (const Fault& fault : records.faults) {
     judgement.answers.push_back(AnswerJudge(records, terms, fault, judgement).judge());
+    judgement.answers.back().phase = phase_at(records, fault);
+  }
 }
 
 }  // namespace halyard::check

@@ -40,6 +40,7 @@ class DataJudge {
 
   void index(const ProcessLog& log, bool host_was_lost);
   void judge_batch(const Entry& seen);
+  void judge_step(const Entry& step);
   void judge_round(const Entry& round, uint64_t pooled);
   void violate(std::string_view promise, std::string text) {
     judgement_.violations.push_back({std::string(promise), std::move(text)});
@@ -53,7 +54,7 @@ class DataJudge {
 DataJudge::DataJudge(const Records& records, Judgement& judgement) : judgement_(judgement) {
   for (const ProcessLog& log : records.logs) {
     const auto lost_its_host = [&](const Fault& fault) {
-      return fault.kind == Fault::Kind::kKill && std::ranges::binary_search(fault.hosts, log.process.host);
+      return fault.kind == Fault::Kind::kKill && (std::ranges::binary_search(fault.hosts, log.process.host) || std::ranges::count(fault.on_machines, log.process) > 0);
     };
     if (log.traffic) index(log, !log.first(Event::Kind::kEnded) && std::ranges::any_of(records.faults, lost_its_host));
   }
@@ -85,6 +86,8 @@ void DataJudge::judge_traffic(const ProcessLog& log) {
       pooled[entry.epoch] += entry.pooled;
     } else if (entry.kind == Entry::Kind::kRound) {
       judge_round(entry, std::exchange(pooled[entry.epoch], 0));
+    } else if (entry.kind == Entry::Kind::kStep) {
+      judge_step(entry);
     } else if (entry.kind == Entry::Kind::kFetched) {
       uint64_t& added = fetch_counter[channel_of(entry)];
       if (entry.signalled != added)
@@ -122,6 +125,16 @@ void DataJudge::judge_batch(const Entry& seen) {
              fmt::format("its signal words sum to {}, not {}", seen.signalled, signalled));
   if (seen.stale > 0)
     complain("Once", fmt::format("{} bytes of the batch before were written after it had been read", seen.stale));
+}
+
+void DataJudge::judge_step(const Entry& step) {
+  ++judgement_.steps;
+  judgement_.puts += step.puts;
+  judgement_.strips += step.strips;
+  judgement_.bytes += step.bytes;
+  if (step.wrong > 0)
+    violate("Exact", fmt::format("in step {} of epoch {}, rank {} read {} wrong bytes, some of them from rank {}",
+                                 step.number, step.epoch, step.receiver, step.wrong, step.sender));
 }
 
 void DataJudge::judge_round(const Entry& round, uint64_t pooled) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "check/fault_scope.h"
 #include "check/judge.h"
@@ -124,7 +125,7 @@ void FailureJudge::judge_reports(const ProcessLog& log) {
     } else {
       claim(event->process, event->time, source);
       if (!spans_job(*event) && !joined->group.contains(event->process.rank))
-        judgement_.violations.push_back({"Groups", source + ", but that rank is in another group"});
+        judgement_.violations.push_back({"Apart", source + ", but that rank is in another group"});
     }
   }
 }
@@ -152,6 +153,14 @@ void FailureJudge::judge_end(const ProcessLog& log) {
     judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(log.process), ended->message)});
 }
 
+// Membership gives each incarnation to one process, so two spares that both took a rank would show here.
+void judge_identities(const Records& records, Judgement& judgement) {
+  std::set<Process> joined;
+  for (const ProcessLog& log : records.logs)
+    if (log.process.incarnation >= 0 && !joined.insert(log.process).second)
+      judgement.violations.push_back({"Spares", fmt::format("two processes joined as {}", describe(log.process))});
+}
+
 }  // namespace
 
 void judge_failures(const Records& records, const JudgeOptions& terms, Judgement& judgement) {
@@ -161,6 +170,7 @@ void judge_failures(const Records& records, const JudgeOptions& terms, Judgement
     judge.judge_end(log);
   }
   judge.judge_claims();
+  judge_identities(records, judgement);
 }
 
 }  // namespace halyard::check

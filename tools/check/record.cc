@@ -23,25 +23,32 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Event::Kind, {{Event::Kind::kStarted, "started"},
                                            {Event::Kind::kTold, "told"},
                                            {Event::Kind::kRecovering, "recovering"},
                                            {Event::Kind::kFenced, "fenced"},
-                                           {Event::Kind::kEnded, "ended"}})
+                                           {Event::Kind::kRestoring, "restoring"},
+{Event::Kind::kRestored, "restored"},
+{Event::Kind::kSaving, "saving"},
+{Event::Kind::kSaved, "saved"},
+{Event::Kind::kCompleted, "completed"},
+{Event::Kind::kEnded, "ended"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
                                              {Event::Ending::kFinished, "finished"},
                                              {Event::Ending::kOut, "out"},
                                              {Event::Ending::kGaveUp, "gave up"},
                                              {Event::Ending::kError, "error"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind,
-                             {{Fault::Kind::kKill, "kill"}, {Fault::Kind::kPause, "pause"}, {Fault::Kind::kCut, "cut"}})
+                             {{Fault::Kind::kKill, "kill"}, {Fault::Kind::kPause, "pause"}, {Fault::Kind::kCut, "cut"}, {Fault::Kind::kDrain, "drain"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, group, group_hosts, epoch, call,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Level, hosts, ranks, in_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, machine, group, group_hosts, job_size, recovers, epoch, step, members, origin, wrong, level, call,
                                                 cause, message, passed, changed, ending, counters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, seed, seconds, groups, rate, round, batch_bytes, recover, share_faults,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory, machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover, share_faults,
                                    records, host)
 
 namespace {
 
 std::string line_of(const Event& event) {
-  const json blank = Event{};
+  static const json blank = Event{};
   const json full = event;
   json brief{{"kind", event.kind}};
   for (const auto& [key, value] : full.items())
@@ -59,12 +66,14 @@ std::string line_of(const Fault& fault) {
 Fault parse_fault(const json& line) {
   Fault fault;
   fault.kind = line.at("kind");
-  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause or cut");
+  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause, cut or drain");
   fault.name = line.value("name", line["kind"].get<std::string>());
   fault.at = line.at("at");
   fault.until = fault.kind == Fault::Kind::kKill ? line.value("until", fault.at) : line.at("until").get<UnixTime>();
   if (line.contains("process"))
     fault.process = line["process"].get<Process>();
+  else if (line.contains("machines"))
+    line["machines"].get_to(fault.machines);
   else
     line.at("hosts").get_to(fault.hosts);
   fault.others = line.value("others", fault.others);
@@ -107,6 +116,23 @@ ProcessLog load_log(fs::path path) {
   return log;
 }
 
+// A process that had ended or been replaced before the fault began is not among them.
+std::vector<Process> processes_hit(const Fault& fault, const std::vector<ProcessLog>& logs) {
+  std::vector<Process> processes;
+  for (const ProcessLog& log : logs) {
+    const Event& started = log.events.front();
+    if (started.time > fault.until || std::ranges::count(fault.machines, started.machine) == 0) continue;
+    const auto replaced_it = [&](const ProcessLog& other) {
+      const Event* joined = other.process.rank == log.process.rank ? other.first(Event::Kind::kJoined) : nullptr;
+      return joined && joined->time < fault.at && joined->time > started.time &&
+             other.process.incarnation > log.process.incarnation;
+    };
+    const Event* ended = log.first(Event::Kind::kEnded);
+    if (!(ended && ended->time < fault.at) && std::ranges::none_of(logs, replaced_it)) processes.push_back(log.process);
+  }
+  return processes;
+}
+
 }  // namespace
 
 const Event* ProcessLog::first(Event::Kind kind, UnixTime from) const {
@@ -135,6 +161,7 @@ Records load_records(const std::vector<fs::path>& places) {
       });
     }
   }
+  for (Fault& fault : records.faults) fault.on_machines = processes_hit(fault, records.logs);
   std::ranges::sort(records.faults, {}, &Fault::at);
   return records;
 }

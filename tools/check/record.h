@@ -1,7 +1,7 @@
 // What a checked run leaves on disk. The workers and the injector write it, and the judge reads nothing else.
 //
 // Each process appends to two files with one write() for each item, so being killed loses nothing:
-//   RANK-START.events    a few JSON lines: its log, and every failure that it was told of
+//   RANK-START.events    a few JSON lines: its start and end, and every failure that it was told of
 //   RANK-START.traffic   fixed-size entries: what it issued and what it saw
 // Faults are JSON lines in any file named *.faults.
 #pragma once
@@ -32,7 +32,8 @@ struct Entry {
     kIssued,   // a batch that this process is about to send
     kSeen,     // a batch as this process read it
     kFetched,  // a fetching atomic added `pooled` to a word that only this channel uses, and found `signalled` there
-    kRound,    // after a round: the pool held `signalled`, and `stale` counts writes by processes that were out
+    kRound,    // after a round: the pool held `signalled`, and `stale` counts writes by evicted processes
+    kStep,     // step `number` of the stencil load, whose strips had `wrong` wrong bytes, some of them from `sender`
   };
 
   UnixTime time = 0;
@@ -60,7 +61,11 @@ struct Process {
   int64_t incarnation = -1;  // unknown until it has joined
   int host = -1;
 
-  auto operator<=>(const Process&) const = default;
+  // The host is left out, because a report of a failure names only the host that the rank started on.
+  auto operator<=>(const Process& other) const {
+    return std::pair(rank, incarnation) <=> std::pair(other.rank, other.incarnation);
+  }
+  bool operator==(const Process& other) const { return rank == other.rank && incarnation == other.incarnation; }
 };
 
 // The ranks of a group are consecutive, and so are their hosts.
@@ -72,15 +77,37 @@ struct Range {
   int size() const { return last - first + 1; }
 };
 
+// One member of a group at the start of an epoch, and the state that it was restored to.
+struct Member {
+  int32_t rank = 0;
+  int32_t host = 0;
+  int64_t incarnation = 0;
+  uint64_t launcher_id = 0;
+  uint64_t step = 0;
+  uint64_t history = 0;  // as in StencilState::Header
+};
+
+// The losses that a saved checkpoint is promised to survive.
+struct Level {
+  int hosts = 0;
+  int ranks = 0;
+  bool in_directory = false;
+};
+
 struct Event {
   enum class Kind {
-    kStarted,     // `process`, which is this one
-    kJoined,      // `process`, `group`, `group_hosts`
-    kResumed,     // the group is running, in `epoch`
+    kStarted,     // `process`, which is this one, and its `machine`
+    kJoined,      // `process`, `group`, `group_hosts`, `job_size`, and whether it `recovers` from failures
+    kResumed,     // the group is running, in `epoch`, from `step`; one process on each host lists the `members`
     kComputed,    // it made no call from `began` on; `passed` lists the call after that, if it succeeded
     kTold,        // `call` returned peer-failed with `process`, `cause` and `message`
     kRecovering,  // it is entering recover
     kFenced,      // since being told of `process`, has its memory `changed`, and which calls to it have `passed`?
+    kRestoring,   // it is entering halyard_checkpoint_loop, which recovers as often as it must without telling it
+    kRestored,    // that gave it `step` from `origin`, with so many bytes `wrong`
+    kSaving,      // a checkpoint of `step` is due
+    kSaved,       // the library has reported `step` as saved, at that `level`
+    kCompleted,   // its group's work is over
     kEnded,       // `ending`, `message`, and some of the library's `counters`
   };
   enum class Ending { kNone, kFinished, kOut, kGaveUp, kError };
@@ -89,9 +116,17 @@ struct Event {
   UnixTime time = 0;
   UnixTime began = 0;
   Process process;
+  std::string machine;
   Range group;
   Range group_hosts;
+  int job_size = 0;
+  bool recovers = false;
   uint64_t epoch = 0;
+  uint64_t step = 0;
+  std::vector<Member> members;
+  std::string origin;
+  uint64_t wrong = 0;
+  Level level;
   std::string call;
   std::string cause;
   std::string message;
@@ -105,14 +140,16 @@ struct Event {
 inline constexpr std::string_view kRecoveringCause = "recovering";
 
 struct Fault {
-  enum class Kind { kKill, kPause, kCut };
+  enum class Kind { kKill, kPause, kCut, kDrain };
 
   Kind kind = Kind::kKill;
   std::string name;  // what the report counts it as
   UnixTime at = 0;
   UnixTime until = 0;
   std::optional<Process> process;  // it hit one process...
-  std::vector<int> hosts;          // ...or these whole hosts
+  std::vector<std::string> machines;  // ...or these machines, which keep their names when spares take over...
+  std::vector<Process> on_machines;  // (the processes that were there; `load_records` fills this in)
+  std::vector<int> hosts;          // ...or the hosts with these indices
   std::vector<int> others;         // if not empty, a cut parts `hosts` from these only
   bool others_may_fail = true;     // false if `hosts` alone are to blame
 };

@@ -34,7 +34,8 @@ Json to_millisecond(std::optional<double> seconds) { return seconds ? Json(std::
 Json json_of(const Answer& answer) {
   return {{"fault", answer.fault.name},
           {"at", to_millisecond(answer.fault.at)},
-          {"answered", answer.answered},
+          {"phase", answer.phase},
+{"answered", answer.answered},
           {"slowest_s", to_millisecond(answer.slowest)},
           {"calls", answer.calls},
           {"replaced_s", to_millisecond(answer.replaced)},
@@ -100,6 +101,11 @@ std::string report_as_text(const Records& records, const JudgeOptions& terms, co
     for (const Outage& outage : find_outages(records)) text += outage_line(outage);
     text += "Answers and false failures are not judged without the faults; see --judge.\n";
   }
+  if (judgement.steps > 0) {
+    text += fmt::format("{} steps; restores by origin:", judgement.steps);
+    for (const auto& [origin, count] : judgement.restores) text += fmt::format(" {} {}", origin, count);
+    text += '\n';
+  }
   for (const std::string& line : complaints(judgement)) text += line + '\n';
   return text + fmt::format("{} puts ({:.2f} GB), {} faults, {} violations, {} false failures\n", judgement.puts,
                             judgement.bytes / 1e9, records.faults.size(), judgement.violations.size(),
@@ -120,7 +126,12 @@ std::string report_as_json(const Records& records, const JudgeOptions& terms, co
               {"bytes", judgement.bytes},
               {"strips", judgement.strips},
               {"matched_batches", judgement.matched_batches},
-              {"processes", records.logs.size()},
+              {"steps", judgement.steps},
+{"restores", judgement.restores},
+{"restores_that_had_to_succeed", judgement.restores_that_had_to_succeed},
+{"clean_drains", judgement.clean_drains},
+{"apart_checks", judgement.apart_checks},
+{"processes", records.logs.size()},
               {"counters", counters},
               {"complaints", complaints(judgement)}};
   Json details = Json::array();

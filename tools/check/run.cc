@@ -1,6 +1,7 @@
 #include "check/run.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -9,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/text.h"
+#include "check/batch.h"
 #include "check/injector.h"
 #include "check/report.h"
 
@@ -52,8 +54,15 @@ std::vector<Step> complete_workload(Options& options) {
   workload.recover = job.restarts > 0;
   workload.host = static_cast<int>(job.host_index);
 
+  if (workload.strip_bytes < 64 || workload.strip_bytes > 256 * kMiB || workload.state_bytes < 64)
+    fail(HALYARD_INVALID_ARGUMENT, "--strip-bytes must be from 64 to 256MiB, and --state-bytes at least 64");
+  workload.launcher_id = Random{static_cast<uint64_t>(unix_now() * 1e6), static_cast<uint64_t>(getpid())}.next();
+  if (std::array<char, 256> name{}; workload.machine.empty() && gethostname(name.data(), name.size() - 1) == 0)
+    workload.machine = name.data();
+  if (options.faults.empty()) options.faults = default_fault_kinds(workload.load);
+
   std::vector<Step> schedule = draw_schedule(workload, job.ranks, options.faults);
-  const bool chosen = options.faults != default_fault_kinds() &&
+  const bool chosen = options.faults != default_fault_kinds(workload.load) &&
                       std::ranges::find_first_of(options.faults, fault_kinds()) != options.faults.end();
   if (chosen && schedule.empty())
     fail(HALYARD_INVALID_ARGUMENT, "none of these --faults fits in the run; give it more --seconds, or more ranks");

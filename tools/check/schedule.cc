@@ -9,11 +9,14 @@ namespace {
 
 using enum Step::Action;
 
+// The loads that draw a kind of fault unless --faults says otherwise.
+enum Loads : uint8_t { kNeither = 0, kPuts = 1 << Workload::kPuts, kStencil = 1 << Workload::kStencil, kBoth = kPuts | kStencil };
+
 struct Script {
   std::string_view name;
   double seconds;   // until the job should be calm again
   int least_ranks;  // the rest must still be a majority
-  bool by_default;
+  Loads by_default;
   // Ranks 0, 1 and 2 stand for three members of one group, of which 1 comes just before 0.
   std::vector<Step> steps;
 };
@@ -21,21 +24,24 @@ struct Script {
 const std::vector<Script>& scripts() {
   const Step first_kill{.at = 0.3, .action = kKill, .name = "kill"};
   const auto in_recovery = [](Step::Action action, double seconds) {
-    return Step{.at = 0.5, .action = action, .rank = 1, .seconds = seconds, .in_recovery = true};
+    return Step{.at = 0.5, .action = action, .rank = 1, .seconds = seconds, .during = Step::During::kRecovery};
   };
   static const std::vector<Script> table = {
-      {"kill", 1, 1, true, {{0, kKill, 0}}},
-      {"pause-1.5s", 2.5, 1, true, {{0, kPause, 0, 1.5}}},
-      {"pause-2.2s", 3.5, 3, true, {{0, kPause, 0, 2.2}}},
-      {"pause-10s", 10.5, 3, true, {{0, kPause, 0, 10}}},
+      {"kill", 1, 1, kBoth, {{0, kKill, 0}}},
+      {"pause-1.5s", 2.5, 1, kBoth, {{0, kPause, 0, 1.5}}},
+      {"pause-2.2s", 3.5, 3, kBoth, {{0, kPause, 0, 2.2}}},
+      {"pause-10s", 10.5, 3, kPuts, {{0, kPause, 0, 10}}},
       // It wakes after the verdict, but before its launcher has got round to killing it.
-      {"pause-mid-copy", 4, 3, true, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 2.55}}},
-      {"pause-full-window", 4.5, 3, true, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
+      {"pause-mid-copy", 4, 3, kPuts, {{0, kOrder, 0, 0.6, Order::kFloodNear}, {0.3, kPause, 0, 2.55}}},
+      {"pause-full-window", 4.5, 3, kPuts, {{0, kOrder, 1, 3.5, Order::kFloodNext}, {0.3, kPause, 0, 3.5}}},
       // A rank that computes holds the recovery open for the second fault.
-      {"kill-in-recovery", 3.5, 3, true, {{0, kOrder, 2, 3, Order::kCompute}, first_kill, in_recovery(kKill, 0)}},
-      {"pause-in-recovery", 5, 5, true, {{0, kOrder, 2, 4, Order::kCompute}, first_kill, in_recovery(kPause, 3.5)}},
-      {"quick-restart", 4.5, 2, true, {{0, kOrder, 1, 3.6, Order::kCompute}, {0.3, kKill, 0}}},
-      {"compute-60s", 61, 1, false, {{0, kOrder, 0, 60, Order::kCompute}}},
+      {"kill-in-recovery", 3.5, 3, kBoth, {{0, kOrder, 2, 3, Order::kCompute}, first_kill, in_recovery(kKill, 0)}},
+      {"pause-in-recovery", 5, 5, kBoth, {{0, kOrder, 2, 4, Order::kCompute}, first_kill, in_recovery(kPause, 3.5)}},
+      {"quick-restart", 4.5, 2, kBoth, {{0, kOrder, 1, 3.6, Order::kCompute}, {0.3, kKill, 0}}},
+      {"compute-60s", 61, 1, kNeither, {{0, kOrder, 0, 60, Order::kCompute}}},
+      {"kill-in-save", 1.5, 1, kStencil, {{.action = kKill, .during = Step::During::kSave}}},
+      {"pause-in-save", 4.5, 3, kStencil, {{.action = kPause, .seconds = 2.6, .during = Step::During::kSave}}},
+      {"kill-in-restore", 2, 3, kStencil, {first_kill, {.at = 0.3, .action = kKill, .rank = 1, .during = Step::During::kRestore}}},
   };
   return table;
 }
@@ -63,10 +69,10 @@ std::vector<std::string> fault_kinds() {
   return names;
 }
 
-std::vector<std::string> default_fault_kinds() {
+std::vector<std::string> default_fault_kinds(Workload::Kind load) {
   std::vector<std::string> names;
   for (const Script& script : scripts())
-    if (script.by_default) names.emplace_back(script.name);
+    if (script.by_default & 1 << load) names.emplace_back(script.name);
   return names;
 }
 

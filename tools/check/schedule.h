@@ -21,12 +21,15 @@ struct Step {
   double seconds = 0;  // how long the order or the pause lasts
   Order order = Order::kNone;
   std::string_view name;     // what the fault is counted as
-  bool in_recovery = false;  // it is put off until the rank's group is in recover
+  // The step is put off until the rank's group is in halyard_recover, or until the rank is saving a checkpoint, or until
+  // all of its group's ranks on this host are restoring one.
+  enum class During { kAnything, kRecovery, kSave, kRestore };
+  During during = During::kAnything;
 };
 
 // The names that --faults takes, and those that it means by default.
 std::vector<std::string> fault_kinds();
-std::vector<std::string> default_fault_kinds();
+std::vector<std::string> default_fault_kinds(Workload::Kind load);
 
 // Draws `kinds` in a random order, repeatedly, for as long as one fits in the run. The result is sorted by time.
 std::vector<Step> draw_schedule(const Workload& workload, int ranks, std::span<const std::string> kinds);

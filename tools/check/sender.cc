@@ -89,7 +89,7 @@ void Sender::send_relayed(const Batch& batch, uint64_t* signals) {
   signal({signals, batch.signalled});
 }
 
-// Signals and both forms of atomic end_round on the pool, from several senders and over every kind of path.
+// Signals and both forms of atomic meet on the pool, from several senders and over every kind of path.
 void Sender::add_to_pool(uint64_t amount) {
   uint64_t* pool = &epoch_.channels.shared().pools[epoch_.round % 2];
   switch (random_.below(3)) {

@@ -1,20 +1,34 @@
-// The log of one rank in a checked run: join, exchange, recover after each failure, and leave.
+#include "check/worker.h"
+
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <fstream>
-#include <map>
+#include <numeric>
 #include <sstream>
-#include <thread>
 
+#include "base/counters.h"
 #include "base/time.h"
 #include "check/injector.h"
-#include "check/traffic.h"
 
 namespace halyard::check {
 namespace {
 
-bool is_out() {
+// These show whether a test's impairments took effect, and whether strips were compressed.
+std::vector<std::pair<std::string, uint64_t>> read_counters() {
+  std::vector<std::pair<std::string, uint64_t>> counters;
+  for (const CounterInfo& counter : kCounterTable) {
+    const std::string name(counter.name);
+    if (uint64_t value = 0; counter.field != &Counters::clock_ns && halyard_counter(name.c_str(), &value) == HALYARD_OK)
+      counters.emplace_back(name, value);
+  }
+  return counters;
+}
+
+}  // namespace
+
+bool is_evicted() {
   int out = 0;
   halyard_is_out(&out);
   return out != 0;
@@ -26,159 +40,57 @@ int host_of(int rank) {
   return host;
 }
 
-// Tries every kind of call on a rank that has been reported as failed, and lists those that do not say so.
-std::vector<std::string> calls_that_pass(int rank, const Channels& channels) {
-  halyard_context context = HALYARD_DEFAULT_CONTEXT;
-  auto* word = reinterpret_cast<uint64_t*>(channels.spill(0));
-  uint64_t local = 0;
-  const halyard_wait_options options{.size = sizeof options, .ranks = &rank, .rank_count = 1};
-  const std::pair<const char*, halyard_status> results[] = {
-      {"put", halyard_put(context, word, &local, sizeof local, rank)},
-      {"signal", halyard_put_signal(context, nullptr, nullptr, 0, word, 1, HALYARD_SIGNAL_SET, rank)},
-      {"get", halyard_get(context, &local, word, sizeof local, rank)},
-      {"atomic", halyard_atomic(context, HALYARD_ATOMIC_ADD, word, sizeof local, 1, 0, &local, rank)},
-      {"quiet", halyard_quiet_ranks(context, &rank, 1)},
-      {"wait", halyard_wait(&channels.shared().zombie_counter, HALYARD_GE, 0, &options, nullptr)},
-  };
-  std::vector<std::string> passed;
-  for (const auto& [call, status] : results)
-    if (status != HALYARD_PEER_FAILED) passed.emplace_back(call);
-  return passed;
+Worker::Worker(const Workload& workload, CallRecorder& recorder, int rank)
+    : workload_(workload), recorder_(recorder), self_{.rank = rank, .host = workload.host} {
+  recorder.note(Event{.kind = Event::Kind::kStarted, .process = self_, .machine = workload.machine});
+  recorder.call(ApiCall::init, [&] {
+    return workload.load == Workload::kStencil ? halyard_init_resilient(nullptr) : halyard_init(nullptr);
+  });
+  uint32_t incarnation = 0;
+  int ranks = 0;
+  halyard_incarnation(&incarnation);
+  halyard_size(&ranks);
+  halyard_current_host_of(rank, &self_.host);
+  self_.incarnation = incarnation;
+  members_ = workload.group_of(rank, ranks);
+  recorder.note(Event{.kind = Event::Kind::kJoined,
+                      .process = self_,
+                      .group = members_,
+                      .group_hosts = {host_of(members_.first), host_of(members_.last)},
+                      .job_size = ranks,
+                      .recovers = workload.recover});
 }
 
-class Worker {
- public:
-  Worker(const Workload& workload, CallRecorder& recorder, const Process& self)
-      : workload_(workload),
-        recorder_(recorder),
-        self_(self),
-        channels_(workload, recorder),
-        resources_(workload, channels_, recorder) {}
-
-  // Returns when the run is over. Throws PeerFailed if this process cannot recover, or is not meant to.
-  void run();
-
- private:
-  // What a failed process had written here when this one was told.
-  struct Snapshot {
-    uint64_t digest;
-    std::vector<std::string> passed;
-  };
-
-  void start();
-  void recover();
-  uint64_t resume();
-  void snapshot_writes_of_failed(const PeerFailed& failure);
-  void compare_snapshots();
-  void write_as_zombie();
-  void part();
-  void share_faults();
-
-  const Workload& workload_;
-  CallRecorder& recorder_;
-  Process self_;
-  Channels channels_;
-  TrafficResources resources_;
-  UnixTime origin_ = 0;
-  std::map<Process, Snapshot> snapshots_;
-};
-
-void Worker::run() {
-  start();
-  for (bool healthy = self_.incarnation == 0;; healthy = false) {
-    try {
-      if (!healthy) recover();
-      const uint64_t epoch = resume();
-      Traffic({workload_, channels_, recorder_, epoch}, resources_).run(origin_ + workload_.seconds);
-      break;
-    } catch (const PeerFailed& failure) {
-      snapshot_writes_of_failed(failure);
-      if (workload_.recover && !is_out()) continue;
-      if (is_out()) write_as_zombie();
-      std::this_thread::sleep_for(100ms);  // time for a late write to show
-      compare_snapshots();
-      throw;
-    }
-  }
-  part();
+halyard_group Worker::make_group() const {
+  halyard_group group = HALYARD_WORLD;
+  if (workload_.groups == 1) return group;
+  std::vector<int> list(members_.size());
+  std::iota(list.begin(), list.end(), members_.first);
+  recorder_.call(ApiCall::set_up, [&] { return halyard_group_create(list.data(), list.size(), 0, &group); });
+  return group;
 }
 
-// The job's origin, from which the run's length and the faults' times count, is when the last rank was ready.
-void Worker::start() {
+void Worker::start_work(std::optional<UnixTime> origin) {
   const WorkerPage& page = recorder_.page();
-  if (self_.incarnation == 0) {
-    const std::vector<int> peers = channels_.peers();
-    recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
-    origin_ = unix_now();
-    recorder_.call(ApiCall::set_up, [&] {
-      return halyard_allreduce(HALYARD_WORLD, &origin_, &origin_, 1, HALYARD_DOUBLE, HALYARD_MAX);
-    });
-  } else {
-    origin_ = page->origin > 0 ? page->origin.load() : unix_now();  // until `resume` learns it from the survivors
-  }
+  origin_ = origin.value_or(page->origin > 0 ? page->origin.load() : unix_now());  // until `agree_on_epoch` corrects it
   page->incarnation = self_.incarnation;
   page->pid = getpid();
 }
 
-void Worker::recover() {
-  recorder_.note(Event{.kind = Event::Kind::kRecovering});
-  recorder_.call(ApiCall::recover, [&] { return halyard_recover(channels_.group()); });
-  compare_snapshots();
-  channels_.wipe();
-  const std::vector<int> peers = channels_.peers();
-  recorder_.call(ApiCall::set_up, [&] { return halyard_connect(peers.data(), peers.size()); });
-}
-
-// Agrees on a new epoch. It is named by the time, since a count would start again if a whole group were replaced.
-uint64_t Worker::resume() {
-  double latest[2] = {unix_now(), -origin_};
+// An epoch is named by the time, since a count would start again if a whole group were replaced.
+uint64_t Worker::agree_on_epoch(halyard_group group) {
+  double latest[2] = {std::floor(unix_now() * 1e6), -origin_};  // whole microseconds, whatever the rounding mode
   recorder_.call(ApiCall::allreduce,
-                 [&] { return halyard_allreduce(channels_.group(), latest, latest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
-  recorder_.call(ApiCall::barrier, [&] { return halyard_barrier(channels_.group()); });
-  const auto epoch = static_cast<uint64_t>(latest[0] * 1e6);
+                 [&] { return halyard_allreduce(group, latest, latest, 2, HALYARD_DOUBLE, HALYARD_MAX); });
+  recorder_.call(ApiCall::barrier, [&] { return halyard_barrier(group); });
   recorder_.page()->origin = origin_ = -latest[1];
-  recorder_.note(Event{.kind = Event::Kind::kResumed, .epoch = epoch});
-  return epoch;
-}
-
-// A lost host takes several ranks, and the failed call names only one. So this asks about each peer too.
-void Worker::snapshot_writes_of_failed(const PeerFailed& failure) {
-  const auto take = [&](const Process& failed, halyard_cause cause) {
-    if (cause == HALYARD_CAUSE_RECOVERING || failed.rank == self_.rank || snapshots_.contains(failed)) return;
-    const uint64_t digest = channels_.digest_writes_of(failed.rank);
-    snapshots_[failed] = {digest, calls_that_pass(failed.rank, channels_)};
-  };
-  take(failure.named, failure.cause);
-  for (const int peer : channels_.peers()) {
-    const halyard_wait_options options{.size = sizeof options, .ranks = &peer, .rank_count = 1};
-    if (halyard_wait(&channels_.shared().zombie_counter, HALYARD_GE, 0, &options, nullptr) != HALYARD_PEER_FAILED)
-      continue;
-    const halyard_error error = *halyard_last_error();
-    take({error.rank, error.incarnation, host_of(error.rank)}, error.cause);
-  }
-}
-
-// Replacements write nothing before the barrier that follows, so any change was made by a failed process.
-void Worker::compare_snapshots() {
-  for (const auto& [failed, snapshot] : std::exchange(snapshots_, {})) {
-    recorder_.note(Event{.kind = Event::Kind::kFenced,
-                         .process = failed,
-                         .passed = snapshot.passed,
-                         .changed = channels_.digest_writes_of(failed.rank) != snapshot.digest});
-  }
-}
-
-// Goes on writing after this process has been evicted, as a careless program would. None of it may land.
-void Worker::write_as_zombie() {
-  for (const int peer : channels_.peers()) {
-    halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, &channels_.shared().zombie_counter, 1,
-                       HALYARD_SIGNAL_ADD, peer);
-  }
+  return static_cast<uint64_t>(latest[0]);
 }
 
 // Calls over the whole job fail while another group's failures are unacknowledged, so the job recovers as one first.
-void Worker::part() {
+void Worker::leave() {
   recorder_.page()->pid = 0;
+  recorder_.note(Event{.kind = Event::Kind::kCompleted});
   if (workload_.groups > 1 && workload_.recover)
     recorder_.call(ApiCall::part, [&] { return halyard_recover(HALYARD_WORLD); });
   if (workload_.share_faults) share_faults();
@@ -186,9 +98,9 @@ void Worker::part() {
 
 // With no shared disk, this is how each host's judge learns what the other hosts' injectors did.
 void Worker::share_faults() {
-  const bool is_first_on_host = self_.rank == 0 || host_of(self_.rank - 1) != self_.host;
+  const bool is_first_on_host = self_.rank == 0 || host_of(self_.rank - 1) != host_of(self_.rank);
   std::ostringstream text;
-  if (is_first_on_host) text << std::ifstream(fault_file(workload_.records, self_.host)).rdbuf();
+  if (is_first_on_host) text << std::ifstream(fault_file(workload_.records, workload_.host)).rdbuf();
   std::string mine = text.str();
   uint64_t longest = mine.size();
   recorder_.call(ApiCall::part,
@@ -202,46 +114,23 @@ void Worker::share_faults() {
   if (is_first_on_host) std::ofstream(workload_.records / fmt::format("heard-by-{}.faults", self_.host)) << all;
 }
 
-Process join(const Workload& workload, CallRecorder& recorder, Process self) {
-  recorder.note(Event{.kind = Event::Kind::kStarted, .process = self});
-  recorder.call(ApiCall::init, [] { return halyard_init(nullptr); });
-  uint32_t incarnation = 0;
-  int ranks = 0;
-  halyard_incarnation(&incarnation);
-  halyard_size(&ranks);
-  self.incarnation = incarnation;
-  const Range group = workload.group_of(self.rank, ranks);
-  recorder.note(Event{.kind = Event::Kind::kJoined,
-                      .process = self,
-                      .group = group,
-                      .group_hosts = {host_of(group.first), host_of(group.last)}});
-  return self;
-}
-
-// These show that a test's impairments took effect.
-std::vector<std::pair<std::string, uint64_t>> read_counters() {
-  std::vector<std::pair<std::string, uint64_t>> counters;
-  for (const char* name : {"retransmits", "duplicates", "paths_closed", "rejected", "window_stalls"})
-    if (uint64_t value = 0; halyard_counter(name, &value) == HALYARD_OK) counters.emplace_back(name, value);
-  return counters;
-}
-
-}  // namespace
-
 int run_worker(const Workload& workload, int rank) {
   CallRecorder recorder(workload.records, rank);
   Event ended{.kind = Event::Kind::kEnded};
-  std::optional<Worker> worker;  // outlives the calls that may still use its buffers
+  std::optional<Worker> worker;
+  std::unique_ptr<Load> load;  // outlives the calls that may still use its buffers
   try {
-    worker.emplace(workload, recorder, join(workload, recorder, {.rank = rank, .host = workload.host}));
-    worker->run();
+    worker.emplace(workload, recorder, rank);
+    load = workload.load == Workload::kStencil ? make_stencil_load(*worker) : make_put_load(*worker);
+    load->run();
+    worker->leave();
     ended.counters = read_counters();
     recorder.call(ApiCall::finalize, [] { return halyard_finalize(); });
     ended.ending = Event::Ending::kFinished;
     recorder.note(ended);
     return 0;
   } catch (const PeerFailed&) {
-    ended.ending = is_out() ? Event::Ending::kOut : Event::Ending::kGaveUp;
+    ended.ending = is_evicted() ? Event::Ending::kOut : Event::Ending::kGaveUp;
   } catch (const std::exception& error) {
     ended.ending = Event::Ending::kError;
     ended.message = error.what();
@@ -249,8 +138,8 @@ int run_worker(const Workload& workload, int rank) {
   const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;
   ended.counters = read_counters();
   recorder.note(ended);
-  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only end_round the same
-  _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may hold buffers that it was lent
+  if (ended.ending == Event::Ending::kError) halyard_abort(1);  // a replacement would only meet the same error
+  _exit(cannot_start ? kWorkerCannotStart : 1);  // the library is still running, and may still be using our buffers
 }
 
 }  // namespace halyard::check

@@ -14,7 +14,7 @@ namespace halyard::check {
   X(none)                        \
   X(init)                        \
   X(set_up)                      \
-  X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(barrier) X(recover) X(part) X(finalize)
+  X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(allgather) X(barrier) X(halo) X(checkpoint) X(recover) X(part) X(finalize)
 
 enum class ApiCall {
 #define HALYARD_NAME(name) name,
@@ -38,6 +38,7 @@ class WorkerPage {
     std::atomic<uint32_t> incarnation;
     std::atomic<UnixTime> origin;  // when the job began to run
     std::atomic<ApiCall> call;
+    std::atomic<bool> saving;  // a checkpoint has begun, and has not been reported saved
     // Written by the injector, `order` last.
     std::atomic<UnixTime> order_until;
     std::atomic<Order> order;

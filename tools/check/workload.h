@@ -1,4 +1,4 @@
-// What the workers of a checked run are to do. Every host must be given the same, but for `records` and `host`.
+// What the workers of a checked run are to do. Every host must be given the same, but for the fields marked as its own.
 #pragma once
 
 #include <cstdint>
@@ -10,16 +10,28 @@
 namespace halyard::check {
 
 struct Workload {
+  enum Kind : uint8_t { kPuts, kStencil };
+
+  Kind load = kPuts;
   uint64_t seed = 1;
   double seconds = 42;  // enough for one fault of each kind
   int groups = 1;
-  double rate = 200;              // batches a second from each rank; 0 for as many as it can
+  double rate = 200;              // batches, or steps, a second at each rank; 0 for as many as it can
   double round = 0.5;             // seconds between two of a group's collective calls
   size_t batch_bytes = 4 * kMiB;  // the most that one batch, and so one put, may carry
+  // For kStencil.
+  size_t strip_bytes = 64 * kKiB;  // the largest of a step's six
+  size_t state_bytes = kMiB;       // about this much at each rank
+  uint64_t checkpoint_every = 50;  // steps; 0 lets the library choose
+  std::string checkpoint_directory;
+
   bool recover = true;
   bool share_faults = false;  // at the end, tell every host what the others' injectors did
+  // Each host's own.
   std::filesystem::path records;
-  int host = 0;
+  int host = 0;  // -1 on a spare
+  std::string machine;
+  uint64_t launcher_id = 0;  // random
 
   Range group_of(int rank, int ranks) const {
     const auto first = [&](int64_t group) { return static_cast<int>(group * ranks / groups); };

@@ -16,12 +16,18 @@ using namespace check;
 void add_load_options(CLI::App& command, Options& options) {
   Workload& workload = options.workload;
   const char* group = "The load";
+  const auto choose = [&workload](const std::string& name) {
+    workload.load = name == "stencil" ? Workload::kStencil : Workload::kPuts;
+  };
+  command.add_option_function<std::string>("--load", choose, "Uneven puts, or halo steps with compression and checkpoints [puts]")
+      ->check(CLI::IsMember({"puts", "stencil"}))
+      ->group(group);
   command
       .add_option("--groups", workload.groups, "Split the ranks into G groups, which fail apart [2 from 8 ranks on]")
       ->type_name("G")
       ->check(CLI::PositiveNumber.description(""))
       ->group(group);
-  command.add_option("--rate", workload.rate, "Batches of about 30 puts a second from each rank; 0 for no limit")
+  command.add_option("--rate", workload.rate, "Batches of about 30 puts, or steps, a second at each rank; 0 for no limit")
       ->type_name("HZ")
       ->check(CLI::NonNegativeNumber.description(""))
       ->group(group);
@@ -32,6 +38,23 @@ void add_load_options(CLI::App& command, Options& options) {
   command.add_option("--round", workload.round, "Seconds between a group's collective calls")
       ->type_name("S")
       ->check(CLI::PositiveNumber.description(""))
+      ->group(group);
+}
+
+void add_stencil_options(CLI::App& command, Workload& workload) {
+  const char* group = "With --load stencil";
+  add_parsed(command, "--strip-bytes", workload.strip_bytes, parse_size, "The largest of a step's six strips [64KiB]")
+      ->type_name("B")
+      ->group(group);
+  add_parsed(command, "--state-bytes", workload.state_bytes, parse_size, "What each rank saves in a checkpoint [1MiB]")
+      ->type_name("B")
+      ->group(group);
+  command.add_option("--checkpoint-every", workload.checkpoint_every, "Steps between checkpoints; 0 lets the library choose")
+      ->type_name("N")
+      ->capture_default_str()
+      ->group(group);
+  command.add_option("--checkpoint-dir", workload.checkpoint_directory, "Also write them to this directory, which all hosts share")
+      ->type_name("DIR")
       ->group(group);
 }
 
@@ -64,11 +87,14 @@ void add_check_command(CLI::App& app, int& exit_status) {
       ->type_name("PATH")
       ->check(CLI::ExistingPath.description(""));
   command.add_option("--skew", options->terms.skew, "How many seconds the hosts' clocks may differ by")->type_name("S");
+  command.add_option("--machine", options->workload.machine, "What *.faults files call this machine [its host name]")
+      ->type_name("NAME");
   add_load_options(command, *options);
+  add_stencil_options(command, options->workload);
   command.add_option("--worker", options->worker)->group("");
   command.footer("Example:\n  halyard check -n 8 --seconds 60 --seed 7\ndocs/testing.md says more.");
   command.callback([options, &command, &exit_status] {
-    options->job.work = describe_work(command, {"--json", "--records", "--seconds", "--skew"});
+    options->job.work = describe_work(command, {"--json", "--machine", "--records", "--seconds", "--skew"});
     exit_status = run(*options);
   });
 }
