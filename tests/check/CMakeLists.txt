@@ -1,3 +1,8 @@
 halyard_unit_tests(check)
 target_link_libraries(check_test PRIVATE halyard_check)
 halyard_python_tests(check command_test.py Command)
+
+add_library(planted_bugs MODULE planted_bugs.c)
+target_link_libraries(planted_bugs PRIVATE halyard ${CMAKE_DL_LIBS})
+halyard_python_tests(check planted_bugs_test.py PlantedBugs)
+set_tests_properties(check.PlantedBugs PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first

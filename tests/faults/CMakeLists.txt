@@ -14,6 +14,7 @@ endfunction()
 
 set(impaired drop=0.001,dup=0.001,jitter=2ms,reset=0.0001)
 halyard_fault_test(one_host one-host --seconds 42)
+halyard_fault_test(stencil one-host --load stencil --seconds 16 --paths tcp --rate 100 --faults kill,kill-in-save,kill-in-restore,pause-in-save)
 halyard_fault_test(impaired one-host --ranks 4 --groups 1 --seconds 4 --faults none --rate 0 --impair ${impaired})
 halyard_fault_test(doctored doctored)
 halyard_fault_test(own_faults own-faults --ranks 8 --seconds 10 --faults kill,pause-1.5s,pause-2.2s)

@@ -82,7 +82,8 @@ bool is_working(const ProcessLog& log, UnixTime time) {
   for (const Event& event : log.events) {
     if (event.time > time) break;
     if (event.kind == Event::Kind::kResumed) working = true;
-    if (event.kind == Event::Kind::kTold || event.kind == Event::Kind::kRestoring || event.kind == Event::Kind::kCompleted)
+    if (event.kind == Event::Kind::kTold || event.kind == Event::Kind::kRestoring ||
+        event.kind == Event::Kind::kCompleted)
       working = false;
   }
   return working;

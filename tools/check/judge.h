@@ -18,7 +18,7 @@ struct Violation {
 // How the job answered one fault. Times count from the fault's start.
 struct Answer {
   Fault fault;
-  std::string_view phase;  // see phase.h
+  std::string_view phase;            // see phase.h
   int answered = 0;                  // processes that had to be told, and were
   double slowest = 0;                // leaving out those that were computing, paused or cut off themselves
   std::map<std::string, int> calls;  // which calls told them
@@ -32,10 +32,10 @@ struct Judgement {
   uint64_t bytes = 0;
   uint64_t matched_batches = 0;  // with both ends on record
   // These show how much of the other promises the run put to the test.
-  uint64_t steps = 0;                        // of the stencil load, summed over the ranks
-  std::map<std::string, uint64_t> restores;  // by origin, summed over the ranks
+  uint64_t steps = 0;                         // of the stencil load, summed over the ranks
+  std::map<std::string, uint64_t> restores;   // by origin, summed over the ranks
   uint64_t restores_that_had_to_succeed = 0;  // by a group that had lost no more than its checkpoint's level allows
-  uint64_t clean_drains = 0;                 // with no other fault in the group
+  uint64_t clean_drains = 0;                  // with no other fault in the group
   uint64_t apart_checks = 0;
   std::vector<Violation> violations;
   std::vector<std::string> false_failures;

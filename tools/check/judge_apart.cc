@@ -23,7 +23,10 @@ constexpr double kRecoverySeconds = 5;
 class ApartJudge {
  public:
   ApartJudge(const Records& records, std::vector<const ProcessLog*> group, Judgement& judgement)
-      : records_(records), group_(std::move(group)), joined_(*group_.front()->first(Kind::kJoined)), judgement_(judgement) {}
+      : records_(records),
+        group_(std::move(group)),
+        joined_(*group_.front()->first(Kind::kJoined)),
+        judgement_(judgement) {}
 
   void judge_work_during(const Fault& fault);
   void judge_recovery_from(const Fault& fault);
@@ -58,8 +61,9 @@ bool ApartJudge::has_majority(UnixTime from, UnixTime to) const {
     if (fault.at > to || fault.until + kAnswerSeconds < from || !may_fail(fault)) continue;
     const bool is_near = std::ranges::any_of(fault.hosts, [&](int host) { return joined_.group_hosts.contains(host); });
     for (const ProcessLog& log : records_.logs) {
-      const bool hidden = fault.others.empty() ? hits(fault, log)
-                                               : std::ranges::binary_search(is_near ? fault.others : fault.hosts, log.process.host);
+      const bool hidden = fault.others.empty()
+                              ? hits(fault, log)
+                              : std::ranges::binary_search(is_near ? fault.others : fault.hosts, log.process.host);
       if (hidden) out_of_reach.insert(log.process.rank);
     }
   }
@@ -110,7 +114,8 @@ void ApartJudge::judge_work_during(const Fault& fault) {
     if (running && is_healthy(from, to)) {
       ++judgement_.apart_checks;
       if (!worked(from, to))
-        return violate(fmt::format("stood still from {:.3f} to {:.3f}, during a {} that was not its own", from, to, fault.name));
+        return violate(
+            fmt::format("stood still from {:.3f} to {:.3f}, during a {} that was not its own", from, to, fault.name));
     }
     from = std::exchange(to, to + kAnswerSeconds);
   } while (to < fault.until);
@@ -133,7 +138,8 @@ void ApartJudge::judge_recovery_from(const Fault& fault) {
   if (!recovered && !is_healthy(fault.at, deadline, &fault)) return;
   ++judgement_.apart_checks;
   if (!recovered)
-    violate(fmt::format("did not recover from the {} at {:.3f} while another group's fault lasted", fault.name, fault.at));
+    violate(
+        fmt::format("did not recover from the {} at {:.3f} while another group's fault lasted", fault.name, fault.at));
 }
 
 // A group is excused by harm to its own hosts that came after it last ran, or by the loss of the majority.

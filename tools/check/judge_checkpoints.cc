@@ -113,8 +113,8 @@ void CheckpointJudge::judge_agreement(uint64_t epoch, const std::vector<Member>&
       members, [&](const Member& member) { return member.step != first.step || member.history != first.history; });
   if (other == members.end()) return;
   violate("Saved", fmt::format("in epoch {}, rank {} was restored to step {}, and rank {} to {} {}", epoch, first.rank,
-                               first.step, other->rank, other->step == first.step ? "another computation of step" : "step",
-                               other->step));
+                               first.step, other->rank,
+                               other->step == first.step ? "another computation of step" : "step", other->step));
 }
 
 // A drain moves one group at a time, so two machines may share an index across groups, but never within one.
@@ -123,8 +123,9 @@ void CheckpointJudge::judge_holders(uint64_t epoch, const std::vector<Member>& m
   for (const Member& member : members) {
     const Member* other = by_host.try_emplace(member.host, &member).first->second;
     if (other->launcher_id != member.launcher_id)
-      return violate("Spares", fmt::format("in epoch {}, ranks {} and {} ran under two launchers that both held index {}",
-                                           epoch, other->rank, member.rank, member.host));
+      return violate("Spares",
+                     fmt::format("in epoch {}, ranks {} and {} ran under two launchers that both held index {}", epoch,
+                                 other->rank, member.rank, member.host));
   }
 }
 

@@ -54,7 +54,8 @@ class DataJudge {
 DataJudge::DataJudge(const Records& records, Judgement& judgement) : judgement_(judgement) {
   for (const ProcessLog& log : records.logs) {
     const auto lost_its_host = [&](const Fault& fault) {
-      return fault.kind == Fault::Kind::kKill && (std::ranges::binary_search(fault.hosts, log.process.host) || std::ranges::count(fault.on_machines, log.process) > 0);
+      return fault.kind == Fault::Kind::kKill && (std::ranges::binary_search(fault.hosts, log.process.host) ||
+                                                  std::ranges::count(fault.on_machines, log.process) > 0);
     };
     if (log.traffic) index(log, !log.first(Event::Kind::kEnded) && std::ranges::any_of(records.faults, lost_its_host));
   }

@@ -24,26 +24,30 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Event::Kind, {{Event::Kind::kStarted, "started"},
                                            {Event::Kind::kRecovering, "recovering"},
                                            {Event::Kind::kFenced, "fenced"},
                                            {Event::Kind::kRestoring, "restoring"},
-{Event::Kind::kRestored, "restored"},
-{Event::Kind::kSaving, "saving"},
-{Event::Kind::kSaved, "saved"},
-{Event::Kind::kCompleted, "completed"},
-{Event::Kind::kEnded, "ended"}})
+                                           {Event::Kind::kRestored, "restored"},
+                                           {Event::Kind::kSaving, "saving"},
+                                           {Event::Kind::kSaved, "saved"},
+                                           {Event::Kind::kCompleted, "completed"},
+                                           {Event::Kind::kEnded, "ended"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
                                              {Event::Ending::kFinished, "finished"},
                                              {Event::Ending::kOut, "out"},
                                              {Event::Ending::kGaveUp, "gave up"},
                                              {Event::Ending::kError, "error"}})
-NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind,
-                             {{Fault::Kind::kKill, "kill"}, {Fault::Kind::kPause, "pause"}, {Fault::Kind::kCut, "cut"}, {Fault::Kind::kDrain, "drain"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
+                                           {Fault::Kind::kPause, "pause"},
+                                           {Fault::Kind::kCut, "cut"},
+                                           {Fault::Kind::kDrain, "drain"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Level, hosts, ranks, in_directory)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, machine, group, group_hosts, job_size, recovers, epoch, step, members, origin, wrong, level, call,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, process, machine, group, group_hosts,
+                                                job_size, recovers, epoch, step, members, origin, wrong, level, call,
                                                 cause, message, passed, changed, ending, counters)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory, machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover, share_faults,
-                                   records, host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory,
+                                   machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover,
+                                   share_faults, records, host)
 
 namespace {
 

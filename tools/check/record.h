@@ -146,12 +146,12 @@ struct Fault {
   std::string name;  // what the report counts it as
   UnixTime at = 0;
   UnixTime until = 0;
-  std::optional<Process> process;  // it hit one process...
+  std::optional<Process> process;     // it hit one process...
   std::vector<std::string> machines;  // ...or these machines, which keep their names when spares take over...
-  std::vector<Process> on_machines;  // (the processes that were there; `load_records` fills this in)
-  std::vector<int> hosts;          // ...or the hosts with these indices
-  std::vector<int> others;         // if not empty, a cut parts `hosts` from these only
-  bool others_may_fail = true;     // false if `hosts` alone are to blame
+  std::vector<Process> on_machines;   // (the processes that were there; `load_records` fills this in)
+  std::vector<int> hosts;             // ...or the hosts with these indices
+  std::vector<int> others;            // if not empty, a cut parts `hosts` from these only
+  bool others_may_fail = true;        // false if `hosts` alone are to blame
 };
 
 // Everything that one process recorded.

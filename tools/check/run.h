@@ -14,8 +14,8 @@ namespace halyard::check {
 
 struct Options {
   JobOptions job{.ranks = 8, .restarts = JobOptions::kEndlessRestarts};
-  Workload workload{.groups = 0};  // 0 groups lets `run` choose
-  std::vector<std::string> faults;  // empty for the load's default kinds
+  Workload workload{.groups = 0};                       // 0 groups lets `run` choose
+  std::vector<std::string> faults;                      // empty for the load's default kinds
   std::vector<std::filesystem::path> records_to_judge;  // if there are any, no job is run
   JudgeOptions terms;
   bool json = false;

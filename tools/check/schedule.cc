@@ -10,7 +10,12 @@ namespace {
 using enum Step::Action;
 
 // The loads that draw a kind of fault unless --faults says otherwise.
-enum Loads : uint8_t { kNeither = 0, kPuts = 1 << Workload::kPuts, kStencil = 1 << Workload::kStencil, kBoth = kPuts | kStencil };
+enum Loads : uint8_t {
+  kNeither = 0,
+  kPuts = 1 << Workload::kPuts,
+  kStencil = 1 << Workload::kStencil,
+  kBoth = kPuts | kStencil
+};
 
 struct Script {
   std::string_view name;
@@ -41,7 +46,11 @@ const std::vector<Script>& scripts() {
       {"compute-60s", 61, 1, kNeither, {{0, kOrder, 0, 60, Order::kCompute}}},
       {"kill-in-save", 1.5, 1, kStencil, {{.action = kKill, .during = Step::During::kSave}}},
       {"pause-in-save", 4.5, 3, kStencil, {{.action = kPause, .seconds = 2.6, .during = Step::During::kSave}}},
-      {"kill-in-restore", 2, 3, kStencil, {first_kill, {.at = 0.3, .action = kKill, .rank = 1, .during = Step::During::kRestore}}},
+      {"kill-in-restore",
+       2,
+       3,
+       kStencil,
+       {first_kill, {.at = 0.3, .action = kKill, .rank = 1, .during = Step::During::kRestore}}},
   };
   return table;
 }

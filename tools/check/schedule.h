@@ -20,9 +20,9 @@ struct Step {
   int rank = 0;
   double seconds = 0;  // how long the order or the pause lasts
   Order order = Order::kNone;
-  std::string_view name;     // what the fault is counted as
-  // The step is put off until the rank's group is in halyard_recover, or until the rank is saving a checkpoint, or until
-  // all of its group's ranks on this host are restoring one.
+  std::string_view name;  // what the fault is counted as
+  // The step is put off until the rank's group is in halyard_recover, or until the rank is saving a checkpoint, or
+  // until all of its group's ranks on this host are restoring one.
   enum class During { kAnything, kRecovery, kSave, kRestore };
   During during = During::kAnything;
 };

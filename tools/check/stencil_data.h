@@ -27,7 +27,8 @@ class StencilState {
  public:
   struct Header {
     uint64_t step = 0;  // the next to be computed
-    // A digest of the epoch in which each step so far was computed. It tells a step from its repetition after a restore.
+    // A digest of the epoch in which each step so far was computed. It tells a step from its repetition after a
+    // restore.
     uint64_t history = 0;
     std::array<uint64_t, 8> slice_keys{};
   };

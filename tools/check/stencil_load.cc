@@ -95,7 +95,8 @@ StencilLoad::StencilLoad(Worker& worker)
 
 int StencilLoad::neighbour(size_t edge) const {
   const Range members = worker_.members();
-  return (worker_.self().rank - members.first + edges_[edge].distance % members.size() + members.size()) % members.size();
+  return (worker_.self().rank - members.first + edges_[edge].distance % members.size() + members.size()) %
+         members.size();
 }
 
 void StencilLoad::make_halo() {
@@ -117,8 +118,9 @@ void StencilLoad::make_checkpoint() {
       .interval_steps = workload_.checkpoint_every,
       .start_again_if_lost = 1};
   recorder_.call(ApiCall::set_up, [&] { return halyard_checkpoint_create(group_, &options, &checkpoint_); });
-  recorder_.call(ApiCall::set_up,
-                 [&] { return halyard_checkpoint_add(checkpoint_, "header", &state_.header(), sizeof state_.header()); });
+  recorder_.call(ApiCall::set_up, [&] {
+    return halyard_checkpoint_add(checkpoint_, "header", &state_.header(), sizeof state_.header());
+  });
   for (const size_t level : {0, 1}) {
     recorder_.call(ApiCall::set_up, [&] {
       return halyard_checkpoint_add_pointer(checkpoint_, level == 0 ? "present" : "past", state_.level_pointer(level),

@@ -19,7 +19,9 @@ void add_load_options(CLI::App& command, Options& options) {
   const auto choose = [&workload](const std::string& name) {
     workload.load = name == "stencil" ? Workload::kStencil : Workload::kPuts;
   };
-  command.add_option_function<std::string>("--load", choose, "Uneven puts, or halo steps with compression and checkpoints [puts]")
+  command
+      .add_option_function<std::string>("--load", choose,
+                                        "Uneven puts, or halo steps with compression and checkpoints [puts]")
       ->check(CLI::IsMember({"puts", "stencil"}))
       ->group(group);
   command
@@ -27,7 +29,8 @@ void add_load_options(CLI::App& command, Options& options) {
       ->type_name("G")
       ->check(CLI::PositiveNumber.description(""))
       ->group(group);
-  command.add_option("--rate", workload.rate, "Batches of about 30 puts, or steps, a second at each rank; 0 for no limit")
+  command
+      .add_option("--rate", workload.rate, "Batches of about 30 puts, or steps, a second at each rank; 0 for no limit")
       ->type_name("HZ")
       ->check(CLI::NonNegativeNumber.description(""))
       ->group(group);
@@ -49,11 +52,15 @@ void add_stencil_options(CLI::App& command, Workload& workload) {
   add_parsed(command, "--state-bytes", workload.state_bytes, parse_size, "What each rank saves in a checkpoint [1MiB]")
       ->type_name("B")
       ->group(group);
-  command.add_option("--checkpoint-every", workload.checkpoint_every, "Steps between checkpoints; 0 lets the library choose")
+  command
+      .add_option("--checkpoint-every", workload.checkpoint_every,
+                  "Steps between checkpoints; 0 lets the library choose")
       ->type_name("N")
       ->capture_default_str()
       ->group(group);
-  command.add_option("--checkpoint-dir", workload.checkpoint_directory, "Also write them to this directory, which all hosts share")
+  command
+      .add_option("--checkpoint-dir", workload.checkpoint_directory,
+                  "Also write them to this directory, which all hosts share")
       ->type_name("DIR")
       ->group(group);
 }
