@@ -46,6 +46,15 @@ uint64_t Snapshot::count(Counter Counters::*field) const {
   return counters[std::ranges::find(kCounterTable, field, &CounterInfo::field) - kCounterTable.begin()];
 }
 
+// The counter includes a wait only once it has ended.
+Duration Snapshot::waited() const {
+  Duration waited(count(&Counters::waited_ns));
+  const Time end = halted() ? last_ran() : taken_at;
+  for (const SeenWait& wait : waits)
+    if (wait.try_ended_at == kNever) waited += end - wait.began;
+  return waited;
+}
+
 uint64_t Snapshot::progress_in(uint64_t topic) const {
   const auto own = std::ranges::find(progress_counters, topic, &ProgressCounter::topic);
   return own == progress_counters.end() ? 0 : own->round;

@@ -51,6 +51,8 @@ struct Snapshot : Summary {
   uint64_t count(Counter Counters::*field) const;
   Time last_ran() const { return Time(Duration(count(&Counters::clock_ns))); }
   Duration age(Time time) const { return std::max(taken_at - time, Duration::zero()); }
+  // The time that it has spent in waits, those in progress included.
+  Duration waited() const;
   // Whether it can no longer do its part, for now or for good.
   bool halted() const { return condition > Condition::kJoining; }
   // The round that it has reached in that topic, or 0 if it has not begun.

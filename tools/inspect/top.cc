@@ -19,15 +19,6 @@ uint64_t open_paths(const Snapshot& rank) {
          std::min(rank.count(&Counters::paths_closed), rank.count(&Counters::paths_opened));
 }
 
-// The counter includes a wait only once it has ended, so this adds the waits in progress.
-double seconds_waited(const Snapshot& rank) {
-  Duration waited(rank.count(&Counters::waited_ns));
-  const Time end = rank.halted() ? rank.last_ran() : rank.taken_at;
-  for (const SeenWait& wait : rank.waits)
-    if (wait.try_ended_at == kNever) waited += end - wait.began;
-  return in_seconds(waited);
-}
-
 }  // namespace
 
 Top::Top(const Survey& before, const Survey& after) : survey_(after), diagnosis_(diagnose(after, kStuckAfter)) {
@@ -47,7 +38,7 @@ Top::Rates Top::rates_between(const Snapshot& before, const Snapshot& after) {
   const auto rate = [&](Counter Counters::*field) {
     return static_cast<double>(after.count(field) - std::min(before.count(field), after.count(field))) / seconds;
   };
-  double waited = seconds_waited(after) - seconds_waited(before);
+  double waited = in_seconds(after.waited()) - in_seconds(before.waited());
   if (!after.halted() && !after.waits.empty())  // the counter leaves out polling
     waited = std::max(waited, in_seconds(after.age(after.waits.front().since)));
   return {.waiting = std::clamp(waited / seconds, 0.0, 1.0),

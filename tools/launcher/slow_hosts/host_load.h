@@ -1,0 +1,23 @@
+#pragma once
+
+#include <cstdint>
+
+namespace halyard::launcher::slow_hosts {
+
+// What one host's ranks asked of their machine in one window, and what they got. It crosses the network as it is.
+struct HostLoad {
+  float busy = 0;  // the share of the time that the busiest rank spent outside the library's waits
+
+  // These are in cores: seconds of processor time in each second.
+  float cpu = 0;      // used by the ranks
+  float delay = 0;    // for which their compute threads were runnable, and waited for a core
+  float foreign = 0;  // used by other programs, on the cores that the ranks may use
+  float steal = 0;    // taken from those cores by a hypervisor
+
+  float stopped = 0;     // the share of the time for which the ranks were stopped by a signal
+  float speed = 0;       // of the processor, in steps of a fixed calculation in each nanosecond of processor time
+  uint32_t cores = 0;    // that the ranks may use
+  uint32_t threads = 0;  // that compute
+};
+
+}  // namespace halyard::launcher::slow_hosts

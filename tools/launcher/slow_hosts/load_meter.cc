@@ -1,0 +1,130 @@
+#include "launcher/slow_hosts/load_meter.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "base/proc.h"
+#include "launcher/slow_hosts/thresholds.h"
+#include "status/search.h"
+
+namespace halyard::launcher::slow_hosts {
+namespace {
+
+std::vector<pid_t> threads_of(pid_t process) {
+  std::vector<pid_t> threads;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error), end;
+       !error && entry != end; entry.increment(error))
+    threads.push_back(std::stoi(entry->path().filename()));
+  return threads;
+}
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Each step needs the result of the last, so the time depends on the clock rate. It hardly depends on what the ranks do
+// with the caches or with the core's other hardware thread, which would make a busy host look slow.
+Duration time_fixed_calculation() {
+  static volatile uint64_t result = 1;
+  const Duration began = thread_cpu_time();
+  uint64_t value = result;
+  for (int step = 0; step < kSpeedSampleSteps; ++step) value = (value ^ value >> 29) * 0xbf58476d1ce4e5b9;
+  result = value;
+  return thread_cpu_time() - began;
+}
+
+}  // namespace
+
+LoadMeter::LoadMeter(std::vector<pid_t> ranks) : ranks_(std::move(ranks)) {
+  for (const pid_t rank : ranks_) {
+    search_for_page(rank, [&](const std::string&, const Fd& file) {
+      std::optional<inspect::Reader> page = inspect::Reader::open(file, rank);
+      if (!page || page->facts().pid != rank) return false;
+      pages_.push_back(std::move(*page));
+      return true;
+    });
+    for (const pid_t thread : threads_of(rank)) {
+      cpu_set_t allowed;
+      if (sched_getaffinity(thread, sizeof allowed, &allowed) == 0) CPU_OR(&cores_, &cores_, &allowed);
+    }
+  }
+  start_ = read_totals();
+}
+
+void LoadMeter::sample() {
+  if (ranks_.empty()) return;
+  const std::optional<KernelStatus> status = kernel_status_of(ranks_[samples_.count++ % ranks_.size()]);
+  samples_.stopped += status && status->state == 'T';
+  samples_.calculating += time_fixed_calculation();
+}
+
+LoadMeter::Totals LoadMeter::read_totals() const {
+  Totals totals{.when = now()};
+  for (const inspect::Reader& page : pages_) totals.waited.push_back(page.read(inspect::Detail::kBrief).waited());
+  for (const pid_t rank : ranks_) {
+    for (const pid_t thread : threads_of(rank)) {
+      int64_t cpu = 0;
+      int64_t delay = 0;
+      if (std::istringstream(read_proc_file(thread, "schedstat")) >> cpu >> delay)
+        totals.threads[thread] = {Duration(cpu), Duration(delay), read_proc_file(thread, "comm").starts_with("halyard-")
+                                                                      && thread != rank};
+    }
+  }
+  read_cores(totals);
+  return totals;
+}
+
+// Time in interrupts is left out, since most of it is the job's own traffic.
+void LoadMeter::read_cores(Totals& totals) const {
+  const Duration tick = Duration(1s) / sysconf(_SC_CLK_TCK);
+  std::ifstream file("/proc/stat");
+  for (std::string line; std::getline(file, line) && line.starts_with("cpu");) {
+    if (line[3] == ' ') continue;  // the sum of all cores
+    enum Column { kCore, kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kColumns };
+    std::array<int64_t, kColumns> values{};
+    std::istringstream words(line.substr(3));
+    for (int64_t& value : values) words >> value;
+    if (!CPU_ISSET(values[kCore], &cores_)) continue;
+    totals.cores_used += tick * (values[kUser] + values[kNice] + values[kSystem]);
+    totals.steal += tick * values[kSteal];
+  }
+}
+
+std::optional<HostLoad> LoadMeter::take() {
+  const Totals start = std::exchange(start_, read_totals());
+  const Totals& end = start_;
+  const Samples samples = std::exchange(samples_, {});
+  if (pages_.size() != ranks_.size() || samples.calculating == Duration::zero()) return std::nullopt;
+  const auto share = [&](Duration part) {
+    return static_cast<float>(std::max(in_seconds(part), 0.0) / in_seconds(end.when - start.when));
+  };
+
+  HostLoad load{.steal = share(end.steal - start.steal),
+                .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.count),
+                .speed = static_cast<float>(samples.count) * kSpeedSampleSteps /
+                         static_cast<float>(samples.calculating.count()),
+                .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
+  for (size_t rank = 0; rank < pages_.size(); ++rank)
+    load.busy = std::max(load.busy, 1 - share(end.waited[rank] - start.waited[rank]));
+  for (const auto& [thread, totals] : end.threads) {
+    const ThreadTotals before = start.threads.contains(thread) ? start.threads.at(thread) : ThreadTotals();
+    const float cpu = share(totals.cpu - before.cpu);
+    const float delay = share(totals.delay - before.delay);
+    load.cpu += cpu;
+    if (totals.in_library || cpu + delay < kComputeThreadShare) continue;
+    load.delay += delay;
+    ++load.threads;
+  }
+  load.foreign = std::max(share(end.cores_used - start.cores_used) - load.cpu, 0.0F);
+  return load;
+}
+
+}  // namespace halyard::launcher::slow_hosts

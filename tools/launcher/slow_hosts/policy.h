@@ -1,0 +1,45 @@
+// Decides from the hosts' load reports whether one of them should be moved to a spare. It has no I/O and no clock.
+//
+// In a lock-step job the others wait for a host that has more work just as they wait for one with a slow machine. So a
+// host is moved only if it holds the job back and its machine also delivers less than the others' do.
+#pragma once
+
+#include <bitset>
+#include <map>
+#include <optional>
+
+#include "base/ids.h"
+#include "launcher/slow_hosts/host_load.h"
+#include "launcher/slow_hosts/thresholds.h"
+
+namespace halyard::launcher::slow_hosts {
+
+// How fast the machine runs the ranks' work, in the unit of HostLoad::speed. It does not depend on how much work that is.
+double delivered_speed(const HostLoad& load, uint32_t typical_cores);
+
+class Policy {
+ public:
+  struct Finding {
+    HostIndex host;
+    double relative_speed;  // of its machine, against a typical one
+  };
+
+  // Takes one window's reports, and returns the slowest of the hosts that are due to be moved.
+  std::optional<Finding> review(const std::map<HostIndex, HostLoad>& loads, Time now);
+  // The host has been asked to move.
+  void note_move(HostIndex host, Time now);
+  // The index has passed to another machine, or the reports have had a gap.
+  void forget_windows(HostIndex host) { hosts_[host].slow.reset(); }
+
+ private:
+  struct History {
+    std::bitset<kRecentWindows> slow;  // the latest window is bit 0
+    Duration backoff = kFirstBackoff;
+    Time movable_from{};
+  };
+
+  std::map<HostIndex, History> hosts_;
+  Time next_move_at_{};
+};
+
+}  // namespace halyard::launcher::slow_hosts

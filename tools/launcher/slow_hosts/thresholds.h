@@ -1,0 +1,35 @@
+// The thresholds for finding a slow host. docs/slow-hosts.md explains the method.
+#pragma once
+
+#include "base/time.h"
+
+namespace halyard::launcher::slow_hosts {
+
+// Measuring.
+
+// Each load report covers this long: hundreds of steps, and of the kernel's 10 ms accounting ticks.
+constexpr Duration kWindow = 3s;
+// The mean time between samples of the processor's speed, and of whether a rank is stopped.
+constexpr Duration kSamplePeriod = 100ms;
+// Dependent multiplications in one sample of the speed. They take about 0.1 ms, which is 0.1% of one core.
+constexpr int kSpeedSampleSteps = 50'000;
+// A thread that wanted a core for less than this share of a window is not counted as one that computes.
+constexpr double kComputeThreadShare = 0.05;
+
+// Deciding.
+
+// A host holds the job back if its busiest rank is out of waits for this many times as long as a typical host's...
+constexpr double kBusyRatio = 1.25;
+// ...and the difference is this share of all the time, which is about what a move would gain.
+constexpr double kLeastGain = 0.10;
+// Its machine is to blame if that delivers at most this share of a typical machine's speed.
+constexpr double kSlowShare = 0.75;
+// Both must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves nothing.
+constexpr int kSlowWindows = 6;
+constexpr int kRecentWindows = 7;
+// Between any two moves, so that the job has recovered from one before the next.
+constexpr Duration kBetweenMoves = 10s;
+// Before the same host index is moved again. It doubles each time, in case moving does not help.
+constexpr Duration kFirstBackoff = 2min;
+
+}  // namespace halyard::launcher::slow_hosts
