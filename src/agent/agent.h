@@ -50,6 +50,8 @@ class Agent {
   // Call this after the final barrier. The other ranks get a verdict with HALYARD_CAUSE_LEFT, from which they conclude
   // that every rank has reached that barrier.
   void leave();
+  // This process has completed its writes, and is about to wait in the final barrier.
+  void enter_finalize() { core_.detector->enter_finalize(); }
   // Leaves as a failed process, and fails every call, those in progress too.
   void resign();
   void abort(int exit_status) const { core_.bootstrap->abort(exit_status); }

@@ -36,6 +36,7 @@ class FinalizeBarrier {
 
 void FinalizeBarrier::run(bool replacements_expected) {
   agent_.completion().drain([](Rank) { return true; }, kNoAbortCheck);
+  agent_.enter_finalize();
   try {
     if (!sync_in_world()) sync_despite_failures(replacements_expected);
   } catch (const AllArrived&) {
@@ -78,8 +79,9 @@ void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
     if (incarnations) {
       try {
         return sync_members(everyone, *incarnations);
-      } catch (const Error&) {
-        if (!incarnations->failure(agent_, everyone)) throw;
+      } catch (const Error& error) {
+        // A partner that cannot be reached may still be at work. The failure detector ends the barrier without it.
+        if (error.status() != HALYARD_TIMED_OUT && !incarnations->failure(agent_, everyone)) throw;
       }
     } else if (const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, everyone)) {
       wait_for_intact_groups();

@@ -30,6 +30,7 @@ struct Inbox {
   std::optional<std::vector<Backlog>> backlogs;
   std::optional<Time> congested_until;
   std::vector<EpochBroadcast> broadcasts;
+  bool finalize = false;
   bool leave = false;
   bool resign = false;
   bool stop = false;
@@ -142,6 +143,7 @@ class FailureDetector::Running {
     for (const auto& [peer, when] : inbox.heard)
       if (!stalls_.is_stalled(peer)) membership.heard(peer, when);
     for (const EpochBroadcast& broadcast : inbox.broadcasts) membership.broadcast_epoch(broadcast);
+    if (inbox.finalize) membership.enter_finalize(time);
     if (inbox.leave) membership.leave(time);
     if (inbox.resign || inbox.stop) membership.resign(time);
     return inbox.stop;
@@ -238,6 +240,10 @@ void FailureDetector::broadcast_epoch(const EpochBroadcast& broadcast) {
 
 void FailureDetector::resign() {
   running_->post_and_wake([](Inbox& inbox) { inbox.resign = true; });
+}
+
+void FailureDetector::enter_finalize() {
+  running_->post([](Inbox& inbox) { inbox.finalize = true; });
 }
 
 void FailureDetector::leave() { running_->leave(); }

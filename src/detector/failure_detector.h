@@ -64,6 +64,9 @@ class FailureDetector {
   // This process cannot go on, though it may take long to exit. The job is told that it has exited.
   void resign();
 
+  // This process has completed its writes and entered the final barrier. If a cut between two hosts holds that barrier
+  // up, the detector passes it by gossip, and the listener hears a LEFT verdict.
+  void enter_finalize();
   // Tells the job that this process has passed the final barrier, and waits briefly for its observers to acknowledge.
   void leave();
 

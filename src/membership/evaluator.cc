@@ -40,6 +40,22 @@ void Evaluator::suspect(Time now) {
   if (cut_off && !vector_.quorum_since(now - timing_.suspect_after)) peers_.add_gossip_partners(now);
 }
 
+// Whether a cut between this process and the peer holds up some call, so that one of the two must be evicted.
+bool Evaluator::needs(const PeerState& peer, Time now) const {
+  const HostIndex host = view_.host_of(peer.id.rank);
+  if (host == view_.host_of(own_rank_)) return true;
+  if (finalizing() && view_.living_count() == view_.size()) return false;
+  return peers_.needs_host(host, now) || stalled_since(peer, now) != kNever;
+}
+
+bool Evaluator::finalize_is_blocked(Time now) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const PeerState& peer = entry.second;
+    if (!peer.ever_heard()) return now >= finalizing_since_ + timing_.timeout;
+    return peer.suspicion && last_alive(peer) >= peer.suspicion->began + timing_.round_trip;
+  });
+}
+
 void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
   const Rank rank = peer.id.rank;
   Suspicion& suspicion = peer.suspicion ? *peer.suspicion : peer.suspicion.emplace(Suspicion{now});
@@ -54,8 +70,7 @@ void Evaluator::follow_suspicion(PeerState& peer, Time since, Time now) {
     vector_.probe_indirectly(rank, now);
     suspicion.probed_indirectly = std::min(suspicion.probed_indirectly, now);
   }
-  const bool needed = local || peers_.needs_host(view_.host_of(rank), now) || stalled_since(peer, now) != kNever;
-  const bool partitioned = needed && last_alive(peer) >= since + timing_.partition_after;
+  const bool partitioned = needs(peer, now) && last_alive(peer) >= since + timing_.partition_after;
   suspicion.partitioned = partitioned ? std::min(suspicion.partitioned, now) : kNever;
   follow_pauses(peer, suspicion);
   if (peer.ever_heard()) pending_.note_own_suspicion(peer.id, std::max(peer.quiet_since(), last_alive(peer)), now);

@@ -39,6 +39,12 @@ class Evaluator {
   // If a verdict is overdue and this process has stopped hearing the job, the process that the verdict is about.
   std::optional<Identity> verdict_out_of_reach(Time now) const;
 
+  // From now on this process needs no data from anyone, as long as every rank is alive. See FinalBarrier.
+  void enter_finalize(Time now) { finalizing_since_ = std::min(finalizing_since_, now); }
+  bool finalizing() const { return finalizing_since_ != kNever; }
+  // Whether a living peer is out of this process's reach, so that the final barrier may never pass over TCP.
+  bool finalize_is_blocked(Time now) const;
+
   void note_reports(const Datagram& heartbeat);
   void note_own_pause(Time now) { awake_since_ = now; }
 
@@ -46,6 +52,7 @@ class Evaluator {
   Time stalled_since(const PeerState& peer, Time now) const;
   Time trouble_since(const PeerState& peer, Time now) const;
   Time last_alive(const PeerState& peer) const { return std::max(peer.heard_at, vector_.rank_alive(peer.id.rank)); }
+  bool needs(const PeerState& peer, Time now) const;
   void follow_suspicion(PeerState& peer, Time since, Time now);
   void follow_pauses(const PeerState& peer, Suspicion& suspicion) const;
 
@@ -64,6 +71,7 @@ class Evaluator {
   PartitionReports& reports_;
   Rank own_rank_;
   PendingVerdicts pending_;
+  Time finalizing_since_ = kNever;
   Time awake_since_ = kLongAgo;
   Time quorum_since_ = kNever;  // since when a majority has been heard without a break
 };

@@ -67,8 +67,8 @@ void Membership::engage(Identity process, bool lasting, Time grace_until, Time n
 }
 
 void Membership::leave(Time now) {
-  if (is_member()) end_job({self_, HALYARD_CAUSE_LEFT}, now);
   leaving_ = true;
+  if (is_member()) end_job({self_, HALYARD_CAUSE_LEFT}, now);
   next_heartbeat_ = now;
 }
 
@@ -83,6 +83,9 @@ void Membership::advance(Time now) {
   follow_view(now);
   if (!is_member()) pursue_join(now);
   if (is_member()) evaluate_suspicions(now);
+  if (phase_ == Phase::kRunning && evaluator_.finalizing() &&
+      final_barrier_.advance(self_, evaluator_.finalize_is_blocked(now)))
+    end_job({self_, HALYARD_CAUSE_LEFT}, now);
   const bool forming = is_member() && measure_depth();
   if (is_member() && !view_.has_changes() && (joiner_ || barrier_.active(now))) barrier_.arrive(self_.rank);
   if (phase_ == Phase::kStarting) finish_starting(now);
@@ -226,7 +229,9 @@ void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time no
 void Membership::end_job(const Verdict& left, Time now) {
   while (const auto update = view_.take_change())
     std::visit([&](const auto& change) { events_.emplace_back(change); }, *update);
-  if (left.process != self_) events_.emplace_back(left);
+  // The owner ignores a verdict on its own rank, so if this process ended the barrier by gossip, another rank is named.
+  const Identity named = left.process == self_ ? view_.holder((self_.rank + 1) % view_.size()) : left.process;
+  if (!leaving_) events_.emplace_back(Verdict{named, HALYARD_CAUSE_LEFT});
   if (phase_ == Phase::kStarting) events_.emplace_back(Ready{self_.incarnation});
   phase_ = Phase::kOver;
   leave_verdicts_ = {left};

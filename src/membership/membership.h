@@ -13,6 +13,7 @@
 
 #include "membership/evaluator.h"
 #include "membership/fence_barrier.h"
+#include "membership/final_barrier.h"
 #include "membership/gossip_limiter.h"
 #include "membership/joiner.h"
 
@@ -68,6 +69,7 @@ class Membership {
   void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
   void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }
   void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }
+  void enter_finalize(Time now) { evaluator_.enter_finalize(now); }
   void leave(Time now);
   // This process gives up without having passed the final barrier.
   void resign(Time now);
@@ -153,6 +155,7 @@ class Membership {
   PartitionReports reports_;
   Evaluator evaluator_;
   FenceBarrier barrier_;
+  FinalBarrier final_barrier_{view_};
 
   std::optional<Joiner> joiner_;
   int admissions_ = 0;

@@ -105,7 +105,7 @@ void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time no
   if (!frame_seen_[rank] && grace_until > now) first_frames_[rank].await(grace_until, now);
   if (lasting && view_.host_of(rank) != view_.host_of(own_rank_)) kept_warm_[view_.host_of(rank)] = rank;
   const Time until = lasting ? kNever : now + timing_.linger;
-  Time& needed_until = needed_until_[view_.host_of(rank)];
+  Time& needed_until = needed_until_[process];
   needed_until = std::max(needed_until, until);
   if (!room_to_engage(rank, now)) return;
 
@@ -120,8 +120,10 @@ void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time no
 }
 
 bool PeerTable::needs_host(HostIndex host, Time now) const {
-  const auto found = needed_until_.find(host);
-  return found != needed_until_.end() && now < found->second;
+  return std::ranges::any_of(view_.ranks_on(host), [&](Rank rank) {
+    const auto found = needed_until_.find(view_.holder(rank));
+    return found != needed_until_.end() && view_.living(rank) && now < found->second;
+  });
 }
 
 void PeerTable::heard(Identity process, Time when) {
@@ -154,6 +156,7 @@ std::vector<Rank> PeerTable::take_keep_warm_due(Time now) {
   if (now < next_warming_) return {};
   next_warming_ = now + timing_.keep_warm;
   std::erase_if(first_frames_, [&](const auto& entry) { return entry.second.deadline() + timing_.linger < now; });
+  std::erase_if(needed_until_, [&](const auto& entry) { return entry.second <= now || !view_.living(entry.first); });
   std::vector<Rank> due;
   for (const auto& [host, rank] : kept_warm_)
     if (view_.living(rank) && !peers_.contains(rank)) due.push_back(rank);

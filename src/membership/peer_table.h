@@ -122,7 +122,7 @@ class PeerTable {
   std::vector<bool> frame_seen_;                         // by rank: data has come from its present holder
   std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by engaged peer
   std::map<HostIndex, Rank> kept_warm_;
-  std::unordered_map<HostIndex, Time> needed_until_;
+  std::map<Identity, Time> needed_until_;  // of every peer that was engaged, whether or not it has an entry
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;
 };

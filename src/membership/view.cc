@@ -69,6 +69,11 @@ std::optional<Verdict> View::latest_verdict(Rank rank) const {
   return verdict_on({rank, holder(rank).incarnation - Incarnation{living(rank)}});
 }
 
+uint64_t View::round_of(uint64_t topic) const {
+  const auto found = topics_.find(topic);
+  return found == topics_.end() ? 0 : found->second.broadcast.round;
+}
+
 void View::add(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
   if (verdict_on(verdict.process)) return;

@@ -44,6 +44,8 @@ class View {
   }  // as this process was given it at its start
   std::optional<Verdict> verdict_on(Identity process) const;
   std::optional<Verdict> latest_verdict(Rank rank) const;
+  // The highest round that has been broadcast on the topic, or zero.
+  uint64_t round_of(uint64_t topic) const;
   // Equal in two views if they agree on every rank's holder, and on whether it is alive.
   uint64_t digest() const { return digest_; }
 

@@ -111,6 +111,21 @@ TEST_P(PartialPartition, InsideOneGroupDoesNotHoldUpAReplacementInAnother) {
   expect_a_replacement_joins_promptly();
 }
 
+TEST_P(PartialPartition, DoesNotEvictInFinalizeAndEndsItOnlyWhenEveryRankHasArrived) {
+  Process& straggler = world_.processes[GetParam()];
+  for (Process* process : trial_.all_but({&straggler})) process->membership->enter_finalize(world_.now());
+  cut(6, 7);
+  world_.run_for(10s);
+  for (const Process* process : trial_.everyone()) EXPECT_TRUE(process->in_job() && process->verdicts.empty());
+
+  straggler.membership->enter_finalize(world_.now());
+  world_.run_for(1s);
+  for (const Process* process : trial_.everyone()) {
+    ASSERT_EQ(process->verdicts.size(), 1U) << "rank " << process->rank;
+    EXPECT_EQ(process->verdicts.begin()->second.front().verdict.cause, HALYARD_CAUSE_LEFT);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PartialPartition, testing::Range(1, 7));
 
 }  // namespace
