@@ -32,7 +32,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | Failure | |
 |---|---|
 | [membership-datagrams](membership-datagrams.md) | Why do heartbeats use UDP, on a thread of their own? |
-| [membership-roll](membership-heartbeat-vector.md) | How do watchers agree, and know that they are the majority? |
+| [membership-heartbeat-vector](membership-heartbeat-vector.md) | How do observers agree, and know that they are the majority? |
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
 | [gate](writer-guard.md) | How is a writer on the same host fenced, in the middle of a copy? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
@@ -44,6 +44,9 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
+| [partial-partitions](partial-partitions.md) | Why did one cut between two hosts stop every replacement, and when does a cut evict at all? |
+| [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
+| [ranks-that-move](ranks-that-move.md) | How does membership follow a rank to another machine? |
 | [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |
 

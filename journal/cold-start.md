@@ -1,5 +1,8 @@
 # Starting on a network that is slow to open its ways
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 Seven of 41 jobs on 300 and 360 machines took over 10 s to start, or never did. The first job on the 360 ended after 9.5 s, before any step, when three ranks of

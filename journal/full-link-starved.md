@@ -1,5 +1,8 @@
 # A full link, on starved cores
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 [One run in six](full-link.md#options) had lost three healthy ranks, with 64 ranks on 8 hosts behind a link of 30 Mbit/s. To trace it, the load of

@@ -1,5 +1,8 @@
 # A full link is not a cut
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 [The audit](outside-audit.md) capped one host's link at 30 Mbit/s, behind a queue of 100 packets, and healthy ranks were evicted.

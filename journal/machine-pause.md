@@ -1,5 +1,8 @@
 # A machine that pauses behind a full link
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 A pause of 1.5 s is no failure, and neither is a full link. [Together they cost healthy ranks](full-link-starved.md#a-machine-that-pauses), if the pause

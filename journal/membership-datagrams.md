@@ -1,5 +1,8 @@
 # Membership speaks UDP, on a thread of its own
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 The first plan sent heartbeats and verdicts over the TCP paths. Three things count against that. A heartbeat must never queue

@@ -1,5 +1,8 @@
 # One roll for agreement, majority and disputes
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 A watcher that misses a peer must know three things before it speaks: that the other watchers miss it too, that it is not

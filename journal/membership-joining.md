@@ -1,5 +1,8 @@
 # Knowing that everyone has fenced
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 A replacement may start only when every living process has fenced its predecessor. There may be 4,095 of them, on hosts that it has
@@ -21,7 +24,7 @@ grow, so a digest never comes back. Any change resets the count, which is all th
 function of the view, so the replacement can work out how deep is deep enough.
 
 The price is time. Depth travels with the beats, so a join takes up to 0.2 s for each hop, and starts over whenever the
-view changes.
+view changes. It also needs every edge of the graph to work, and for that it was [replaced by a bitmap](partial-partitions.md).
 
 ## Two claimants
 

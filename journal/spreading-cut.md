@@ -1,5 +1,8 @@
 # A cut that spreads
 
+Older words here: a *watcher* is now an observer, the *watch* the failure detector, a *beat* a heartbeat, an *alarm* an alert, the *roll* the heartbeat vector,
+a *dispute* a partial partition, a *claimant* a joiner, its *knock* a join request and its *sponsor* an introducer. To *press* or *nudge* is to probe, and *wary* is congested.
+
 ## The problem
 
 On 1,000 machines, a cut of a tenth took over 4 s to reach them all. It cost 84 healthy ranks: 78 were evicted in disputes, and six were called *silent* though they were running.
