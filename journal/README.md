@@ -46,6 +46,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
 | [partial-partitions](partial-partitions.md) | Why did one cut between two hosts stop every replacement, and when does a cut evict at all? |
 | [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
+| [slow-hosts](slow-hosts.md) | How is a slow machine told from a host that has more work? |
 | [ranks-that-move](ranks-that-move.md) | How does membership follow a rank to another machine? |
 | [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |

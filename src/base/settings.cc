@@ -79,6 +79,8 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.short_rto = parse_switch(text); }},
     {"HALYARD_IO_URING", "on", "send a halo's strips to other hosts with one system call, where io_uring is allowed",
      [](Settings& s, Text text) { s.io_uring = parse_switch(text); }},
+    {"HALYARD_MOVE_SLOW_HOSTS", "on", "move the ranks of a machine that holds the job back, when a spare is free",
+     [](Settings& s, Text text) { s.move_slow_hosts = parse_switch(text); }},
     {"HALYARD_SHARE_VARIABLES", "on", "move OpenSHMEM's global variables to shared memory, where puts are faster",
      [](Settings& s, Text text) { s.share_variables = parse_switch(text); }},
     {"HALYARD_INTERFACES", "",

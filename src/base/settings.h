@@ -43,6 +43,7 @@ struct Settings {
   size_t tcp_paths{};
   bool short_rto{};
   bool io_uring{};
+  bool move_slow_hosts{};
   std::vector<std::string> interfaces;
   std::optional<IpVersion> ip_version;  // to prefer
   PortRange ports;

@@ -62,6 +62,11 @@ TEST_F(SlowHostPolicy, LeavesAHostThatHasMoreWork) {
   EXPECT_EQ(run(10min, {{5, writes_files}}), Moves());
 }
 
+TEST_F(SlowHostPolicy, LeavesASlowMachineWhoseRanksMostlySleep) {
+  const HostLoad sleeps{.busy = 1, .cpu = 0.2F, .delay = 0.2F, .foreign = 1, .speed = 1, .cores = 2, .threads = 4};
+  EXPECT_EQ(run(10min, {{5, sleeps}}), Moves());
+}
+
 TEST_F(SlowHostPolicy, LeavesASlowMachineThatKeepsUp) {
   const HostLoad little_work{.busy = 0.8F, .cpu = 1.6F, .delay = 1.5F, .speed = 0.5F, .cores = 2, .threads = 4};
   EXPECT_EQ(run(10min, {{5, little_work}}, kHealthy), Moves());

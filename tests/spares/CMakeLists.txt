@@ -1,2 +1,3 @@
-halyard_python_tests(spares spares_test.py Takeover Returning Guests Draining)
-set_tests_properties(spares.Takeover spares.Returning spares.Guests spares.Draining PROPERTIES SKIP_RETURN_CODE 77)
+halyard_python_tests(spares spares_test.py Takeover Returning Guests Draining SlowHosts)
+set_tests_properties(spares.Takeover spares.Returning spares.Guests spares.Draining spares.SlowHosts
+                     PROPERTIES SKIP_RETURN_CODE 77)

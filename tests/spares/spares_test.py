@@ -168,6 +168,32 @@ class Guests(ClusterTest):
         self.assertCountEqual(map(int, re.findall(r"rank (\d+) has finished", job.output())), [0, 1, 2, 3, 8, 9, 10, 11])
 
 
+class SlowHosts(ClusterTest):
+    def test_a_slow_machine_is_moved_and_a_host_with_more_work_is_not(self):
+        job = self.cluster(running=False, options=["--mixed"])
+        usual = job.program
+        for machine in 5, 6:
+            job.start_spare(machine)
+        for machine in range(job.hosts):
+            job.program = [word.replace("step_us=2000", "step_us=12000") for word in usual] if machine == 1 else usual
+            job.start_host(machine)
+        job.await_stepping()
+
+        # The ranks of machine 3 run for a third of the time.
+        slowed = [pid for rank in job.ranks_on(3) for pid in job.launchers[3].pids_of(rank)]
+        deadline = time.monotonic() + 120
+        while not self.takers_of(3):
+            self.assertLess(time.monotonic(), deadline, job)
+            for number, seconds in (signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.05):
+                send_signal(slowed, number)
+                time.sleep(seconds)
+        self.settled()
+        self.assertIn("interrupted", job.everything_said())
+        self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["3"])
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+
 class Draining(ClusterTest):
     def test_a_drain_computes_no_step_twice_with_a_spare_or_without(self):
         job = self.cluster(spares=[5])

@@ -33,6 +33,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
           loop_, self_,
           {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_, vacancies_}),
       drains_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_}),
+      slow_hosts_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, drains_}),
       supervisor_(self_, {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, vacancies_,
                           takeover_, drains_, trace_}) {
   rendezvous_.subscribe<rendezvous::Awaited>([this](Token, rendezvous::Awaited&) { restarts_.note_awaited(); });
@@ -88,6 +89,7 @@ void Launcher::on_gathered(Topic topic, ByteView bytes) {
 void Launcher::on_placement_changed() {
   takeover_.on_placement_changed();
   drains_.on_placement_changed();
+  slow_hosts_.on_placement_changed();
 }
 
 void Launcher::on_shutdown(const Ending& ending) {

@@ -9,10 +9,12 @@
 //   Restarts          replaces those that fail
 //   Vacancies         gives up on ranks that are never replaced
 //   Drains            moves running ranks away
+//   slow_hosts        finds a host that holds the job back, and has it drained
 //   Shutdown          ends the job early
 #pragma once
 
 #include "launcher/signals.h"
+#include "launcher/slow_hosts/service.h"
 #include "launcher/supervisor.h"
 
 namespace halyard::launcher {
@@ -78,6 +80,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   Vacancies vacancies_;
   Takeover takeover_;
   Drains drains_;
+  slow_hosts::Service slow_hosts_;
   Supervisor supervisor_;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "launcher/placement/messages.h"
+#include "launcher/slow_hosts/host_load.h"
 
 namespace halyard::launcher::rendezvous {
 
@@ -49,6 +50,16 @@ struct DrainReply {
   HALYARD_FIELDS(host, state)
 };
 
-using PeerMessage = std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply>;
+// From the first coordinator to every launcher, while a spare is free: report your load since the last such message.
+struct WantLoad {
+  HALYARD_FIELDS()
+};
+
+struct LoadReport {
+  slow_hosts::HostLoad load;
+  HALYARD_FIELDS(load)
+};
+
+using PeerMessage = std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport>;
 
 }  // namespace halyard::launcher::rendezvous

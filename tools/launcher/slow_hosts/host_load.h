@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 
 namespace halyard::launcher::slow_hosts {
@@ -18,6 +19,10 @@ struct HostLoad {
   float speed = 0;       // of the processor, in steps of a fixed calculation in each nanosecond of processor time
   uint32_t cores = 0;    // that the ranks may use
   uint32_t threads = 0;  // that compute
+
+  bool is_plausible() const {
+    return std::isfinite(busy + cpu + delay + foreign + steal + stopped + speed) && speed > 0;
+  }
 };
 
 }  // namespace halyard::launcher::slow_hosts

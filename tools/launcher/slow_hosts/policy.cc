@@ -19,6 +19,11 @@ double typical(const std::map<HostIndex, HostLoad>& loads, Order order,
   return *middle;
 }
 
+bool is_limited_by_machine(const HostLoad& load) {
+  const double wanted_by_each = (load.cpu + load.delay + load.steal) / static_cast<float>(std::max(load.threads, 1U));
+  return wanted_by_each >= kLeastProcessorShare * load.busy || 1 - load.stopped <= kSlowShare;
+}
+
 }  // namespace
 
 // Waiting for a core counts against the machine only as far as the job's own threads do not explain it: when other
@@ -45,7 +50,7 @@ std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad
   for (const auto& [host, load] : loads) {
     const bool holds_job_back = load.busy >= std::max(typical_busy * kBusyRatio, typical_busy + kLeastGain);
     const double relative_speed = speed_of(load) / typical_speed;
-    if (!(holds_job_back && relative_speed <= kSlowShare)) continue;
+    if (!(holds_job_back && is_limited_by_machine(load) && relative_speed <= kSlowShare)) continue;
     History& history = hosts_[host];
     history.slow.set(0);
     const bool due = history.slow.count() >= kSlowWindows && now >= std::max(history.movable_from, next_move_at_);

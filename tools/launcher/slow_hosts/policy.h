@@ -26,9 +26,9 @@ class Policy {
 
   // Takes one window's reports, and returns the slowest of the hosts that are due to be moved.
   std::optional<Finding> review(const std::map<HostIndex, HostLoad>& loads, Time now);
-  // The host has been asked to move.
+  // The host has been moved.
   void note_move(HostIndex host, Time now);
-  // The index has passed to another machine, or the reports have had a gap.
+  // The index has passed to another machine.
   void forget_windows(HostIndex host) { hosts_[host].slow.reset(); }
 
  private:

@@ -9,6 +9,8 @@ namespace halyard::launcher::slow_hosts {
 
 // Each load report covers this long: hundreds of steps, and of the kernel's 10 ms accounting ticks.
 constexpr Duration kWindow = 3s;
+// For the reports to reach the coordinator, before it reviews those that have.
+constexpr Duration kTimeForReports = 500ms;
 // The mean time between samples of the processor's speed, and of whether a rank is stopped.
 constexpr Duration kSamplePeriod = 100ms;
 // Dependent multiplications in one sample of the speed. They take about 0.1 ms, which is 0.1% of one core.
@@ -24,7 +26,10 @@ constexpr double kBusyRatio = 1.25;
 constexpr double kLeastGain = 0.10;
 // Its machine is to blame if that delivers at most this share of a typical machine's speed.
 constexpr double kSlowShare = 0.75;
-// Both must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves nothing.
+// The machine's speed matters only if the ranks want a core for this share of their busy time, and do not mostly sleep
+// or wait for files, or else if they are stopped for enough of the time to make it slow.
+constexpr double kLeastProcessorShare = 0.5;
+// All that must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves nothing.
 constexpr int kSlowWindows = 6;
 constexpr int kRecentWindows = 7;
 // Between any two moves, so that the job has recovered from one before the next.
