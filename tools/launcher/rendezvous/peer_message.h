@@ -60,6 +60,7 @@ struct LoadReport {
   HALYARD_FIELDS(load)
 };
 
-using PeerMessage = std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport>;
+using PeerMessage =
+    std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport>;
 
 }  // namespace halyard::launcher::rendezvous

@@ -74,8 +74,8 @@ LoadMeter::Totals LoadMeter::read_totals() const {
       int64_t cpu = 0;
       int64_t delay = 0;
       if (std::istringstream(read_proc_file(thread, "schedstat")) >> cpu >> delay)
-        totals.threads[thread] = {Duration(cpu), Duration(delay), read_proc_file(thread, "comm").starts_with("halyard-")
-                                                                      && thread != rank};
+        totals.threads[thread] = {Duration(cpu), Duration(delay),
+                                  read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
     }
   }
   read_cores(totals);
@@ -107,11 +107,11 @@ std::optional<HostLoad> LoadMeter::take() {
     return static_cast<float>(std::max(in_seconds(part), 0.0) / in_seconds(end.when - start.when));
   };
 
-  HostLoad load{.steal = share(end.steal - start.steal),
-                .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.count),
-                .speed = static_cast<float>(samples.count) * kSpeedSampleSteps /
-                         static_cast<float>(samples.calculating.count()),
-                .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
+  HostLoad load{
+      .steal = share(end.steal - start.steal),
+      .stopped = static_cast<float>(samples.stopped) / static_cast<float>(samples.count),
+      .speed = static_cast<float>(samples.count) * kSpeedSampleSteps / static_cast<float>(samples.calculating.count()),
+      .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
   for (size_t rank = 0; rank < pages_.size(); ++rank)
     load.busy = std::max(load.busy, 1 - share(end.waited[rank] - start.waited[rank]));
   for (const auto& [thread, totals] : end.threads) {

@@ -14,7 +14,8 @@
 
 namespace halyard::launcher::slow_hosts {
 
-// How fast the machine runs the ranks' work, in the unit of HostLoad::speed. It does not depend on how much work that is.
+// How fast the machine runs the ranks' work, in the unit of HostLoad::speed. It does not depend on how much work that
+// is.
 double delivered_speed(const HostLoad& load, uint32_t typical_cores);
 
 class Policy {

@@ -29,7 +29,8 @@ constexpr double kSlowShare = 0.75;
 // The machine's speed matters only if the ranks want a core for this share of their busy time, and do not mostly sleep
 // or wait for files, or else if they are stopped for enough of the time to make it slow.
 constexpr double kLeastProcessorShare = 0.5;
-// All that must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves nothing.
+// All that must hold in this many of the latest so many windows, about 20 s, so that a passing disturbance moves
+// nothing.
 constexpr int kSlowWindows = 6;
 constexpr int kRecentWindows = 7;
 // Between any two moves, so that the job has recovered from one before the next.
