@@ -60,6 +60,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [openshmem-layer](openshmem-layer.md) | How are 1,800 calls built on `halyard.h` alone? |
 | [openshmem-recovery](openshmem-recovery.md) | How are locks and teams recovered? |
 | [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |
+| [python](python.md) | Why is the Python package not compiled, and how does Ctrl-C end a collective call? |
+| [seismic-files](seismic-files.md) | How does the example avoid misreading a model, or destroying a file? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How does the example survive with no disk? |
 
 | Launching and looking | |
@@ -69,6 +71,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |
+| [schedulers-and-packages](schedulers-and-packages.md) | How does a job find itself under Slurm, and how were the packages tried? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |
 | [late-rank](late-rank.md) | How does `halyard why` find the late rank? |
@@ -80,4 +83,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [outside-audit](outside-audit.md) | An audit that does not know the code |
 | [attacking-the-code](attacking-the-code.md) | What a hostile reading found |
 | [thread-sanitizer](thread-sanitizer.md) | What it is told, and why |
+| [audit-record](audit-record.md) | Every run of that audit, and those that failed |
+| [performance-record](performance-record.md) | Every comparison with MPI and bare sockets, on one machine and on sixteen |
+| [scale-record](scale-record.md) | Every run on up to 1,000 machines, and what went wrong |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |

@@ -1,6 +1,6 @@
 # What many machines showed
 
-The figures are in [docs/scale.md](../docs/scale.md). This is how we came by them, and what went wrong.
+The figures are in [scale-record.md](scale-record.md). This is how we came by them, and what went wrong.
 
 ## Which sizes
 
@@ -25,14 +25,14 @@ The third attempt started 300 and added 240, 230 and 230, in 10 to 14 minutes ea
 Four of those went on a command that had not been rehearsed: it gave each host its own `--seconds`, and the launchers rightly refused to meet. Then we gave the machines up in the same
 breath as we copied their logs, and host 0's were too large to come. That lost Halyard's rates under loss. Print the results first.
 
-The second time, we lost the faults instead: they were set for fixed times, and [the command came after those had passed](../docs/scale.md#what-went-wrong-at-1000). Time each fault from the job's
+The second time, we lost the faults instead: they were set for fixed times, and [the command came after those had passed](scale-record.md#what-went-wrong-at-1000). Time each fault from the job's
 own report of the first, which reaches every machine within 0.2 s. We did that on sixteen afterwards.
 
 ## Wrong guesses
 
 - **That the number of machines was the risk.** The first runs never took over 1.7 s to start, and what broke was the number of ranks that join at once.
 - **That start-up is therefore quick.** On later machines it [often was not](cold-start.md).
-- **That a cut is an event.** On 1,000 machines it [spread over seconds](../docs/scale.md#a-cut-that-spread-slowly), and the rule for disputes blamed those that it reached first.
+- **That a cut is an event.** On 1,000 machines it [spread over seconds](scale-record.md#a-cut-that-spread-slowly), and the rule for disputes blamed those that it reached first.
 - **That a machine moves 130 MB/s.** The floor moved 170 on sixteen machines and under 100 on 128 of the same kind. With one rank a machine, Halyard fell from 273 steps
   a second to 105. A lock-step job waits for the slowest of more machines, and they may share a network; we did not separate the two. So no rate is projected from these.
 - **That the kernel's short retransmit timeout would help Halyard** as it helps the floor, which it doubles at 1% loss. Halyard made 125 steps a second with it and 132
@@ -73,7 +73,7 @@ In the simulator, 64 joins on hosts of 32 ranks drew 1,084 datagrams a second fr
 eight). On one machine, with 768 ranks on six cores and 200 of them killed at once, one run each: 1.6 million datagrams and 8.0 s until the next step before, and 0.5 million
 and 4.6 s after.
 
-On 128 machines the cut that had failed twice then passed twice, with no false verdict; [scale.md](../docs/scale.md#the-cut-that-ended-the-job) has the times. Neither
+On 128 machines the cut that had failed twice then passed twice, with no false verdict; [scale-record.md](scale-record.md#the-cut-that-ended-the-job) has the times. Neither
 of the first two ideas was built. The simulator had missed the storm because it charges nothing for a datagram, so its test now counts them.
 
 ## Knocking at every door
@@ -98,6 +98,6 @@ To try 400 joins at once on machines that the pace does not slow, we then cut of
 second and stayed over 90% idle, none was dropped, and no verdict was false. Stepping again took 17 s after the heal, of which some pairs of machines were still silent
 for 12. A rank that is cut off still tries eight random hosts before it gives up, which may be why.
 
-A rehearsal must leave nothing behind. [Our schedule of faults](../docs/scale.md#what-went-wrong-at-1000) had passed on 300 machines, and failed when they became the first of 1,000, because it read the rehearsal's log.
+A rehearsal must leave nothing behind. [Our schedule of faults](scale-record.md#what-went-wrong-at-1000) had passed on 300 machines, and failed when they became the first of 1,000, because it read the rehearsal's log.
 
 Slow starts, and an eviction during one, have [a file of their own](cold-start.md).

@@ -1,7 +1,7 @@
 # An audit that does not know the code
 
 **The problem.** `halyard check` was written beside the library, so the two could share a misreading of the contract.
-`tests/audit` was written from the headers and `docs/` alone. Its results are in [promises.md](../docs/promises.md).
+`tests/audit` was written from the headers and `docs/` alone. Its results are in [audit-record.md](audit-record.md).
 
 ## What to record
 

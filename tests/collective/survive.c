@@ -1,4 +1,4 @@
-/* The program that docs/failure.md quotes. Each rank passes a running total round a ring, and rank 1 dies half way. */
+/* The program that docs/recovery.md quotes. Each rank passes a running total round a ring, and rank 1 dies half way. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>

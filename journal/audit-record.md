@@ -1,0 +1,211 @@
+# The audit, run by run
+
+This is the full record, with the commits and the runs that went wrong. [docs/promises.md](../docs/promises.md) has the summary.
+
+[tests/audit](../tests/audit) attacks Halyard from outside. All but the developers' `paused.py` and `overload.py` was written from the headers and these documents, with no sight of the
+library or of [`halyard check`](../docs/testing.md). Its clients record what they send and what they get back, and a judge reads only the records.
+
+**At 646d0bd it saw 31 million puts and 973 faults, no wrong byte, and no violation.** Each of its 30 parts was run once: 26 on one machine, and
+4 [on sixteen](#on-sixteen-machines). The slowest answer took 2.91 s of the 3 s allowed. Six aimed runs, all of 12 to 40 hosts, passed too, with 17 million puts and 96 faults more.
+**The 21 aimed runs of 64f3c86 were not repeated** (11 million puts, 392 faults, all passed), and their rows name that commit. The library has since had one change, for a host whose watchers all go deaf.
+
+| Audit | Parts | Puts | Faults | Slowest answer | Outcome |
+|---|---|--:|--:|--:|---|
+| **646d0bd**, the rest of this page unless it says otherwise | all 30 | 31.1 million | 973 | 2.91 s | Passed |
+| 64f3c86 | all 30 | 33.0 million | 973 | 2.84 s | Passed, but missed that a healthy host [could put itself out](#runs-that-failed) if all its watchers went deaf |
+| 9df24b6 | all 30 | 45.1 million | 973 | 2.73 s | Passed |
+| d119bba | all 30 | 27.4 million | 973 | 2.997 s | Passed |
+| 94b99e8 | the 26 on one machine | 26.3 million | 839 | 2.85 s | Passed, but missed that two short pauses could still be taken for a long one |
+| 337f265 | all 30 | 37.4 million | 973 | 2.71 s | [Three parts failed](#runs-that-failed): those pauses, the slow quiet, and the replacement after an abort |
+
+## The runs
+
+They ran on 5 January 2027, with seeds from 2100. Most puts are small, some are 1 MiB, and a few ranks
+get most of them. With *large puts*, each has 32 to 256 KiB, most are non-blocking, and every step also swaps strips of that size.
+The *rare calls* are the calls that a halo exchange seldom makes. Hosts are namespaces on one machine, and eight runs went at once, each on three cores.
+Packets between those hosts hold 1,500 bytes.
+
+| Ranks, hosts | What | Network | Puts | Faults | Slowest answer |
+|---|---|---|--:|--:|--:|
+| 12, 6 | heap | 0.2% of packets lost | 5,923,661 | 104 | 2.60 s |
+| 12, 6 | registered memory; one group | the same | 1,966,438 | 104 | 2.63 s |
+| 12, 6 | static variables, and forks | the same | 2,794,936 | 52 | 2.62 s |
+| 12, 6 | rare calls | the same | 823,000 | 52 | 2.68 s |
+| 16, 16 | registered | the same | 2,303,912 | 52 | 2.59 s |
+| 12, 6 | 18 jobs that lose ranks during set-up | the same | 365,701 | 18 | 2.49 s |
+| 12, 6 | OpenSHMEM that recovers | the same | 77,146 | 32 | 2.64 s |
+| 12, 6 | 12 such jobs that lose ranks during set-up | the same | 6,912 | 12 | 2.50 s |
+| 12, 6 | heap | 1% lost; TCP within a host too | 2,429,830 | 52 | 2.61 s |
+| 12, 6 | heap | 0.2% lost, and `HALYARD_IMPAIR`: drops, copies, jitter, resets | 1,285,378 | 52 | 2.61 s |
+| 12, 6 | registered | the same | 1,382,220 | 52 | 2.69 s |
+| 12, 6 | rare calls | the same | 517,301 | 52 | 2.71 s |
+| 8, 1 | heap; kills and pauses only | none | 1,633,629 | 32 | 2.19 s |
+| 8, 1 | rare calls; kills and pauses only | none | 697,652 | 32 | 2.32 s |
+| 12, 6 | registered; only cuts in stages | sound | 371,613 | 12 | 2.60 s |
+| 12, 3 | large puts | 0.2% lost | 162,375 | 11 | 2.55 s |
+| 30, 5 | large puts | TCP only; 1% lost, within a host too | 928,521 | 52 | 2.91 s |
+| 48, 3 | large puts | the same | 314,607 | 7 | 2.89 s |
+| 24, 1 | large puts | TCP only; 0.5% lost, and impaired | 215,000 | 20 | 2.41 s |
+| 12, 6 | heap | one link is full | 254,966 | 26 | 2.57 s |
+| 16, 8 | large puts | the same, and 0.2% lost | 192,280 | 13 | 2.60 s |
+| All | | | 24,647,078 | 839 | 2.91 s |
+
+The faults were kills, pauses on both sides of 2 s, cuts (one way, of a pair, of TCP alone, in stages), resets, and second faults
+during a recovery; [faults.py](../tests/audit/faults.py) has them all. A fault that is dealt to each host apart counts once for each.
+
+### On sixteen machines
+
+The machines are virtual, have two cores each, and four of them are overloaded. Their packets held 60,000 bytes, so a put of about
+60 to 117 KiB could go [as two halves](../docs/protocol.md), and every run made puts of that size. These runs are in no row of the promises.
+
+**At 646d0bd,** with seeds from 2200, each was run once, and all passed.
+
+| Ranks, hosts | What | Network | Puts | Sends in salvos | Faults | Slowest answer |
+|---|---|---|--:|--:|--:|--:|
+| 48, 16 | heap | 0.5% lost; one host loses 2%, and delays, reorders and copies; another loses 10% for 15 s | 3,530,797 | 146,952 | 62 | 2.63 s |
+| 48, 16 | registered; one group; rare calls | the same | 1,472,400 | 57,294 | 63 | 2.58 s |
+| 96, 16 | large puts | TCP only; the same, without the 10% | 805,958 | 71,835 | 9 | 2.90 s |
+| 48, 16 | heap | one link is capped at 30 Mbit/s for 70 s | 600,167 | 25,013 | 0 | |
+| All four | | | 6,409,322 | 301,094 | 134 | 2.90 s |
+
+Two cuts took 7 hosts of the 16. Machines lost power 5 times, twice at the only rendezvous, whose machine was also destroyed and replaced; the new one lost no packets in that run.
+The slowest quiet to fail took 0.32 s, and the slowest recovery 4.0 s. Behind the full link nobody was evicted, but a put to a living rank took 60 s, and the capped host's group
+finished its first phase only once the cap was lifted.
+
+**At 64f3c86,** on another sixteen, with seeds from 2000, each was run once, and all passed. The aimed run was not repeated.
+
+| Ranks, hosts | What | Network | Puts | Sends in salvos | Faults | Slowest answer |
+|---|---|---|--:|--:|--:|--:|
+| 48, 16 | heap | 0.5% lost; one host loses 2%, and delays, reorders and copies; another loses 10% for 15 s | 4,870,043 | 203,060 | 62 | 2.47 s |
+| 48, 16 | registered; one group; rare calls | the same | 1,903,664 | 73,506 | 63 | 2.60 s |
+| 96, 16 | large puts | TCP only; the same, without the 10% | 1,175,002 | 104,722 | 9 | 2.49 s |
+| 48, 16 | heap | one link is capped at 30 Mbit/s for 70 s | 745,994 | 31,510 | 0 | |
+| All four | | | 8,694,703 | 412,798 | 134 | 2.60 s |
+| 48, 16 | *Aimed.* Registered; one group; mostly halo steps | as the first, without the 10% | 983,007 | 504,110 | 9 | 2.39 s |
+
+Two cuts took 7 hosts of the 16. Machines lost power 6 times, twice at the only rendezvous, whose machine was also destroyed and replaced; the new one lost no packets in that run.
+In every run with faults, most of the salvos' sends came after a recovery. The slowest quiet to fail took 0.23 s, and the slowest recovery 3.2 s.
+Behind the full link nobody was evicted, but a put to a living rank took 39 s, and the capped host's group finished its first phase only once the cap was lifted.
+
+## The promises
+
+Unless it says otherwise, a row saw all the puts and faults on one machine. *MembershipFaults* runs are in no total. The exact words are in [semantics.md](../docs/semantics.md) and [failure.md](../docs/failure.md).
+
+| Promise | How it was attacked | Seen | Worst | Commit |
+|---|---|---|---|---|
+| **Arrival** | Blocking, non-blocking and strided puts, and sums of up to 31. The bytes are read from the end as each signal is seen. | 22.0 million checks | none wrong | 646d0bd |
+| A buffer may be reused when its put or its quiet returns | Sources are spoilt just then, even by a process that is out. | every run; 1.8 million puts and 103 faults in those with large puts | none wrong | 646d0bd |
+| **Once** | A buffer that was read and wiped must stay blank. Signals and atomics add to one word, empty puts are counted, and all draw tickets from one word. | 23.3 million checks | none wrong | 646d0bd |
+| **Scope** | After a quiet, a third rank gets the bytes, and only it tells the target. | 1.8 million checks | none wrong | 646d0bd |
+| **Fence** | A decoy, the data and a flag, with fences between them. Fenced sets must never go back. | 9.7 million checks | none wrong | 646d0bd |
+| **Release** | A store is made before a bare signal, and fetched by whoever saw that. | 710,000 checks | none wrong | 646d0bd |
+| **Progress** | A rank makes no call on any thread until a put, a quiet, a get and a signal have gone through. | 16,422 checks | 0.23 s | 646d0bd |
+| **Answer** | Timed from the start of the fault, at every member of a group that it hit. | 3,418 answers | 2.87 s | 646d0bd |
+| It reaches a rank that is itself cut off | The same | 577 answers | 2.90 s | 646d0bd |
+| It reaches every thread | Three more threads wait: on the group, on a group within it, and on a list of ranks. They stay there during recoveries, half of which are made on a new thread. | 5,470 answers | 2.91 s | 646d0bd |
+| It comes behind a full link | One link is capped at 30 Mbit/s. Ranks behind it and beside it are killed, stopped and cut off. Two hosts are cut from each other across it: wholly, for TCP alone, or one way. | 39 faults, 18 of them such cuts | 2.60 s, and no false verdict | 646d0bd |
+| And with 64 ranks, or just as it fills | *Aimed.* The same faults. Three runs have 64 ranks on 8 hosts and 7 cores, and the link loses up to 63%. In 39 faults the cap is under 2 s old. | 65 faults, 2.5 million puts | 2.75 s, and no false verdict. A rank that was held up in calls to the living heard at its next call, up to 8.6 s after the fault | 64f3c86 |
+| It comes when a stopped rank's host then fails | *Aimed.* Within 2.2 s the host is cut off, loses another, or has its other ranks pause. | 40 double faults, 1.5 million puts | 2.84 s (9df24b6: 2.925 s in 144) | 64f3c86 |
+| It comes under a long `HALYARD_IMPAIR` delay | *Aimed.* 20 ms; its cost was not measured. | 6 faults, 73,835 puts | 2.47 s | 64f3c86 |
+| A busy rank cannot miss a failure | It computes for 4.5 s while another is killed and replaced, or is held up in calls to a slow living rank. | 104 answers | its next call, 2 ms | 646d0bd |
+| A failure is sticky | Nine kinds of call are tried on the failed rank. | 132,669 calls | all failed | 646d0bd |
+| A busy rank, or one that stops for 1.5 s, has not failed | Each failure must be explained by a fault. Pauses come singly, in threes and in relay. | 113 short pauses, 53 spells of computing | none false (64f3c86: nor in 10 idle jobs with two pauses 0.05 s apart) | 646d0bd |
+| Nor has one behind a full link | The same cap with no fault, for 130 s | 1 run | nobody evicted | 646d0bd |
+| Nor has a whole machine that pauses there, in a wary job | *Aimed.* It is unplugged and its processes stop for 1.5 s; its kernel's timers run on. | 35 pauses, 21 of them of the capped host; 168,838 puts | none false; a put to a living rank took 100 s | 64f3c86 |
+| Nor in the first 2 s of a full link | *Aimed.* The same pause, with a new cap each time; 22 of them with 64 ranks. | 28 pauses, 14 of them of the capped host; 1.4 million puts | none false (789f325, before giving way: 1 of 10, or 1 of 2 of the capped host) | 64f3c86 |
+| A host that is cut off takes no healthy rank with it | It misses one other host for a second, and is then cut off wholly. | 24 such cuts | none false | 646d0bd |
+| Nor does one that is deaf or mute | Only what it receives is dropped, or only what it sends. | 26 such cuts | none false | 646d0bd |
+| A host whose [watchers](../docs/membership.md#who-observes-whom) all go deaf has not failed | *Aimed.* The hosts that get its regular datagrams hear nothing for 4 s, all at once. The jobs have 16, 24 and 40 hosts, in groups of 3 or 4; the last loses 1%. The script is not in the repository. | 30 such cuts, 9.2 million puts | none false (64f3c86, on the 24 hosts: 4 of 10); told in 2.55 s | 646d0bd |
+| Partial cuts and double faults are answered where not all hosts watch each other | *Aimed.* On 16 hosts: deaf and mute ones, cuts of a pair, splits, and cuts and muteness in stages. On 12: a stopped rank whose host then fails. | 66 faults, 7.5 million puts | 2.69 s, and no false verdict | 646d0bd |
+| A verdict that never spread is [void](../docs/cluster.md#replacing-ranks-and-hosts) | *Aimed.* A host misses another, goes mute, and is healed. | 10 such cuts, 1.2 million puts | none false (d119bba: 2 of 14) | 64f3c86 |
+| **Fencing** | A thread writes whatever its calls return. What a failed process wrote to must not change from the error until the recovery, and it must not carry on. | 1,082 failed processes, 8,389 checks | nothing landed | 646d0bd |
+| In flight at a failure: no signal without its data | Each member's last put is examined: a failed one's at the error, and all after the recovery. | not counted | none wrong | 646d0bd |
+| A quiet or barrier that fails does not wait for the living | It has puts and gets to every member, of which one may be stopped or behind a full link. | 3,518 calls | 0.26 s (64f3c86: 0.54 s in an aimed run); the judge allows 0.6 s | 646d0bd |
+| It never touches its buffers again, and leaves another thread's blocking gets whole | The buffers are spoilt at once, half are made unreadable, and all are compared after the recovery. | 3,577 sets of buffers; 3,481 replies had not come | none touched, none cut short | 646d0bd |
+| Recovery completes the survivors' writes, those that a failed quiet left too | A decoy, a fence and a put that adds to a signal are left to that quiet. Nothing but the recovery completes a further put. | 48,299 such sets | none missing, out of order or twice | 646d0bd |
+| A recovery with no failure rolls its group back | One member enters it unasked. The rest must leave their waits, and nobody may fail. | 17 such recoveries | none false | 646d0bd |
+| Other groups carry on | They must not be told, and must finish work during the outage. | 160 outages | none stopped | 646d0bd |
+| Replacements come in, even for host 0 or for every rank | Every rank must work again, and every launcher exit with 0. A stopped host wakes after its replacement has joined. | 444 recoveries | 4.6 s after the fault's end; not timed behind a full link | 646d0bd |
+| With `set_up_despite_failure`, a failure in set-up can be recovered from | One or two ranks are killed or stopped, or a host is cut off, at each call of the set-up in turn. | 18 jobs, 4 of them cut; 142 answers | all recovered; told in 2.49 s | 646d0bd |
+| The halo object | Uneven, empty and self edges. Strips are read again just before the next start, by members that are slow. | 6.2 million checks; 1.1 million sends went in salvos | none wrong | 646d0bd |
+| Its strips are as safe in salvos | *Aimed.* Mostly halo steps, with six neighbours and strips of 1 byte to just over 256 KiB. One start in four is made by a thread that then ends. Every kind of fault, 1% loss, impairment and a full link. | 829,657 sends in salvos, 101 faults | none wrong; told in 2.63 s | 64f3c86 |
+| It does without io_uring | *Aimed.* `HALYARD_IO_URING=off`, in a sandbox that kills whoever calls it; and the default, in sandboxes that refuse its set-up or its sends. | 1.5 million puts, 64 faults, no salvo | none wrong; told in 2.60 s | 64f3c86 |
+| Collectives agree, to the bit | Broadcasts, gathers, and sums of integers and of doubles | 208,000 checks | none wrong | 646d0bd |
+| Members that disagree get an error, and can then agree | One of 12 gives another tag, order, list, parent, size, call or edge, or comes late, or just as the others give up. The timeout is 4 s. | 156 calls | each had its status, within 0.5 s of any timeout | 646d0bd |
+| A job that cannot go on ends with an error | An even split, a kill with no restarts, and a host lost for good | 3 faults | told in 2.55 s | 646d0bd |
+| OpenSHMEM prints one line and exits with 1 | A program with locks, signals and awaited plain puts has a PE killed, stopped or cut off. | 40,320 puts, 12 faults, 136 exits | 2.49 s | 646d0bd |
+| Static variables keep every promise, Fencing too | One whole run puts to `variables` of `halyard_init_options`. The OpenSHMEM program also fences between them and the heap, and every third PE keeps its own out of shared memory. | 2.8 million puts, 52 faults | none wrong | 646d0bd |
+| A child of `fork` gets its own copy, and a process that is out keeps its own | The child must see no later write, from its parent or a peer, and wipes its copy. | 537 forks, 13 by a process that was out | none wrong | 646d0bd |
+| Non-blocking and strided gets fetch the right bytes | Rare calls. Six gets of up to 5 MiB are under way at once, between margins. Their destinations are wiped after the quiet, and must stay blank. | 64,564 checks | none wrong | 646d0bd |
+| Every atomic, in both widths, is applied once and whole | Rare calls. Fenced chains, blocking and not, are compared with a model. All members then work on the same words, with signals too. | 176,733 checks | none wrong | 646d0bd |
+| Arrival, for puts of over 1 MiB | Rare calls. Up to 12 MiB under one signal, examined after a recovery too. | 523 checks | none wrong | 646d0bd |
+| A new block is zero and aligned, and a free completes writes | Rare calls. A block is allocated, written and freed in each phase, and freed alone after a failure. | 26,540 checks | none wrong | 646d0bd |
+| A wait times out, and never early | Rare calls, and scripted cases with each kind of wait, from 1 µs to 3.5 s. A signal or a failure must end a long one. | 5,308 waits; 3 scripted cases | none early; in the scripted cases, none 0.5 s late | 646d0bd |
+| After a failed quiet, `halyard_quiet_ranks` waits for the living; a context that is destroyed leaves its puts to the recovery | Rare calls, with fetching `_nbi` atomics left too. In scripted cases, up to 80 MiB are left to a stopped rank. | 3,713 awaited, 190 contexts; 4 scripted cases | none missing | 646d0bd |
+| `shmemx_recover` brings back locks and teams | The OpenSHMEM program, with `SHMEMX_FAILURE_RETURNS`, under the same judge | 77,146 puts, 32 faults, 20 recoveries | none wrong; told in 2.64 s | 646d0bd |
+| `SHMEMX_FAILURE_CARRIES_ON` | The same, hit at each call of its set-up | 12 jobs, 121 answers | all recovered; told in 2.50 s | 646d0bd |
+
+### In scripted cases
+
+A [scripted case](../tests/audit/scripted) is a job of up to eight ranks that make scripted calls, with no other load and no loss, on one machine. Its
+faults come at chosen calls. At 646d0bd, all 151 passed. The exact words are in [failure.md](../docs/failure.md), [cluster.md](../docs/cluster.md) and [security.md](../docs/security.md).
+
+| Promise | How it was attacked | Scripted cases | Faults | Slowest answer |
+|---|---|--:|--:|--:|
+| `halyard_finalize` waits for every rank, for replacements and for unharmed groups, and then a second job can start | Ranks are killed, stopped and cut off before it, in it and at its last moment, with and without restarts. A replacement never joins, or lacks a block. | 48 | 48 | 2.60 s |
+| A rank that exits early has failed, even with the status 0 | The others are in `halyard_init`, a wait, a barrier, a set-up call or `halyard_finalize`. | 23 | 23 | 0.11 s |
+| A cut during set-up is answered on both sides | The side that is cut off may finish its call, and must then fail the next. A cut before `halyard_init` must be outlived if it heals, and end by the deadline if not. | 7 | 7 | 2.61 s |
+| `halyard_connect` has the start-up deadline, and a verdict interrupts it | TCP does not pass at a first contact. A plain one must keep to the 3 s, unless `HALYARD_FIRST_CONTACT_TIMEOUT` is set. | 6 | 8 | 2.57 s |
+| `halyard_halo_quiet` waits for the strips | The neighbour is stopped, and then woken or killed. | 2 | 3 | under 0.01 s |
+| The times scale with `HALYARD_FAILURE_TIMEOUT`; when it is `off`, only exits count | Pauses and cuts at 1 s, 6 s, 60 s and `off`, of a whole host for 35 s too. A bad setting is refused. | 16 | 24 | within 1.5 times the setting |
+| The launcher's status, its grace and its last line; no rank outlives it | Each row of [the table](../docs/cluster.md#how-a-job-ends), on one host and on three. A host is missing or differs, or restarts run out. | 21 | 19 | 2.29 s |
+| `halyard_abort` ends the job with its status in 1 s, and nobody is replaced | One rank is stopped, and one makes no call. | 8 | 8 | |
+| Strangers are kept out; loopback only; the secret is in no packet and on no command line | Noise, replayed and altered handshakes and datagrams, 3,000 silent calls, and launchers with the wrong secret. A heap has no name. | 12 | 85 | 2.12 s |
+| The library handles no signal, exports only its C names, and sleeps in a long wait | Seen from outside the process | 1 | 0 | |
+
+## Runs that failed
+
+None showed a wrong byte. [The journal](outside-audit.md) tells each story but the first.
+
+| At | What | What became of it |
+|---|---|---|
+| 64f3c86 | **Healthy ranks put themselves out** when all their host's watchers went deaf, in 4 of 10 such cuts. The audit aimed at this only after the fix, and made this run as a control. | Mended in 646d0bd. The same attack, with the same seed, then cost no healthy rank. |
+| 337f265, 94b99e8 | **All 8 ranks of a one-host job put themselves out** after two pauses of 1.5 s, although they had run for 0.107 s between them. At 94b99e8 only aimed jobs showed it. | Mended in 1485a9f. Twenty such jobs then all passed, where ten of twenty had failed. |
+| 337f265 | **Two quiets took 0.62 and 0.68 s to fail,** and ended 3.3 and 3.4 s after the fault. Their machine had six ranks and two spinning processes on two cores. | Worked on in 37d0028 and a75b34c. At 9df24b6, that run's slowest of 304 took 0.36 s. That does not prove a cure: it is one run, with larger packets, and d119bba passed with 0.41 s before that work. |
+| 337f265 | **Two replacements were started after an abort,** on a host that heard first of the caller's exit. The job still ended in time, with the right status. | Mended in e16744f, but for [a launcher that hears late](../docs/cluster.md#replacing-ranks-and-hosts). 88 scripted cases passed, but the race was rare. |
+| d23730e | **A rank that fell silent inside `halyard_finalize` was replaced after the others had left.** Its launcher alone exited with 1. | Mended in 2968391. A failure [in the last moments](../docs/recovery.md#finishing) can still do that. |
+| fc68a5f, d23730e | **A rank that exited with 0 before `halyard_init` held the others there for 60 s,** on one host, and the launcher blamed another. | Mended in 586aa4a |
+| 5615670, b428393 | **A healthy rank was killed** on the word of a host that had missed it for a second and was then cut off. | Mended in 9453457 |
+| 5615670 | **One answer took 3.02 s,** with 16 ranks on each core. | Not mended: it is now [a limit](../docs/semantics.md#limits-of-the-promises). With new seeds the same run took 2.93, 2.92, 2.71, 2.69, 2.997, 2.66, 2.84 and 2.89 s. |
+| a1b3041 | **Healthy ranks were evicted** behind a full link with no fault: four in 70 s on sixteen machines, and 9 in 40 s on one. | [Mended](full-link.md); see the rows above |
+| a1b3041 | **A quiet took 10.1 s to report a failure** behind that link. With 3% loss as well, some threads were told 39 s late. | Mended; see the rows above. The run with 3% loss has not been repeated. |
+| d23730e, 5615670, 18c0423, f8b0571 | The audit was at fault: a scripted case demanded too much, 24 ranks on each core were too slow for the driver, two audits shared folders, and a rank that gave no answer was very probably in an unrecorded passive spell. | The slow run was not repeated. The rest were corrected. |
+
+## Not tested
+
+Not by this audit, that is. Other suites cover many of these.
+
+- **Calls:** `halyard_grid_propose`, `halyard_allreduce_with`, minima, `halyard_test_any` and `_all`, waits on words that are signed or under 64 bits,
+  groups, halo objects and `halyard_register` long after the set-up, a full heap, puts over 80 MiB, and the statuses for bad arguments.
+  Destroying a group or a halo object, `halyard_is_symmetric`, `halyard_group_size` and `_rank_of`, and the fixed strings.
+- **Errors:** that the cause is the right one, but for an exit; the wording of messages; `HALYARD_NO_RESOURCES`.
+- **Groups:** collective calls or recoveries of different groups on several threads at once.
+- **Disputes:** which of two hosts that cannot reach each other is evicted, and that it is only one.
+- **Contexts:** that a fence does not wait, that one context's quiet does not wait for another's, and another thread's `_nbi` replies after a failed quiet.
+- **Which way a large put was copied or sent,** since no counter says, but for salvos. So it is not known how many went as two halves, or whether a fault fell between two.
+- **Giving way:** no counter says when a process did, so only its outcome was judged. Salvos were counted only on Linux 7.3.
+- **Static variables** through `shmem_ptr`, across `_Fork`, or across a `fork` in an OpenSHMEM program.
+- **OpenSHMEM** beyond the calls in [one small program](../tests/audit/shmem), the value of `shmemx_failed_pe`, its mistakes, and ending
+  without `shmem_finalize`. Fortran.
+- **Starting and ending:** other launchers, an allgather callback, ranks that disagree about their options, two claimants at one moment, and the
+  launcher's input, output, `--bind`, `--mixed` and Ctrl-Z. That it kills a rank's whole process group. One that hears late of an abort.
+- **Under load, or on many machines:** whatever only a scripted case tests. On the sixteen, a fault or a pause behind a full link, watchers that all go deaf, and a job without io_uring.
+- **[The limits](../docs/semantics.md#limits-of-the-promises)** and their times, and settings that no row names. That includes late answers in a wary job, a pause behind a link that the job hardly uses or that filled 2 to 5 s before, a cut of large packets alone,
+  two full links at once, a link that stays full for more than 130 s or loses more than about 70%, and hundreds of replacements at once, which only
+  [the benchmark](scale-record.md#the-cut-that-ended-the-job) has met. The cap is lifted soon after each fault, so few recoveries were made behind it.
+- **[Security](../docs/security.md):** another job with the same secret, a failed incarnation's handshake, a tool with the wrong secret, a caller who
+  is another user, and bad frames from a proven peer. The audit cannot make a proof.
+- **[The protocol](../docs/protocol.md)'s insides:** its windows, its budget for copies, and sequence numbers that wrap.
+- **The rest:** `halyard top`, `why`, `trace`, `info`, `bench` and `check`, the counters' values, installing, the seismic example, and every figure for speed or scale.
+- **Machines:** more than 96 ranks, 16 machines or 40 hosts, and so whatever only a large job does; packets of 1,500 bytes on the sixteen, since d119bba; several interfaces, lost ARP, slow first packets, Arm, and physical network cards.
+

@@ -1,0 +1,35 @@
+# The seismic example's files
+
+## The problem
+
+Users copy the example, and a new user's trial found that it could give a wrong answer with status 0. A 40x20x40 cube with its inline numbers at byte 9 ran as one long
+section, feet were taken for metres, and hosts with different copies of the model gave a third checksum. It could also destroy its own input.
+
+## Reading SEG-Y
+
+| Option | Why not, or why |
+|---|---|
+| Guess the line numbers from the likeliest header bytes | A wrong guess is a wrong answer, and is silent. |
+| Demand every option | Standard files would need five options. |
+| **Believe the standard's fields, and refuse a file that has evidence against them** | A standard file needs nothing, and each refusal names the option that settles it. |
+
+A file that reads as a single line is searched for any header word that repeats evenly, as a volume's line numbers do. A real 2-D line can have such a word, and then needs `--section`.
+The traces are placed by their line numbers through a table, so no sort order needs detecting.
+
+A depth file's sample interval has no agreed unit. Up to 100 is taken as whole metres or feet, and from 1,000 as thousandths. A model in two-way time has the same headers as one in depth,
+and **cannot be detected**. The first line of output shows the spacing that was understood.
+
+## Comparing the hosts' copies
+
+A digest of the speeds and the options is compared over the job at the start, and over the shot after each recovery. That leaves one case: a shot whose members have all been replaced agrees
+with itself. It then reads another shot's digest. That is the only time that it contacts another shot, so shots otherwise stay apart. If a job has one shot and loses every rank at once, only a
+checkpoint directory can tell that the model has changed.
+
+## Cells that are not cubes
+
+Weights for two axes add eight multiplications to the stencil. One rank took 3.4 s with them and 3.0 s without, in one run each on a busy machine. The loop is now compiled twice, and cubic cells give the same bits as before.
+
+## Output
+
+libpng's simplified interface deletes a path that it fails to write, which is how a device was once removed. Both outputs are now encoded in memory, written under a temporary name, and renamed. Refusing every
+existing file would break a second run and a recovery, which writes again. So each output names its maker in its first bytes, and only such a file is replaced unasked.
