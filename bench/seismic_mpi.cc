@@ -3,12 +3,15 @@
 //
 // It is written as a careful MPI programmer would: each host holds a compact brick of blocks, the requests are
 // persistent, receives are posted before the strips are packed, the interior is computed while they travel, MPI is
-// polled meanwhile so that rendezvous transfers make progress, and each strip is unpacked as soon as it arrives.
+// polled meanwhile so that rendezvous transfers make progress, and each strip is unpacked as soon as it arrives. Its
+// waits yield the core, because MPICH's own only spin, which is very slow when a host has more ranks than cores.
 #include <fmt/core.h>
 #include <mpi.h>
+#include <sched.h>
 
 #include <cstring>
 #include <limits>
+#include <thread>
 
 #include "errors.h"
 #include "stopwatch.h"
@@ -127,7 +130,7 @@ class MpiSolver {
   void step(int step) {
     for (MPI_Request& request : receives_) MPI_Start(&request);
     for (int i = 0; i < faces(); ++i) {
-      MPI_Wait(&sends_[i], statuses_.data());  // the previous step's
+      finish_send(sends_[i]);  // the previous step's
       for_each_column(faces_[i].source, step, faces_[i].out.data(),
                       [](const float* cells, float* strip, size_t bytes) { std::memcpy(strip, cells, bytes); });
       MPI_Start(&sends_[i]);
@@ -137,9 +140,9 @@ class MpiSolver {
     for (Box slab = interior_; slab.low[0] < interior_.high[0]; slab.low[0] = slab.high[0]) {
       slab.high[0] = std::min(slab.low[0] + planes, interior_.high[0]);
       wave_.advance(slab, step);
-      if (missing > 0) missing -= unpack_arrivals(MPI_Testsome, step);
+      if (missing > 0) missing -= unpack_arrivals(step);
     }
-    while (missing > 0) missing -= unpack_arrivals(MPI_Waitsome, step);
+    while (missing > 0 && (missing -= unpack_arrivals(step)) > 0) sched_yield();
     for (const Face& face : faces_) wave_.advance(face.boundary, step);
     wave_.finish(step);
   }
@@ -173,9 +176,13 @@ class MpiSolver {
       walk(part.length(2));
   }
 
-  int unpack_arrivals(auto complete_some, int step) {
+  void finish_send(MPI_Request& request) {
+    for (int done = 0; MPI_Test(&request, &done, statuses_.data()), !done;) sched_yield();
+  }
+
+  int unpack_arrivals(int step) {
     int count = 0, arrived[kSides];
-    complete_some(faces(), receives_.data(), &count, arrived, statuses_.data());
+    MPI_Testsome(faces(), receives_.data(), &count, arrived, statuses_.data());
     for (const int i : std::span(arrived, count))
       for_each_column(faces_[i].ghosts, step, faces_[i].in.data(),
                       [](float* cells, const float* strip, size_t bytes) { std::memcpy(cells, strip, bytes); });
@@ -227,6 +234,11 @@ int main(int argc, char** argv) try {
   const std::optional<seismic::Survey> survey = seismic::read_survey(argc, argv, ranks, help);
   if (survey) seismic::run(*survey, rank, ranks);
   if (rank == 0) fmt::print("{}", help);
+  // Over UCX's TCP transport, MPICH 4.0 often hangs in MPI_Finalize: some ranks wait in the launcher's barrier while
+  // others wait for them to acknowledge a disconnection. Entering it together makes that rarer.
+  std::fflush(stdout);
+  MPI_Barrier(MPI_COMM_WORLD);
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
   MPI_Finalize();
 } catch (const std::exception& error) {
   fmt::print(stderr, "seismic-mpi: {}\n", error.what());

@@ -45,7 +45,7 @@ Prefetching the next plane helps the faces whose runs are one cell long, and is 
 still slower, by 0.6 to 0.9 µs an exchange.
 
 **A wrong start.** The first rival packed each row with a `memcpy` of constant size, through a lambda, and the grid beat it by up to 40% on 8 ranks.
-That flattered the grid. Plain loops on `restrict` pointers were about twice as fast on one rank, and they are the rival above.
+That flattered the grid. Plain loops on `restrict` pointers closed most of that gap, and they are the rival above.
 
 ## Wider ghosts, exchanged every second step
 

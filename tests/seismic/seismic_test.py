@@ -125,7 +125,7 @@ class MpiTwin(unittest.TestCase):
         arguments = *SMALL, "--noise-sources", 40
         for ranks, hosts in (1, 1), (12, 1), (8, 2):
             with LoopbackJob(["run"], ["-n", ranks, "--", program("seismic-mpi"), *arguments, "--time-from", 20], hosts=hosts,
-                             UCX_TLS="sm,self,tcp", UCX_NET_DEVICES="lo") as job:
+                             UCX_TLS="sm,self") as job:
                 self.assertEqual(checksum_of(job), undisturbed(*arguments))
                 self.assertRegex(job.lines[-2], r"^[\d.]+ steps/s from step 20$")
 
