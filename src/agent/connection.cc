@@ -29,14 +29,24 @@ Connection::Connection(const Shared& shared, Rank rank, const Endpoint& endpoint
 OperationId Connection::enter(StreamId stream, const Operation& operation, Time now) {
   if (!link_.in_flight()) owed_since_ = now;
   last_issued_ = now;
+  flush_combined(now);
+  combiner_.note(stream, operation);
   return link_.issue(stream, operation, now);
 }
 
+void Connection::flush_combined(Time now) {
+  combiner_.flush([&](StreamId stream, const Operation& combined) { link_.issue(stream, combined, now); });
+}
+
 OperationId Connection::issue(StreamId stream, const Operation& operation, Time now) {
-  const OperationId operation_id = enter(stream, operation, now);
   const bool small = operation.source.size() <= kSmallPayloadBytes;
   const uint64_t burst = shared_.burst.on_operation(now);
-  if (small && paths_.count() != 0 && batching_.should_hold(burst)) {
+  const bool hold = small && paths_.count() != 0 && batching_.should_hold(burst);
+  // With no backlog every earlier operation has been admitted, so the newest one's id can stand for a combined put.
+  if (hold && holds_batch() && !link_.backlogged() && combiner_.absorb(stream, operation))
+    return link_.send_queue().next_operation_id() - 1;
+  const OperationId operation_id = enter(stream, operation, now);
+  if (hold) {
     held_since_ = std::min(held_since_, now);
     return operation_id;
   }
@@ -55,6 +65,7 @@ void Connection::flush(Time now) {
 }
 
 void Connection::start_flush(StreamId stream, Time now) {
+  flush_combined(now);
   link_.start_flush(stream, now);
   service(now);
 }
@@ -85,6 +96,7 @@ void Connection::close_paths() {
 }
 
 void Connection::review_paths(Time now) {
+  combiner_.release_memory();
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())
@@ -101,6 +113,8 @@ void Connection::review_paths(Time now) {
 }
 
 void Connection::service(Time now) {
+  flush_combined(now);
+  combiner_.end_run();
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
   if (std::exchange(owed_, link_.oldest()) != link_.oldest() || !link_.in_flight()) owed_since_ = now;

@@ -4,6 +4,7 @@
 #include "agent/batching.h"
 #include "agent/mailbox.h"
 #include "agent/path_set.h"
+#include "agent/write_combiner.h"
 #include "base/endpoint.h"
 #include "memory/regions.h"
 #include "path/handshake.h"
@@ -95,6 +96,7 @@ class Connection final : private Poller::Handler, private Target {
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
 
   OperationId enter(StreamId stream, const Operation& operation, Time now);
+  void flush_combined(Time now);
   bool wants_path(Time now) const;
   void start_connect(Time now);
 
@@ -105,6 +107,7 @@ class Connection final : private Poller::Handler, private Target {
   PathSet paths_;
   Link link_;
   Batching batching_;
+  WriteCombiner combiner_;
   Time held_since_ = kNever;
   Time last_issued_{};
   Time owed_since_{};

@@ -36,6 +36,8 @@ constexpr Duration kBurstGap = 3us;
 constexpr Duration kLongestBatchHold = 1ms;
 // A connection can learn to send this many operations of a burst one by one. They take far less than that timer.
 constexpr size_t kMostUnbatched = 16;
+// Larger puts are not combined, since the extra copy would cost about as much as the fragment that it saves.
+constexpr size_t kLargestCombinedPutBytes = 1 * kKiB;
 
 // Hand-off to the background thread
 
