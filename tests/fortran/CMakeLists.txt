@@ -9,6 +9,7 @@ if(TARGET halyard_fortran)
   add_executable(fortran_grid_test grid_test.f90)
   target_link_libraries(fortran_grid_test PRIVATE halyard_fortran)
   halyard_job_test(fortran.grid RANKS 6 COMMAND $<TARGET_FILE:fortran_grid_test>)
+  halyard_python_tests(fortran constants_test.py Constants)
   halyard_job_test(fortran.heat.alone RANKS 1 COMMAND $<TARGET_FILE:heat>)
   halyard_job_test(fortran.heat RANKS 12 COMMAND $<TARGET_FILE:heat>)
 
