@@ -16,9 +16,8 @@ setup:
 	@scripts/install-packages build
 
 demo: all
-	@echo; echo "A seismic shot on 8 ranks. Rank 5 will be killed at step 450."
-	@$(BUILD)/bin/halyard run -n 8 --restarts 1 -- $(BUILD)/bin/halyard-seismic --crash 5@450 --checkpoint-every 100 \
-	  --overwrite --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
+	@echo; echo "A seismic shot on 4 hosts and a spare, all on this machine. Host 0 will be lost on the way."
+	@scripts/lose-a-host $(BUILD)/bin --overwrite --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
 	@echo
 	@$(BUILD)/bin/halyard bench halo -n 8 --seconds 3
 

@@ -195,7 +195,10 @@ class Faults:
         job.launch(host)
         job.settle()
         send_signal(pids, SIGCONT)
-        job.await_(lambda: launcher.exited, "the old launcher to stand down")
+        job.await_(lambda: "stands by as a spare" in launcher.out + launcher.err
+                   and not any(map(launcher.pids_of, job.ranks_on(host))), "the old launcher to stand down")
+        launcher.process.terminate()  # its machine is needed for the next such fault
+        job.await_(lambda: launcher.exited, "the new spare to exit")
 
     def cut(self):
         self._cut("cut", self._host(), "all", self._random.uniform(3, 5), "drop", "drop")

@@ -23,12 +23,15 @@ class Cluster(Job):
         self.program = program or [test_program("checkpoint_workload"), f"stop={self.stop_file}", "every=100",
                                    "step_us=2000", "start_again=1"]
         self.history = []  # every launcher that was ever started
+        self._founders = []
         self._counted_from = {}  # by launcher: where in its output
 
     def start_host(self, machine, stdin=subprocess.DEVNULL):
         arguments = [*self.options, "-n", self.ranks, *self.placement(machine)]
         self._popen_arguments["stdin"] = stdin
-        return self._note(self.start(machine, self.network[machine], [*arguments, "--", *self.program]))
+        launcher = self.start(machine, self.network[machine], [*arguments, "--", *self.program])
+        self._founders = [*self._founders, launcher][:self.hosts]
+        return self._note(launcher)
 
     def start_spare(self, machine):
         self._popen_arguments["stdin"] = subprocess.DEVNULL
@@ -75,15 +78,10 @@ class Cluster(Job):
     def index_of(self, machine):
         """The index that the machine's launcher last said that it holds, or None."""
         launcher = self.launchers[machine]
-        index = machine if machine < self.hosts and launcher in self.history[:self._founders()] else None
+        index = machine if launcher in self._founders else None
         for match in re.finditer(r"in place of host (\d+)|no longer host|is drained|was ended by", launcher.out):
             index = int(match[1]) if match[1] else None
         return None if launcher.exited else index
-
-    def _founders(self):
-        """How many launchers were started before the job began."""
-        hosts = [number for number, each in enumerate(self.history) if "--host-index" in each.process.args]
-        return hosts[self.hosts - 1] + 1
 
     def signal(self, number, *machines):
         send_signal(self.processes(*machines), number)
@@ -106,8 +104,12 @@ class Cluster(Job):
         return subprocess.run([*enter, self.halyard, "drain", str(host)], env=self.environment, text=True,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, timeout=100)
 
-    def count_steps_from_now(self):
+    def forget_events(self):
+        """`events` and `steps_computed_twice` then cover only what comes after."""
         self._counted_from = {launcher: len(launcher.out) for launcher in self.history}
+
+    def events(self):
+        return "".join(launcher.out[self._counted_from.get(launcher, 0):] for launcher in self.history)
 
     def steps_computed_twice(self):
         """The most steps that any rank has gone back by."""

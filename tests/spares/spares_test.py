@@ -138,7 +138,7 @@ class Guests(ClusterTest):
         job.power_off(1)
         self.settled()
         self.assertEqual([len(job.ranks_on(machine)) for machine in (0, 2, 3)], [4, 4, 4])
-        job.count_steps_from_now()
+        job.forget_events()
         job.start_spare(5)
         until(lambda: job.ranks_on(5) == [3, 4, 5], lambda: f"the handover: {job}")
         self.settled()

@@ -129,7 +129,8 @@ void Coordinator::review_promises(const Placement& placement, std::span<const Fa
     change = plan(placement, survey);
     for (const auto& [host, report] : survey.reports)
       for (const auto& [id, kind] : report.questions)
-        send(placement.holder(host).token, placement, Answer{id, answer(placement, survey, host, kind)});
+        if (kind != Question::Kind::kStillHolder)
+          send(placement.holder(host).token, placement, Answer{id, answer(placement, survey, host, kind)});
     attention_until_ = {};
   }
   if (change.empty()) return end_round(kRoundInterval, now);

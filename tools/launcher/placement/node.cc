@@ -81,13 +81,19 @@ void Node::handle_current(Token from, const Envelope& envelope, Time now) {
   } else if (const auto* accept = std::get_if<Accept>(&envelope.body)) {
     if (index()) send(from, acceptor_.on_accept(*accept));
   } else if (const auto* commit = std::get_if<Commit>(&envelope.body)) {
+    for (const auto& [host, question] : commit->change.confirmations)
+      if (host == index()) take_answer({question, 1});
     Placement next = *placement_;
     next.apply(commit->change);
     adopt(std::move(next), now);
   } else if (const auto* answer = std::get_if<Answer>(&envelope.body)) {
-    if (std::erase_if(questions_, [&](const Question& each) { return each.id == answer->question; }))
-      answers_.push_back(*answer);
+    take_answer(*answer);
   }
+}
+
+void Node::take_answer(const Answer& answer) {
+  if (std::erase_if(questions_, [&](const Question& each) { return each.id == answer.question; }))
+    answers_.push_back(answer);
 }
 
 HostReport Node::report(const Placement& placement) {

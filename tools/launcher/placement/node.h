@@ -59,6 +59,7 @@ class Node {
  private:
   void adopt(Placement placement, Time now);
   void handle_current(Token from, const Envelope& envelope, Time now);
+  void take_answer(const Answer& answer);
   size_t choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now);
   void call_coordinators(Time now);
   bool wants_attention() const { return index() && (leaving_ || !released_.empty() || !questions_.empty()); }

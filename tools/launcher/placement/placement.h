@@ -43,13 +43,21 @@ struct RankMove {
   HostIndex host = 0;
 };
 
+struct Confirmation {
+  HostIndex host = 0;
+  uint32_t question = 0;
+};
+
 // One step from a version to the next.
 struct Change {
   std::vector<HolderChange> holders;
   std::vector<RankMove> ranks;
-  HALYARD_FIELDS(holders, ranks)
+  // Holders that asked whether they still hold their indices. Saying so takes a version, although it alters nothing.
+  // Otherwise their removal, accepted by a few launchers just before those were cut off, could be finished much later.
+  std::vector<Confirmation> confirmations;
+  HALYARD_FIELDS(holders, ranks, confirmations)
 
-  bool empty() const { return holders.empty() && ranks.empty(); }
+  bool empty() const { return holders.empty() && ranks.empty() && confirmations.empty(); }
 };
 
 // A whole placement, for a launcher that has none or has missed a change.

@@ -22,6 +22,10 @@ class Planner {
     Change change;
     for (const auto& [host, holder] : holders_) change.holders.push_back({host, holder});
     for (const auto& [rank, host] : moves_) change.ranks.push_back({rank, host});
+    for (const auto& [host, report] : survey_.reports)
+      for (const auto& [id, kind] : report.questions)
+        if (kind == Question::Kind::kStillHolder && !holders_.contains(host))
+          change.confirmations.push_back({host, id});
     return change;
   }
 
@@ -40,7 +44,8 @@ class Planner {
     std::vector<HostIndex> vacant;
     for (HostIndex host = 0; host < placement_.host_count(); ++host)
       if (wants_holder(host)) vacant.push_back(host);
-    std::ranges::stable_partition(vacant, [&](HostIndex host) { return !placement_.ranks_on(host).empty(); });
+    std::stable_partition(vacant.begin(), vacant.end(),
+                          [&](HostIndex host) { return !placement_.ranks_on(host).empty(); });
 
     for (const bool last_resort : {false, true}) {
       std::vector<const Standby*> unassigned;
@@ -125,9 +130,8 @@ class Planner {
 
 Change plan(const Placement& placement, const Survey& survey) { return Planner(placement, survey).plan(); }
 
-// The other two questions are answered by planning as if the host had already left.
+// It plans as if the host had already left.
 bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind) {
-  if (kind == Question::Kind::kStillHolder) return true;
   if (kind == Question::Kind::kSpareFree)
     std::erase_if(survey.spares, [](const Standby& each) { return each.last_resort; });
   survey.reports[host].leaving = 1;

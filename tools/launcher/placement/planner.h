@@ -20,7 +20,7 @@ struct Survey {
 // Empty if there is nothing to do.
 Change plan(const Placement& placement, const Survey& survey);
 
-// The answer to a question from the holder of `host`.
+// Whether the holder of `host` has somewhere to go, in the sense that `kind` asks.
 bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind);
 
 }  // namespace halyard::launcher::placement
