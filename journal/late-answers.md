@@ -1,0 +1,30 @@
+# Two late answers
+
+## A caller that is cut off just after another fault
+
+A host fails at 0 s, and the caller's host stops receiving at 1 s. The verdict comes at 2.3 s and never reaches the caller, which finds that it has no majority at 3.5 s.
+The contract says that where two faults force the choice, the 3 s win over keeping the caller in the job.
+
+| Option | |
+|---|---|
+| Give up on the majority after 2 s, and not 2.5 | On paper only. It covers cuts up to 1 s after the fault and no later, and leaves a pause of 1.5 s a margin of 0.3 s. |
+| Give up when an alert has lasted 1.9 s and no majority is heard | On paper only. An idle partial partition keeps the alert on for good, and any hiccup would then evict. |
+| Give up when a verdict is overdue and the heartbeat vector is stale | On paper only. In a large job that is short of processor time both are normal, so one lost host could end the job. |
+| **Give up when a verdict is overdue, and most observers have been silent for 0.4 s** | Chosen. The evidence is direct, and needs two faults. |
+
+`tests/membership/two_faults_test.cc` cuts the second host 0.4 to 2.2 s after the first fault. Fifteen of its 56 cases were late before, and none is now.
+
+The first version was wrong, and the unit tests did not show it. It kept a suspect on its list after everyone had stopped suspecting it, so a second short pause found a verdict "overdue".
+Five of 6,000 simulator seeds lost a healthy rank that way. A suspicion now ends when newer word of the suspect's host arrives without it.
+
+What remains is a caller that has neither heard the alert nor exchanged data with the failed rank when it is cut off. It knows of no first fault.
+
+## A cut of data behind a full link, on crowded cores
+
+A verdict there needs 160 lost pings in a row. With 16 busy ranks on each core a process [sent 15 to 50 a second](overload.md#what-remains), because the pings went from the agent's loop, which competes
+with the program for a core and for its lock.
+
+| Option | |
+|---|---|
+| Count lost pings by host | On paper only. A starved process sends them in bursts, and a full queue drops a burst as one, so the count would overstate the evidence. |
+| **Send the pings from the detector's thread** | Chosen. That thread does little else, and has a higher priority where the system allows it. The agent only lists the peers that owe it an acknowledgement. |
