@@ -54,3 +54,6 @@ very end. The option `keep_memory` leaves the heap mapped instead, at the price 
 
 Python programs swap and rebind arrays freely: `u, old = old, u`. A checkpoint that held the arrays themselves would restore them into the wrong roles after an odd number
 of swaps, silently. So it holds a dict or a namespace, and looks the arrays up at every step.
+
+The first version had a wrong answer of its own. A grid gives out blocks according to the hosts, so a job that resumed from a directory on other hosts could load one block's state into
+another of the same shape. The C API's `halyard_checkpoint_add_grid` guards against that, and the binding did not use it. Each array's name now holds its type and the rank's blocks.

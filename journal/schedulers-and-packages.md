@@ -27,6 +27,7 @@ distribution would want. Open MPI's package owns `/usr/bin/oshcc` and `oshrun`. 
 |---|---|---|
 | The Debian package | `packaging/deb/try`: a minimal Debian 12 root, with Open MPI installed beside it | The seismic, Python, Fortran and OpenSHMEM examples ran, and removing it left nothing. |
 | `pip install .` | From a fresh source tree, in a namespace with no network, with pip's build isolation on | It worked, in 94 s on six cores. |
+| The container recipe | buildah with chroot isolation, on a Debian 12 base from mmdebstrap in place of `debian:12-slim` | It built, and the seismic and Python examples ran as an unprivileged user. No container runtime was used. |
 | The Spack recipe | Spack 0.22.2, from the archive of `make release`, with Debian's packages declared as externals | It built, and a Python job ran. No dependency was built by Spack, and Spack 1.0 was not tried. |
 
 The recipe first used `extends("python")`, which that Spack's older concretizer could not resolve. It now sets `PYTHONPATH` itself.

@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_executable(agent_test ${sources})
 target_link_libraries(agent_test PRIVATE halyard GTest::gmock GTest::gtest_main)
 
-foreach(suite Startup Race Waiting Flow WriterGuard SharedData Stall SlowPeer Descriptors Huge Limits Combining)
+foreach(suite Startup Race Waiting Flow WriterGuard SharedData Stall SlowPeer Descriptors Huge Limits Resign Combining)
   string(TOLOWER ${suite} name)
   add_test(NAME agent.${name} COMMAND agent_test --gtest_filter=${suite}.*:*/${suite}.*)
   set_tests_properties(agent.${name} PROPERTIES PROCESSORS 3 TIMEOUT 600)

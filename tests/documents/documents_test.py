@@ -14,7 +14,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import LoopbackJob
+from harness import LoopbackJob, program
 
 ROOT = Path(__file__).resolve().parents[2]
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("bench/*.md")])
@@ -76,6 +76,20 @@ class Pages(unittest.TestCase):
         marks = [line[0] for line in difflib.ndiff(before, after)]
         self.assertLessEqual(max(marks.count("+"), marks.count("-")), 20)
         self.assertIn(f"{marks.count('+')} lines are new, and {marks.count('-')} go", text)
+
+    def test_every_option_in_a_command_line_exists(self):
+        """Commands for many machines are not run, so this is what holds them to the code."""
+        checked = 0
+        for page in PAGES:
+            for line in re.findall(r"(?m)^    .*?\b(halyard [a-z].*)", page.read_text()):
+                for command in re.split(r" -- (?=halyard-seismic)", line):
+                    words = command.split(" -- ")[0].split("   ")[0].split()
+                    verbs = words[1:3] if words[1:2] == ["bench"] else words[1:2] if words[0] == "halyard" else []
+                    run = subprocess.run([program(words[0]), *verbs, "--help"], capture_output=True, text=True)
+                    for option in re.findall(r"(?<= )--[a-z-]+", " ".join(words)):
+                        checked += 1
+                        self.assertRegex(run.stdout, rf"{option}\b", f"{page.name}: {line}")
+        self.assertGreater(checked, 0)
 
     def test_every_link_leads_somewhere(self):
         for page in [*PAGES, *ROOT.glob("journal/*.md")]:

@@ -65,6 +65,23 @@ class Endings(unittest.TestCase):
             """)) as job:
             self.assertEqual((job.finish(), job.lines, job.errors), (0, ["2097152.0"] * 2, []), job)
 
+    def test_an_exit_with_an_error_in_the_middle_of_the_steps_ends_the_job(self):
+        with start(3, script("""
+            halyard.init(resilient=True)
+            grid = halyard.Grid(30)
+            checkpoint = halyard.Checkpoint({"u": grid.add_field(grid.zeros(1), 1).array})
+            grid.commit()
+            def work(first):
+                for step in range(first, 100):
+                    checkpoint.step(step)
+                    if (halyard.rank(), step) == (1, 50):
+                        sys.exit("bad input")
+                    grid.exchange()
+                print("done")
+            checkpoint.run(work)
+            """), restarts=1) as job:
+            self.assertEqual((job.finish(), job.lines), (1, []), job)
+
     def test_an_abort_gives_the_job_its_status(self):
         with start(3, script("halyard.init(); halyard.abort(7) if halyard.rank() == 2 else time.sleep(600)")) as job:
             self.assertEqual(job.finish(), 7, job)
@@ -122,6 +139,27 @@ class Recovery(WithFolder):
             lines, again = self.wave(6, "--crash", victim, hosts=hosts)
             self.assertEqual((lines[-1], again), (result, picture))
             self.assertRegex(lines[-2], "starting at step (50|100)$")
+
+    def test_a_new_job_resumes_from_a_directory_only_with_the_same_blocks_and_types(self):
+        def run(placement="last_fastest", dtype="float64"):
+            with start(4, script(f"""
+                halyard.init(resilient=True)
+                state = {{"u": np.zeros((4, 4), "{dtype}")}}
+                checkpoint = halyard.Checkpoint(state, directory="{self.folder}", interval_steps=5)
+                grid = halyard.Grid((8, 8), blocks=(2, 2), placement="{placement}")
+                def work(first):
+                    for step in range(first, 7):
+                        checkpoint.step(step)
+                        state["u"] += 1
+                    checkpoint.wait()
+                    return first
+                print(checkpoint.run(work), int(state["u"].max()))
+                """)) as job:
+                return job.lines if job.finish() == 0 else "".join(job.errors)
+
+        self.assertEqual([run(), run()], [["0 7"] * 4, ["5 7"] * 4])
+        self.assertIn("Mismatch", run(placement="first_fastest"))
+        self.assertIn("Mismatch", run(dtype="int64"))
 
     def test_a_loop_of_the_programs_own(self):
         with start(3, script("""

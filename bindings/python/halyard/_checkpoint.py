@@ -9,6 +9,7 @@ from typing import Any, Callable, Literal, Mapping, TypeVar
 
 from ._arrays import Array, checked, first_element
 from ._errors import Error, check, result_of
+from ._grid import _grids
 from ._group import Group, world
 from ._library import c_string, choose, ffi, lib, sized
 
@@ -72,8 +73,7 @@ class Checkpoint:
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
         _checkpoints.add(self)
-        for index, (key, array) in enumerate(self._arrays.items()):
-            check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(key), self._pointers + index, array.nbytes))
+        self._added = False
 
     def close(self) -> None:
         """Destroys the object. Its files stay."""
@@ -90,11 +90,13 @@ class Checkpoint:
         """
         status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
         result, failure = None, None
-        while self._follow_state() and lib.halyard_checkpoint_loop(self._handle, status, first):
+        self._prepare()
+        while lib.halyard_checkpoint_loop(self._handle, status, first):
             try:
                 result, failure = work(first[0]), None
             except Error as error:
                 status[0], failure = error.status, error
+            self._follow_state()
         if failure and failure.status == status[0]:
             raise failure
         check(status[0])
@@ -102,12 +104,12 @@ class Checkpoint:
 
     def step(self, step: int) -> None:
         """Every member calls it when the state is that from which ``step`` is computed. It saves if that is due."""
-        self._follow_state()
+        self._prepare()
         check(lib.halyard_checkpoint_step(self._handle, step))
 
     def save(self, step: int) -> None:
         """Copies the state now, and starts to save it in the background. Collective."""
-        self._follow_state()
+        self._prepare()
         check(lib.halyard_checkpoint_save(self._handle, step))
 
     def wait(self) -> None:
@@ -119,7 +121,7 @@ class Checkpoint:
 
         Collective. Call it before the first save, and after each :meth:`Group.recover`.
         """
-        self._follow_state()
+        self._prepare()
         return int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
 
     @property
@@ -131,8 +133,20 @@ class Checkpoint:
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
-    def _follow_state(self) -> bool:
-        """Points the library at the arrays that the state holds now. Returns True."""
+    def _prepare(self) -> None:
+        """The arrays are added at the first use, when the program has made its grids. Their names hold their types and
+        this rank's blocks, so that a new job in which it has another block, as on other hosts, is refused the files."""
+        self._follow_state()
+        if self._added:
+            return
+        self._added = True
+        blocks = "".join(sorted(f" of the block {grid.block.shape} at {grid.block.first}" for grid in _grids))
+        for index, (key, array) in enumerate(self._arrays.items()):
+            name = c_string(f"{key}: {array.dtype}{list(array.shape)}{'' if array.flags.c_contiguous else ' F'}{blocks}")
+            check(lib.halyard_checkpoint_add_pointer(self._handle, name, self._pointers + index, array.nbytes))
+
+    def _follow_state(self) -> None:
+        """Points the library at the arrays that the state holds now."""
         if self._state.keys() != self._layouts.keys():
             raise ValueError(f"the state had the entries {list(self._layouts)}, and now has {list(self._state)}")
         changed = False
@@ -143,7 +157,6 @@ class Checkpoint:
                 self._arrays[key], self._pointers[index], changed = array, first_element(array), True
         if changed and len({id(array) for array in self._arrays.values()}) < len(self._arrays):
             raise ValueError("two of the state's entries are the same array, so a restore could not give both back")
-        return True
 
 
 def _layout(key: str, array: Any) -> tuple[Any, ...]:
