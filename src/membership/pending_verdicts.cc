@@ -18,8 +18,9 @@ void PendingVerdicts::note_report(Rank rank, Time made) {
 void PendingVerdicts::update(Time now) {
   for (auto& [process, suspect] : suspects_) {
     // An indirect probe gives the exact time at which the rank was last heard, where a report gives only a bound.
+    // It is believed only so far, because for a replacement that nobody has heard it is the predecessor's time.
     const bool probed = vector_.rank_alive(process.rank) > now - timing_.linger;
-    if (probed && !std::exchange(suspect.rank_only, true)) suspect.silent_since = kLongAgo;
+    if (probed && !std::exchange(suspect.rank_only, true)) suspect.silent_since -= timing_.round_trip;
     const Time alive =
         suspect.rank_only ? vector_.rank_alive(process.rank) : vector_.host_alive(view_.host_of(process.rank));
     suspect.silent_since = std::max(suspect.silent_since, alive);

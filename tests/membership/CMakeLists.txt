@@ -15,6 +15,7 @@ else()
   add_test(NAME membership_sim COMMAND membership_sim 0 1000)
   add_test(NAME membership_spares COMMAND membership_sim spares 0 300)
 endif()
+add_test(NAME membership_spares_seed_8401 COMMAND membership_sim spares 8401 1) # once lost a healthy rank
 add_test(NAME membership_scale COMMAND membership_sim scale)
 set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
 set_tests_properties(membership_sim membership_spares membership_scale PROPERTIES TIMEOUT 600)
