@@ -1,4 +1,5 @@
-// Buffers for copies of fragments. They are reused newest first, while they are still in the cache.
+// A pool of buffers for copies of fragments, in powers of two. The most recently freed is reused first, since it is the
+// likeliest to be in the cache.
 #pragma once
 
 #include <array>
@@ -6,6 +7,7 @@
 #include <vector>
 
 #include "base/pooled_buffer.h"
+#include "link/thresholds.h"
 #include "wire/frame.h"
 
 namespace halyard {
@@ -30,11 +32,10 @@ class BlockPool final : private BufferPoolOwner {
   }
 
  private:
-  static constexpr size_t kMaxKeptBytes = 4 * kWindowBytes;
   static constexpr std::align_val_t kAlignment{kCacheLine};
 
   void give_back(std::byte* block, size_t size) override {
-    if (kept_bytes_ >= kMaxKeptBytes) return operator delete(block, kAlignment);
+    if (kept_bytes_ >= kMaxPooledBytes) return operator delete(block, kAlignment);
     free_[std::countr_zero(size)].push_back(block);
     kept_bytes_ += size;
   }

@@ -1,4 +1,5 @@
-// What a link needs from outside. The agent supplies sockets and a heap; the simulator supplies its own.
+// The interfaces through which a link sends frames and writes memory. The agent implements them with sockets and its
+// heap, and the simulator with models of those.
 #pragma once
 
 #include <cstdint>
@@ -15,12 +16,13 @@ namespace halyard {
 // The paths to one peer. None of these calls back into the link.
 class Transport {
  public:
-  // False while the path has a backlog, and so should be given nothing large.
+  // False while the path has a backlog of unsent bytes. The link then gives it no bulk payload.
   virtual bool ready(PathId path) const = 0;
   // Takes the whole frame, and keeps no reference to the payload: its source may be freed at any time after this.
   virtual void send(PathId path, const Header& header, ByteView payload) = 0;
-  // A block that costs less to send from than other memory does, or null. It is the one exception to the above: a path
-  // may read it late, and so it must be kept until the peer has the fragment.
+  // Returns a staging buffer, or null if there is none. Sending from it saves the kernel's copy. It is the one
+  // exception to the rule for `send`: the kernel may read it later, so the link keeps it until the peer has the
+  // fragment.
   virtual PooledBuffer stage(size_t bytes) = 0;
   virtual PathStats stats(PathId path) = 0;
 
@@ -28,7 +30,7 @@ class Transport {
   ~Transport() = default;
 };
 
-// Where one peer's fragments land.
+// The memory and the mailbox to which one peer's fragments are applied.
 class Target {
  public:
   // Null unless the whole range may be addressed by a peer.

@@ -1,4 +1,4 @@
-// The sending half of a link. link_input.cc has the other.
+// The sending half of a link. The receiving half is in link_input.cc.
 #include "link/link.h"
 
 #include "base/assert.h"
@@ -15,25 +15,25 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
       ack_(first) {}
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
-  if (now - std::exchange(issued_at_, now) > kCacheLifetime) rested_until_ = now;
-  operation.cold = now - rested_until_ < kColdBurst;
+  if (now - std::exchange(issued_at_, now) > kCacheLifetime) idle_ended_at_ = now;
+  operation.cold = now - idle_ended_at_ < kColdBurst;
   operation.halve = is_worth_halving(operation);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 
-// TCP answers every second packet at once, with one of its own, but lets a lone packet's answer ride on the next data.
-// So a lone put that needs two packets costs three on one path, and two on two.
+// TCP acknowledges every second packet at once, with a packet of its own, but lets the acknowledgement of a lone packet
+// travel with the next data. So a put that needs two packets costs three on one path, and only two on two paths.
 bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
   const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
   if (!needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
   const auto path = selector_.pick(transport_, false);
-  return window_.bytes() <= bytes && path && selector_.beside(transport_, *path);
+  return window_.bytes() <= bytes && path && selector_.second_best(transport_, *path);
 }
 
 void Link::start_flush(StreamId stream, Time now) {
   if (Stream* own = send_queue_.find(stream); own && own->since_quiet != 0)
-    own->before_quiet = std::exchange(own->since_quiet, 0);
+    own->between_quiets = std::exchange(own->since_quiet, 0);
   recovery_.on_quiet(now, [&](PathId path) { send_probe(path, now); });
 }
 
@@ -41,7 +41,7 @@ bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, Functi
   Stream* own = send_queue_.find(stream);
   if (!own) return true;
   if (!send_queue_.copy_sources(*own, end, copies)) return false;
-  for (Queued& operation : own->queue)
+  for (QueuedOperation& operation : own->queue)
     if (operation.operation_id < end && operation.owner_thread && !std::exchange(operation.cancelled, true))
       on_cancelled(operation.owner_thread);
   requests_.cancel(*own, end, [&](Token token, OwnerThread owner_thread) {
@@ -73,8 +73,8 @@ void Link::service(Time now) {
   send_acks(now);
 }
 
-// After a path has taken many fragments down with it, they go again a few at a time, and one more for each that is
-// applied. All at once, they might break every new path before the first of them had arrived.
+// Slow start after a busy path has closed: kRestartFlightFragments may be in flight, and one more for each that is
+// applied. A whole window at once could break every new path before its first fragment had arrived.
 size_t Link::flight_room() const {
   if (!restarted_at_) return kWindowFragments;
   const size_t limit = kRestartFlightFragments + (window_.begin() - *restarted_at_);
@@ -97,16 +97,17 @@ void Link::send_frame(PathId path, Header& header, ByteView payload, Time now) {
   transport_.send(path, header, payload);
 }
 
-// False if it must wait for a path, or for room in the flight.
+// Returns false if the fragment must wait for a path, or for room in the flight.
 bool Link::transmit(Fragment& fragment, Time now) {
   Header& header = fragment.header;
   const size_t room = flight_room();
   if (room == 0) return false;
   if (room == 1) header.flags |= Header::kAckNow;
-  // A path is watched only while it carries a fragment, so with none sent, a backlog that never drains would go unseen.
+  // Only a path that carries a fragment has a loss timer. So if nothing is in flight, even a backlogged path gets this
+  // fragment; otherwise a backlog that never drained would go unnoticed.
   auto path = selector_.pick(transport_, header.length <= kSmallPayloadBytes || window_.none_sent());
   if (!path) return false;
-  if (std::exchange(fragment.aside, false)) path = selector_.beside(transport_, *path).value_or(*path);
+  if (std::exchange(fragment.use_second_path, false)) path = selector_.second_best(transport_, *path).value_or(*path);
 
   const bool first_time = fragment.transmissions == 0;
   (first_time ? shared_.counters.fragments_sent : shared_.counters.retransmits).add();
@@ -125,7 +126,7 @@ void Link::transmit_due(Time now) {
   for (Sequence at = window_.begin(); window_.due() != 0; ++at) {
     Fragment& fragment = window_[at];
     if (fragment.state != Fragment::State::kDue) continue;
-    // A quiet that began meanwhile could not ask after this one.
+    // A retransmission is late already, and a quiet cannot have probed for a fragment that had yet to be sent.
     if (fragment.transmissions != 0 || (window_.due() == 1 && recovery_.quiet_pending()))
       fragment.header.flags |= Header::kAckNow;
     if (!transmit(fragment, now)) return;
@@ -143,7 +144,7 @@ void Link::send_probe(PathId path, Time now) {
 
 void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
   ReceiveWindow::Bitmap storage;
-  const ByteView bitmap = receiver_.window().describe(storage);
+  const ByteView bitmap = receiver_.window().selective_ack(storage);
   Header ack{.kind = FrameKind::kAck,
              .flags = probe ? Header::kProbeAck : uint8_t{0},
              .length = static_cast<uint32_t>(bitmap.size()),
@@ -158,8 +159,8 @@ void Link::send_acks(Time now) {
   for (const PathId path : std::exchange(probed_, {})) send_ack(path, parsers_[path].probe, now);
 
   if (receiver_.owes_ack_now() || ack_due_ <= now) {
-    ack_due_ = kNever;  // with no path, the peer will dial one and ask again
-    if (const auto path = selector_.up().has(last_heard_) ? last_heard_ : selector_.pick(transport_, true))
+    ack_due_ = kNever;  // if there is no path, the peer will open one and probe
+    if (const auto path = selector_.up().has(last_read_path_) ? last_read_path_ : selector_.pick(transport_, true))
       send_ack(*path, std::nullopt, now);
   } else if (receiver_.owes_ack() && ack_due_ == kNever) {
     ack_due_ = now + kMaxAckDelay;

@@ -1,5 +1,6 @@
-// The protocol between this process and one incarnation of one peer. It does no I/O and reads no clock: bytes and the
-// time come in through these calls, and frames and writes go out through a Carrier and a Target.
+// The protocol between this process and one incarnation of one peer: reliable, exactly-once delivery of fragments over
+// several paths. It does no I/O and reads no clock. Bytes and the time come in through these calls, frames go out
+// through a Transport, and writes go to a Target.
 #pragma once
 
 #include <array>
@@ -18,13 +19,14 @@ class Link final : private Receiver::Replies {
   Link(Transport& transport, Target& target, LinkShared& shared, Sequence first = 0);
   Link(const Link&) = delete;
 
-  // Sends what it can at once. Ask `send_queue()` what has become of the ticket.
+  // Sends as much of the operation as it can at once. `send_queue()` reports its progress under the returned id.
   OperationId issue(StreamId stream, Operation operation, Time now);
-  // A quiet has begun on `stream`.
+  // A quiet has begun on `stream`, so the peer is asked to acknowledge at once.
   void start_flush(StreamId stream, Time now);
 
-  // That quiet has failed, and must give back the memory that was lent to the operations before `end`. They go on
-  // without it: sources are copied, and replies go nowhere. It does a little at a time, and is false until it is done.
+  // For a quiet that has failed: releases the caller's buffers from the stream's operations before `end`. Sources are
+  // copied and replies are discarded. It does a bounded amount of work in each call, and returns false until it is
+  // done.
   bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled);
 
   void on_path_up(PathId path, uint32_t order, bool reliable);
@@ -32,10 +34,10 @@ class Link final : private Receiver::Replies {
   // The payload of a full packet to the peer; or zero, if it is not worth a second system call to save a packet.
   void set_packet_bytes(size_t bytes) { packet_bytes_ = bytes; }
 
-  // Bytes read from a path, split anywhere. Throws MalformedFrame, after which that path must go down.
+  // Takes in bytes that were read from a path, split anywhere. If it throws MalformedFrame, the path must be closed.
   void on_bytes(PathId path, ByteView bytes, Time now);
-  // To spare a copy, payload may instead be read straight to its place: if much of it is to come, ask where the next
-  // `available` bytes go, read exactly as many as that gives, and say so.
+  // Direct placement saves a copy. If much payload is to come, the caller may ask where the next `available` bytes
+  // belong, read them there, and report how many it read.
   size_t payload_to_come(PathId path) const;
   ByteSpan placement(PathId path, size_t available);
   void on_placed(PathId path, size_t count);
@@ -46,7 +48,7 @@ class Link final : private Receiver::Replies {
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
-  Sequence oldest() const { return window_.begin(); }  // of those in flight
+  Sequence oldest() const { return window_.begin(); }  // the oldest fragment in flight
   bool backlogged() const { return window_.due() != 0 || send_queue_.has_queue(); }
   bool unfinished() const { return in_flight() || !requests_.empty(); }
   const SendQueue& send_queue() const { return send_queue_; }
@@ -60,7 +62,7 @@ class Link final : private Receiver::Replies {
     size_t header_bytes = 0;
     size_t payload_bytes = 0;
     Bytes bitmap;        // of an acknowledgement that a read has split
-    uint64_t probe = 0;  // the operand of the latest
+    uint64_t probe = 0;  // the operand of the latest probe, which its acknowledgement returns
   };
 
   ByteView read_header(PathId path, ByteView bytes, Time now);
@@ -89,15 +91,15 @@ class Link final : private Receiver::Replies {
   PathSelector selector_;
   LossRecovery recovery_;
   Receiver receiver_;
-  PathMask probed_;  // and not yet answered
-  PathId last_heard_ = 0;
+  PathMask probed_;  // paths with a probe that has yet to be answered
+  PathId last_read_path_ = 0;
   size_t packet_bytes_ = 0;
   Sequence ack_ = 0;        // the cumulative acknowledgement that frames carry
   Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
-  Time issued_at_{};
-  Time rested_until_{};
+  Time issued_at_{};  // of the latest operation
+  Time idle_ended_at_{};  // of the latest operation that followed an idle period
   std::array<FrameParser, kMaxPaths> parsers_;
 };
 

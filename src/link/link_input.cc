@@ -1,4 +1,4 @@
-// The receiving half of a link: from bytes to frames.
+// The receiving half of a link, which parses each path's bytes into frames.
 #include <cstring>
 
 #include "link/link.h"
@@ -6,7 +6,7 @@
 namespace halyard {
 
 void Link::on_bytes(PathId path, ByteView bytes, Time now) {
-  last_heard_ = path;
+  last_read_path_ = path;
   while (!bytes.empty())
     bytes = payload_to_come(path) == 0 ? read_header(path, bytes, now) : read_payload(path, bytes, now);
   note_ack_progress(now);
@@ -29,7 +29,7 @@ void Link::on_placed(PathId path, size_t count) {
   receiver_.placed(parser.header.sequence, count);
 }
 
-// Both of these return the bytes that they did not use.
+// This and `read_payload` return the bytes that they did not consume.
 ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
   FrameParser& parser = parsers_[path];
   const Header& header = parser.header;
@@ -48,6 +48,7 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
   measure_round_trip(header, now);
   window_.acknowledge(header.ack);
   shared_.loss.on_report(header.loss_level, now);
+  // The sender waits for a reply or an acknowledgement, or is sending so much that it will soon wait for its window.
   shared_.urgent |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 
   if (bytes.size() < header.length) {
@@ -93,12 +94,12 @@ void Link::measure_round_trip(const Header& header, Time now) {
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
   if (!(header.flags & Header::kProbeAck)) return;
-  if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"echoes no probe"};
+  if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"answers no probe"};
   recovery_.on_probe_ack(path, Time(Duration(header.operand)), now);
 }
 
-// A reply never waits for room: it queues. So two processes that flood each other with requests both keep reading.
-// It leaves at the next service, by when it can carry the acknowledgement of its request.
+// A reply is queued and never waits for room, so two processes that flood each other with requests both keep reading.
+// It is sent at the next `service`, when it can also carry the acknowledgement of its request.
 void Link::reply(Token token, ByteView payload) {
   Operation operation{.header = {.kind = FrameKind::kReply, .token = token}, .source = payload};
   send_queue_.issue(kReplyStream, operation, [](Fragment&) {});

@@ -19,36 +19,38 @@ constexpr StreamId kMessageStream = 1;
 constexpr StreamId kFirstContextStream = 2;
 
 struct Operation {
-  Header header;      // the kind and its own fields; the link fills in the length and the numbers
-  ByteView source;    // of any length for kWrite; otherwise one fragment's worth at most
-  uint64_t word = 0;  // instead of a source: the value that a fetching atomic replies with, which has no other home
+  Header header;    // the kind and its own fields; the link fills in the length and the sequence numbers
+  ByteView source;  // of any length for kWrite; otherwise at most kMaxPayload
+  // In place of a source: the old value with which a fetching atomic replies. It is stored nowhere else.
+  uint64_t word = 0;
   size_t word_bytes = 0;
   ByteSpan destination;          // for a request: where the reply goes
-  OwnerThread owner_thread = 0;  // of `destination`, unless the caller waits for the reply
-  bool copy = false;             // the source is released as soon as the operation has been admitted...
-  bool at_once = false;          // ...or even if it must be queued; for at most one of Copies' slices
-  bool ordered = false;          // it lands after the stream's earlier fragments, as if fenced
-  bool crowded = false;          // this host sends more than its cache holds, so even a lent source is best staged
+  OwnerThread owner_thread = 0;  // the thread that made a non-blocking request; 0 if the caller waits for the reply
+  bool copy = false;             // the source is copied as it enters the window, and may be reused from then on
+  bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
+  bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced
+  bool crowded = false;          // this host sends more than its cache holds, so even a borrowed source is staged
   Epoch epoch = 0;
 
-  OperationId operation_id = 0;  // the link's own
-  bool split = false;
-  bool halve = false;      // its first half is to go as a fragment of its own, by another path
-  bool cancelled = false;  // the reply is to go nowhere
-  bool cold = false;       // the link has just rested for so long that its buffers will have left the cache
+  // The link sets these.
+  OperationId operation_id = 0;
+  bool split = false;      // it needs more than one fragment
+  bool halve = false;      // its first half is to go as a fragment of its own, on another path
+  bool cancelled = false;  // its reply is to be discarded
+  bool cold = false;       // the link has been idle for so long that its buffers have probably left the cache
 };
 
-// An operation that has not been wholly admitted to the window.
-struct Queued : Operation {
-  ByteView whole_source;                  // of which `source` is the end
-  std::shared_ptr<const std::byte> kept;  // holds `source`, once the caller has had its memory back
+// An operation that has not wholly entered the send window.
+struct QueuedOperation : Operation {
+  ByteView whole_source;                         // `source` is the unsent end of this
+  std::shared_ptr<const std::byte> source_copy;  // holds `source`, once the caller has had its memory back
 };
 
 // One context's traffic on one link.
 struct Stream {
   StreamId id = 0;
-  std::list<Queued> queue;
-  size_t kept_bytes = 0;   // the whole sources of those in the queue that have been copied
+  std::list<QueuedOperation> queue;
+  size_t kept_bytes = 0;   // the size of the queued operations' sources that have been copied
   size_t unfinished = 0;   // queued operations, fragments not known to be applied, and requests without replies
   Epoch oldest_epoch = 0;  // no unfinished operation is older
 
@@ -56,9 +58,9 @@ struct Stream {
   Sequence end = 0;    // just past the newest fragment
   Sequence fence = 0;  // what `end` was when the epoch began
 
-  // A context that quiets after every few operations will again, so those ask for their acknowledgements at once.
+  // Counts of operations, from which the next quiet is predicted: see kMaxOperationsBeforePredictedQuiet.
   size_t since_quiet = 0;
-  size_t before_quiet = 0;
+  size_t between_quiets = 0;  // the last two
 };
 
 }  // namespace halyard

@@ -1,3 +1,4 @@
+// A set of one link's paths.
 #pragma once
 
 #include <bit>
@@ -8,8 +9,8 @@ namespace halyard {
 using PathId = uint8_t;
 constexpr PathId kMaxPaths = 8;
 
-// A set of one link's paths. Going through one touches only their entries in a table, and on a crowded core, where
-// every line is cold, that is most of what a turn costs.
+// Iterating over a mask touches only the table entries of open paths. Where many processes share a core, those entries
+// are not in the cache, and the misses are most of the cost of a poll.
 class PathMask {
  public:
   void add(PathId path) { bits_ |= 1U << path; }
@@ -17,7 +18,7 @@ class PathMask {
   bool has(PathId path) const { return bits_ >> path & 1; }
   int count() const { return std::popcount(bits_); }
 
-  // A mask is its own iterator, so a loop goes through the paths that were there when it began.
+  // A mask is its own iterator, and is copied, so a loop may close paths as it goes.
   PathMask begin() const { return *this; }
   static PathMask end() { return {}; }
   PathId operator*() const { return std::countr_zero(bits_); }

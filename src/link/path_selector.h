@@ -1,4 +1,4 @@
-// Which of a link's paths are up, which are doing badly, and so which to use.
+// Chooses the path for a frame, from which paths are up, which are suspect and which have a backlog.
 #pragma once
 
 #include <array>
@@ -10,8 +10,8 @@ namespace halyard {
 
 class PathSelector {
  public:
-  // Both ends give a path the same `order` and prefer the lowest. Traffic both ways then shares one connection, and
-  // TCP's own acknowledgements ride on it too.
+  // Both ends give a path the same `order` and prefer the lowest. Traffic in both directions then shares one
+  // connection, so TCP's acknowledgements travel with data.
   void add(PathId path, uint32_t order) {
     up_.add(path);
     paths_[path] = {order, kNever};
@@ -22,13 +22,13 @@ class PathSelector {
   }
   PathMask up() const { return up_; }
 
-  // A suspect path is late while another is not. It is used only when all are suspect.
+  // A path is suspect if it left probes unanswered while another path answered. It is used only when all are suspect.
   void suspect(PathId path, Time now) { paths_[path].suspect_since = std::min(paths_[path].suspect_since, now); }
   void clear(PathId path) { paths_[path].suspect_since = kNever; }
   Time suspect_since(PathId path) const { return paths_[path].suspect_since; }
   bool is_suspect(PathId path) const { return suspect_since(path) != kNever; }
 
-  // The best path with no backlog. If `must`, one with a backlog will do.
+  // The best path with no backlog. If all have one, it returns the best of them if `must`, and otherwise none.
   std::optional<PathId> pick(const Transport& transport, bool must) const {
     const auto first = best([](PathId) { return true; });
     if (!first || transport.ready(*first)) return first;
@@ -37,8 +37,8 @@ class PathSelector {
     return other || !must ? other : first;
   }
 
-  // The next best, if there is one that is in good order.
-  std::optional<PathId> beside(const Transport& transport, PathId first) const {
+  // The best path other than `first` that is neither suspect nor backlogged.
+  std::optional<PathId> second_best(const Transport& transport, PathId first) const {
     return best([&](PathId path) { return path != first && !is_suspect(path) && transport.ready(path); });
   }
 

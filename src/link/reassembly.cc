@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace halyard {
 
 size_t Reassembly::whole_part(size_t count) const {
@@ -38,8 +40,9 @@ ByteSpan Reassembly::placement(size_t offset, size_t available) {
 }
 
 void Reassembly::placed(size_t count) {
+  HALYARD_ASSERT(received_ + count <= header_.length);
   received_ += count;
-  std::copy(place_ + whole_part(received_), place_ + received_, split_word_.begin());  // only after a short read
+  std::copy(place_ + whole_part(received_), place_ + received_, split_word_.begin());  // copies nothing unless the read was short
 }
 
 }  // namespace halyard

@@ -1,4 +1,4 @@
-// A fragment whose payload is coming in pieces, perhaps as several copies on several paths at once.
+// Reassembles a fragment whose payload arrives in pieces, perhaps as several copies on several paths at once.
 #pragma once
 
 #include <array>
@@ -7,30 +7,31 @@
 
 namespace halyard {
 
-// All copies share one count of the bytes received. Whichever is ahead writes, and the others' bytes go nowhere, so no
-// byte is written twice. A word that a read has split is held back until it is whole.
+// All copies share one count of the bytes received. The copy that is furthest ahead writes, and the other copies' bytes
+// are discarded, so no byte is written twice. An aligned word that a read has split is held back until it is whole, so
+// that a thread which polls that word never sees half of it.
 class Reassembly {
  public:
-  // The payload goes to `place`; or, if that is null, to `buffer`, to be applied when it is all there.
+  // The payload is written straight to `place`. If that is null, it is collected in `buffer` and applied when complete.
   Reassembly(const Header& header, std::byte* place, PooledBuffer buffer)
       : header_(header), buffer_(std::move(buffer)), place_(place ? place : buffer_.get()) {}
 
   const Header& header() const { return header_; }
   bool complete() const { return received_ == header_.length; }
-  // What has still to be applied: nothing, if the payload went straight to its place.
+  // The payload that has yet to be applied. It is empty if the payload was written straight to its place.
   ByteView buffered() const { return buffer_ ? ByteView(place_, header_.length) : ByteView(); }
 
-  // The rest of the payload is not wanted. It goes to `buffer`, which then holds rubbish.
-  void divert(PooledBuffer buffer) {
+  // Discards the rest of the payload, by sending it to `buffer` in place of its destination.
+  void discard_into(PooledBuffer buffer) {
     buffer_ = std::move(buffer);
     place_ = buffer_.get();
   }
 
-  // A copy's bytes from `offset` on.
+  // Takes in the bytes of one copy, from `offset` in the payload on.
   void take(size_t offset, ByteView piece, Target& target);
 
-  // Where a copy's next bytes may be read to, given that `available` of them are sure to come. Empty if the copy is
-  // behind another. The read must follow at once, and then `placed`.
+  // Direct placement: where the socket may write a copy's next bytes, of which `available` are sure to come. It is
+  // empty if that copy is behind another. The caller must read at once, and then call `placed`.
   ByteSpan placement(size_t offset, size_t available);
   void placed(size_t count);
 

@@ -1,9 +1,11 @@
-// Which of the peer's fragments have arrived.
+// Records which of the peer's fragments have arrived, so that duplicates are recognised and acknowledgements can be
+// made.
 #pragma once
 
 #include <array>
 #include <bitset>
 
+#include "base/assert.h"
 #include "wire/frame.h"
 
 namespace halyard {
@@ -24,25 +26,27 @@ class ReceiveWindow {
     return arrived_[sequence % kWindowFragments];
   }
 
+  // Whether every fragment that this one is fenced behind has been applied.
   bool fence_passed(const Header& header) const {
     return header.behind == 0 || static_cast<int64_t>(header.sequence - header.behind - next_) < 0;
   }
 
   void mark_arrived(Sequence sequence) {
+    HALYARD_ASSERT(!has_arrived(sequence));  // each fragment is applied exactly once
     arrived_[sequence % kWindowFragments] = true;
     if (sequence - next_ >= end_ - next_) end_ = sequence + 1;
   }
 
-  // Steps over the next fragment if it has arrived. The caller must have applied it, which it can have, since
-  // everything before it has been applied.
+  // Moves `next()` on by one if that fragment has arrived. The caller must have applied it already. No fence can have
+  // prevented that, since every earlier fragment has been applied.
   bool advance() {
     if (!arrived_[next_ % kWindowFragments]) return false;
     arrived_[next_++ % kWindowFragments] = false;
     return true;
   }
 
-  // The selective acknowledgement: a bit for each fragment from next() on.
-  ByteView describe(Bitmap& bitmap) const {
+  // A bit for each fragment from `next()` on, which is set if the fragment has arrived.
+  ByteView selective_ack(Bitmap& bitmap) const {
     const size_t bits = end_ - next_;
     const ByteSpan used = ByteSpan(bitmap).first((bits + 7) / 8);
     std::fill(used.begin(), used.end(), std::byte{0});

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/assert.h"
+
 namespace halyard {
 
 void Receiver::receive(const Header& header, ByteView payload) {
@@ -27,7 +29,8 @@ void Receiver::begin(const Header& header) {
     reassembling_.emplace_back(header, place, PooledBuffer());
     return;
   }
-  // The sender's window covers whatever is buffered here, so a fence can never keep out the fragment that it waits for.
+  // Whatever is buffered here still counts against the sender's window. So a correct peer cannot exceed this limit, and
+  // there is always room for the fragment that a fence waits for.
   if (buffered_bytes_ + header.length > kWindowBytes) throw MalformedFrame{"overfills the window"};
   reassembling_.emplace_back(header, nullptr, shared_.blocks.take(header.length));
   buffered_bytes_ += header.length;
@@ -55,22 +58,23 @@ void Receiver::discard_reply(Token token) {
   for (Reassembly& reassembly : reassembling_) {
     const Header& header = reassembly.header();
     if (header.kind != FrameKind::kReply || header.token != token) continue;
-    reassembly.divert(shared_.blocks.take(header.length));
+    reassembly.discard_into(shared_.blocks.take(header.length));
     buffered_bytes_ += header.length;
   }
 }
 
-// Duplicates are turned away here, before a byte of them is written.
+// Duplicates are refused here, before any of their bytes is written.
 bool Receiver::is_wanted(const Header& header) {
   if (window_.has_arrived(header.sequence)) {
     shared_.counters.duplicates.add();
     ack_now_ = true;
     return false;
   }
-  return header.kind != FrameKind::kMessage || target_.has_room_for_message();  // if not, it will be sent again
+  return header.kind != FrameKind::kMessage || target_.has_room_for_message();  // a refused message is sent again
 }
 
-// Checks every address in the header, so that applying it cannot fail. Gives the payload's place, if it has just one.
+// Checks every address in the header, so that applying the fragment cannot fail. Returns the payload's destination if
+// that is one contiguous range, and otherwise null.
 std::byte* Receiver::destination(const Header& header) {
   const auto locate = [&](uint64_t address, uint64_t bytes) {
     std::byte* place = target_.locate(address, bytes);
@@ -120,6 +124,7 @@ void Receiver::complete(Reassembly& reassembly) {
 
 // `payload` is empty if it is already in its place.
 void Receiver::apply(const Header& header, ByteView payload) {
+  HALYARD_ASSERT(window_.fence_passed(header));
   switch (header.kind) {
     case FrameKind::kWrite:
       if (!payload.empty()) target_.store(target_.locate(header.address, payload.size()), payload);
@@ -153,7 +158,8 @@ void Receiver::apply(const Header& header, ByteView payload) {
 void Receiver::record(const Header& header) {
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
-  // A fragment that fills a gap may be what a quiet has been kept waiting for, but then the peer will have asked.
+  // A quiet may be waiting for the fragment that fills a gap. If so the peer has asked for an acknowledgement, and the
+  // last one went alone. Otherwise the gap was only the two halves of a put crossing, which needs no packet.
   const bool fills_gap = window_.has_gap() && header.sequence == window_.next();
   ack_now_ |= (header.flags & Header::kAckNow) || (fills_gap && acked_alone_);
 
@@ -165,6 +171,8 @@ void Receiver::record(const Header& header) {
       apply(released.mapped().header(), released.mapped().buffered());
     }
   }
+  HALYARD_SLOW_ASSERT(window_.has_gap() || held_behind_fence_.empty());
+  HALYARD_SLOW_ASSERT(buffered_bytes_ == 0 || !reassembling_.empty() || !held_behind_fence_.empty());
 }
 
 }  // namespace halyard

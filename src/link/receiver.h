@@ -1,4 +1,4 @@
-// Applies each of the peer's fragments exactly once, as soon as it is whole and its fence has been passed.
+// Applies each of the peer's fragments exactly once, as soon as it is complete and no fence holds it back.
 #pragma once
 
 #include <map>
@@ -27,24 +27,26 @@ class Receiver {
   Receiver(Sequence first, Target& target, Requests& requests, Replies& replies, LinkShared& shared)
       : first_(first), target_(target), requests_(requests), replies_(replies), shared_(shared), window_(first) {}
 
-  // A fragment that came in one piece.
+  // Takes in a fragment that was read in one piece.
   void receive(const Header& header, ByteView payload);
 
-  // One that comes in pieces. Each piece looks its arrival up afresh, since another copy may have completed meanwhile.
+  // These take in a fragment that is read in pieces. Each call looks the reassembly up again, since a copy on another
+  // path may have completed it meanwhile.
   void begin(const Header& header);
   void take(Sequence sequence, size_t offset, ByteView piece);
   ByteSpan placement(Sequence sequence, size_t offset, size_t available);
   void placed(Sequence sequence, size_t count);
 
-  // The request has been disowned. If its reply is half read, the rest must go nowhere.
+  // The request has been cancelled. If its reply is partly read, the rest must not be written to its destination.
   void discard_reply(Token token);
 
   const ReceiveWindow& window() const { return window_; }
   bool owes_ack() const { return unacked_fragments_ != 0; }
+  // A quarter of the window is acknowledged at once, so that the sender never has to wait for room.
   bool owes_ack_now() const {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
   }
-  // `alone`: in a frame of its own, and not on a fragment.
+  // An acknowledgement has been sent: `alone` in a frame of its own, or else in the header of a fragment.
   void acked(bool alone) { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false, acked_alone_ = alone; }
 
  private:
@@ -61,8 +63,8 @@ class Receiver {
   Replies& replies_;
   LinkShared& shared_;
   std::vector<Reassembly> reassembling_;
-  std::multimap<uint64_t, Reassembly> held_behind_fence_;  // by the fragment that each waits for, counted from first_
-  size_t buffered_bytes_ = 0;
+  std::multimap<uint64_t, Reassembly> held_behind_fence_;  // keyed by the awaited fragment, counted from `first_`
+  size_t buffered_bytes_ = 0;  // in the buffers of both of those
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;

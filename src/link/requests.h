@@ -5,12 +5,13 @@
 #include <utility>
 #include <vector>
 
+#include "base/assert.h"
 #include "base/function_ref.h"
 #include "link/operation.h"
 
 namespace halyard {
 
-// Bounding these here is what bounds the replies that the other end may have to queue.
+// The limit on open requests also limits the replies that the peer may have to queue, so replies never wait for room.
 class Requests {
  public:
   bool empty() const { return free_.size() == slots_.size(); }
@@ -32,8 +33,8 @@ class Requests {
     return token;
   }
 
-  // Where a reply goes, or null if it has been disowned. Only one reply may ever claim a request, or it could write
-  // after the request had returned.
+  // Returns a reply's destination, or null if its request has been cancelled. Only one reply may claim a request, since
+  // a second could write to the destination after the caller had it back.
   std::byte* claim(const Header& reply) {
     if (reply.token >= slots_.size()) throw MalformedFrame{"answers no request"};
     Request& request = slots_[reply.token];
@@ -43,7 +44,8 @@ class Requests {
     return request.cancelled ? nullptr : request.destination.data();
   }
 
-  // Gives back the destinations that were lent to the stream's requests before `end`. `visit` gets each one's token.
+  // Cancels the stream's non-blocking requests before `end`, so that their destinations are no longer written. `visit`
+  // is given each one's token and the thread that made it.
   void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, OwnerThread)> visit) {
     for (size_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
@@ -55,13 +57,14 @@ class Requests {
 
   void close(Token token) {
     Request& request = slots_[token];
+    HALYARD_ASSERT(request.stream && request.claimed && request.stream->unfinished != 0);
     bytes_ -= request.destination.size();
     --request.stream->unfinished;
     request.stream = nullptr;
     free_.push_back(token);
   }
 
-  // Whether the stream awaits a reply for an operation with a ticket in [first, end).
+  // Whether the stream awaits a reply for an operation whose id is in [first, end).
   bool awaits(const Stream& stream, OperationId first, OperationId end) const {
     return !empty() && std::any_of(slots_.begin(), slots_.end(), [&](const Request& request) {
       return request.stream == &stream && request.operation_id >= first && request.operation_id < end;

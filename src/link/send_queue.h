@@ -1,4 +1,5 @@
-// Cuts operations into fragments as the window allows, keeps each stream's fences, and knows what is unfinished.
+// Cuts operations into fragments and admits them to the send window as room allows. It applies each stream's fences,
+// and answers whether an operation is complete.
 #pragma once
 
 #include <memory>
@@ -15,7 +16,7 @@ namespace halyard {
 
 class SendQueue {
  public:
-  // Offered each new fragment as soon as it can go, which is before any copy that sending does not need.
+  // Called with each new fragment as soon as it can be sent, so that the copy for retransmission does not delay it.
   using Offer = FunctionRef<void(Fragment&)>;
 
   SendQueue(SendWindow& window, Requests& requests, BlockPool& blocks, Transport& transport)
@@ -25,7 +26,7 @@ class SendQueue {
   OperationId issue(StreamId id, Operation& operation, Offer offer);
   // Admits queued operations, a fragment from each stream in turn.
   void refill(Offer offer);
-  // It stopped to let other work in, and should be refilled again at once.
+  // Whether admission stopped only to let other work run, so that `refill` should be called again at once.
   bool paused() const { return paused_; }
 
   OperationId next_operation_id() const { return next_operation_id_; }
@@ -33,12 +34,14 @@ class SendQueue {
   const std::vector<std::unique_ptr<Stream>>& streams() const { return streams_; }
   Stream* find(StreamId id) const;
 
+  // Whether the whole operation has entered the window.
   bool admitted(StreamId id, OperationId operation_id) const;
   // Whether a request has had its reply.
   bool answered(StreamId id, OperationId operation_id) const;
   // Whether every operation of the stream before `end` is complete.
   bool complete_before(StreamId id, OperationId end) const;
-  // Lets those operations go on without their lent sources. It does a little at a time, and is false until it is done.
+  // Copies the borrowed sources of the stream's operations before `end`, so that their caller can have them back. It
+  // copies one slice in each call, and returns false until it has finished.
   bool copy_sources(Stream& stream, OperationId end, SourceCopies& copies);
 
  private:
@@ -46,7 +49,7 @@ class SendQueue {
 
   Stream& stream(StreamId id);
   Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
-  void keep_payload(Fragment& fragment, bool cold);
+  void copy_payload(Fragment& fragment, bool cold);
 
   SendWindow& window_;
   Requests& requests_;

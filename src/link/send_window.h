@@ -15,7 +15,7 @@ struct Fragment {
   enum class State : uint8_t {
     kDue,      // to be sent, for the first time or again
     kSent,     // on `path`, at `sent`
-    kArrived,  // but parked behind a fence
+    kArrived,  // at the peer, but held there behind a fence
     kApplied,
   };
 
@@ -23,17 +23,17 @@ struct Fragment {
   State state = State::kApplied;
   PathId path = 0;
   uint8_t transmissions = 0;  // stops counting at 2
-  bool aside = false;         // it goes first by the second-best path
+  bool use_second_path = false;         // for its first transmission: it is the first half of a halved put
   Time sent;
   OperationId operation_id = 0;
   Stream* stream = nullptr;
 
-  const std::byte* source = nullptr;  // the caller's memory or `copy`; null if the payload is in `tiny`
+  const std::byte* source = nullptr;  // the caller's memory or `copy`; null if the payload is in `small_copy`
   PooledBuffer copy;
-  std::array<std::byte, 16> tiny;
+  std::array<std::byte, 16> small_copy;
 
   bool is_sent_on(PathId which) const { return state == State::kSent && path == which; }
-  ByteView payload() const { return {source ? source : tiny.data(), header.length}; }
+  ByteView payload() const { return {source ? source : small_copy.data(), header.length}; }
 };
 
 class SendWindow {
@@ -50,7 +50,8 @@ class SendWindow {
   bool has_room(size_t length, bool small) const {
     return end_ - begin_ < kWindowFragments && bytes_ + length <= (small ? kWindowBytes : kWindowBytes / 4 * 3);
   }
-  // Numbers the fragment, and counts it against its stream. It is due.
+  // Appends a fragment that is due to be sent, gives it the next sequence number, and counts it as unfinished in its
+  // stream.
   Fragment& push(const Header& header, Stream& stream, OperationId operation_id);
 
   size_t bytes() const { return bytes_; }
@@ -61,18 +62,20 @@ class SendWindow {
   void mark_sent(Fragment& fragment, PathId path, Time now);
   void mark_due(Fragment& fragment);
 
-  // Everything before `ack` has been applied. `arrived` has a bit for each fragment from there on.
+  // Takes in an acknowledgement: every fragment before `ack` has been applied, and `arrived` has a bit for each later
+  // one.
   void acknowledge(Sequence ack, ByteView arrived = {});
 
  private:
   void change(Fragment& fragment, Fragment::State state);
   void finish(Fragment& fragment);
+  bool totals_match_fragments() const;
 
   std::vector<Fragment> ring_;  // a power of two, grown on demand
   Sequence begin_;
   Sequence end_;
-  size_t bytes_ = 0;
-  size_t due_ = 0;
+  size_t bytes_ = 0;  // of payload that is not known to be applied
+  size_t due_ = 0;  // fragments in state kDue
   std::array<size_t, kMaxPaths> sent_on_{};
 };
 

@@ -14,11 +14,12 @@ namespace halyard {
 // not multiply it. The sources must not change while this object lives. The copies outlive it.
 class SourceCopies {
  public:
-  // A long source is copied in slices, so that the caller can let other work in between them.
+  // A long source is copied in slices of this size, so that the caller can release its lock between them.
   static constexpr size_t kSlice = 1 * kMiB;
 
-  // Copies one more slice. Only the `unsent` end of `source` is needed, and it shrinks from the front, so the copy
-  // grows from the back. Returns the copy of `unsent` once that is whole, and null until then.
+  // Copies one more slice of `source`. Only its last `unsent` bytes are needed, and sending goes on from the front
+  // meanwhile, so the copy is made from the back. Returns the copy of those bytes once it is complete, and null until
+  // then.
   std::shared_ptr<const std::byte> advance(ByteView source, size_t unsent) {
     auto& [memory, copied] = copies_[{source.data(), source.size()}];
     if (!memory) memory = std::make_unique_for_overwrite<std::byte[]>(source.size());

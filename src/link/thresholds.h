@@ -67,6 +67,8 @@ constexpr size_t kRestartFlightFragments = 32;
 constexpr size_t kSmallPayloadBytes = 4 * kKiB;
 // The most that one service admits from the queues. Meanwhile the process reads nothing, and its waits cannot end.
 constexpr size_t kMaxBytesPerRefill = 512 * kKiB;
+// Free buffers that are kept for reuse: four send windows, which the copies of a halo exchange never exceed.
+constexpr size_t kMaxPooledBytes = 16 * kMiB;
 // A put is halved only where packets hold this much. Smaller packets leave in bursts, which halving would break up.
 constexpr size_t kMinPacketBytesToHalve = 32 * kKiB;
 // Nor is it halved for a peer as near as this, where a second system call costs more than a third packet.

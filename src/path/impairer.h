@@ -14,11 +14,11 @@ namespace halyard {
 
 class Impairer {
  public:
-  // `salt` makes each path's luck its own.
+  // `salt` gives each path its own sequence of random numbers.
   Impairer(const Impairment& impairment, uint64_t salt)
       : impairment_(impairment), state_(impairment.seed * 0x9e3779b97f4a7c15 + salt) {}
 
-  // Calls `pass` for each copy that goes on at once. False if the path is to be reset.
+  // Calls `pass` for each copy of the frame that is to be sent without delay. Returns false if the path is to be reset.
   bool take(ByteView head, ByteView body, Time now, FunctionRef<void()> pass) {
     if (draw() < impairment_.reset) return false;
     for (int copies = draw() < impairment_.duplicate ? 2 : 1; copies > 0; --copies) {
@@ -38,6 +38,7 @@ class Impairer {
 
   Duration delay() const { return impairment_.delay; }
   Time due() const { return held_.empty() ? kNever : held_.begin()->first; }
+  // Returns a delayed frame whose time has come, if there is one.
   std::optional<Bytes> release(Time now) {
     if (due() > now) return std::nullopt;
     return std::move(held_.extract(held_.begin()).mapped());

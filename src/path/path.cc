@@ -49,7 +49,7 @@ void Path::write(ByteView head, ByteView body, bool borrowed) {
 }
 
 void Path::flush() {
-  if (held_back_) let_go();
+  if (draining_) stop_draining();
   if (sent_ < pending_.size()) push({}, std::exchange(borrowed_, {}));
 }
 
@@ -60,7 +60,7 @@ void Path::on_sent(ssize_t result) {
   keep_rest(std::max<ssize_t>(result, 0), {}, std::exchange(borrowed_, {}));
 }
 
-// Gives the socket what is pending and then this frame, and keeps what it does not take.
+// Writes the pending bytes and then this frame, and buffers whatever the socket does not take.
 void Path::push(ByteView head, ByteView body) {
   const bool in_place = staging_->holds(body);
   std::array parts{part(ByteView(pending_).subspan(sent_)), part(head), part(in_place ? ByteView() : body)};
@@ -86,19 +86,20 @@ void Path::keep_rest(size_t taken, ByteView head, ByteView body) {
   for (const ByteView bytes : {head, body})
     pending_.insert(pending_.end(), bytes.begin() + take_from(bytes.size()), bytes.end());
   blocked_ = !pending_.empty();
-  if (throttled_) hold_back();
+  if (throttled_) block_until_drained();
 }
 
-// If this machine's own queue has dropped a burst, TCP offers it again at every write, however small.
-void Path::hold_back() {
-  if (held_back_ || !borrowed_.empty() || TcpInfo(socket_).tcpi_notsent_bytes == 0) return;
-  await_empty(socket_, true);
-  held_back_ = blocked_ = true;
+// If this machine's own transmit queue has dropped a burst, TCP offers the whole burst again at every write, however
+// small. So a throttled path writes nothing more until the socket has sent what it holds.
+void Path::block_until_drained() {
+  if (draining_ || !borrowed_.empty() || TcpInfo(socket_).tcpi_notsent_bytes == 0) return;
+  set_writable_only_when_drained(socket_, true);
+  draining_ = blocked_ = true;
 }
 
-void Path::let_go() {
-  await_empty(socket_, false);
-  held_back_ = blocked_ = false;
+void Path::stop_draining() {
+  set_writable_only_when_drained(socket_, false);
+  draining_ = blocked_ = false;
 }
 
 size_t Path::receive(ByteSpan first, ByteSpan second) {
@@ -108,18 +109,18 @@ size_t Path::receive(ByteSpan first, ByteSpan second) {
   const bool plain = seen.empty() && second.empty();
   sanitizer::acquire_from_other_processes();  // for what is read straight into place
   const size_t count =
-      outcome(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
+      check_read(plain ? recv(socket_.get(), first.data(), first.size(), 0) : recvmsg(socket_.get(), &message, 0));
   sanitizer::acquire_from_other_processes();
   broken_ |= count < seen.size();
   return count - std::min(count, seen.size());
 }
 
 size_t Path::peek(ByteSpan header) {
-  peeked_ = header.first(outcome(recv(socket_.get(), header.data(), header.size(), MSG_PEEK)));
+  peeked_ = header.first(check_read(recv(socket_.get(), header.data(), header.size(), MSG_PEEK)));
   return peeked_.size();
 }
 
-size_t Path::outcome(ssize_t result) {
+size_t Path::check_read(ssize_t result) {
   broken_ |= result == 0 || (result < 0 && !would_block());
   return std::max<ssize_t>(result, 0);
 }
@@ -143,8 +144,8 @@ void Path::tune_for_loss() {
 void Path::throttle(bool on) {
   if (!tcp_ || std::exchange(throttled_, on) == on) return;
   if (tuned_for_loss_) tolerate_loss(socket_, !on);
-  if (on) hold_back();
-  if (!on && held_back_) let_go();
+  if (on) block_until_drained();
+  if (!on && draining_) stop_draining();
 }
 
 bool Path::overflowing() const { return tcp_ && TcpInfo(socket_).overflowing(); }

@@ -1,4 +1,5 @@
-// One proven connection, TCP or local, as a carrier of frames. It does not know what they mean.
+// One authenticated connection, TCP or Unix, that carries frames. It buffers and batches bytes, and does not parse
+// them.
 #pragma once
 
 #include <sys/uio.h>
@@ -19,31 +20,33 @@ class Path {
 
   const Fd& socket() const { return socket_; }
   bool is_tcp() const { return tcp_; }
-  // A broken path swallows what it is given, until its owner closes it.
+  // The connection has failed or been closed. Frames given to it are dropped until its owner closes it.
   bool broken() const { return broken_; }
-  // The socket is to be given nothing until it says that it has room.
+  // The socket is full, and nothing is written to it until it is reported writable.
   bool blocked() const { return blocked_; }
   // The path holds bytes that a flush would send.
   bool dirty() const { return !blocked_ && sent_ < pending_.size(); }
-  // Closing would not be enough, if the program had forked: the far end would go on sending, and nobody would read it.
+  // Shuts the connection down. Closing would not do if the program had forked, since the child's copy of the descriptor
+  // would keep the connection open with nobody reading it.
   void hang_up() const;
 
-  // A small frame waits for the next flush; a large one goes at once. Whatever the socket does not take is copied.
-  // If `borrowed`, a large one waits too, and its body must stay as it is until that flush.
+  // A small frame is buffered until the next flush. A large one is written at once, and whatever the socket does not
+  // take is copied. If `borrowed`, a large frame waits for the flush too, and its body must stay unchanged until then.
   void send(ByteView head, ByteView body, bool borrowed);
   void flush();
-  // A flush in two steps, for whoever makes the system call in between. Its result is a count, or minus an error.
+  // A flush in two steps, for a caller that makes the system call itself. `result` is a count of bytes, or minus an
+  // errno.
   using Unsent = std::array<iovec, 2>;
   Unsent unsent() const;
   void on_sent(ssize_t result);
-  // Releases the frames that impairment has held back.
+  // Writes the frames whose delay under HALYARD_IMPAIR has passed.
   void on_timer(Time now);
   Time due() const { return impairer_ ? impairer_->due() : kNever; }
 
   // Fills `first` and then `second`. Returns 0 if there is nothing to read, or the path has broken.
   size_t receive(ByteSpan first, ByteSpan second = {});
-  // Like receive, but the bytes leave the socket only with the next receive, which must follow and does not repeat
-  // them. TCP answers each read that frees room with a packet, so a header is best taken out along with its payload.
+  // Reads a header but leaves it in the socket. The next `receive`, which must follow, removes those bytes and does not
+  // return them again. TCP may send a window update after each read, so one read for header and payload saves a packet.
   size_t peek(ByteSpan header);
   // How many bytes a read is sure to get.
   size_t readable() const;
@@ -52,21 +55,23 @@ class Path {
   // a socket that has run BBR goes on pacing, so the owner replaces the path once the loss has ended.
   void tune_for_loss();
   bool tuned_for_loss() const { return tuned_for_loss_; }
-  // For a link that is full: the path slows down when it loses packets, and is blocked until all that it has has left.
+  // For an overloaded network link: TCP slows down when it loses packets, and the path is blocked while the socket
+  // holds unsent bytes.
   void throttle(bool on);
   PathStats stats() const;
-  // How long the far machine's kernel has sent nothing. It answers even for a process that gets no time to run.
+  // How long the peer's kernel has sent no acknowledgement. It acknowledges even while the peer's process is not
+  // running.
   Duration host_silence() const;
   bool timing_out() const;
   bool overflowing() const;
 
  private:
-  size_t outcome(ssize_t result);
+  size_t check_read(ssize_t result);
   void write(ByteView head, ByteView body, bool borrowed);
   void push(ByteView head, ByteView body);
   void keep_rest(size_t taken, ByteView head, ByteView body);
-  void hold_back();
-  void let_go();
+  void block_until_drained();
+  void stop_draining();
 
   Fd socket_;
   const StagingBuffer* staging_;
@@ -74,13 +79,13 @@ class Path {
   bool short_rto_;
   bool tuned_for_loss_ = false;
   bool throttled_ = false;
-  bool held_back_ = false;
+  bool draining_ = false;
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;
-  Bytes pending_;
-  size_t sent_ = 0;    // of pending_
-  ByteView borrowed_;  // the body that follows pending_
+  Bytes pending_;  // bytes that the socket has yet to take, from `sent_` on
+  size_t sent_ = 0;    // of `pending_`
+  ByteView borrowed_;  // a frame's body, which follows `pending_`
   std::unique_ptr<Impairer> impairer_;
 };
 

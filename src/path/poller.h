@@ -1,5 +1,5 @@
 // epoll, with a table from descriptor to handler. Events are collected without the agent's lock and handled with it, so
-// one may be stale: it then finds no handler, or a new one that reads nothing.
+// an event may be stale. It then finds no handler, or the handler of a reused descriptor, whose read returns nothing.
 #pragma once
 
 #include <sys/epoll.h>

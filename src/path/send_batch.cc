@@ -6,8 +6,10 @@
 #endif
 
 #include <array>
+#include <cstring>
 
 #include "base/sanitizer.h"
+#include "path/thresholds.h"
 
 namespace halyard {
 
@@ -15,19 +17,21 @@ namespace halyard {
 
 class SendBatch::Ring {
  public:
-  static constexpr size_t kMostAtOnce = 16;
-
-  // The flag also turns away kernels before Linux 5.18.
-  Ring() : open_(io_uring_queue_init(kMostAtOnce, &ring_, IORING_SETUP_SUBMIT_ALL) == 0) {}
+  // Kernels before Linux 5.18 lack this flag, and so refuse the ring.
+  Ring() : error_(-io_uring_queue_init(kMaxSendsPerBatch, &ring_, IORING_SETUP_SUBMIT_ALL)) {}
   Ring(const Ring&) = delete;
-  // Its few pages stay mapped. Freeing a ring interrupts each thread that used it, some time later, as a signal would.
+  // The ring's few pages are left mapped on purpose. When the kernel frees a ring, it later interrupts each thread that
+  // used it, and the program's own system calls could fail with EINTR.
   ~Ring() {
-    if (open_) close(ring_.ring_fd);
+    if (error_ == 0) close(ring_.ring_fd);
   }
 
-  // If it sends fewer than all, the ring is not to be used again, since the rest may still be in it.
+  std::string refusal() const { return error_ == 0 ? "" : std::strerror(error_); }
+
+  // Returns how many paths it sent on. If that is not all, the ring must not be used again, since the other requests
+  // may still be queued in it.
   size_t send(std::span<Path* const> paths) {
-    if (!open_) return 0;
+    if (error_ != 0) return 0;
     for (size_t index = 0; index < paths.size(); ++index) {
       parts_[index] = paths[index]->unsent();
       messages_[index] = {.msg_iov = parts_[index].data(), .msg_iovlen = parts_[index].size()};
@@ -38,8 +42,8 @@ class SendBatch::Ring {
     sanitizer::release_to_other_processes();
     const size_t submitted = std::max(io_uring_submit(&ring_), 0);
 
-    // None may wait for its socket, so each has ended by now. If its result is lost, the path counts as broken.
-    std::array<int, kMostAtOnce> results;
+    // The sends are non-blocking, so each has completed by now. A path whose result cannot be read counts as broken.
+    std::array<int, kMaxSendsPerBatch> results;
     results.fill(-EIO);
     size_t ended = 0;
     for (io_uring_cqe* result = nullptr; ended < submitted && await(result); ++ended) {
@@ -57,9 +61,9 @@ class SendBatch::Ring {
   }
 
   io_uring ring_{};
-  bool open_;
-  std::array<Path::Unsent, kMostAtOnce> parts_{};
-  std::array<msghdr, kMostAtOnce> messages_{};
+  int error_;
+  std::array<Path::Unsent, kMaxSendsPerBatch> parts_{};
+  std::array<msghdr, kMaxSendsPerBatch> messages_{};
 };
 
 #else
@@ -67,7 +71,7 @@ class SendBatch::Ring {
 // Built without liburing, it acts as a ring that the kernel has refused: each path is left to send for itself.
 class SendBatch::Ring {
  public:
-  static constexpr size_t kMostAtOnce = 1;
+  std::string refusal() const { return "Halyard was built without liburing"; }
   size_t send(std::span<Path* const>) { return 0; }
 };
 
@@ -76,11 +80,13 @@ class SendBatch::Ring {
 SendBatch::SendBatch(bool allowed) : possible_(allowed) {}
 SendBatch::~SendBatch() = default;
 
+std::string SendBatch::refusal() { return Ring().refusal(); }
+
 size_t SendBatch::submit(std::span<Path* const> paths) {
   size_t done = 0;
   while (possible_ && paths.size() - done > 1) {
     if (!ring_) ring_ = std::make_unique<Ring>();
-    const size_t count = std::min(paths.size() - done, Ring::kMostAtOnce);
+    const size_t count = std::min(paths.size() - done, kMaxSendsPerBatch);
     const size_t sent = ring_->send(paths.subspan(done, count));
     done += sent;
     possible_ = sent == count;

@@ -1,9 +1,11 @@
-// Flushes several paths with one system call, through io_uring. Where a send wakes someone who takes the sender's core,
-// such as a tunnel, that then happens once and not for each. It only ever helps: a path that it leaves is still dirty.
+// Flushes several paths with one system call, through io_uring. A send can wake a thread that then preempts the sender,
+// such as that of a user-space tunnel; with a batch that happens once and not for each path. A path that the batch does
+// not flush stays dirty, and the caller flushes it in the ordinary way.
 #pragma once
 
 #include <memory>
 #include <span>
+#include <string>
 
 #include "path/path.h"
 
@@ -14,7 +16,10 @@ class SendBatch {
   explicit SendBatch(bool allowed);
   ~SendBatch();
 
-  // Each must be dirty, and be listed once. Returns how many it flushed.
+  // Why this process cannot use io_uring; empty if it can.
+  static std::string refusal();
+
+  // Each path must be dirty, and be listed only once. Returns how many it flushed.
   size_t submit(std::span<Path* const> paths);
 
  private:

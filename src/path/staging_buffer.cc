@@ -7,13 +7,12 @@
 #include <csignal>
 
 #include "base/error.h"
+#include "path/thresholds.h"
 
 namespace halyard {
 namespace {
 
-// One huge page. With small ones, counting references to each costs the kernel as much as copying would.
-constexpr size_t kSlabBytes = 2 * kMiB;
-constexpr size_t kUnit = kSlabBytes / 64;
+constexpr size_t kUnit = kStagingBytes / 64;  // so that one word has a bit for each
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
 
 uint64_t units_for(size_t bytes) { return (uint64_t{1} << (round_up(bytes, kUnit) / kUnit)) - 1; }
@@ -22,12 +21,12 @@ uint64_t units_for(size_t bytes) { return (uint64_t{1} << (round_up(bytes, kUnit
 
 class StagingBuffer::Slab final : private BufferPoolOwner {
  public:
-  const Fd file = make_memory_file("halyard-depot", kSlabBytes);
-  const Mapping memory{file, Mapping::Access::kReadWrite, kSlabBytes};
+  const Fd file = make_memory_file("halyard-staging", kStagingBytes);
+  const Mapping memory{file, Mapping::Access::kReadWrite, kStagingBytes};
 
   bool empty() const { return taken_ == 0; }
 
-  // The lowest place that fits, which is the likeliest to be in the cache.
+  // First fit, since the lowest addresses are the likeliest to be in the cache.
   PooledBuffer take(size_t bytes) {
     const uint64_t units = units_for(bytes);
     for (int first = std::countr_one(taken_); first <= std::countl_zero(units); ++first) {
@@ -50,20 +49,20 @@ StagingBuffer::StagingBuffer() = default;
 StagingBuffer::~StagingBuffer() = default;
 
 PooledBuffer StagingBuffer::take(size_t bytes) {
-  if (bytes < kUnit || bytes > kSlabBytes / 2) return {};
-  // A program that makes only a few such puts is spared the page.
-  if (!slab_ && possible_ && (declined_bytes_ += bytes) > kSlabBytes) open();
+  if (bytes < kUnit || bytes > kStagingBytes / 2) return {};
+  // The page is allocated only once a page's worth has been asked for, so a program that makes few large puts saves it.
+  if (!slab_ && possible_ && (declined_bytes_ += bytes) > kStagingBytes) open();
   return slab_ ? slab_->take(bytes) : PooledBuffer();
 }
 
 void StagingBuffer::open() {
   try {
     auto slab = std::make_unique<Slab>();
-    *slab->memory.data() = {};  // the kernel will not collapse a hole
-    possible_ = madvise(slab->memory.data(), kSlabBytes, kCollapse) == 0;
+    *slab->memory.data() = {};  // MADV_COLLAPSE fails on a range with no page in it
+    possible_ = madvise(slab->memory.data(), kStagingBytes, kCollapse) == 0;
     if (possible_) slab_ = std::move(slab);
   } catch (const Error&) {
-    declined_bytes_ = 0;  // descriptors may be less scarce later
+    declined_bytes_ = 0;  // try again later, when a descriptor may be free
   }
 }
 
@@ -75,10 +74,10 @@ void StagingBuffer::retire() {
 
 bool StagingBuffer::holds(ByteView bytes) const {
   return slab_ && !std::less()(bytes.data(), slab_->memory.data()) &&
-         std::less()(bytes.data(), slab_->memory.data() + kSlabBytes);
+         std::less()(bytes.data(), slab_->memory.data() + kStagingBytes);
 }
 
-// sendfile has no MSG_NOSIGNAL, so SIGPIPE is held back, and taken away if it came.
+// sendfile has no MSG_NOSIGNAL, so SIGPIPE is blocked during the call, and consumed if the call raised it.
 size_t StagingBuffer::send(const Fd& socket, ByteView bytes) const {
   sigset_t broken_pipe, before;
   sigemptyset(&broken_pipe);

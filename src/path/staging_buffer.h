@@ -1,8 +1,9 @@
-// Memory that the kernel sends from where it lies. A blocking put must be copied anyway, in case it has to go again; if
-// that copy is made here, it is the only one. On a busy host it is cheaper than the kernel's, for any put.
+// Memory from which the kernel sends without copying, by sendfile. A blocking put must be copied anyway, for
+// retransmission, and if that copy is made here it is the only one. On a busy host this copy is cheaper than the
+// kernel's, so other puts are staged too.
 //
-// The kernel may read a block at any time until the peer has its bytes. So a block must come back only when the peer
-// has acknowledged it, or else `retire` must follow.
+// The kernel may read a block at any time until the peer has its bytes. So a block may be freed only when the peer has
+// acknowledged it, or else `retire` must be called before the next `take`.
 #pragma once
 
 #include <vector>
@@ -17,13 +18,14 @@ class StagingBuffer {
   StagingBuffer();
   ~StagingBuffer();
 
-  // Null if it would not pay, or there is no room.
+  // Returns null if staging would not pay for this size, or there is no room.
   PooledBuffer take(size_t bytes);
-  // Nothing that has been handed out so far will be written again.
+  // Ensures that no memory which has been handed out so far is ever written again.
   void retire();
 
   bool holds(ByteView bytes) const;
-  // Sends some of what it holds, and says how much. An error counts as none, and is left for a plain send to find.
+  // Sends `bytes`, which it must hold, and returns how many the socket took. An error counts as none, and the next
+  // ordinary send reports it.
   size_t send(const Fd& socket, ByteView bytes) const;
 
  private:

@@ -1,4 +1,4 @@
-// What the kernel knows of a TCP socket.
+// A snapshot of the kernel's TCP_INFO for one socket.
 #pragma once
 
 #include <linux/tcp.h>
@@ -22,10 +22,10 @@ struct TcpInfo : tcp_info {
   Duration min_round_trip() const { return std::min(tcpi_min_rtt, tcpi_rtt) * 1us; }
   // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IP's and TCP's headers.
   size_t packet_bytes() const { return tcpi_pmtu - std::min(tcpi_pmtu, 52U); }
-  // Its oldest bytes have timed out, and have still not been acknowledged.
+  // The retransmit timer has fired for the oldest bytes, and they have still not been acknowledged.
   bool timing_out() const { return established() && tcpi_retransmits != 0; }
-  // Its packets wait in a long queue, and some are dropped. Random loss gives only the second sign, and a machine that
-  // stalls or is slow to read only the first.
+  // The connection's packets wait in a long queue, and some of them are dropped. Random loss shows only the drops, and
+  // a machine that stalls or reads slowly shows only the delay.
   bool overflowing() const {
     const bool dropped_here = tcpi_unacked == 0 && tcpi_notsent_bytes != 0 && tcpi_snd_wnd >= tcpi_snd_mss;
     return tcpi_rtt * 1us > 2 * min_round_trip() + kLongQueueDelay && (tcpi_sacked != 0 || dropped_here);

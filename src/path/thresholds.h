@@ -18,6 +18,8 @@ constexpr size_t kMaxBacklogBytes = 16 * kMiB;
 constexpr size_t kMaxIdleBufferBytes = 256 * kKiB;
 // The send buffer of a Unix socket, which unlike TCP's does not grow by itself. It holds several whole fragments.
 constexpr int kLocalSendBufferBytes = 1 * kMiB;
+// The staging buffer is one huge page. With small pages, the kernel's reference counts cost as much as a copy would.
+constexpr size_t kStagingBytes = 2 * kMiB;
 // Sends in one io_uring submission. It covers the six neighbours of a halo, with two paths each.
 constexpr size_t kMaxSendsPerBatch = 16;
 

@@ -8,6 +8,7 @@
 #include "base/settings.h"
 #include "cli/commands.h"
 #include "path/interfaces.h"
+#include "path/send_batch.h"
 #include "path/tcp_tuning.h"
 
 namespace halyard {
@@ -36,6 +37,8 @@ void print_kernel_support() {
   row("retransmit timeout under loss", tcp.min_rto == Duration::zero()
                                            ? "a shorter one was refused; TCP_RTO_MIN_US needs Linux 6.15"
                                            : fmt::format("{} ms at least", tcp.min_rto / 1ms));
+  const std::string refusal = SendBatch::refusal();
+  row("batched sends", refusal.empty() ? "io_uring" : "io_uring was refused: " + refusal);
 }
 
 void print_settings() {
