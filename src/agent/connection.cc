@@ -1,19 +1,13 @@
 #include "agent/connection.h"
 
+#include "agent/thresholds.h"
 #include "memory/words.h"
 
 namespace halyard {
 namespace {
 
-constexpr Duration kAfterRefusal = 1ms;
-constexpr Duration kAfterPostponement = 5ms;
-constexpr Duration kAfterNoAnswer = 100ms;  // well before the kernel would repeat a lost SYN
-constexpr Duration kLongestRedial = 400ms;
-constexpr size_t kMaxConnecting = 4;
-constexpr Duration kUselessTooLong = 2s;
-
 Duration backed_off(Duration first, int failures) {
-  return std::min(first * (1 << std::min(failures, 10)), kLongestRedial);
+  return std::min(first * (1 << std::min(failures, 10)), thresholds::kLongestReconnectDelay);
 }
 
 }  // namespace
@@ -26,8 +20,8 @@ Connection::Connection(const Shared& shared, Rank rank, const Endpoint& endpoint
       paths_(shared.path_shared, *this),
       link_(paths_, *this, shared.link_shared) {}
 
-OperationId Connection::enter(StreamId stream, const Operation& operation, Time now) {
-  if (!link_.in_flight()) owed_since_ = now;
+OperationId Connection::give_to_link(StreamId stream, const Operation& operation, Time now) {
+  if (!link_.in_flight()) unacked_since_ = now;
   last_issued_ = now;
   flush_combined(now);
   combiner_.note(stream, operation);
@@ -45,7 +39,7 @@ OperationId Connection::issue(StreamId stream, const Operation& operation, Time 
   // With no backlog every earlier operation has been admitted, so the newest one's id can stand for a combined put.
   if (hold && holds_batch() && !link_.backlogged() && combiner_.absorb(stream, operation))
     return link_.send_queue().next_operation_id() - 1;
-  const OperationId operation_id = enter(stream, operation, now);
+  const OperationId operation_id = give_to_link(stream, operation, now);
   if (hold) {
     held_since_ = std::min(held_since_, now);
     return operation_id;
@@ -55,8 +49,8 @@ OperationId Connection::issue(StreamId stream, const Operation& operation, Time 
   return operation_id;
 }
 
-void Connection::load(StreamId stream, const Operation& operation, Time now) {
-  paths_.holding_frames([&] { enter(stream, operation, now); });
+void Connection::add_to_batch(StreamId stream, const Operation& operation, Time now) {
+  paths_.deferring_sends([&] { give_to_link(stream, operation, now); });
 }
 
 void Connection::flush(Time now) {
@@ -64,9 +58,9 @@ void Connection::flush(Time now) {
   if (paths_.flush(link_, now) || paths_.count() == 0) service(now);
 }
 
-void Connection::start_flush(StreamId stream, Time now) {
+void Connection::on_quiet(StreamId stream, Time now) {
   flush_combined(now);
-  link_.start_flush(stream, now);
+  link_.on_quiet(stream, now);
   service(now);
 }
 
@@ -77,6 +71,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   }
   failed_connects_ = 0;
   opening_ = false;
+  // Both ends compute the same order: the lower rank's paths first, and among those the earliest.
   const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
       (uint64_t{order} << 47) ^ (static_cast<uint64_t>(shared_.self) << 34) ^ (static_cast<uint64_t>(rank_) << 21);
@@ -88,7 +83,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
 
 void Connection::on_connect_failed(Time now) {
   --connecting_;
-  connect_at_ = now + backed_off(kAfterRefusal, failed_connects_);
+  connect_at_ = now + backed_off(thresholds::kReconnectAfterRefusal, failed_connects_);
 }
 
 void Connection::close_paths() {
@@ -101,8 +96,8 @@ void Connection::review_paths(Time now) {
     size_t better = 0;
     for (const PathId other : paths_.open())
       better += !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
-    const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - kUselessTooLong;
-    if (spare || link_.paths().suspect_since(path) < now - kUselessTooLong) paths_.close(path, link_);
+    const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - thresholds::kPathIdleTimeout;
+    if (spare || link_.paths().suspect_since(path) < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
   }
 
   if (shared_.link_shared.loss.heavy()) return paths_.tune_for_loss();
@@ -117,7 +112,7 @@ void Connection::service(Time now) {
   combiner_.end_run();
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
-  if (std::exchange(owed_, link_.oldest()) != link_.oldest() || !link_.in_flight()) owed_since_ = now;
+  if (std::exchange(oldest_unacked_, link_.oldest()) != link_.oldest() || !link_.in_flight()) unacked_since_ = now;
   do link_.service(now);
   while (paths_.flush(link_, now));
   wants_path_ = wants_path(now);
@@ -148,26 +143,27 @@ bool Connection::throttle(bool on) {
   return true;
 }
 
-// A closed path is replaced only when there is a use for it, so that either end may close idle ones.
+// A closed path is replaced only when there is something to send, so either end may close idle ones. Only the lower
+// rank opens spare paths, or both ends would.
 bool Connection::wants_path(Time now) const {
-  if (connecting_ >= kMaxConnecting) return false;
+  if (connecting_ >= thresholds::kMaxConnecting) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
   if (link_.in_flight() && link_.recovery().needs_new_path()) return true;
-  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ && now - last_used() < kUselessTooLong;
+  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ && now - last_used() < thresholds::kPathIdleTimeout;
 }
 
 void Connection::start_connect(Time now) {
   switch (shared_.owner.start_connect(*this, connects_)) {
     case ConnectResult::kPostponed:
-      // The shortage is ours, so the peer is not to blame for its silence.
-      if (paths_.count() == 0 && connecting_ == 0) owed_since_ = now;
-      connect_at_ = now + (paths_.count() == 0 ? kAfterPostponement : kLongestRedial);
+      // This process is short of descriptors, so the peer's silence must not count against the peer.
+      if (paths_.count() == 0 && connecting_ == 0) unacked_since_ = now;
+      connect_at_ = now + (paths_.count() == 0 ? thresholds::kReconnectAfterShortage : thresholds::kLongestReconnectDelay);
       return;
     case ConnectResult::kRefused:
-      connect_at_ = now + backed_off(kAfterRefusal, failed_connects_);
+      connect_at_ = now + backed_off(thresholds::kReconnectAfterRefusal, failed_connects_);
       break;
     case ConnectResult::kStarted:
-      connect_at_ = now + backed_off(kAfterNoAnswer, static_cast<int>(connecting_++));
+      connect_at_ = now + backed_off(thresholds::kReconnectAfterNoAnswer, static_cast<int>(connecting_++));
       break;
   }
   ++connects_;
@@ -175,7 +171,7 @@ void Connection::start_connect(Time now) {
 }
 
 void Connection::on_ready(int descriptor, uint32_t events) {
-  if (!link_.in_flight()) owed_since_ = shared_.poll_began;  // what is read may draw a reply
+  if (!link_.in_flight()) unacked_since_ = shared_.poll_began;  // what is read may draw a reply
   paths_.on_ready(descriptor, events, link_, shared_.poll_began);
   shared_.owner.needs_service(*this);
 }

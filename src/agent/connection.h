@@ -1,4 +1,5 @@
-// One incarnation of one peer, reached by frames: its link, its paths, and when to dial another.
+// The connection to one incarnation of one peer: it joins a Link to its sockets, and decides when to open and close
+// paths.
 #pragma once
 
 #include "agent/batching.h"
@@ -15,7 +16,7 @@ class Connection final : private Poller::Handler, private Target {
  public:
   enum class ConnectResult { kStarted, kRefused, kPostponed };
 
-  // The network that it is part of.
+  // Implemented by the Network that holds this connection.
   class Owner {
    public:
     virtual ConnectResult start_connect(const Connection& connection, uint16_t ordinal) = 0;
@@ -46,15 +47,16 @@ class Connection final : private Poller::Handler, private Target {
   size_t path_count() const { return paths_.count(); }
 
   OperationId issue(StreamId stream, const Operation& operation, Time now);
-  // The same in two steps, between which a salvo may flush the paths. The source must be lent, and the lock be kept.
-  void load(StreamId stream, const Operation& operation, Time now);
+  // `issue` in two steps, between which a SendBatch may flush the paths. The source must stay valid, and the lock be
+  // held, until `flush` has returned.
+  void add_to_batch(StreamId stream, const Operation& operation, Time now);
   void list_dirty(std::vector<Path*>& paths) { paths_.list_dirty(paths); }
   void flush(Time now);
-  void start_flush(StreamId stream, Time now);
+  void on_quiet(StreamId stream, Time now);
   bool detach(StreamId stream, OperationId end, SourceCopies& copies, FunctionRef<void(OwnerThread)> on_cancelled) {
     return link_.detach(stream, end, copies, on_cancelled);
   }
-  // Dials although there is nothing to send yet.
+  // Opens a path although there is nothing to send yet.
   void open() { opening_ = true; }
 
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
@@ -64,7 +66,7 @@ class Connection final : private Poller::Handler, private Target {
   // the others' TCP options in step with the loss estimate.
   void review_paths(Time now);
 
-  // It has more to send than its sockets or its window have taken.
+  // Whether it has more to send than its sockets or its window have taken.
   bool backlogged() const { return link_.backlogged() || paths_.blocked(); }
   bool holds_batch() const { return held_since_ != kNever; }
   void service(Time now);
@@ -72,17 +74,17 @@ class Connection final : private Poller::Handler, private Target {
 
   Time last_heard() const { return paths_.last_heard(); }
   Time last_used() const { return std::max(last_issued_, last_heard()); }
-  // Since when the peer has owed an answer and given none; kNever if it owes none.
+  // Since when an acknowledgement has been outstanding with no frame from the peer; kNever if none is outstanding.
   Time silent_since() const { return std::max(stuck_since(), last_heard()); }
-  // The same for its oldest fragment, whatever else has come meanwhile.
-  Time stuck_since() const { return link_.in_flight() ? owed_since_ : kNever; }
-  // When its machine last answered on any path, which shows that the fault is not the network's.
+  // Since when the oldest fragment has been unacknowledged, whatever else the peer has sent meanwhile.
+  Time stuck_since() const { return link_.in_flight() ? unacked_since_ : kNever; }
+  // When the peer's kernel last acknowledged anything, which shows that the network works.
   Time host_last_heard(Time now) const;
-  // Whether the network has yet to deliver something that some path has had to send again.
+  // Whether TCP's retransmit timer has fired on some path, and the retransmission is still unacknowledged.
   bool timing_out() const;
   // Whether some path leads through a long queue that drops packets.
   bool overflowing() const { return paths_.overflowing(); }
-  // While it does, it offers that queue as little as it can. True if it needs service.
+  // While throttled, it offers that queue as little as it can. Returns true if the connection needs service.
   bool throttle(bool on);
 
  private:
@@ -95,7 +97,7 @@ class Connection final : private Poller::Handler, private Target {
   bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }
 
-  OperationId enter(StreamId stream, const Operation& operation, Time now);
+  OperationId give_to_link(StreamId stream, const Operation& operation, Time now);
   void flush_combined(Time now);
   bool wants_path(Time now) const;
   void start_connect(Time now);
@@ -110,15 +112,15 @@ class Connection final : private Poller::Handler, private Target {
   WriteCombiner combiner_;
   Time held_since_ = kNever;
   Time last_issued_{};
-  Time owed_since_{};
-  Sequence owed_ = 0;  // the oldest fragment in flight, when the link was last served
+  Time unacked_since_{};
+  Sequence oldest_unacked_ = 0;  // the oldest fragment in flight, as of the last `service`
 
   bool opening_ = false;
   bool throttled_ = false;
   bool wants_path_ = false;
   size_t connecting_ = 0;
   uint16_t connects_ = 0;
-  int failed_connects_ = 0;  // dials since the last that succeeded
+  int failed_connects_ = 0;  // since the last that succeeded
   Time connect_at_{};
 };
 

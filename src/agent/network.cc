@@ -3,20 +3,16 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
+#include "agent/thresholds.h"
 #include "detector/thresholds.h"
 
 namespace halyard {
 namespace {
 
-constexpr Duration kReviewPeriod = 100ms;
-constexpr Duration kEngagePeriod = 1s;
-constexpr Duration kActiveAfterUse = 2500ms;
-constexpr Duration kShortageTooLong = 1s;
-constexpr int kOverflowingAtOnce = 3;  // fewer may have met random loss just as a machine stalled
-constexpr Duration kMemoryOfOverload = 10s;
+using thresholds::kReviewPeriod;
 
-// Paths may have half of the process's descriptors, unproven calls an eighth in each direction, and pings
-// an eighth.
+// Paths may use half of the process's descriptors, unfinished handshakes an eighth in each direction, and the failure
+// detector's reachability probes an eighth.
 size_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -41,7 +37,7 @@ bool Network::is_local(const Endpoint& endpoint) const {
   return setup_.settings.use_shm && same_machine(endpoint, setup_.listeners.endpoint);
 }
 
-Connection& Network::connection(Rank rank, Time patient_until) {
+Connection& Network::connection(Rank rank, Time first_contact_deadline) {
   std::unique_ptr<Entry>& entry = entries_[rank];
   if (!entry) {
     const Endpoint endpoint = setup_.view.endpoint(rank);
@@ -50,9 +46,9 @@ Connection& Network::connection(Rank rank, Time patient_until) {
     entry = std::make_unique<Entry>(
         shared_, rank, endpoint,
         is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.addresses.size()));
-    entry->patient_until = now() + setup_.settings.first_contact_timeout;
+    entry->first_contact_deadline = now() + setup_.settings.first_contact_timeout;
   }
-  entry->patient_until = std::max(entry->patient_until, patient_until);
+  entry->first_contact_deadline = std::max(entry->first_contact_deadline, first_contact_deadline);
   return entry->connection;
 }
 
@@ -69,17 +65,18 @@ Network::Entry& Network::activate(Connection& connection) {
 void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
+  // Under loss the link's timers are shorter than the long hand-off delay, and must not wait for it.
   link_shared_.urgent |= connection.backlogged() || connection.holds_batch() || link_shared_.loss.any();
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);
 }
 
-void Network::load(Rank rank, StreamId stream, const Operation& operation, Time now) {
+void Network::add_to_batch(Rank rank, StreamId stream, const Operation& operation, Time now) {
   Connection& target = connection(rank);
   if (std::ranges::find(batched_, &target) == batched_.end()) batched_.push_back(&target);
   activate(target);
-  target.load(stream, operation, now);
+  target.add_to_batch(stream, operation, now);
 }
 
 void Network::submit(Time now) {
@@ -99,7 +96,7 @@ void Network::needs_service(Connection& connection) {
 }
 
 void Network::drop(Rank rank) {
-  connection_manager_.hang_up(rank);
+  connection_manager_.cancel_connects(rank);
   attaching_.erase(rank);
   if (!entries_[rank]) return;
   std::erase(active_, entries_[rank].get());
@@ -146,34 +143,35 @@ void Network::review(Time now) {
     entry->connection.review_paths(now);
     if (entry->connection.path_count() != paths) needs_service(entry->connection);
   }
-  relieve_overload(now);
-  if (now < overloaded_until_) setup_.watch.found_congestion(overloaded_until_);
+  throttle_if_overloaded(now);
+  if (now < overloaded_until_) setup_.detector.found_congestion(overloaded_until_);
   if (std::exchange(had_backlogs_, !backlogs.empty()) || had_backlogs_)
-    setup_.watch.report_backlogs(std::move(backlogs));
+    setup_.detector.report_backlogs(std::move(backlogs));
   std::erase_if(active_, [&](Entry* entry) {
     const Connection& connection = entry->connection;
     entry->active = entry->queued || connection.link().unfinished() || connection.due() != kNever ||
-                    now - connection.last_used() < kActiveAfterUse;
+                    now - connection.last_used() < thresholds::kActiveAfterUse;
     return !entry->active;
   });
   review_at_ = active_.empty() ? kNever : now + kReviewPeriod;
-  show_arrears(now);
+  record_overdue_acks(now);
 }
 
-// Hundreds of paths may share a link. If they all press on, it loses nearly everything, the beats and the pings too.
-void Network::relieve_overload(Time now) {
+// Hundreds of paths may share one network link. If all of them keep sending into its full queue, it drops nearly
+// everything, including the failure detector's heartbeats.
+void Network::throttle_if_overloaded(Time now) {
   const auto stuck = [&](const Connection& each) { return each.stuck_since() < now - kReviewPeriod; };
   int overflowing = 0;
   for_each_active([&](const Connection& each) {
-    if (overflowing < kOverflowingAtOnce && stuck(each) && each.overflowing()) ++overflowing;
+    if (overflowing < thresholds::kOverflowingForOverload && stuck(each) && each.overflowing()) ++overflowing;
   });
-  if (overflowing == kOverflowingAtOnce) overloaded_until_ = now + kMemoryOfOverload;
+  if (overflowing == thresholds::kOverflowingForOverload) overloaded_until_ = now + thresholds::kOverloadMemory;
   for_each_active([&](Connection& each) {
     if (each.throttle(now < overloaded_until_ && stuck(each))) needs_service(each);
   });
 }
 
-void Network::show_arrears(Time now) {
+void Network::record_overdue_acks(Time now) {
   std::vector<OverdueAck> overdue_acks;
   for_each_active([&](const Connection& each) {
     if (each.silent_since() < now - kReviewPeriod / 2)
@@ -187,29 +185,29 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Connection& connection = entry.connection;
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
-  const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.patient_until - timeout);
+  const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.first_contact_deadline - timeout);
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
     backlogs.push_back({connection.peer(), connection.endpoint(), owed,
                         std::max(connection.last_heard(), connection.host_last_heard(now)),
                         connect_timing_out || connection.timing_out()});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
-    setup_.watch.heard(connection.peer(), connection.last_heard());
-  if (now - entry.engaged_at >= kEngagePeriod) {
-    setup_.watch.engage(connection.peer(), false, entry.patient_until);
+    setup_.detector.heard(connection.peer(), connection.last_heard());
+  if (now - entry.engaged_at >= thresholds::kEngagePeriod) {
+    setup_.detector.engage(connection.peer(), false, entry.first_contact_deadline);
     entry.engaged_at = now;
   }
 }
 
 Connection::ConnectResult Network::start_connect(const Connection& connection, uint16_t ordinal) {
-  // A spare path is a luxury, for when descriptors are plentiful.
+  // A peer's first path may take the place of an idle one. A spare path is opened only while descriptors are plentiful.
   const bool first = connection.path_count() == 0;
   const bool room = path_shared_.open_paths < (first ? max_paths_ : max_paths_ / 2) ||
                     (first && close_least_used(&connection, false));
   if (!room || !connection_manager_.can_connect()) return Connection::ConnectResult::kPostponed;
 
-  // Different pairs start on different interfaces, and each further path takes the next.
-  // A grid's neighbours differ by even numbers, so the ranks' sum would not do.
+  // Different pairs start on different interfaces, and each further path takes the next. The pair is hashed, since on a
+  // regular grid the sum of two neighbours' ranks mostly has the same parity.
   const std::array<Rank, 2> pair{std::min(setup_.self.rank, connection.peer().rank),
                                  std::max(setup_.self.rank, connection.peer().rank)};
   Fd socket = open_socket(connection.endpoint(), XXH32(pair.data(), sizeof pair, 0) + size_t{ordinal});
@@ -232,12 +230,13 @@ Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
     Fd socket = is_local(endpoint)
                     ? connect_local(endpoint.token)
                     : connect_tcp(endpoint.addresses[address % endpoint.addresses.size()], endpoint.stream_port);
-    short_since_ = kNever;
+    shortage_since_ = kNever;
     return socket;
   } catch (const Error& error) {
-    short_since_ = std::min(short_since_, now());
-    if (!close_least_used(nullptr, false) && now() - short_since_ > kShortageTooLong) {
-      // Thrown from here, it could end a call whose operation is already queued, and which still has its buffer.
+    shortage_since_ = std::min(shortage_since_, now());
+    if (!close_least_used(nullptr, false) && now() - shortage_since_ > thresholds::kDescriptorShortageTimeout) {
+      // The next poll throws it. Thrown from here, it could end a call whose operation is queued and still uses its
+      // buffer.
       shortage_ = error;
       due_ = {};
     }
@@ -247,12 +246,13 @@ Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
 
 void Network::on_out_of_descriptors() {
   if (close_least_used(nullptr, true)) return;
-  short_since_ = std::min(short_since_, now());
-  if (now() - short_since_ > kShortageTooLong)
-    fail(HALYARD_NO_RESOURCES, "there is no descriptor left for a peer's call; raise the limit with ulimit -n");
+  shortage_since_ = std::min(shortage_since_, now());
+  if (now() - shortage_since_ > thresholds::kDescriptorShortageTimeout)
+    fail(HALYARD_NO_RESOURCES, "there is no descriptor left for a peer's connection; raise the limit with ulimit -n");
 }
 
-// The link stays, so nothing is lost: whichever end next has something to send dials again.
+// Closes the paths of the least recently used connection. Its link remains, so nothing is lost, and whichever end next
+// has something to send connects again.
 bool Network::close_least_used(const Connection* except, bool even_if_busy) {
   const auto worth = [](const Connection& each) { return std::pair(each.link().unfinished(), each.last_used()); };
   Connection* least = nullptr;
@@ -270,7 +270,7 @@ bool Network::close_least_used(const Connection* except, bool even_if_busy) {
 void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
   const Identity peer = hello.from == setup_.self ? hello.to : hello.from;
   if (peer.rank == setup_.self.rank || !setup_.view.is_current(peer)) return setup_.counters.rejected.add();
-  short_since_ = kNever;
+  shortage_since_ = kNever;
   Connection& joined = connection(peer.rank);
   if (path_shared_.open_paths >= max_paths_) close_least_used(&joined, true);
   joined.on_path(hello, std::move(socket), tcp, poll_began_);
@@ -278,7 +278,7 @@ void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
 }
 
 std::optional<uint32_t> Network::on_attach(Identity writer, pid_t pid) {
-  short_since_ = kNever;
+  shortage_since_ = kNever;
   return setup_.view.is_current(writer) ? setup_.guard_table.admit(writer, pid) : std::nullopt;
 }
 

@@ -1,5 +1,5 @@
-// Every connection of this process: their timers, their share of its descriptors, and what the watch must hear of them.
-// The loop's lock guards all of it.
+// All the connections of this process. It runs their timers, shares the process's descriptors among them, and reports
+// their progress to the failure detector. The event loop's lock guards all of it.
 #pragma once
 
 #include <memory>
@@ -17,7 +17,7 @@ namespace halyard {
 
 class Network final : private Connection::Owner, private ConnectionManager::Client {
  public:
-  // A heap on this host has been handed over.
+  // Called when a process on this host has handed over its heap.
   using Granted = std::function<void(Identity owner, const Fd& heap, uint32_t writer_guard)>;
 
   struct Setup {
@@ -30,7 +30,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
     const MembershipView& view;
     GuardTable& guard_table;
     Mailbox& mailbox;
-    FailureDetector& watch;
+    FailureDetector& detector;
     Poller& poller;
     Counters& counters;
     Recorder& recorder;
@@ -40,16 +40,18 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   explicit Network(Setup setup);
 
   Connection* find(Rank rank) const { return entries_[rank] ? &entries_[rank]->connection : nullptr; }
-  // With the rank's living incarnation. Until `patient_until`, a peer that has never answered is not reported.
-  Connection& connection(Rank rank, Time patient_until = {});
-  // To be called after each use of a connection from outside a turn.
+  // The connection to the rank's current incarnation, which is made if need be. A peer that has never answered is not
+  // reported to the failure detector before `first_contact_deadline`.
+  Connection& connection(Rank rank, Time first_contact_deadline = {});
+  // Must be called after each use of a connection outside `poll`, so that its timers run.
   void used(Connection& connection);
-  // An operation that is loaded waits for `submit`, which must follow before the lock is let go, and stands for `used`.
-  void load(Rank rank, StreamId stream, const Operation& operation, Time now);
+  // Operations that are added to the batch are sent by `submit`, which must be called before the lock is released. It
+  // calls `used` for them.
+  void add_to_batch(Rank rank, StreamId stream, const Operation& operation, Time now);
   void submit(Time now);
   void drop(Rank rank);
 
-  // Those that have been used lately, which include all with anything unfinished.
+  // Visits the connections that have been used lately. They include all that have anything unfinished.
   template <typename Visit>
   void for_each_active(const Visit& visit) {
     for (size_t index = 0; index < active_.size(); ++index) visit(active_[index]->connection);
@@ -77,8 +79,8 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
 
     Connection connection;
     bool active = false;
-    bool queued = false;  // for service at the end of the turn
-    Time patient_until{};
+    bool queued = false;  // for service at the end of this poll
+    Time first_contact_deadline{};
     Time engaged_at{};
     bool connect_timing_out = false;
   };
@@ -97,8 +99,8 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, std::vector<Backlog>& backlogs, Time now);
-  void relieve_overload(Time now);
-  void show_arrears(Time now);
+  void throttle_if_overloaded(Time now);
+  void record_overdue_acks(Time now);
 
   Setup setup_;
   size_t max_paths_;
@@ -115,13 +117,13 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   std::vector<Entry*> active_;
   std::vector<Entry*> queued_;
   std::vector<Connection*> batched_;
-  std::vector<Path*> dirty_;  // theirs, during `submit`
+  std::vector<Path*> dirty_;  // the paths of `batched_`, during `submit`
   std::set<Rank> attaching_;
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
   Time overloaded_until_{};
-  Time short_since_ = kNever;      // of descriptors
-  std::optional<Error> shortage_;  // one that has lasted too long, for the next turn to throw
+  Time shortage_since_ = kNever;      // of descriptors
+  std::optional<Error> shortage_;  // a shortage that has lasted too long, which the next poll throws
   std::atomic<bool> holds_batch_{false};
   std::atomic<Time> last_traffic_{};
 };

@@ -1,20 +1,11 @@
 #include "agent/path_set.h"
 
 namespace halyard {
-namespace {
-
-constexpr size_t kDirectReadMinBytes =
-    32 * kKiB;  // copying any less is cheaper than the system calls that would avoid it
-// These reads take little, in case the next frame is a strip that can go straight to its place.
-constexpr size_t kFirstRead = kDirectReadMinBytes + sizeof(Header);
-constexpr size_t kReadAfterDirectBytes = 2 * kKiB;
-constexpr int kReadsAtOnce = 8;  // so that one busy peer cannot starve the others
-
-}  // namespace
 
 PathSet::~PathSet() {
   for (const PathId path : open_) release(path);
-  path_shared_.staging.retire();  // the link's blocks have come back unacknowledged, and the peer may yet read them
+  // The link has freed its staging blocks unacknowledged, and the kernel may still send from them.
+  path_shared_.staging.retire();
 }
 
 void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now) {
@@ -65,31 +56,32 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
 
 void PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
-  size_t read_bytes = kFirstRead;
+  // The first read takes one frame that is not worth placing directly, and little of one that is.
+  size_t read_bytes = thresholds::kDirectReadMinBytes + sizeof(Header);
   Header header;
-  if (std::exchange(slots_[id]->carried_bulk, false) && link.payload_to_come(id) == 0)
+  if (std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
-  for (int reads = 0; reads < kReadsAtOnce; ++reads) {
-    const ByteSpan place = link.payload_to_come(id) >= kDirectReadMinBytes
+  for (int reads = 0; reads < thresholds::kMaxReadsPerPoll; ++reads) {
+    const ByteSpan place = link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
                                ? (++path_shared_.direct_reads, link.placement(id, path.readable()))
                                : ByteSpan();
-    const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : kReadAfterDirectBytes);
+    const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : thresholds::kReadAfterDirectBytes);
     const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);
     if (path_shared_.direct_reads.load(std::memory_order_relaxed) % 2) ++path_shared_.direct_reads;
     if (count == 0) return;
 
     last_heard_ = slots_[id]->last_used = now;
     const size_t placed = std::min(count, place.size());
-    slots_[id]->carried_bulk |= placed != 0 || count == scratch.size();
+    slots_[id]->last_read_was_bulk |= placed != 0 || count == scratch.size();
     if (placed != 0) link.on_placed(id, placed);
     link.on_bytes(id, scratch.first(count - placed), now);
     if (count < place.size() + scratch.size()) return;
-    read_bytes = PathShared::kScratchBytes;
+    read_bytes = thresholds::kReadBufferBytes;
   }
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
-  slots_[path]->path.send(bytes_of(header), payload, holding_);
+  slots_[path]->path.send(bytes_of(header), payload, deferring_);
 }
 
 PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }
@@ -118,15 +110,15 @@ bool PathSet::blocked() const {
   return false;
 }
 
-void PathSet::holding_frames(FunctionRef<void()> sending) {
-  holding_ = true;
+void PathSet::deferring_sends(FunctionRef<void()> sending) {
+  deferring_ = true;
   try {
     sending();
   } catch (...) {
-    holding_ = false;
+    deferring_ = false;
     throw;
   }
-  holding_ = false;
+  deferring_ = false;
 }
 
 void PathSet::list_dirty(std::vector<Path*>& paths) {

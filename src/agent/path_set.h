@@ -1,4 +1,4 @@
-// The open paths to one peer: it carries a link's frames out, and reads the peer's in.
+// The open paths to one peer. It is the link's Transport, and it reads the peer's bytes into the link.
 #pragma once
 
 #include <array>
@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/thresholds.h"
 #include "link/link.h"
 #include "path/path.h"
 #include "path/poller.h"
@@ -18,11 +19,9 @@ struct PathShared {
   Counters& counters;
   StagingBuffer staging;
   size_t open_paths = 0;
-  // Odd while the kernel is copying into a region, where it may show a waiter half of a word.
+  // A sequence lock: odd while the kernel is reading straight into a region, where a waiter could see half of a word.
   std::atomic<uint64_t> direct_reads{0};
-  std::unique_ptr<std::byte[]> scratch{new std::byte[kScratchBytes]};
-
-  static constexpr size_t kScratchBytes = 64 * kKiB;
+  std::unique_ptr<std::byte[]> scratch{new std::byte[thresholds::kReadBufferBytes]};
 };
 
 class PathSet final : public Transport {
@@ -37,7 +36,7 @@ class PathSet final : public Transport {
   Time last_used(PathId path) const { return slots_[path]->last_used; }
   Time last_heard() const { return last_heard_; }
 
-  // If every slot is taken, the path that has been idle longest makes way.
+  // If every slot is taken, the path that has been idle longest is closed.
   void add(Path path, uint32_t order, Link& link, bool reliable, Time now);
   void close(PathId path, Link& link);
   void on_ready(int descriptor, uint32_t events, Link& link, Time now);
@@ -49,10 +48,11 @@ class PathSet final : public Transport {
   void tune_for_loss();
   bool tuned_for_loss(PathId path) const { return slots_[path]->path.tuned_for_loss(); }
   bool blocked() const;
-  // Large frames that `sending` sends wait for the next flush too, and so their payloads must last until then.
-  void holding_frames(FunctionRef<void()> sending);
+  // Runs `sending`, during which large frames too wait for the next flush. Their payloads must stay valid until then.
+  void deferring_sends(FunctionRef<void()> sending);
   void list_dirty(std::vector<Path*>& paths);
-  // Sends what is batched or no longer held back, and closes broken paths. True if the link has something new to do.
+  // Writes buffered and delayed frames, and closes broken paths. Returns true if it closed one, since the link then has
+  // fragments to send again.
   bool flush(Link& link, Time now);
   Time due() const;
 
@@ -67,7 +67,7 @@ class PathSet final : public Transport {
     uint32_t order;
     Time last_used;
     bool awaits_room = false;
-    bool carried_bulk = false;  // last time, and so probably will again
+    bool last_read_was_bulk = false;  // so the next frame's header is peeked at, in case its payload can be read to its place
   };
 
   void read(PathId path, Link& link, Time now);
@@ -76,7 +76,7 @@ class PathSet final : public Transport {
   PathShared& path_shared_;
   Poller::Handler& handler_;
   PathMask open_;
-  bool holding_ = false;
+  bool deferring_ = false;
   Time last_heard_{};
   std::array<std::optional<Slot>, kMaxPaths> slots_;
 };

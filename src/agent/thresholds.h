@@ -79,4 +79,40 @@ constexpr unsigned kTestsBetweenYields = 64;
 constexpr Duration kFirstAttachRetry = 2ms;
 constexpr Duration kLongestAttachRetry = 100ms;
 
+// Connections
+
+// How often active connections are examined and reported to the failure detector: a twentieth of its usual timeout.
+constexpr Duration kReviewPeriod = 100ms;
+// How often the failure detector is reminded of a peer that this process is talking to.
+constexpr Duration kEngagePeriod = 1s;
+// A spare path is closed after this long unused, and a suspect one after this long without an answer.
+constexpr Duration kPathIdleTimeout = 2s;
+// A connection is reviewed for this long after its last use, which must be long enough to close its spare paths.
+constexpr Duration kActiveAfterUse = kPathIdleTimeout + 5 * kReviewPeriod;
+// The first wait before connecting again. Each doubles with every failure, up to the last of these.
+constexpr Duration kReconnectAfterRefusal = 1ms;     // the peer's listen queue is briefly full
+constexpr Duration kReconnectAfterShortage = 5ms;    // this process is short of descriptors
+constexpr Duration kReconnectAfterNoAnswer = 100ms;  // the kernel would repeat a lost SYN only after 1 s
+constexpr Duration kLongestReconnectDelay = 400ms;
+// Unfinished connects to one peer. With the delays above they last until the kernel repeats the first one's SYN.
+constexpr size_t kMaxConnecting = 4;
+// A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
+constexpr Duration kDescriptorShortageTimeout = 1s;
+// A network link counts as overloaded when so many stuck connections overflow its queue. Fewer may have met random loss
+// just as a machine stalled.
+constexpr int kOverflowingForOverload = 3;
+// Stuck connections are throttled for this long afterwards, since throttling itself hides the signs of overload.
+constexpr Duration kOverloadMemory = 10s;
+
+// Reading from a path
+
+// This much payload is read straight to its place. Copying less is cheaper than the system calls that would avoid it.
+constexpr size_t kDirectReadMinBytes = 32 * kKiB;
+// What follows such a payload is read in a small piece, since it may be the start of another.
+constexpr size_t kReadAfterDirectBytes = 2 * kKiB;
+// The buffer for all other reads. It stays in the L2 cache.
+constexpr size_t kReadBufferBytes = 64 * kKiB;
+// Reads from one path in one poll, so that one busy peer cannot starve the others.
+constexpr int kMaxReadsPerPoll = 8;
+
 }  // namespace halyard::thresholds

@@ -96,7 +96,7 @@ Operation Transfers::framed_put(Address target, ByteView source, const Signal* s
           .source = source,
           .copy = buffer != Buffer::kBorrowed,
           .at_once = buffer == Buffer::kCopied,
-          .crowded = working_set_.frames_outgrow_cache(source.size())};
+          .exceeds_cache = working_set_.frames_outgrow_cache(source.size())};
 }
 
 void Transfers::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
@@ -124,7 +124,7 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
       context.touch(rank);
       Operation operation = framed_put(target, source, &signal, Buffer::kBorrowed);
       sender_.prepare(guard, context, rank, operation);
-      guard.network().load(rank, context.stream(), operation, present);
+      guard.network().add_to_batch(rank, context.stream(), operation, present);
     }
   } catch (...) {
     submit();

@@ -31,7 +31,7 @@ bool Link::is_worth_halving(const Operation& operation) const {
   return window_.bytes() <= bytes && path && selector_.second_best(transport_, *path);
 }
 
-void Link::start_flush(StreamId stream, Time now) {
+void Link::on_quiet(StreamId stream, Time now) {
   if (Stream* own = send_queue_.find(stream); own && own->since_quiet != 0)
     own->between_quiets = std::exchange(own->since_quiet, 0);
   recovery_.on_quiet(now, [&](PathId path) { send_probe(path, now); });

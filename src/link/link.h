@@ -22,7 +22,7 @@ class Link final : private Receiver::Replies {
   // Sends as much of the operation as it can at once. `send_queue()` reports its progress under the returned id.
   OperationId issue(StreamId stream, Operation operation, Time now);
   // A quiet has begun on `stream`, so the peer is asked to acknowledge at once.
-  void start_flush(StreamId stream, Time now);
+  void on_quiet(StreamId stream, Time now);
 
   // For a quiet that has failed: releases the caller's buffers from the stream's operations before `end`. Sources are
   // copied and replies are discarded. It does a bounded amount of work in each call, and returns false until it is

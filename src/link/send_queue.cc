@@ -109,7 +109,7 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   operation.ordered |= fragment.use_second_path && operation.header.width != 0;
   // Staging pays only when the data would not stay in the cache: for a copy that must be made anyway after an idle
   // period, and for any source on a host that sends more than its cache holds.
-  const bool stage = operation.cold ? operation.copy : operation.crowded;
+  const bool stage = operation.cold ? operation.copy : operation.exceeds_cache;
   if (stage && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
   if (copy_first) copy_payload(fragment, true);

@@ -17,7 +17,7 @@ void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose 
   add({std::move(socket), tcp, true, now(), HandshakePump(Handshake(setup_.secret, hello))});
 }
 
-void ConnectionManager::hang_up(Rank rank) {
+void ConnectionManager::cancel_connects(Rank rank) {
   for (auto at = pending_.begin(); at != pending_.end();)
     at = at->second.outgoing && at->second.handshake.hello().to.rank == rank ? end(at, Outcome::kDone) : std::next(at);
 }
@@ -62,14 +62,15 @@ void ConnectionManager::accept_from(const Fd& listener) {
   }
 }
 
-// One of ours says hello at once, so a crowd of silent strangers only ever pushes out its own members.
+// When too many handshakes are pending, the oldest that has sent no hello is dropped. A member of the job sends its
+// hello at once, so a flood of silent connections displaces only its own.
 bool ConnectionManager::make_room_for_incoming() {
   if (pending_.size() - outgoing_ < setup_.max_pending) return true;
-  const auto merit = [](const PendingConnection& pending) {
+  const auto priority = [](const PendingConnection& pending) {
     return std::tuple(pending.outgoing, pending.handshake.state() != Handshake::State::kWantsHello, pending.began);
   };
   const auto least = std::min_element(pending_.begin(), pending_.end(),
-                                      [&](const auto& a, const auto& b) { return merit(a.second) < merit(b.second); });
+                                      [&](const auto& a, const auto& b) { return priority(a.second) < priority(b.second); });
   const PendingConnection& pending = least->second;
   if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod)
     return false;

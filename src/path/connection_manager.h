@@ -1,4 +1,5 @@
-// Calls that are not yet proven, in both directions. Strangers get no further than this.
+// Accepts connections, and runs the handshake on incoming and outgoing ones. A connection that cannot prove the job's
+// secret gets no further than this.
 #pragma once
 
 #include <map>
@@ -16,13 +17,14 @@ class ConnectionManager final : private Poller::Handler {
  public:
   class Client {
    public:
-    // A path is proven. The hello says which end dialled. The socket is still watched by the poller.
+    // A path has been authenticated. The hello says which end connected. The poller still watches the socket.
     virtual void on_path(const Hello& hello, Fd& socket, bool tcp) = 0;
-    // A proven process on this host asks for our heap. Returns its gate, or nothing to refuse.
+    // An authenticated process on this host asks to map our heap. Returns its writer guard, or nothing to refuse.
     virtual std::optional<uint32_t> on_attach(Identity writer, pid_t pid) = 0;
+    // The answer to our own request for a heap.
     virtual void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) = 0;
     virtual void on_connect_failed(const Hello& hello) = 0;
-    // Asked to close something, so that a caller can be accepted.
+    // The process has no descriptor left. The client should close one, so that a connection can be accepted.
     virtual void on_out_of_descriptors() = 0;
 
    protected:
@@ -40,10 +42,11 @@ class ConnectionManager final : private Poller::Handler {
   ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters, Client& client);
 
   bool can_connect() const { return outgoing_ < setup_.max_pending; }
-  // The client hears how it ends, unless it is hung up.
+  // Takes over a socket that is connecting. The client is told the outcome, unless `cancel_connects` comes first.
   void start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal);
-  void hang_up(Rank rank);
-  // Whom this process dialled before `before`, on a call that has connected and is now timing out.
+  void cancel_connects(Rank rank);
+  // Visits the target of each outgoing connection that began before `before`, has connected, and whose handshake TCP is
+  // now retransmitting.
   void for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const;
 
   Time due() const { return due_; }

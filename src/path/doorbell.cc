@@ -20,8 +20,8 @@ void Doorbell::silence() const { recv(socket_.get(), nullptr, 0, 0); }
 void Doorbell::ring(uint64_t token) const {
   const LocalName name(token, "bell");
   if (sendto(socket_.get(), nullptr, 0, 0, name.address(), name.size()) == 0 || !would_block()) return;
-  // Either that bell is ringing already, or our socket's allowance is used up by rings that others have yet to hear.
-  // With no descriptor to spare, the best that can be done is to ask for a larger allowance.
+  // Either the target's queue is full, so that it will wake anyway, or our send buffer is full of wake-ups that other
+  // processes have yet to read. A new socket has an empty buffer. If there is no descriptor for one, enlarge ours.
   const Fd fresh(socket(AF_UNIX, kType, 0));
   if (!fresh) set_option(socket_, SOL_SOCKET, SO_SNDBUF, INT32_MAX / 2);
   sendto((fresh ? fresh : socket_).get(), nullptr, 0, 0, name.address(), name.size());

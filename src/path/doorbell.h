@@ -1,5 +1,5 @@
-// Wakes a thread that is asleep in a Poller, from any process on the host. It is a datagram socket with a name, so the
-// ringer needs no descriptor for each peer.
+// Wakes a thread that is asleep in a Poller, from any process on the host. It is a named Unix datagram socket, so the
+// waking process needs no descriptor for each peer.
 #pragma once
 
 #include <cstdint>
@@ -13,8 +13,9 @@ class Doorbell {
   explicit Doorbell(uint64_t token);
 
   const Fd& descriptor() const { return socket_; }
+  // Consumes one wake-up.
   void silence() const;
-  // Rings the bell of the process whose card has `token`.
+  // Wakes the process whose endpoint has `token`.
   void ring(uint64_t token) const;
 
  private:

@@ -21,7 +21,7 @@ void Poller::watch(const Fd& descriptor, uint32_t events, Handler& handler) {
   handlers_[index] = &handler;
 }
 
-// Closing would not be enough, if the program had forked.
+// Closing the descriptor would not remove it from epoll if the program had forked.
 void Poller::forget(const Fd& descriptor) {
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr) == 0) handlers_[descriptor.get()] = nullptr;
 }

@@ -70,7 +70,7 @@ Fd connect_tcp(const IpAddress& to, uint16_t port) {
   if (connect(socket.get(), address.get(), address.size()) == 0 || errno == EINPROGRESS) return socket;
   // For IPv6 the same error also means that no source address is usable, as while an interface comes up.
   if (errno == EADDRNOTAVAIL && to.version() == IpVersion::k4)
-    fail(HALYARD_NO_RESOURCES, "this machine has no free port to dial from; widen net.ipv4.ip_local_port_range");
+    fail(HALYARD_NO_RESOURCES, "this machine has no free port to connect from; widen net.ipv4.ip_local_port_range");
   return {};
 }
 
@@ -85,7 +85,7 @@ void abort_on_close(const Fd& socket) {
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
 }
 
-void await_empty(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }
+void set_writable_only_when_drained(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
   DescriptorMessage envelope(const_cast<std::byte*>(bytes.data()), bytes.size());

@@ -1,4 +1,4 @@
-// The kinds of socket that paths are made of.
+// Opens the TCP and Unix sockets that paths are made of, and passes descriptors between local processes.
 #pragma once
 
 #include <sys/socket.h>
@@ -12,7 +12,7 @@
 
 namespace halyard {
 
-// A name in the abstract namespace, which leaves no file behind.
+// A Unix socket address in the abstract namespace, which leaves no file behind.
 class LocalName {
  public:
   LocalName(uint64_t token, std::string_view use);
@@ -24,7 +24,7 @@ class LocalName {
   socklen_t size_;
 };
 
-// Where a process takes calls. It exists before the process knows its job, since its card names it.
+// The sockets on which a process listens. They are opened before it joins its job, since its endpoint names them.
 struct Listeners {
   Listeners(const Settings& settings, const AddressList& addresses);
 
@@ -34,7 +34,7 @@ struct Listeners {
   Fd datagrams;
 };
 
-// For an option that only helps, so that a refusal is no error.
+// Sets an option that is only an optimisation, and ignores a refusal.
 void set_option(const Fd& socket, int level, int name, int value);
 
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
@@ -42,11 +42,11 @@ void set_option(const Fd& socket, int level, int name, int value);
 Fd connect_tcp(const IpAddress& to, uint16_t port);
 Fd connect_local(uint64_t token);
 
-// Closing this socket will send a reset, and drop whatever it holds.
+// Makes closing this socket send a reset and discard its unsent bytes.
 void abort_on_close(const Fd& socket);
 
-// Whether it is writable only when it has sent all that it holds.
-void await_empty(const Fd& socket, bool on);
+// While on, epoll reports the socket as writable only when it has sent all that it holds.
+void set_writable_only_when_drained(const Fd& socket, bool on);
 
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
@@ -54,7 +54,7 @@ bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags = 0);
 pid_t peer_pid(const Fd& socket);
 
-// Whether a failed socket call only needs trying later.
+// Whether the socket call that has just failed should simply be tried again later.
 bool would_block();
 
 }  // namespace halyard

@@ -47,7 +47,7 @@ class Victim final : private Transport, private Target {
           now_ += std::chrono::microseconds(script_.number() % 1'000'000);
           return service();
         case 6:
-          return choice & 128 ? link_.start_flush(kStream, now_) : void(moods_ = script_.take());
+          return choice & 128 ? link_.on_quiet(kStream, now_) : void(moods_ = script_.take());
         default:
           return redial(path);
       }

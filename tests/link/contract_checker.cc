@@ -85,7 +85,7 @@ Operation ContractChecker::prepare(Record& record) {
 
   Operation operation{.source = record.source, .copy = record.blocking, .ordered = record.ordered};
   operation.epoch = record.epoch;
-  operation.crowded = record.id % 2 == 0;
+  operation.exceeds_cache = record.id % 2 == 0;
   if (is_request(record)) operation.destination = {record.place, length};
   if (is_request(record) && !record.blocking) operation.owner_thread = record.id + 1;
   switch (record.kind) {

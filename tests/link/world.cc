@@ -40,7 +40,7 @@ bool Process::answered(Record& record) {
 }
 
 OperationId Process::begin_quiet(StreamId stream) {
-  link_.start_flush(stream, world_.now);
+  link_.on_quiet(stream, world_.now);
   service();
   return link_.send_queue().next_operation_id();
 }
