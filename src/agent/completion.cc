@@ -139,7 +139,7 @@ Completion::PendingFlush Completion::start_flush(FunctionRef<bool(StreamId, Rank
     for (const auto& stream : queue.streams()) {
       if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
       connection.on_quiet(stream->id,
-                             present);  // this comes first, since it issues the puts that were being combined
+                          present);  // this comes first, since it issues the puts that were being combined
       flush.points.push_back({connection.peer(), stream->id, queue.next_operation_id()});
       guard.network().used(connection);
     }

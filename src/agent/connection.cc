@@ -149,7 +149,8 @@ bool Connection::wants_path(Time now) const {
   if (connecting_ >= thresholds::kMaxConnecting) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
   if (link_.in_flight() && link_.recovery().needs_new_path()) return true;
-  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ && now - last_used() < thresholds::kPathIdleTimeout;
+  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ &&
+         now - last_used() < thresholds::kPathIdleTimeout;
 }
 
 void Connection::start_connect(Time now) {
@@ -157,7 +158,8 @@ void Connection::start_connect(Time now) {
     case ConnectResult::kPostponed:
       // This process is short of descriptors, so the peer's silence must not count against the peer.
       if (paths_.count() == 0 && connecting_ == 0) unacked_since_ = now;
-      connect_at_ = now + (paths_.count() == 0 ? thresholds::kReconnectAfterShortage : thresholds::kLongestReconnectDelay);
+      connect_at_ =
+          now + (paths_.count() == 0 ? thresholds::kReconnectAfterShortage : thresholds::kLongestReconnectDelay);
       return;
     case ConnectResult::kRefused:
       connect_at_ = now + backed_off(thresholds::kReconnectAfterRefusal, failed_connects_);

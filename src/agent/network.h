@@ -122,7 +122,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
   Time overloaded_until_{};
-  Time shortage_since_ = kNever;      // of descriptors
+  Time shortage_since_ = kNever;   // of descriptors
   std::optional<Error> shortage_;  // a shortage that has lasted too long, which the next poll throws
   std::atomic<bool> holds_batch_{false};
   std::atomic<Time> last_traffic_{};

@@ -67,7 +67,8 @@ class PathSet final : public Transport {
     uint32_t order;
     Time last_used;
     bool awaits_room = false;
-    bool last_read_was_bulk = false;  // so the next frame's header is peeked at, in case its payload can be read to its place
+    bool last_read_was_bulk =
+        false;  // so the next frame's header is peeked at, in case its payload can be read to its place
   };
 
   void read(PathId path, Link& link, Time now);

@@ -34,7 +34,6 @@ void LossEstimator::update() {
   const double rate = std::min(std::max(measured, reported_rate_), kMaxLossRate);
   level_ = rate < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate / kNegligibleLossRate);
   heavy_ = any() && (heavy_ || rate >= kHeavyLossRate);
-  delay_factor_ = any() ? std::sqrt(kReferenceLossRate / rate) : 0;
 }
 
 }  // namespace halyard

@@ -28,8 +28,6 @@ class LossEstimator {
   // True from when the rate reaches kHeavyLossRate until it is negligible.
   bool heavy() const { return heavy_; }
   Level level() const { return level_; }
-  // The square root of kReferenceLossRate over the rate, by which timeouts.h scales a probe's delay. Only if `any()`.
-  double delay_factor() const { return delay_factor_; }
 
  private:
   void raise_to_report(Level level, Time now);
@@ -41,7 +39,6 @@ class LossEstimator {
   double reported_rate_ = 0;
   Time decayed_at_{};
 
-  double delay_factor_ = 0;
   Level level_ = 0;
   bool heavy_ = false;
 };

@@ -29,7 +29,7 @@ struct Operation {
   bool copy = false;             // the source is copied as it enters the window, and may be reused from then on
   bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
   bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced
-  bool exceeds_cache = false;          // this host sends more than its cache holds, so even a borrowed source is staged
+  bool exceeds_cache = false;    // this host sends more than its cache holds, so even a borrowed source is staged
   Epoch epoch = 0;
 
   // The link sets these.

@@ -42,7 +42,8 @@ ByteSpan Reassembly::placement(size_t offset, size_t available) {
 void Reassembly::placed(size_t count) {
   HALYARD_ASSERT(received_ + count <= header_.length);
   received_ += count;
-  std::copy(place_ + whole_part(received_), place_ + received_, split_word_.begin());  // copies nothing unless the read was short
+  std::copy(place_ + whole_part(received_), place_ + received_,
+            split_word_.begin());  // copies nothing unless the read was short
 }
 
 }  // namespace halyard

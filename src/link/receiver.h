@@ -64,7 +64,7 @@ class Receiver {
   LinkShared& shared_;
   std::vector<Reassembly> reassembling_;
   std::multimap<uint64_t, Reassembly> held_behind_fence_;  // keyed by the awaited fragment, counted from `first_`
-  size_t buffered_bytes_ = 0;  // in the buffers of both of those
+  size_t buffered_bytes_ = 0;                              // in the buffers of both of those
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;

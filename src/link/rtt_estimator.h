@@ -24,11 +24,11 @@ class RttEstimator {
     sampled_ = true;
   }
 
-  Duration minimum() const { return minimum_; }
   Duration smoothed() const { return smoothed_; }
-  // How much longer than the smoothed time a round trip may take without being unusual.
-  Duration margin() const { return std::max(4 * variation_, kTimerGranularity); }
-  Duration probe_timeout() const { return std::min(smoothed_ + margin(), ceiling()); }
+  // The longest round trip that is not unusual. With kDeviations it is RFC 9002's probe timeout.
+  Duration upper_bound(int deviations = kDeviations) const {
+    return std::min(smoothed_ + std::max(deviations * variation_, kTimerGranularity), ceiling());
+  }
   Duration ceiling() const { return 2 * minimum_ + kMaxTimeout; }
 
  private:

@@ -22,8 +22,8 @@ struct Fragment {
   Header header;
   State state = State::kApplied;
   PathId path = 0;
-  uint8_t transmissions = 0;  // stops counting at 2
-  bool use_second_path = false;         // for its first transmission: it is the first half of a halved put
+  uint8_t transmissions = 0;     // stops counting at 2
+  bool use_second_path = false;  // for its first transmission: it is the first half of a halved put
   Time sent;
   OperationId operation_id = 0;
   Stream* stream = nullptr;
@@ -75,7 +75,7 @@ class SendWindow {
   Sequence begin_;
   Sequence end_;
   size_t bytes_ = 0;  // of payload that is not known to be applied
-  size_t due_ = 0;  // fragments in state kDue
+  size_t due_ = 0;    // fragments in state kDue
   std::array<size_t, kMaxPaths> sent_on_{};
 };
 

@@ -24,8 +24,10 @@ constexpr size_t kMaxOperationsBeforePredictedQuiet = 8;
 constexpr Duration kTimerGranularity = 100us;
 // No estimate of queueing and no backoff is longer, so that a dead path is left well before the failure timeout.
 constexpr Duration kMaxTimeout = 200ms;
-// At this loss rate the first probe leaves at RFC 9002's probe timeout. It leaves sooner above it, and later below.
-constexpr double kReferenceLossRate = 0.006;
+// A round trip is late when it exceeds the smoothed time by this many mean deviations, as in RFC 9002.
+constexpr int kDeviations = 4;
+// Under heavy loss a probe leaves sooner. Then about one strip in six draws one, and more cost more than they save.
+constexpr int kDeviationsUnderHeavyLoss = 2;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;
@@ -40,9 +42,10 @@ constexpr Duration kLossDecayPeriod = 10ms;
 constexpr double kMinLossSamplePackets = 500;
 // A lower rate counts as none, because early probes would then cost more than the losses do.
 constexpr double kNegligibleLossRate = 1.0 / 8192;
-// From here until the rate is negligible again, sockets are tuned for loss. Below it the usual settings are faster.
+// From here until the rate is negligible again, loss is heavy, and sockets are tuned for it. Below it the usual
+// settings are faster.
 constexpr double kHeavyLossRate = 0.004;
-// The estimate saturates here. Still earlier probes would only add to an overloaded link.
+// The estimate saturates here, which bounds the time to forget and how many hops a report travels.
 constexpr double kMaxLossRate = 1.0 / 64;
 
 // Escalation, in probe timeouts in a row on one path.

@@ -12,16 +12,12 @@ class Timeouts {
   Timeouts(const RttEstimator& rtt, const LossEstimator& loss) : rtt_(rtt), loss_(loss) {}
 
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
-  //
-  // Without loss this is RFC 9002's probe timeout, which waits out the peer's acknowledgement delay. With loss, waiting
-  // a time T costs each fragment about T times the loss rate, while the chance of a needless probe falls roughly as
-  // 1/T. The sum is least when T is inversely proportional to the square root of the loss rate.
+  // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. The
+  // more packets are lost, the more needless probes it is worth sending to repair a loss sooner.
   Duration probe(bool prompt) const {
-    const Duration without_loss = rtt_.probe_timeout() + (prompt ? kMaxReadDelay : kMaxAckDelay);
-    if (!loss_.any()) return without_loss;
-    const Duration above_minimum = rtt_.probe_timeout() - rtt_.minimum();
-    const Duration scaled = std::chrono::duration_cast<Duration>(above_minimum * loss_.delay_factor());
-    return std::min(rtt_.minimum() + std::max(scaled, kTimerGranularity), without_loss);
+    if (loss_.heavy()) return rtt_.upper_bound(kDeviationsUnderHeavyLoss);
+    if (loss_.any()) return rtt_.upper_bound();
+    return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
   }
 
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.
@@ -32,17 +28,17 @@ class Timeouts {
 
   // From sending a fragment to probing even though the transport reports progress or delivery. By then a held
   // acknowledgement should have come, so it has been lost, or the peer has refused the fragment.
-  Duration overdue() const { return rtt_.probe_timeout() + 2 * kMaxAckDelay; }
+  Duration overdue() const { return rtt_.upper_bound() + 2 * kMaxAckDelay; }
 
   // On a path that can reorder frames, how much later than a fragment a probe must leave to prove its loss.
-  Duration reordering() const { return rtt_.margin(); }
+  Duration reordering() const { return rtt_.upper_bound() - rtt_.smoothed(); }
 
   // Round-trip samples are capped at this, so that one stall or retransmission does not delay the next probes much. A
   // lasting rise still takes the estimate up by more than half with each sample.
-  Duration longest_sample() const { return std::max(rtt_.probe_timeout(), probe(false)); }
+  Duration longest_sample() const { return std::max(rtt_.upper_bound(), probe(false)); }
 
   // Between two readings of a path's counts of packets.
-  Duration loss_sample() const { return kTimeoutsBetweenLossSamples * rtt_.probe_timeout(); }
+  Duration loss_sample() const { return kTimeoutsBetweenLossSamples * rtt_.upper_bound(); }
 
  private:
   const RttEstimator& rtt_;

@@ -69,8 +69,9 @@ bool ConnectionManager::make_room_for_incoming() {
   const auto priority = [](const PendingConnection& pending) {
     return std::tuple(pending.outgoing, pending.handshake.state() != Handshake::State::kWantsHello, pending.began);
   };
-  const auto least = std::min_element(pending_.begin(), pending_.end(),
-                                      [&](const auto& a, const auto& b) { return priority(a.second) < priority(b.second); });
+  const auto least = std::min_element(pending_.begin(), pending_.end(), [&](const auto& a, const auto& b) {
+    return priority(a.second) < priority(b.second);
+  });
   const PendingConnection& pending = least->second;
   if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod)
     return false;

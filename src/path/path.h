@@ -83,7 +83,7 @@ class Path {
   bool broken_ = false;
   bool blocked_ = false;
   ByteSpan peeked_;
-  Bytes pending_;  // bytes that the socket has yet to take, from `sent_` on
+  Bytes pending_;      // bytes that the socket has yet to take, from `sent_` on
   size_t sent_ = 0;    // of `pending_`
   ByteView borrowed_;  // a frame's body, which follows `pending_`
   std::unique_ptr<Impairer> impairer_;

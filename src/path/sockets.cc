@@ -85,7 +85,9 @@ void abort_on_close(const Fd& socket) {
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &abortive, sizeof abortive);
 }
 
-void set_writable_only_when_drained(const Fd& socket, bool on) { set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0); }
+void set_writable_only_when_drained(const Fd& socket, bool on) {
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0);
+}
 
 bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
   DescriptorMessage envelope(const_cast<std::byte*>(bytes.data()), bytes.size());

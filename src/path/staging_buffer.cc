@@ -13,7 +13,7 @@ namespace halyard {
 namespace {
 
 constexpr size_t kUnit = kStagingBytes / 64;  // so that one word has a bit for each
-constexpr int kCollapse = 25;  // MADV_COLLAPSE, of Linux 6.1
+constexpr int kCollapse = 25;                 // MADV_COLLAPSE, of Linux 6.1
 
 uint64_t units_for(size_t bytes) { return (uint64_t{1} << (round_up(bytes, kUnit) / kUnit)) - 1; }
 

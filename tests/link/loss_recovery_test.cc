@@ -156,7 +156,7 @@ TEST_F(LossTimers, AnAcknowledgementThatWasHeldIsNotTakenForALongRoundTrip) {
     world.run_for(100ms);
   }
   EXPECT_FALSE(sender.link().in_flight());
-  EXPECT_LT(sender.link().recovery().rtt().probe_timeout(), 2200us);
+  EXPECT_LT(sender.link().recovery().rtt().upper_bound(), 2200us);
 }
 
 TEST_F(LossTimers, APeerThatStallsOnceDoesNotSlowTheRepairOfALoss) {
