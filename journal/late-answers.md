@@ -16,7 +16,7 @@ The contract says that where two faults force the choice, the 3 s win over keepi
 
 The first version was wrong, and the unit tests did not show it. It kept a suspect on its list after everyone had stopped suspecting it, so a second short pause found a verdict "overdue".
 Five of 6,000 simulator seeds lost a healthy rank that way. A suspicion now ends when newer word of the suspect's host arrives without it.
-Two of 12,000 seeds with spares then showed another: for a replacement that died before anyone heard it, the silence was counted from its predecessor's last heartbeat.
+Two of 12,000 seeds with spares then showed another. Reports named a rank and not its incarnation, so a replacement inherited its predecessor's silence. They now name both.
 
 What remains is a caller that has neither heard the alert nor exchanged data with the failed rank when it is cut off. It knows of no first fault.
 

@@ -12,10 +12,12 @@ void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const uint32_t one = are_hosts ? view_.host_of(reporter) : reporter;
   const uint32_t other = are_hosts ? view_.host_of(target) : target;
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
-  if (const auto found = reports_.find(parties); found != reports_.end())
-    found->second.made = std::max(found->second.made, made);
-  else if (reports_.size() < thresholds::kMostReports + (are_hosts ? 0 : thresholds::kMoreReportsWithinHosts))
-    reports_.emplace(parties, Report{reporter, target, made});
+  const Report report{reporter, target, made, incarnation_of(target)};
+  if (const auto found = reports_.find(parties); found != reports_.end()) {
+    if (made > found->second.made) found->second = report;
+  } else if (reports_.size() < thresholds::kMostReports + (are_hosts ? 0 : thresholds::kMoreReportsWithinHosts)) {
+    reports_.emplace(parties, report);
+  }
 }
 
 bool PartitionReports::both_alive(Rank one, Rank other, Time since) const {
@@ -66,7 +68,7 @@ bool PartitionReports::any_within(HostIndex host) const {
 // that both parties are alive.
 void PartitionReports::merge(const Datagram& datagram, Time now) {
   for (const PartitionReport& report : datagram.reports)
-    if (both_alive(report.reporter, report.target, now - timing_.suspect_after))
+    if (is_current(report) && both_alive(report.reporter, report.target, now - timing_.suspect_after))
       note(report.reporter, report.target, clock_.tick_of(datagram.header.stamp) - report.made);
 }
 
@@ -78,7 +80,7 @@ void PartitionReports::copy_to(std::vector<Datagram>& datagrams, const Datagram&
   const Tick reference = clock_.tick_of(blank.header.stamp);
   for (const auto& [parties, report] : reports_)
     with_room(datagrams, blank, sizeof(PartitionReport))
-        .reports.push_back({report.reporter, report.target, age_at(reference, report.made)});
+        .reports.push_back({report.reporter, report.target, age_at(reference, report.made), report.incarnation});
 }
 
 }  // namespace halyard

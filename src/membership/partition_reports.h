@@ -28,6 +28,9 @@ class PartitionReports {
   // Whether a rank of this host has lately reported another rank of the same host.
   bool any_within(HostIndex host) const;
 
+  // False for a report about a process that has since been replaced.
+  bool is_current(const PartitionReport& report) const { return report.incarnation == incarnation_of(report.target); }
+
   void merge(const Datagram& datagram, Time now);
   void forget_old(Time now);
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
@@ -45,9 +48,11 @@ class PartitionReports {
     Rank reporter;
     Rank target;
     Tick made;
+    uint8_t incarnation;  // as in PartitionReport
   };
 
   void note(Rank reporter, Rank target, Tick made);
+  uint8_t incarnation_of(Rank rank) const { return static_cast<uint8_t>(view_.holder(rank).incarnation); }
   bool both_alive(Rank one, Rank other, Time since) const;
   bool lacks_quorum(HostIndex host, Time now) const;
 

@@ -44,7 +44,8 @@ struct PartitionReport {
   Rank reporter = kNoRank;
   Rank target = kNoRank;
   Age made = 0;
-  std::array<uint8_t, 3> unused{};
+  uint8_t incarnation = 0;  // the low byte of the target's, so that its replacement does not inherit the report
+  uint16_t unused = 0;
 };
 
 struct Datagram {
