@@ -1,0 +1,249 @@
+// The kernels in Highway's vector operations. Highway compiles this file once for each instruction set, and chooses
+// among them at run time. portable_kernels.cc says in plain C++ what each one does.
+#include <cstring>
+
+#include "codec/kernels.h"
+
+// The kernels need vectors whose size is known at compile time, so Arm processors with SVE use NEON.
+#define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV | HWY_SSSE3)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/vector_kernels.cc"
+#include <hwy/foreach_target.h>  // before highway.h
+// clang-format off: this must stay second
+#include <hwy/highway.h>
+// clang-format on
+
+HWY_BEFORE_NAMESPACE();
+namespace halyard::codec::HWY_NAMESPACE {
+
+#if HWY_TARGET == HWY_SCALAR
+const Kernels* kernels() { return &portable_kernels(); }
+#else
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+// Arithmetic<Real>, for a vector of at most one tile.
+template <typename Real>
+struct Vectors {
+  using Math = Arithmetic<Real>;
+  using Bits = typename Math::Bits;
+  using RealTag = hn::CappedTag<Real, kTileValues>;
+  using BitsTag = hn::RebindToUnsigned<RealTag>;
+  using SignedTag = hn::RebindToSigned<RealTag>;
+  using WordTag = hn::Rebind<uint32_t, RealTag>;
+  using ByteTag = hn::Repartition<uint8_t, RealTag>;
+  using Vector = hn::Vec<BitsTag>;
+  static constexpr size_t kLanes = hn::MaxLanes(RealTag());
+
+  static HWY_INLINE Vector all(Bits bits) { return hn::Set(BitsTag(), bits); }
+  static HWY_INLINE Vector sign_mask(Vector bits) {
+    return hn::BitCast(BitsTag(), hn::BroadcastSignBit(hn::BitCast(SignedTag(), bits)));
+  }
+  static HWY_INLINE auto is_greater(Vector left, Bits right) {
+    return hn::RebindMask(BitsTag(), hn::Gt(hn::BitCast(SignedTag(), left), hn::BitCast(SignedTag(), all(right))));
+  }
+  static HWY_INLINE Vector ordered(Vector bits) { return hn::Xor(bits, hn::ShiftRight<1>(sign_mask(bits))); }
+
+  static HWY_INLINE void remember(Vector value, Real* slot) {
+    // The offset makes every exponent that is too large overflow into the sign bit, so one comparison tests both ends.
+    constexpr Bits kOffset = Math::kExponentMask - Math::kLargestBits;
+    const auto in_range = is_greater(hn::Add(hn::And(value, all(Math::kExponentMask)), all(kOffset)), kOffset);
+    hn::Store(hn::BitCast(RealTag(), hn::IfThenElseZero(in_range, hn::Add(value, all(Math::kScaleBits)))), RealTag(), slot);
+  }
+
+  static HWY_INLINE Vector predict(const Prediction<Real>& prediction, const Real* row) {
+    const RealTag tag;
+    auto change = hn::Zero(tag);
+    auto older = hn::Load(tag, row + prediction.slots[kMaxDepth - 1]);
+    HWY_UNROLL(8)
+    for (size_t term = kMaxDepth - 1; term > 0; --term) {
+      const auto newer = hn::Load(tag, row + prediction.slots[term - 1]);
+      change = hn::Add(change, hn::Mul(hn::Set(tag, prediction.coefficients[term]), hn::Sub(newer, older)));
+      older = newer;
+    }
+    change = hn::Add(change, hn::Mul(hn::Set(tag, prediction.coefficients[0]), older));
+    const Vector scaled = hn::BitCast(BitsTag(), hn::Add(older, change));
+    const auto is_normal = is_greater(hn::And(scaled, all(Math::kExponentMask)), Math::kScaleBits);
+    return ordered(hn::IfThenElseZero(is_normal, hn::Sub(scaled, all(Math::kScaleBits))));
+  }
+
+  static HWY_INLINE void store_residuals(Vector residuals, uint32_t* words) {
+    if constexpr (sizeof(Real) == 4) {
+      hn::Store(residuals, BitsTag(), words);
+    } else {
+      hn::Store(hn::TruncateTo(WordTag(), residuals), WordTag(), words);
+      hn::Store(hn::TruncateTo(WordTag(), hn::ShiftRight<32>(residuals)), WordTag(), words + kTileValues);
+    }
+  }
+  static HWY_INLINE Vector load_residuals(const uint32_t* words) {
+    if constexpr (sizeof(Real) == 4) {
+      return hn::Load(BitsTag(), words);
+    } else {
+      return hn::Or(hn::PromoteTo(BitsTag(), hn::Load(WordTag(), words)),
+                    hn::ShiftLeft<32>(hn::PromoteTo(BitsTag(), hn::Load(WordTag(), words + kTileValues))));
+    }
+  }
+
+  // The histories of a host's ranks seldom fit in its caches, and hardware prefetchers stop at the end of each page.
+  static HWY_INLINE void prefetch_ahead(const Real* row, size_t row_values) {
+    constexpr size_t kDistance = 4096 / sizeof(Real), kLine = 64 / sizeof(Real);
+    for (size_t at = 0; at < row_values; at += kLine) __builtin_prefetch(row + kDistance + at);
+  }
+
+  static void subtract(const Prediction<Real>& shared, size_t first, size_t tiles, const std::byte* values,
+                       uint32_t* residuals) {
+    const Prediction<Real> prediction = shared;  // a copy, which the stores below cannot change
+    Real* row = prediction.history + first * prediction.row_values;
+    const auto* bytes = reinterpret_cast<const uint8_t*>(values);
+    for (; tiles > 0; --tiles, row += prediction.row_values, residuals += kTileValues * sizeof(Real) / 4) {
+      prefetch_ahead(row, prediction.row_values);
+      for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
+        const Vector value = hn::BitCast(BitsTag(), hn::LoadU(ByteTag(), bytes));
+        const Vector difference = hn::Sub(ordered(value), predict(prediction, row + lane));
+        store_residuals(hn::Xor(hn::Add(difference, difference), sign_mask(difference)), residuals + lane);
+        remember(value, row + lane + prediction.next_slot);
+      }
+    }
+  }
+
+  static void add(const Prediction<Real>& shared, size_t first, size_t tiles, const uint32_t* residuals,
+                  std::byte* values) {
+    const Prediction<Real> prediction = shared;
+    Real* row = prediction.history + first * prediction.row_values;
+    auto* bytes = reinterpret_cast<uint8_t*>(values);
+    for (; tiles > 0; --tiles, row += prediction.row_values, residuals += kTileValues * sizeof(Real) / 4) {
+      prefetch_ahead(row, prediction.row_values);
+      for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
+        const Vector word = load_residuals(residuals + lane);
+        const Vector difference = hn::Xor(hn::ShiftRight<1>(word), hn::Sub(all(0), hn::And(word, all(1))));
+        const Vector value = ordered(hn::Add(predict(prediction, row + lane), difference));
+        hn::StoreU(hn::BitCast(ByteTag(), value), ByteTag(), bytes);
+        remember(value, row + lane + prediction.next_slot);
+      }
+    }
+  }
+};
+
+// Turns whole groups of words into bit planes, and back. A vector holds half a group, one group or two.
+struct Planes {
+  using WordTag = hn::CappedTag<uint32_t, 2 * kGroupWords>;
+  using ByteTag = hn::Repartition<uint8_t, WordTag>;
+  using RowsTag = hn::Repartition<uint64_t, WordTag>;
+  using Words = hn::Vec<WordTag>;
+  static constexpr size_t kLanes = hn::MaxLanes(WordTag());
+  static constexpr size_t kStride = HWY_MAX(kLanes, kGroupWords);
+
+  // Within each four words, gathers their first bytes, then their second bytes, and so on. It is its own inverse.
+  static HWY_INLINE Words transpose_bytes(Words words) {
+    alignas(16) static constexpr uint8_t kOrder[16] = {0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
+    return hn::BitCast(WordTag(), hn::TableLookupBytes(hn::BitCast(ByteTag(), words), hn::LoadDup128(ByteTag(), kOrder)));
+  }
+
+  template <int kShift>
+  static HWY_INLINE auto swap_blocks(hn::Vec<RowsTag> rows, uint64_t mask) {
+    const auto differing = hn::And(hn::Xor(rows, hn::ShiftRight<kShift>(rows)), hn::Set(RowsTag(), mask));
+    return hn::Xor(rows, hn::Xor(differing, hn::ShiftLeft<kShift>(differing)));
+  }
+  static HWY_INLINE Words transpose_bits(Words words) {
+    auto rows = swap_blocks<7>(hn::BitCast(RowsTag(), words), 0x00aa00aa00aa00aa);
+    rows = swap_blocks<14>(rows, 0x0000cccc0000cccc);
+    return hn::BitCast(WordTag(), swap_blocks<28>(rows, 0x00000000f0f0f0f0));
+  }
+
+  // Also sets a bit in `used` for each plane that is not zero.
+  static HWY_INLINE void store_planes(Words bytes, uint32_t* to, uint8_t* used) {
+    const Words planes = transpose_bits(bytes);
+    hn::Store(planes, WordTag(), to);
+    hn::StoreMaskBits(ByteTag(), hn::Ne(hn::BitCast(ByteTag(), planes), hn::Zero(ByteTag())), used);
+  }
+
+  // Converts kStride words in place.
+  static HWY_INLINE void from_words(uint32_t* words, uint8_t* used) {
+    const WordTag tag;
+    const Words first = transpose_bytes(hn::Load(tag, words));
+    if constexpr (kLanes < kGroupWords) {
+      const Words second = transpose_bytes(hn::Load(tag, words + kLanes));
+      store_planes(hn::InterleaveLower(tag, first, second), words, used);
+      store_planes(hn::InterleaveUpper(tag, first, second), words + kLanes, used + 2);
+    } else {
+      static constexpr int32_t kZip[16] = {0, 4, 1, 5, 2, 6, 3, 7, 8, 12, 9, 13, 10, 14, 11, 15};
+      store_planes(hn::TableLookupLanes(first, hn::SetTableIndices(tag, kZip)), words, used);
+    }
+  }
+
+  static HWY_INLINE void to_words(uint32_t* planes) {
+    const WordTag tag;
+    const Words first = transpose_bits(hn::Load(tag, planes));
+    if constexpr (kLanes < kGroupWords) {
+      const Words second = transpose_bits(hn::Load(tag, planes + kLanes));
+      hn::Store(transpose_bytes(hn::ConcatEven(tag, second, first)), tag, planes);
+      hn::Store(transpose_bytes(hn::ConcatOdd(tag, second, first)), tag, planes + kLanes);
+    } else {
+      static constexpr int32_t kUnzip[16] = {0, 2, 4, 6, 1, 3, 5, 7, 8, 10, 12, 14, 9, 11, 13, 15};
+      hn::Store(transpose_bytes(hn::TableLookupLanes(first, hn::SetTableIndices(tag, kUnzip))), tag, planes);
+    }
+  }
+
+  using GroupTag = hn::CappedTag<uint8_t, kMaxGroupBytes>;
+
+  static std::byte* pack(uint32_t* residuals, size_t groups, uint8_t* widths, std::byte* planes) {
+    auto* out = reinterpret_cast<uint8_t*>(planes);
+    for (size_t group = 0; group < groups; group += kStride / kGroupWords) {
+      uint32_t used[4];  // the last two are spare, since a mask's store may write eight bytes
+      from_words(residuals + group * kGroupWords, reinterpret_cast<uint8_t*>(used));
+      for (size_t each = 0; each < kStride / kGroupWords; ++each) {
+        const auto* from = reinterpret_cast<const uint8_t*>(residuals + (group + each) * kGroupWords);
+        for (size_t at = 0; at < kMaxGroupBytes; at += hn::MaxLanes(GroupTag()))
+          hn::StoreU(hn::Load(GroupTag(), from + at), GroupTag(), out + at);
+        // The low bit keeps the count of leading zeros defined, and free of a branch.
+        const uint8_t width = width_for(63 - __builtin_clzll(uint64_t{used[each]} << 1 | 1));
+        widths[group + each] = width;
+        out += width;
+      }
+    }
+    return reinterpret_cast<std::byte*>(out);
+  }
+
+  static const std::byte* unpack(const std::byte* planes, const uint8_t* widths, size_t groups, uint32_t* residuals) {
+    // Read from `kMaxGroupBytes - width`, this is a mask of the first `width` bytes.
+    static constexpr uint64_t kMasks[8] = {UINT64_MAX, UINT64_MAX, UINT64_MAX, UINT64_MAX};
+    const auto* in = reinterpret_cast<const uint8_t*>(planes);
+    for (size_t group = 0; group < groups; ++group) {
+      const size_t width = widths[group];
+      const auto* mask = reinterpret_cast<const uint8_t*>(kMasks) + kMaxGroupBytes - width;
+      auto* to = reinterpret_cast<uint8_t*>(residuals + group * kGroupWords);
+      for (size_t at = 0; at < kMaxGroupBytes; at += hn::MaxLanes(GroupTag()))
+        hn::Store(hn::And(hn::LoadU(GroupTag(), in + at), hn::LoadU(GroupTag(), mask + at)), GroupTag(), to + at);
+      in += width;
+    }
+    for (size_t word = 0; word < groups * kGroupWords; word += kStride) to_words(residuals + word);
+    return reinterpret_cast<const std::byte*>(in);
+  }
+};
+
+const Kernels* kernels() {
+  static constexpr Kernels kKernels{{Vectors<float>::subtract, Vectors<float>::add},
+                                    {Vectors<double>::subtract, Vectors<double>::add},
+                                    Planes::pack,
+                                    Planes::unpack};
+  return &kKernels;
+}
+
+#endif
+
+const char* target() { return hwy::TargetName(HWY_TARGET); }
+
+}  // namespace halyard::codec::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace halyard::codec {
+
+HWY_EXPORT(kernels);
+HWY_EXPORT(target);
+
+const Kernels& vector_kernels() { return *HWY_DYNAMIC_DISPATCH(kernels)(); }
+const char* vector_target() { return HWY_DYNAMIC_DISPATCH(target)(); }
+
+}  // namespace halyard::codec
+#endif
