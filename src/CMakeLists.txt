@@ -10,6 +10,13 @@ target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION
 target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 halyard_precompile_headers(halyard_objects fmt/core.h)
 
+# Both ends of an edge must predict alike, so no multiplication and addition may be fused or reordered. The kernels are
+# compiled for several instruction sets, which link-time optimisation must not mix.
+file(GLOB codec_sources codec/*.cc)
+set_source_files_properties(${codec_sources} PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS
+                            "-O2;-fno-fast-math;-ffp-contract=off;-fno-lto")
+target_link_libraries(halyard_objects PUBLIC PkgConfig::highway)
+
 if(HALYARD_WITH_LIBURING AND uring_FOUND)
   target_link_libraries(halyard_objects PUBLIC PkgConfig::uring)
   set_source_files_properties(path/send_batch.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_LIBURING)

@@ -49,7 +49,7 @@ void parse_ports(Settings& settings, Text text) {
 }
 
 void parse_impairment(Settings& settings, Text text) {
-  static constexpr std::array<Text, 6> kKeys{"drop", "dup", "reset", "delay", "jitter", "seed"};
+  static constexpr std::array<Text, 7> kKeys{"drop", "dup", "reset", "history", "delay", "jitter", "seed"};
   Impairment& impairment = settings.impairment;
   for (const Text item : split(text, ',')) {
     const auto [key, value] = split_at(item, '=');
@@ -59,6 +59,8 @@ void parse_impairment(Settings& settings, Text text) {
       impairment.duplicate = parse_probability(value);
     else if (key == "reset")
       impairment.reset = parse_probability(value);
+    else if (key == "history")
+      impairment.history = parse_probability(value);
     else if (key == "delay")
       impairment.delay = parse_duration(value);
     else if (key == "jitter")
@@ -68,6 +70,11 @@ void parse_impairment(Settings& settings, Text text) {
     else
       fail(HALYARD_BAD_SETTING, "'{}' is not an impairment{}", key, suggestion(key, kKeys));
   }
+}
+
+void parse_compress(Settings& settings, Text text) {
+  if (text != "auto" && text != "on" && text != "off") fail(HALYARD_BAD_SETTING, "'{}' is not auto, on or off", text);
+  settings.compress = text == "auto" ? Compress::kAuto : text == "on" ? Compress::kOn : Compress::kOff;
 }
 
 constexpr SettingInfo kTable[] = {
@@ -81,6 +88,13 @@ constexpr SettingInfo kTable[] = {
      [](Settings& s, Text text) { s.io_uring = parse_switch(text); }},
     {"HALYARD_MOVE_SLOW_HOSTS", "on", "move the ranks of a machine that holds the job back, when a spare is free",
      [](Settings& s, Text text) { s.move_slow_hosts = parse_switch(text); }},
+    {"HALYARD_COMPRESS", "auto",
+     "lossless compression of strips of floats and doubles: auto where it makes steps faster, on over every TCP path, "
+     "or off",
+     parse_compress},
+    {"HALYARD_COMPRESS_MEMORY", "256MiB",
+     "the most that a rank spends on compression histories; larger strips get shorter histories, and then none",
+     [](Settings& s, Text text) { s.compress_memory_bytes = parse_size(text); }},
     {"HALYARD_SHARE_VARIABLES", "on", "move OpenSHMEM's global variables to shared memory, where puts are faster",
      [](Settings& s, Text text) { s.share_variables = parse_switch(text); }},
     {"HALYARD_INTERFACES", "",
@@ -92,7 +106,8 @@ constexpr SettingInfo kTable[] = {
      parse_ip_version},
     {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
     {"HALYARD_IMPAIR", "",
-     "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7",
+     "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
+     "history=0.01 damages compression histories",
      parse_impairment},
     {"HALYARD_HEAP_SIZE", "auto",
      "the size of the symmetric heap, of which only touched pages cost memory; auto is 8GiB, or less under ulimit -v "

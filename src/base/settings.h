@@ -18,6 +18,7 @@ struct Impairment {
   double drop = 0;
   double duplicate = 0;
   double reset = 0;
+  double history = 0;  // that a compressed strip finds its decoder's history damaged; it harms no frame
   Duration delay{};
   Duration jitter{};
   uint64_t seed = 0;
@@ -36,6 +37,8 @@ struct Misspelling {
   std::string meant;
 };
 
+enum class Compress { kAuto, kOn, kOff };
+
 struct Settings {
   bool use_shm{};
   bool use_tcp{};
@@ -48,6 +51,8 @@ struct Settings {
   std::optional<IpVersion> ip_version;  // to prefer
   PortRange ports;
   Impairment impairment;
+  Compress compress{};
+  size_t compress_memory_bytes{};
   size_t heap_bytes{};   // zero for auto
   size_t arena_bytes{};  // likewise
   bool dump_heap{};

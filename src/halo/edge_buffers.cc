@@ -15,6 +15,7 @@ size_t header_bytes(const HaloEdge& edge) {
 size_t box_bytes(const HaloEdge& edge, size_t Section::*bytes) {
   size_t total = header_bytes(edge);
   for (const Section& section : edge.sections) total += round_up(section.*bytes, kSectionAlignment);
+  if (header_bytes(edge) != 0) total += edge.sections.size() * EdgeBuffers::kSpareBytesPerSection;
   return round_up(total, kCacheLine);
 }
 

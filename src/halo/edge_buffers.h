@@ -20,6 +20,9 @@ using Selection = std::span<const uint32_t>;
 
 class EdgeBuffers {
  public:
+  // A compressed strip may be longer than the strip by this much for each section.
+  static constexpr size_t kSpareBytesPerSection = 32;
+
   static size_t memory_needed(const HaloEdge& edge);
   // `memory` is zeroed, and aligned to a cache line. It and `edge` outlive the object.
   EdgeBuffers(const HaloEdge& edge, std::byte* memory);
@@ -31,6 +34,7 @@ class EdgeBuffers {
   // Whole strips, with their headers.
   ByteSpan outgoing(size_t set) const { return {out_.box[set], out_.bytes}; }
   ByteSpan incoming(size_t set) const { return {in_.box[set], in_.bytes}; }
+  size_t inbox_capacity() const { return in_.box[1] - in_.box[0]; }
   // Where a selected section lies within a strip.
   ByteSpan sent_section(ByteSpan strip, size_t section) const {
     return strip.subspan(out_.offsets[section], edge_.sections[section].send_bytes);

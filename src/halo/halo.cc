@@ -27,8 +27,8 @@ ByteSpan Halo::outbox(size_t edge, size_t section) const {
 ByteView Halo::inbox(size_t edge, size_t section) const {
   if (phase_ != Phase::kWaited && phase_ != Phase::kTested)
     refuse("an inbox may be read only from halyard_halo_wait until the next start");
-  const EdgeBuffers& buffers = checked_edge(edge).buffers;
-  return buffers.received_section(buffers.incoming((step_ - 1) % 2), section);
+  const Edge& found = checked_edge(edge);
+  return found.buffers.received_section(found.rank == kNoRank ? found.buffers.incoming(0) : found.received, section);
 }
 
 std::byte* Halo::program_outbox(size_t edge) {
@@ -56,7 +56,8 @@ void Halo::start(Pack pack) {
   const Group::UseGuard use(group_);
   if (is_started()) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
   Recorder& recorder = group_.agent().recorder();
-  recorder.note_halo_start(now(), step_);
+  const Time began = now();
+  recorder.note_halo_start(began, step_);
   phase_ = Phase::kPacking;
   try {
     send_strips(pack);
@@ -67,6 +68,7 @@ void Halo::start(Pack pack) {
   }
   phase_ = Phase::kStarted;
   recorder.note_progress({topic_, step_ + 1});
+  if (compression_) compression_->on_call(began, false);
 }
 
 // The strips to other hosts are packed first and leave together, so that they travel while the rest are packed.
@@ -92,8 +94,14 @@ void Halo::send_strips(Pack pack) {
 BorrowedPut Halo::finish_strip(size_t index) {
   const Edge& edge = edges_[index];
   const size_t set = step_ % 2;
-  const ByteSpan strip = edge.buffers.outgoing(set);
-  if (edge.buffers.has_header()) header_of(strip) = {.selection = selection_digest_};
+  ByteView strip = edge.buffers.outgoing(set);
+  if (edge.buffers.has_header()) {
+    const StripHeader header{.selection = selection_digest_};
+    if (compression_)
+      strip = compression_->encode(index, edge.buffers, set, selection_, header);
+    else
+      header_of(edge.buffers.outgoing(set)) = header;
+  }
   return {edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
 }
 
@@ -101,8 +109,7 @@ void Halo::wait() {
   const Group::UseGuard use(group_);
   if (phase_ == Phase::kTested) return;
   if (!is_started()) refuse("halyard_halo_wait was called with no halyard_halo_start before it");
-  await_strips(true);
-  accept_strips();
+  complete(true);
   phase_ = Phase::kWaited;
 }
 
@@ -110,9 +117,26 @@ bool Halo::test() {
   const Group::UseGuard use(group_);
   if (phase_ == Phase::kTested) return true;
   if (!is_started()) refuse("halyard_halo_test was called with no halyard_halo_start before it");
-  if (!await_strips(false)) return false;
-  accept_strips();
+  if (!complete(false)) return false;
   phase_ = Phase::kTested;
+  return true;
+}
+
+bool Halo::complete(bool block) {
+  const Time began = compression_ ? now() : Time();
+  if (!await_strips(block)) return false;
+  try {
+    for (const size_t edge : send_order_) accept_strip(edge);
+  } catch (...) {
+    if (!group_.state().fault()) group_.state().request_recovery();  // or members further away would wait for ever
+    throw;
+  }
+  for (Edge& edge : edges_) {
+    edge.kept_outbox.on_next_step();
+    edge.kept_inbox.on_next_step();
+  }
+  ++step_;
+  if (compression_) compression_->on_call(began, true);
   return true;
 }
 
@@ -146,24 +170,23 @@ void Halo::check_departures() const {
   }
 }
 
-void Halo::accept_strips() {
+void Halo::accept_strip(size_t index) {
+  Edge& edge = edges_[index];
   const size_t set = step_ % 2;
-  for (const size_t index : send_order_) {
-    Edge& edge = edges_[index];
-    const ByteSpan strip = edge.buffers.incoming(set);
-    if (edge.buffers.has_header() && header_of(strip).selection != selection_digest_) {
-      group_.state().request_recovery();  // members that are further away would wait for ever
+  edge.received = edge.buffers.incoming(set);
+  if (edge.buffers.has_header()) {
+    if (header_of(edge.received).selection != selection_digest_)
       fail(HALYARD_MISMATCH,
            "rank {} listed other fields than this rank in exchange {}; every member must list the same", edge.rank,
            step_ + 1);
-    }
-    if (selection_.size() == 1) edge.kept_inbox.fill_from(edge.buffers.received_section(strip, selection_[0]));
+    // The neighbour's outbox stays as it is until this member has started the next step.
+    const auto fetch = [&](ByteSpan strip) {
+      group_.agent().transfers().get(group_.context(), edge.rank, edge.destination.outbox[set], strip,
+                                     Buffer::kReleased);
+    };
+    if (compression_) edge.received = compression_->decode(index, edge.buffers, set, selection_, fetch);
   }
-  for (Edge& edge : edges_) {
-    edge.kept_outbox.on_next_step();
-    edge.kept_inbox.on_next_step();
-  }
-  ++step_;
+  if (selection_.size() == 1) edge.kept_inbox.fill_from(edge.buffers.received_section(edge.received, selection_[0]));
 }
 
 void Halo::quiet() {

@@ -8,7 +8,7 @@
 #include <functional>
 
 #include "collective/group.h"
-#include "halo/edge_buffers.h"
+#include "halo/compression.h"
 #include "halo/kept_pointer.h"
 
 namespace halyard {
@@ -68,18 +68,22 @@ class Halo final : public Attachment {
     Alternating<Address> inbox;
     Alternating<Address> arrivals;
     Address departure_word;
+    // Of the edge back. A strip that cannot be expanded is read from there.
+    Alternating<Address> outbox;
+    Compression::Offer offer;
   };
   struct Edge {
     EdgeBuffers buffers;
     Rank rank;  // kNoRank if there is no neighbour
     Destination destination;
+    ByteSpan received;  // the latest strip, in its inbox or expanded
     KeptPointer kept_outbox;
     KeptPointer kept_inbox;
   };
 
   // halo_set_up.cc
   void open_first();
-  void check_kinds_agree(ControlExchange& control) const;
+  void agree_on_features(ControlExchange& control);
   void exchange_destinations(ControlExchange& control);
   Destination own_destination(size_t edge) const;
   void announce_departure();
@@ -91,7 +95,8 @@ class Halo final : public Attachment {
   BorrowedPut finish_strip(size_t edge);
   bool await_strips(bool block);
   void check_departures() const;
-  void accept_strips();
+  bool complete(bool block);
+  void accept_strip(size_t edge);
   Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }
   const Edge& checked_edge(size_t edge) const;
   [[noreturn]] void refuse(const std::string& message) const;
@@ -104,9 +109,10 @@ class Halo final : public Attachment {
   const CompareDescriptions compare_;
   Arena::Block block_;
   std::vector<Edge> edges_;
-  std::vector<size_t> send_order_;  // the edges that have a neighbour, those to other hosts first
-  std::vector<Rank> neighbours_;    // each once, and not this rank
-  std::vector<BorrowedPut> batch_;  // kept between steps only for its capacity
+  std::vector<size_t> send_order_;          // the edges that have a neighbour, those to other hosts first
+  std::vector<Rank> neighbours_;            // each once, and not this rank
+  std::vector<BorrowedPut> batch_;          // kept between steps only for its capacity
+  std::optional<Compression> compression_;  // at every member, if any of them has an edge to compress
   std::vector<uint32_t> selection_;
   uint64_t selection_digest_ = 0;
   const uint64_t topic_;  // under which the members show how many steps they have started

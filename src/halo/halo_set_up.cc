@@ -85,6 +85,7 @@ void Halo::open(ControlExchange& control) {
   for (SignalCounter& counter : arrivals()) counter.reset();
   for (Edge& edge : edges_) {
     std::atomic_ref(*edge.buffers.departure_word()).store(0, std::memory_order_relaxed);  // as the counters are
+    edge.received = {};
     edge.kept_outbox.on_recovery();
     edge.kept_inbox.on_recovery();
   }
@@ -93,7 +94,7 @@ void Halo::open(ControlExchange& control) {
   Agent& agent = group_.agent();
   agent.recorder().note_progress({topic_, 0});
 
-  check_kinds_agree(control);
+  agree_on_features(control);
   if (compare_) compare_(control);
   match_edges(descriptions_, group_.members(), control);
 
@@ -106,11 +107,17 @@ void Halo::open(ControlExchange& control) {
   exchange_destinations(control);
 }
 
-void Halo::check_kinds_agree(ControlExchange& control) const {
-  std::array<uint64_t, 2> kinds{compare_ != nullptr, compare_ == nullptr};
-  control.maximum(kinds);
-  if (kinds[0] && kinds[1])
+void Halo::agree_on_features(ControlExchange& control) {
+  std::vector<Rank> ranks(edges_.size());
+  std::ranges::transform(edges_, ranks.begin(), &Edge::rank);
+  compression_.emplace(group_.agent(), descriptions_, ranks);
+
+  std::array<uint64_t, 3> anywhere{compare_ != nullptr, compare_ == nullptr, compression_->offers_any()};
+  control.maximum(anywhere);
+  const auto [any_grid, any_plain, any_compression] = anywhere;
+  if (any_grid && any_plain)
     fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
+  if (!any_compression) compression_.reset();
 }
 
 // Each member sends its destinations in the order of their receive tags, which is the order of the sender's send tags.
@@ -129,6 +136,7 @@ void Halo::exchange_destinations(ControlExchange& control) {
   for (const size_t index : send_order_) {
     Edge& edge = edges_[index];
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
+    if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
   }
 }
 
@@ -137,7 +145,9 @@ Halo::Destination Halo::own_destination(size_t edge) const {
   const EdgeBuffers& buffers = edges_[edge].buffers;
   return {{arena.address_of(buffers.incoming(0).data()), arena.address_of(buffers.incoming(1).data())},
           {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])},
-          arena.address_of(buffers.departure_word())};
+          arena.address_of(buffers.departure_word()),
+          {arena.address_of(buffers.outgoing(0).data()), arena.address_of(buffers.outgoing(1).data())},
+          compression_ ? compression_->offer(edge) : Compression::Offer()};
 }
 
 // Without this, a neighbour that makes more steps than this member would wait for ever. In a broken group its wait

@@ -4,11 +4,15 @@
 #include <cstdint>
 
 #include "base/bytes.h"
+#include "halo/compression_policy.h"
 
 namespace halyard {
 
 struct alignas(kCacheLine) StripHeader {
-  uint64_t selection = 0;  // a digest of the numbers of the sections that follow
+  uint64_t selection = 0;         // a digest of the numbers of the sections that follow
+  uint64_t compressed_bytes = 0;  // after the header; 0 if the sections follow as they are
+  CompressionPolicy::Gossip policy;
+  uint8_t restart_histories = 0;  // 1 if the sender could not expand the last strip that it received
 };
 static_assert(sizeof(StripHeader) == kCacheLine);
 

@@ -19,4 +19,37 @@ constexpr int64_t kShapeTieDivisor = 50;
 // wider vectors.
 constexpr size_t kLargestInlineCopyBytes = 64;
 
+// Compression. journal/when-to-compress.md has the measurements.
+
+// A section that is smaller than this is sent as it is, unless HALYARD_COMPRESS is on. It saves at most one packet.
+constexpr size_t kSmallestCompressedBytes = 2048;
+// With fewer strips of history than this, a prediction gains too little to be worth its memory.
+constexpr size_t kShallowestHistory = 2;
+// A section counts as noise if compression leaves more than this share of its bytes.
+constexpr double kNoiseShare = 0.9;
+// Noise is sent as it is for this many strips. Each further failure multiplies the pause, up to the limit.
+constexpr uint32_t kFirstNoisePauseStrips = 64;
+constexpr uint32_t kNoisePauseGrowth = 4;
+constexpr uint32_t kLongestNoisePauseStrips = 4096;
+
+// Members decide whether to compress once in each epoch of this many steps. They measure in its first half, and the
+// second half is for the results to spread, which is enough for a periodic grid of 40 x 40 x 40.
+constexpr uint64_t kEpochSteps = 128;
+// Steps that are not measured after a switch. Compression needs them to fill its histories.
+constexpr uint64_t kStepsToSettleCompressed = 8;
+constexpr uint64_t kStepsToSettleRaw = 2;
+// Steps for which a trial measures each way. More would be surer, and would spend longer on the slower way.
+constexpr uint64_t kTrialSteps = 20;
+// Compression must cut the cost of a step by this factor to count as the winner.
+constexpr float kLeastGain = 1.03F;
+// A win by this factor is beyond the noise of one trial. A smaller one changes the choice only if it is repeated.
+constexpr float kDecisiveGain = 1.25F;
+// Each trial that confirms the choice multiplies the epochs until the next, up to the limit.
+constexpr uint32_t kTrialGapGrowth = 8;
+constexpr uint32_t kLongestTrialGapEpochs = 512;
+// If the cost of a step changes by this factor, the next trial is brought forward, but to no sooner than this many
+// epochs after the last.
+constexpr float kChangeThatForcesATrial = 1.4F;
+constexpr uint32_t kShortestForcedGapEpochs = 8;
+
 }  // namespace halyard::thresholds

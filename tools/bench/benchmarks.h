@@ -17,6 +17,7 @@ struct HaloOptions {
   size_t bytes = 64 << 10;
   Duration compute{};
   std::array<int, 3> grid{};  // zeros let the library choose
+  bool wave = false;          // strips like a wavefield's, in place of random bytes
   bool stamp = false;
   bool shuffle = false;
   bool uneven = false;

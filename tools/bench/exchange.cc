@@ -31,7 +31,16 @@ HaloExchange::HaloExchange(const HaloOptions& options) : options_(options), rank
     const int neighbour = members[place + (there - here) * stride];
     edges_[edge] = {neighbour, edge, edge ^ 1, strip_bytes(rank_, edge), strip_bytes(neighbour, edge ^ 1)};
   }
-  must(halyard_halo_create(HALYARD_WORLD, edges_.data(), edges_.size(), &halo_));
+  if (options.wave) wavefield_.emplace();
+
+  // Random bytes are called floats too, so that the library has to find out that they do not compress. Stamped strips
+  // are mostly zeros, which would flatter it.
+  std::array<halyard_strip_type, kEdges> types{};
+  std::ranges::transform(edges_, types.begin(), [&](const halyard_edge& edge) {
+    const bool floats = !options.stamp && (edge.send_bytes | edge.receive_bytes) % sizeof(float) == 0;
+    return floats ? HALYARD_STRIP_FLOAT : HALYARD_STRIP_BYTES;
+  });
+  must(halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), edges_.size(), &halo_));
 }
 
 void HaloExchange::restart(uint64_t epoch, uint64_t first, uint64_t end) {
@@ -65,7 +74,8 @@ int HaloExchange::edges_leaving_host() const {
 
 size_t HaloExchange::strip_bytes(int sender, int edge) const {
   if (!options_.uneven) return options_.bytes;
-  return std::max(kTrailer, options_.bytes / 2 + mix(options_.seed, sender, edge) % options_.bytes) | 1;
+  const size_t bytes = std::max(kTrailer, options_.bytes / 2 + mix(options_.seed, sender, edge) % options_.bytes);
+  return options_.wave ? bytes - bytes % sizeof(float) : bytes | 1;
 }
 
 Duration HaloExchange::compute_time() const {
@@ -78,7 +88,10 @@ void HaloExchange::write_strip(int edge) {
   must(halyard_halo_outbox(halo_, edge, &outbox));
   const std::span body(static_cast<std::byte*>(outbox), edges_[edge].send_bytes - kTrailer);
   const uint64_t seed = mix(epoch_, step_, rank_ * kEdges + edge);
-  (options_.stamp ? stamp : fill)(body, seed);
+  if (wavefield_)
+    wavefield_->fill(body, mix(epoch_, rank_ * kEdges + edge), step_);
+  else
+    (options_.stamp ? stamp : fill)(body, seed);
   store_word(body.data() + body.size(), seed ^ end_);
 }
 
@@ -86,8 +99,9 @@ void HaloExchange::check_strip(int edge) {
   const void* inbox = nullptr;
   must(halyard_halo_inbox(halo_, edge, &inbox));
   const std::span body(static_cast<const std::byte*>(inbox), edges_[edge].receive_bytes - kTrailer);
-  const uint64_t seed = mix(epoch_, step_, edges_[edge].member * kEdges + (edge ^ 1));
-  uint64_t wrong = (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);
+  const uint64_t sender = edges_[edge].member * kEdges + (edge ^ 1), seed = mix(epoch_, step_, sender);
+  uint64_t wrong = wavefield_ ? wavefield_->count_wrong(body, mix(epoch_, sender), step_)
+                              : (options_.stamp ? count_wrong_stamps : count_wrong)(body, seed);
 
   const uint64_t their_end = seed ^ load_word(body.data() + body.size());
   if (their_end != end_) {

@@ -4,8 +4,10 @@
 #include <halyard.h>
 
 #include <array>
+#include <optional>
 
 #include "bench/benchmarks.h"
+#include "bench/wavefield.h"
 
 namespace halyard::bench {
 
@@ -40,6 +42,7 @@ class HaloExchange {
   void check_strip(int edge);
 
   const HaloOptions& options_;
+  std::optional<Wavefield> wavefield_;
   int rank_;
   std::array<int, 3> shape_;
   std::array<halyard_edge, kEdges> edges_{};

@@ -108,6 +108,7 @@ class HaloRun {
     uint64_t made = 0;
     const auto next_tick = [&] { return origin + std::chrono::duration_cast<Duration>(made * period); };
     std::this_thread::sleep_until(origin);
+    if (cpu_began_ == Duration::max()) compression_before_ = Compression::read();
     cpu_began_ = std::min(cpu_began_, cpu_time(CLOCK_PROCESS_CPUTIME_ID));
     for (Time time = now(); !exchange_.ended(); time = now()) {
       if (options_.rate > 0 && time - next_tick() >= period) mark_late(position_.steps);
@@ -120,6 +121,7 @@ class HaloRun {
     }
     measurements_.elapsed = now() - began_;
     measurements_.cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - cpu_began_;
+    measurements_.compression = Compression::read() - compression_before_;
     draw_progress(now());
   }
 
@@ -146,10 +148,12 @@ class HaloRun {
 
   void print_heading() const {
     say(fmt::format("Halo exchange: {}", describe_job()));
-    say(fmt::format(
-        "{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_.shape(), "x"),
-        options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "", readable_bytes(options_.bytes),
-        options_.stamp ? "only one word in each 4 KiB written and checked" : "every byte fresh and checked"));
+    say(fmt::format("{} grid{}, six strips of {}{} a step, {}", fmt::join(exchange_.shape(), "x"),
+                    options_.shuffle ? " (shuffled)" : "", options_.uneven ? "about " : "",
+                    readable_bytes(options_.bytes),
+                    options_.stamp  ? "only one word in each 4 KiB written and checked"
+                    : options_.wave ? "a wavefield, with every byte checked"
+                                    : "every byte fresh and checked"));
   }
 
   Json report() {
@@ -170,6 +174,7 @@ class HaloRun {
                 {"bytes", options_.bytes},
                 {"rate", options_.rate},
                 {"compute_us", in_microseconds(options_.compute)},
+                {"data", options_.wave ? "wave" : "random"},
                 {"stamp", options_.stamp},
                 {"shuffle", options_.shuffle},
                 {"uneven", options_.uneven},
@@ -186,6 +191,9 @@ class HaloRun {
              {"retransmits", job.retransmits},
              {"hedges", job.hedges},
              {"probes", job.probes},
+             {"compression_ratio", rounded(job.compression.ratio(), 3)},
+             {"codec_us_per_step",
+              rounded(1e-3 * job.compression.nanoseconds / std::max<uint64_t>(job.exchange.count(), 1), 1)},
              {"retransmitted_share", rounded(1.0 * job.retransmitted_bytes / std::max<uint64_t>(job.bytes_sent, 1), 6)},
              {"between_hosts_share", rounded(job.edges_between_hosts / (6.0 * job_size()), 4)},
              {"max_private_bytes", job.private_bytes},
@@ -205,6 +213,9 @@ class HaloRun {
             options_.compute > Duration::zero() ? ", with " + readable(options_.compute) + " of compute" : "");
     say_row("retransmits", "{} ({:.2f}% of the bytes sent; {} hedges, {} probes)", job.retransmits,
             100 * figure("retransmitted_share"), job.hedges, job.probes);
+    if (job.compression.raw_bytes)
+      say_row("compression", "{:.2f}x fewer bytes, for {:.1f} us a step on each rank", figure("compression_ratio"),
+              figure("codec_us_per_step"));
     if (job.edges_between_hosts) say_row("between hosts", "{:.0f}% of the strips", 100 * figure("between_hosts_share"));
     say_row("start-up", "{}", readable(position_.startup));
     say_row("largest rank", "{} of private memory, {} descriptors", readable_bytes(job.private_bytes), job.descriptors);
@@ -220,7 +231,8 @@ class HaloRun {
   Position position_;
   Time began_ = kNever;  // when the timed steps began, on this host's clock
   Duration cpu_began_ = Duration::max();
-  std::vector<uint64_t> late_;  // a bit for each step
+  Compression compression_before_;  // the timed steps
+  std::vector<uint64_t> late_;      // a bit for each step
   Measurements measurements_;
   Outages outages_;
 };

@@ -25,6 +25,14 @@ uint64_t open_descriptors() {
 
 }  // namespace
 
+Compression Compression::read() {
+  return {counter("compressible_bytes"), counter("compressed_bytes"), counter("codec_ns")};
+}
+
+Compression Compression::operator-(const Compression& earlier) const {
+  return {raw_bytes - earlier.raw_bytes, sent_bytes - earlier.sent_bytes, nanoseconds - earlier.nanoseconds};
+}
+
 void Measurements::read_process() {
   bytes_sent = counter("bytes_sent");
   retransmits = counter("retransmits");
@@ -42,6 +50,8 @@ Measurements& Measurements::operator+=(const Measurements& other) {
        {&Measurements::wrong_bytes, &Measurements::edges_between_hosts, &Measurements::bytes_sent,
         &Measurements::retransmits, &Measurements::retransmitted_bytes, &Measurements::hedges, &Measurements::probes})
     this->*sum += other.*sum;
+  for (const auto sum : {&Compression::raw_bytes, &Compression::sent_bytes, &Compression::nanoseconds})
+    compression.*sum += other.compression.*sum;
   kMax(elapsed, other.elapsed);
   kMax(private_bytes, other.private_bytes);
   kMax(descriptors, other.descriptors);

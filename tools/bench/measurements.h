@@ -7,6 +7,19 @@
 
 namespace halyard::bench {
 
+// The library's counters of compression.
+struct Compression {
+  uint64_t raw_bytes = 0;
+  uint64_t sent_bytes = 0;
+  uint64_t nanoseconds = 0;
+
+  static Compression read();
+  Compression operator-(const Compression& earlier) const;
+  double ratio() const {
+    return sent_bytes == 0 ? 1 : static_cast<double>(raw_bytes) / static_cast<double>(sent_bytes);
+  }
+};
+
 struct Measurements {
   Histogram exchange;  // the time in the library, for each timed step
   Duration cpu{};
@@ -18,6 +31,9 @@ struct Measurements {
   uint64_t retransmitted_bytes = 0;
   uint64_t hedges = 0;
   uint64_t probes = 0;
+
+  // Of the timed steps alone.
+  Compression compression;
 
   // Of these, the job's is the largest of any rank's.
   Duration elapsed{};

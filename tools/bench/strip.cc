@@ -4,13 +4,6 @@
 #include <cstring>
 #include <vector>
 
-// The choice of a clone is made while the program loads, before a sanitizer is ready for it.
-#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
-#define FOR_EACH_VECTOR_UNIT __attribute__((target_clones("avx2", "default")))
-#else
-#define FOR_EACH_VECTOR_UNIT
-#endif
-
 namespace halyard::bench {
 namespace {
 
@@ -76,6 +69,10 @@ uint64_t count_wrong(std::span<const std::byte> strip, uint64_t seed) {
   if (holds_pattern(strip.data(), strip.size(), seed)) return 0;
   std::vector<std::byte> expected(strip.size());
   fill(expected, seed);
+  return count_wrong_against(strip, expected);
+}
+
+uint64_t count_wrong_against(std::span<const std::byte> strip, std::span<const std::byte> expected) {
   // Bytes that were wrong a moment ago, and are right now, had not arrived when the signal said so.
   return std::max<uint64_t>(count_differences(strip, expected), 1);
 }

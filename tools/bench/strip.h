@@ -6,6 +6,13 @@
 #include <cstring>
 #include <span>
 
+// The choice of a clone is made while the program loads, before a sanitizer is ready for it.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
+#define FOR_EACH_VECTOR_UNIT __attribute__((target_clones("avx2", "default")))
+#else
+#define FOR_EACH_VECTOR_UNIT
+#endif
+
 namespace halyard::bench {
 
 // A well-stirred function of its arguments, the same on every rank.
@@ -27,6 +34,8 @@ inline uint64_t load_word(const std::byte* at) {
 void fill(std::span<std::byte> strip, uint64_t seed);
 // How many bytes differ from what `fill` writes.
 uint64_t count_wrong(std::span<const std::byte> strip, uint64_t seed);
+// How many bytes differ in a strip that has already been seen to be wrong. It is at least 1.
+uint64_t count_wrong_against(std::span<const std::byte> strip, std::span<const std::byte> expected);
 
 // The same for one word in each 4 KiB, which leaves only the cost of moving the strip.
 void stamp(std::span<std::byte> strip, uint64_t seed);

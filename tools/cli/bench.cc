@@ -75,6 +75,10 @@ void prepare_halo(HaloOptions& options, const CommonOptions& common) {
   const int64_t places = int64_t{1} * options.grid[0] * options.grid[1] * options.grid[2];
   if (places && places != common.job.ranks)
     fail(HALYARD_INVALID_ARGUMENT, "--grid has {} places, but -n is {}", places, common.job.ranks);
+  if (options.wave && options.stamp)
+    fail(HALYARD_INVALID_ARGUMENT, "--data wave writes every byte, so it excludes --stamp");
+  if (options.wave && options.bytes % sizeof(float) != 0)
+    fail(HALYARD_INVALID_ARGUMENT, "--data wave sends floats, so --bytes must be a multiple of 4");
   if (options.uneven && options.compute == Duration::zero()) options.compute = 200us;
   options.restarts = common.job.restarts > 0;
   options.terminal = common.terminal;
@@ -98,6 +102,14 @@ void add_halo(CLI::App& bench, Invocation invocation) {
       ->type_name("TIME");
   add_parsed(*command, "--grid", options->grid, parse_grid, "The periodic grid; by default the library proposes one")
       ->type_name("XxYxZ");
+  const auto parse_data = [](std::string_view text) {
+    if (text != "random" && text != "wave") fail(HALYARD_INVALID_ARGUMENT, "'{}' is neither random nor wave", text);
+    return text == "wave";
+  };
+  add_parsed(*command, "--data", options->wave, parse_data,
+             "Random bytes, or floats like a wavefield's, which compress")
+      ->type_name("random|wave")
+      ->default_str("random");
   command->add_flag("--stamp", options->stamp, "Write and check only one word in each 4 KiB");
   command->add_flag("--shuffle", options->shuffle, "Place the ranks at random");
   command->add_flag("--uneven", options->uneven, "Random compute (200us on average, if not given), and odd sizes");
