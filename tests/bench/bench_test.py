@@ -59,6 +59,13 @@ class Halo(unittest.TestCase):
         self.assertEqual(result["hosts"], 2)
         self.assertAlmostEqual(result["between_hosts_share"], 1 / 3, 3)
 
+    def test_a_wavefield_compresses_as_a_solvers_does_and_random_bytes_do_not(self):
+        compressing = dict(HALYARD_PATHS="tcp", HALYARD_COMPRESS="on")
+        for options in "", "--uneven":
+            result = run("halo", f"-n 4 --steps 40 --data wave {options}", **compressing)
+            self.assertTrue(2.5 < result["compression_ratio"] < 3.5 and result["codec_us_per_step"] > 0, result)
+        self.assertAlmostEqual(run("halo", "-n 4 --steps 20", **compressing)["compression_ratio"], 1, 2)
+
     def test_only_a_terminal_gets_a_progress_bar(self):
         command = [program("halyard"), "bench", "halo", "-n", "2", "--steps", "5"]
         self.assertNotIn(b"100%", subprocess.check_output(command, timeout=LoopbackJob.LONGEST))

@@ -13,8 +13,8 @@ constexpr size_t kRowCells = 128;
 // The two periods, in steps, are primes, so a strip recurs only after their product.
 constexpr std::array<size_t, 2> kPeriods{251, 257};
 // Repeated moving sums turn white noise into a Gaussian pulse, and its second difference is a Ricker wavelet. These
-// give a peak period of about 60 steps, and a wavelength of about 20 cells.
-constexpr size_t kStepsSummed = 16, kPassesInTime = 8;
+// give a peak period of about 90 steps, and a wavelength of about 20 cells.
+constexpr size_t kStepsSummed = 24, kPassesInTime = 8;
 constexpr size_t kCellsSummed = 5, kPassesInSpace = 4;
 // A solver's rounding errors build up into noise at all frequencies. This is its size, relative to the largest value.
 constexpr double kNoise = 1e-7;

@@ -1,0 +1,4 @@
+halyard_unit_tests(codec)
+
+add_test(NAME codec.portability COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/portability/check)
+set_tests_properties(codec.portability PROPERTIES LABELS unsanitized SKIP_RETURN_CODE 77 PROCESSORS 3 TIMEOUT 600)

@@ -1,0 +1,103 @@
+// Streams of strips for the codec's tests. They are made with integers and exact conversions alone, so they are the same
+// under every compiler, processor and rounding mode.
+#pragma once
+
+#include <cstring>
+#include <memory>
+
+#include "base/split_mix.h"
+#include "codec/codec.h"
+
+namespace halyard::codec::test {
+
+enum class Kind {
+  kWave,      // oscillations of several frequencies
+  kTiny,      // the same, around the smallest normal number, with denormals at each zero crossing
+  kHuge,      // the same, on both sides of the largest value that the history holds
+  kSpecials,  // a wave, sprinkled with NaNs that have payloads, infinities, denormals and signed zeros
+  kNoise,
+  kZeros,
+};
+constexpr std::array kKinds{Kind::kWave, Kind::kTiny, Kind::kHuge, Kind::kSpecials, Kind::kNoise, Kind::kZeros};
+
+// The sum of three oscillators that follow x[t + 1] = (2 - k) x[t] - x[t - 1]. It has up to 53 significant bits.
+inline int64_t oscillation(size_t place, int step) {
+  int64_t sum = 0;
+  for (const int64_t divisor : {37, 110, 300}) {
+    uint64_t seed = place / 8 * 1000 + divisor;
+    int64_t present = static_cast<int64_t>(split_mix(seed) >> 16) + (static_cast<int64_t>(place % 8) << 43), last = present;
+    for (int each = 0; each < step; ++each) last = std::exchange(present, 2 * present - present / divisor - last);
+    sum += present;
+  }
+  return sum;
+}
+
+// `number` times a power of two, rounded towards zero, such that 2^48 gets the biased exponent `exponent`.
+template <typename Real>
+typename Format<Real>::Bits to_bits(int64_t number, int exponent) {
+  using Bits = typename Format<Real>::Bits;
+  constexpr int kMantissa = Format<Real>::kMantissaBits;
+  const uint64_t magnitude = number < 0 ? -number : number;
+  if (magnitude == 0) return 0;
+  const int top = std::bit_width(magnitude) - 1, biased = exponent + top - 48;
+  const uint64_t significand = magnitude << (63 - top) >> (63 - kMantissa);
+  const uint64_t bits = biased > 0 ? (uint64_t(biased - 1) << kMantissa) + significand : significand >> (1 - biased);
+  return static_cast<Bits>(bits) | Bits{number < 0} << Arithmetic<Real>::kSignBit;
+}
+
+template <typename Real>
+typename Format<Real>::Bits value_of(Kind kind, size_t place, int step) {
+  using Math = Arithmetic<Real>;
+  using Bits = typename Math::Bits;
+  uint64_t seed = place * 1'000'003 + step;
+  const auto random = static_cast<Bits>(split_mix(seed));
+  const Bits sign = Bits{1} << Math::kSignBit;
+  if (kind == Kind::kZeros) return 0;
+  if (kind == Kind::kNoise) return random;
+  if (kind == Kind::kSpecials && split_mix(seed) % 50 == 0) {
+    const std::array<Bits, 5> specials{random | Math::kExponentMask, (random & sign) | Math::kExponentMask,
+                                       random & ~Math::kExponentMask, random & sign, Math::kExponentMask - 1};
+    return specials[split_mix(seed) % specials.size()];
+  }
+  const int exponent = kind == Kind::kTiny ? 2 : kind == Kind::kHuge ? Math::kLargestExponent : 100;
+  return to_bits<Real>(oscillation(place, step), exponent);
+}
+
+inline Bytes make_strip(const StreamShape& shape, Kind kind, int step) {
+  Bytes strip(shape.strip_bytes);
+  for (size_t place = 0; place < shape.values(); ++place) {
+    const uint64_t bits = shape.element == Element::kFloat32 ? value_of<float>(kind, place, step) : value_of<double>(kind, place, step);
+    std::memcpy(&strip[place * size_of(shape.element)], &bits, size_of(shape.element));
+  }
+  return strip;
+}
+
+// An encoder or a decoder with its memory, which starts as garbage and has no bytes to spare.
+template <typename Coder>
+struct End {
+  struct alignas(kCacheLine) Line {
+    std::array<uint64_t, 8> words{~uint64_t{0}, 0x7ff8dead7fc0beef, 1, 2, 3, 4, 5, 6};
+  };
+
+  explicit End(const StreamShape& shape, const Kernels& kernels = vector_kernels())
+      : shape(shape), memory(shape.history_bytes() / kCacheLine), coder(shape, history().data(), kernels) {}
+  ByteSpan history() { return std::as_writable_bytes(std::span(memory)); }
+
+  StreamShape shape;
+  std::vector<Line> memory;
+  Coder coder;
+};
+
+inline Bytes encode(End<Encoder>& end, ByteView strip) {
+  Bytes output(Encoder::output_space(end.shape));
+  const size_t length = end.coder.encode(strip, output);
+  return {output.begin(), output.begin() + length};
+}
+
+inline std::optional<Bytes> decode(End<Decoder>& end, ByteView message) {
+  Bytes strip(end.shape.strip_bytes);
+  if (end.coder.decode(message, strip) != message.size()) return std::nullopt;
+  return strip;
+}
+
+}  // namespace halyard::codec::test

@@ -1,0 +1,173 @@
+// Typed halo edges over TCP, with HALYARD_COMPRESS=on. Every strip is compared with what its sender wrote.
+#include <cfenv>
+
+#include "codec/streams.h"
+#include "collective/helpers.h"
+
+namespace halyard::test {
+namespace {
+
+using codec::test::Kind;
+
+uint64_t counter(const char* name) {
+  uint64_t value = 0;
+  EXPECT_OK(halyard_counter(name, &value));
+  return value;
+}
+
+// A ring that sends floats forwards, and a different number of doubles backwards, along separate edges.
+class TypedRing {
+ public:
+  explicit TypedRing(size_t floats = 1500, size_t doubles = 333)
+      : shapes_{{{Element::kFloat32, 4 * floats}, {Element::kFloat64, 8 * doubles}}} {
+    const int next = (my_rank() + 1) % job_size(), last = (my_rank() + job_size() - 1) % job_size();
+    edges_ = {{next, 0, 1, 4 * floats, 0}, {last, 2, 3, 8 * doubles, 0}, {last, 1, 0, 0, 4 * floats}, {next, 3, 2, 0, 8 * doubles}};
+    const std::array types{HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE, HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE};
+    EXPECT_OK(halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), edges_.size(), &halo_));
+  }
+  TypedRing(const TypedRing&) = delete;
+  ~TypedRing() { EXPECT_OK(halyard_halo_destroy(halo_)); }
+
+  void start(Kind kind) {
+    ++step_;
+    for (const size_t edge : {0, 1}) {
+      void* strip = nullptr;
+      ASSERT_OK(halyard_halo_outbox(halo_, edge, &strip));
+      std::ranges::copy(make_strip(shapes_[edge], kind, step_ + my_rank()), static_cast<std::byte*>(strip));
+    }
+    ASSERT_OK(halyard_halo_start(halo_));
+  }
+
+  // Returns the ratio of what this rank sent.
+  double run(int steps, Kind kind) {
+    const uint64_t raw = counter("compressible_bytes"), sent = counter("compressed_bytes");
+    for (int each = 0; each < steps; ++each) {
+      start(kind);
+      EXPECT_OK(halyard_halo_wait(halo_));
+      for (const size_t edge : {2, 3}) {
+        const void* strip = nullptr;
+        EXPECT_OK(halyard_halo_inbox(halo_, edge, &strip));
+        const Bytes expected = make_strip(shapes_[edge - 2], kind, step_ + edges_[edge].member);
+        EXPECT_TRUE(std::equal(expected.begin(), expected.end(), static_cast<const std::byte*>(strip)))
+            << "edge " << edge << ", step " << step_;
+      }
+    }
+    return 1.0 * (counter("compressible_bytes") - raw) / std::max<uint64_t>(counter("compressed_bytes") - sent, 1);
+  }
+
+ private:
+  const std::array<codec::StreamShape, 2> shapes_;
+  std::vector<halyard_edge> edges_;
+  halyard_halo halo_ = nullptr;
+  int step_ = 0;
+};
+
+TEST(Compressed, EveryKindOfValueArrivesWhateverEachRanksRoundingMode) {
+  std::fesetround(std::array{FE_TONEAREST, FE_UPWARD, FE_TOWARDZERO}[my_rank() % 3]);
+  TypedRing ring;
+  EXPECT_GT(ring.run(40, Kind::kWave), 1.7);
+  for (const Kind kind : codec::test::kKinds) ring.run(12, kind);
+  std::fesetround(FE_TONEAREST);
+  EXPECT_EQ(counter("strips_refetched"), 0);
+}
+
+TEST(Compressed, HistoriesStartAfreshAfterARecoveryThatCatchesSomeRanksInMidStep) {
+  TypedRing ring;
+  for (int round = 0; round < 4; ++round) {
+    EXPECT_GT(ring.run(20, Kind::kWave), 1.4);
+    ring.start(Kind::kWave);
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
+    ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  }
+  EXPECT_EQ(counter("strips_refetched"), 0);
+}
+
+TEST(Compressed, EndsThatDisagreeOnTheTypeAreAnErrorEverywhere) {
+  const int other = job_size() - 1 - my_rank();
+  const halyard_edge edge{other, 0, 0, 64, 64};
+  const halyard_strip_type type = my_rank() == 0 ? HALYARD_STRIP_FLOAT : HALYARD_STRIP_DOUBLE;
+  halyard_halo halo = nullptr;
+  EXPECT_STATUS(halyard_halo_create_typed(HALYARD_WORLD, &edge, &type, 1, &halo), HALYARD_MISMATCH);
+  if (my_rank() == 0) {
+    EXPECT_THAT(last_message(), testing::HasSubstr("64 bytes of floats"));
+  }
+}
+
+// Field 0 rotates among three arrays. Field 1 is exchanged at one step in three, and field 2 holds integers.
+TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
+  constexpr int kRows = 4, kColumns = 512;
+  const halyard_grid_options options{.size = sizeof options, .dimensions = 2, .cells = {kRows * job_size(), kColumns},
+                                     .periodic = {1}, .blocks = {job_size(), 1}, .placement = HALYARD_PLACE_LAST_FASTEST};
+  halyard_grid grid = nullptr;
+  ASSERT_OK(halyard_grid_create(HALYARD_WORLD, &options, &grid));
+  using Array = std::array<std::array<uint32_t, kColumns>, kRows + 2>;
+  std::vector<Array> arrays(5);
+  for (const halyard_field_type type : {HALYARD_FIELD_FLOAT, HALYARD_FIELD_FLOAT, HALYARD_FIELD_INT32}) {
+    const halyard_field field{.size = sizeof field, .type = type, .ghost = {{1, 1}}, .data = &arrays[0]};
+    ASSERT_OK(halyard_grid_add_field(grid, &field, nullptr));
+  }
+  ASSERT_OK(halyard_grid_commit(grid));
+
+  const auto cell = [](int field, int step, int row, int column) {
+    const int global_row = (my_rank() * kRows + row - 1 + kRows * job_size()) % (kRows * job_size());
+    return codec::test::value_of<float>(Kind::kWave, (global_row * 3 + field) * kColumns + column, step);
+  };
+  for (int step = 0; step < 40; ++step) {
+    const std::vector<int> fields = step % 3 == 2 ? std::vector{0, 1, 2} : std::vector{0};
+    const auto array_of = [&](int field) -> Array& { return arrays[field == 0 ? step % 3 : 2 + field]; };
+    for (const int field : fields) {
+      for (const int row : {1, kRows})
+        for (int column = 0; column < kColumns; ++column) array_of(field)[row][column] = cell(field, step, row, column);
+      ASSERT_OK(halyard_grid_bind(grid, field, &array_of(field), sizeof(Array)));
+    }
+    const uint64_t raw = counter("compressible_bytes"), sent = counter("compressed_bytes");
+    ASSERT_OK(halyard_grid_exchange(grid, fields.data(), fields.size()));
+    for (const int field : fields)
+      for (const int row : {0, kRows + 1})
+        for (int column = 0; column < kColumns; ++column) ASSERT_EQ(array_of(field)[row][column], cell(field, step, row, column));
+    if (step >= 30) {
+      EXPECT_GT(counter("compressible_bytes") - raw, (fields.size() == 1 ? 2 : 1.3) * (counter("compressed_bytes") - sent)) << step;
+    }
+  }
+  EXPECT_EQ(counter("strips_refetched"), 0);
+  EXPECT_OK(halyard_grid_destroy(grid));
+}
+
+// HALYARD_IMPAIR damages histories.
+TEST(Damaged, AStripThatFailsItsCheckIsReadAgainAndCompressionResumes) {
+  TypedRing ring;
+  EXPECT_GT(ring.run(300, Kind::kWave), 1.4);
+  EXPECT_GT(counter("strips_refetched"), 0);
+}
+
+// HALYARD_COMPRESS_MEMORY is 100 KiB. One strip of history is 17,408 bytes for the usual ring.
+TEST(Limited, ObjectsShareTheLimitAndGiveItBack) {
+  {
+    TypedRing first, second;
+    EXPECT_GT(first.run(20, Kind::kWave), 1.2);
+    EXPECT_EQ(second.run(20, Kind::kWave), 0);
+  }
+  EXPECT_EQ(TypedRing(20'000, 1).run(3, Kind::kWave), 0);
+  EXPECT_GT(TypedRing().run(20, Kind::kWave), 1.2);
+}
+
+// HALYARD_COMPRESS is auto, and each rank is a host. The first trial switches compression off after 28 steps.
+TEST(Automatic, StripsStayRightAsCompressionIsSwitchedOffAndOn) {
+  TypedRing ring;
+  EXPECT_GT(ring.run(28, Kind::kWave), 1.5);
+  EXPECT_EQ(ring.run(22, Kind::kWave), 1);
+  EXPECT_GT(ring.run(400, Kind::kWave), 1.01);
+  EXPECT_EQ(counter("strips_refetched"), 0);
+}
+
+TEST(Automatic, NoiseIsSoonSentAsItIs) {
+  TypedRing ring;
+  EXPECT_LT(ring.run(9, Kind::kNoise), 1);
+  EXPECT_EQ(ring.run(19, Kind::kNoise), 1);
+}
+
+// HALYARD_COMPRESS is auto.
+TEST(OneHost, NothingIsCompressed) { EXPECT_EQ(TypedRing().run(10, Kind::kWave), 0); }
+
+}  // namespace
+}  // namespace halyard::test
