@@ -12,8 +12,10 @@ namespace {
 // A strip goes through the kernels in chunks, whose residuals stay in the first-level cache.
 constexpr size_t kChunkBytes = 2 * kKiB;
 constexpr size_t kChunkGroups = kChunkBytes / kMaxGroupBytes;
-// Once the history is full, the coefficients are fitted at every this many strips. A fit costs about half an encoding.
+// Once the history is full, the coefficients are fitted at every this many strips. A fit costs about a third of an encoding.
 constexpr uint32_t kStripsBetweenFits = 16;
+// They are also fitted as soon as the messages have grown by one part in this many.
+constexpr size_t kGrowthThatForcesAFit = 32;
 
 // Gives the codec round-to-nearest with no traps, and afterwards restores the program's settings and flags.
 class DefaultRounding {
@@ -154,12 +156,13 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
   MessageHeader header{0, digest(strip), history_.position(), Method::kPredicted, static_cast<uint8_t>(order), 0};
   std::byte* const body = output.data() + sizeof header;
   std::byte* end = body;
+  const bool fitting = needs_fit();
   if (order == 0) {
     history_.store<Real>(strip);
   } else {
-    fit<Real>(strip, order);
+    if (fitting) fit<Real>(strip, order);
     Prediction<Real> prediction = history_.prediction<Real>(order);
-    const std::array<double, kMaxDepth> coefficients = coefficients_of(weights_, order);
+    const std::array<double, kMaxDepth> coefficients = fit_.coefficients();
     for (size_t term = 0; term < order; ++term, end += sizeof(Real)) {
       const typename Format<Real>::Signed fixed_point =
           std::llrint(std::ldexp(coefficients[term], Format<Real>::kFractionBits));
@@ -175,16 +178,22 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
     end = std::copy(strip.begin(), strip.end(), body);
   }
   header.bytes = end - output.data();
+  last_bytes_ = header.bytes;
+  if (fitting) bytes_after_fit_ = last_bytes_;
   std::memcpy(output.data(), &header, sizeof header);
   return header.bytes;
+}
+
+bool Encoder::needs_fit() const {
+  const uint32_t position = history_.position();
+  return position <= history_.shape().depth || position % kStripsBetweenFits == 0 ||
+         last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kGrowthThatForcesAFit;
 }
 
 template <typename Real>
 void Encoder::fit(ByteView strip, size_t order) {
   const uint32_t position = history_.position();
-  const bool growing = position <= history_.shape().depth;
-  if (!growing && position % kStripsBetweenFits != 0) return;
-  if (growing) weights_[order - 1] = order == 1 ? 1 : 0;  // the prediction starts as that of the order before
+  if (position == order) fit_.set_order(order);
 
   // One sample from each of equal stretches of the strip, at an offset that changes from one fit to the next.
   const Prediction<Real> prediction = history_.prediction<Real>(order);
@@ -198,7 +207,7 @@ void Encoder::fit(ByteView strip, size_t order) {
     const Real* row = prediction.history + index / kTileValues * prediction.row_values + index % kTileValues;
     for (size_t age = 0; age < kMaxDepth; ++age) samples[each][age + 1] = row[prediction.slots[age]];
   }
-  refine(weights_, order, {samples.data(), count});
+  fit_.refine({samples.data(), count});
 }
 
 std::optional<size_t> Decoder::decode(ByteView input, ByteSpan strip) {

@@ -32,10 +32,13 @@ class Encoder {
   size_t encode_as(ByteView strip, ByteSpan output);
   template <typename Real>
   void fit(ByteView strip, size_t order);
+  bool needs_fit() const;
 
   History history_;
   const Kernels& kernels_;
-  Weights weights_{};
+  Fit fit_;
+  size_t bytes_after_fit_ = 0;  // of the message that the latest fit was made for
+  size_t last_bytes_ = 0;
 };
 
 class Decoder {

@@ -11,12 +11,20 @@ namespace {
 
 // The loss is quadratic for residuals up to this many times the typical one, and logarithmic beyond.
 constexpr double kOutlierFactor = 4;
-// Added to the scaled normal equations' diagonal. Without it, a signal of few frequencies makes them singular.
-constexpr double kRidge = 1e-11;
+// The normal equations of a signal with few frequencies are singular. Their diagonal is raised by this share of itself
+// for the sake of rounding, and by a ridge, which keeps weights on differences far smaller than the residuals unchanged.
+// The ridges are in units of the typical residual squared, and are tried in turn until the weights are within bounds.
+constexpr double kRoundingRidge = 1e-14;
+constexpr std::array kRidges{1e-2, 1e1, 1e4};
+// Weights below this give coefficients that the format can hold.
+constexpr double kLargestWeight = 7;
 
-// The backward differences of a sample's history, and then the present weights' residual.
-using Row = std::array<double, kMaxDepth + 1>;
-using Matrix = std::array<Row, kMaxDepth>;
+// How much the earlier fits count beside a new one. In a standing wave all places move in step, so one strip alone
+// allows many predictions that are exact for it and wrong for the next.
+constexpr double kMemory = 0.5;
+
+using Weights = Fit::Weights;
+using Row = Fit::Row;
 
 // Returns false for a sample that is all zeros.
 bool make_row(Sample sample, const Weights& weights, size_t order, Row& row) {
@@ -46,8 +54,8 @@ double typical_residual(std::span<const Row> rows) {
 
 // Solves the normal equations, whose right-hand side is the last column, by Gaussian elimination. They are symmetric
 // and positive definite, so they need no pivoting.
-Weights solve(Matrix& equations, size_t order) {
-  for (size_t k = 0; k < order; ++k) equations[k][k] = equations[k][k] * (1 + kRidge) + 1e-200;
+Weights solve(Fit::Equations equations, size_t order, double ridge) {
+  for (size_t k = 0; k < order; ++k) equations[k][k] = equations[k][k] * (1 + kRoundingRidge) + ridge;
   for (size_t pivot = 0; pivot < order; ++pivot) {
     for (size_t other = 0; other < order; ++other) {
       if (other == pivot) continue;
@@ -62,33 +70,48 @@ Weights solve(Matrix& equations, size_t order) {
 
 }  // namespace
 
-void refine(Weights& weights, size_t order, std::span<const Sample> samples) {
+void Fit::set_order(size_t order) {
+  if (order == 1) weights_ = {1};
+  order_ = order;
+  earlier_ = {};
+}
+
+void Fit::refine(std::span<const Sample> samples) {
   std::array<Row, kMaxSamples> storage;
   size_t count = 0;
-  for (const Sample& sample : samples) count += make_row(sample, weights, order, storage[count]);
+  for (const Sample& sample : samples) count += make_row(sample, weights_, order_, storage[count]);
   const std::span<const Row> rows(storage.data(), count);
-  const double bound = kOutlierFactor * typical_residual(rows);
-  if (count < 2 * order || bound == 0) return;
+  const double typical = typical_residual(rows), bound = kOutlierFactor * typical;
+  if (count < 2 * order_ || bound == 0) return;
 
-  Matrix equations{};
+  // The present weights solve the earlier equations, so those have no right-hand side.
+  Equations equations{};
+  for (size_t k = 0; k < order_; ++k)
+    for (size_t column = 0; column < order_; ++column) equations[k][column] = kMemory * earlier_[k][column];
   for (const Row& row : rows) {
     const double relative = row[kMaxDepth] / bound, importance = 1 / (1 + relative * relative);
-    for (size_t k = 0; k < order; ++k)
+    for (size_t k = 0; k < order_; ++k)
       for (size_t column = 0; column <= kMaxDepth; ++column) equations[k][column] += importance * row[k] * row[column];
   }
-  Weights refined = solve(equations, order);
-  for (size_t k = 0; k < order; ++k) refined[k] += weights[k];
-  // The comparison is false for a NaN too. A weight below this bound gives coefficients that the format can hold.
-  if (std::ranges::all_of(refined, [](double weight) { return std::abs(weight) < 7; })) weights = refined;
+  for (const double ridge : kRidges) {
+    Weights refined = solve(equations, order_, ridge * typical * typical);
+    for (size_t k = 0; k < order_; ++k) refined[k] += weights_[k];
+    // The comparison is false for a NaN too.
+    if (std::ranges::all_of(refined, [](double weight) { return std::abs(weight) < kLargestWeight; })) {
+      weights_ = refined;
+      earlier_ = equations;
+      return;
+    }
+  }
 }
 
 // Difference k, for k from 1, is the sum over i of (-1)^i * C(k - 1, i) * (h[i] - h[i + 1]).
-std::array<double, kMaxDepth> coefficients_of(const Weights& weights, size_t order) {
-  std::array<double, kMaxDepth> coefficients{weights[0] - 1};
-  for (size_t k = 1; k < order; ++k) {
+std::array<double, kMaxDepth> Fit::coefficients() const {
+  std::array<double, kMaxDepth> coefficients{weights_[0] - 1};
+  for (size_t k = 1; k < order_; ++k) {
     double binomial = 1;
     for (size_t i = 0; i < k; ++i) {
-      coefficients[i + 1] += weights[k] * binomial;
+      coefficients[i + 1] += weights_[k] * binomial;
       binomial *= -static_cast<double>(k - 1 - i) / static_cast<double>(i + 1);
     }
   }

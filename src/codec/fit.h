@@ -12,15 +12,26 @@ namespace halyard::codec {
 using Sample = std::array<double, kMaxDepth + 1>;
 constexpr size_t kMaxSamples = 128;
 
-// A prediction in terms of the backward differences of the history: the sum of weight k times difference k, where
-// difference 0 is the newest value. With all the weights at 1 it extrapolates a polynomial.
-using Weights = std::array<double, kMaxDepth>;
+// It works with weights on the backward differences of the history, where difference 0 is the newest value. Those are
+// far less correlated than the values themselves. With all the weights at 1 it would extrapolate a polynomial.
+class Fit {
+ public:
+  // Lets the prediction use `order` strips, which is 1 or one more than before. It starts as the prediction before.
+  void set_order(size_t order);
+  // Improves the weights, so that the residuals need few bits. They stay as they are if the samples say too little.
+  void refine(std::span<const Sample> samples);
+  // The prediction, as the coefficients that format.h describes.
+  std::array<double, kMaxDepth> coefficients() const;
 
-// Improves the first `order` weights, so that the residuals need few bits. They stay as they are if the samples say too
-// little.
-void refine(Weights& weights, size_t order, std::span<const Sample> samples);
+  using Weights = std::array<double, kMaxDepth>;
+  // The backward differences of a sample's history, and then its residual. Or one of the normal equations.
+  using Row = std::array<double, kMaxDepth + 1>;
+  using Equations = std::array<Row, kMaxDepth>;
 
-// The same prediction as the coefficients that format.h describes.
-std::array<double, kMaxDepth> coefficients_of(const Weights& weights, size_t order);
+ private:
+  size_t order_ = 0;
+  Weights weights_{};
+  Equations earlier_{};  // of the earlier fits
+};
 
 }  // namespace halyard::codec

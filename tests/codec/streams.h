@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <memory>
+#include <utility>
 
 #include "base/split_mix.h"
 #include "codec/codec.h"
@@ -20,13 +21,13 @@ enum class Kind {
 };
 constexpr std::array kKinds{Kind::kWave, Kind::kTiny, Kind::kHuge, Kind::kSpecials, Kind::kNoise, Kind::kZeros};
 
-// The sum of three oscillators that follow x[t + 1] = (2 - k) x[t] - x[t - 1]. It has up to 53 significant bits.
+// The sum of three oscillators that follow x[t + 1] = (2 - k) x[t] - x[t - 1]. They start again every 64 steps.
 inline int64_t oscillation(size_t place, int step) {
   int64_t sum = 0;
   for (const int64_t divisor : {37, 110, 300}) {
     uint64_t seed = place / 8 * 1000 + divisor;
     int64_t present = static_cast<int64_t>(split_mix(seed) >> 16) + (static_cast<int64_t>(place % 8) << 43), last = present;
-    for (int each = 0; each < step; ++each) last = std::exchange(present, 2 * present - present / divisor - last);
+    for (int each = 0; each < step % 64; ++each) last = std::exchange(present, 2 * present - present / divisor - last);
     sum += present;
   }
   return sum;
