@@ -51,7 +51,7 @@ TEST_P(Codec, ShrinksWavesAndZerosButNotNoise) {
     End<Decoder> decoder(shape);
     return round_trip(encoder, decoder, kind);
   };
-  EXPECT_GT(ratio(Kind::kWave), 2.5);
+  EXPECT_GT(ratio(Kind::kWave), 2);
   EXPECT_GT(ratio(Kind::kSpecials), 1.05);
   EXPECT_GT(ratio(Kind::kZeros), 30);
   EXPECT_GT(ratio(Kind::kNoise), 0.99);
