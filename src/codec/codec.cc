@@ -14,8 +14,9 @@ constexpr size_t kChunkBytes = 2 * kKiB;
 constexpr size_t kChunkGroups = kChunkBytes / kMaxGroupBytes;
 // Once the history is full, the coefficients are fitted at every this many strips. A fit costs about a third of an encoding.
 constexpr uint32_t kStripsBetweenFits = 16;
-// They are also fitted as soon as the messages have grown by one part in this many.
-constexpr size_t kGrowthThatForcesAFit = 32;
+// They are also fitted as soon as the messages have grown by one part in this many, and for as long as each fit
+// shrinks them by as much.
+constexpr size_t kChangeThatForcesAFit = 32;
 
 // Gives the codec round-to-nearest with no traps, and afterwards restores the program's settings and flags.
 class DefaultRounding {
@@ -178,6 +179,7 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
     end = std::copy(strip.begin(), strip.end(), body);
   }
   header.bytes = end - output.data();
+  last_fit_gained_ = fitting && header.bytes + header.bytes / kChangeThatForcesAFit < last_bytes_;
   last_bytes_ = header.bytes;
   if (fitting) bytes_after_fit_ = last_bytes_;
   std::memcpy(output.data(), &header, sizeof header);
@@ -187,7 +189,7 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
 bool Encoder::needs_fit() const {
   const uint32_t position = history_.position();
   return position <= history_.shape().depth || position % kStripsBetweenFits == 0 ||
-         last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kGrowthThatForcesAFit;
+         last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kChangeThatForcesAFit || last_fit_gained_;
 }
 
 template <typename Real>

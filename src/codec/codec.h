@@ -39,6 +39,7 @@ class Encoder {
   Fit fit_;
   size_t bytes_after_fit_ = 0;  // of the message that the latest fit was made for
   size_t last_bytes_ = 0;
+  bool last_fit_gained_ = false;
 };
 
 class Decoder {

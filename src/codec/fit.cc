@@ -85,9 +85,11 @@ void Fit::refine(std::span<const Sample> samples) {
   if (count < 2 * order_ || bound == 0) return;
 
   // The present weights solve the earlier equations, so those have no right-hand side.
+  // After a jump in the data they come from far larger residuals, and must count for that much less.
+  const double memory = kMemory * std::min(1.0, typical * typical / (earlier_typical_ * earlier_typical_));
   Equations equations{};
   for (size_t k = 0; k < order_; ++k)
-    for (size_t column = 0; column < order_; ++column) equations[k][column] = kMemory * earlier_[k][column];
+    for (size_t column = 0; column < order_; ++column) equations[k][column] = memory * earlier_[k][column];
   for (const Row& row : rows) {
     const double relative = row[kMaxDepth] / bound, importance = 1 / (1 + relative * relative);
     for (size_t k = 0; k < order_; ++k)
@@ -100,6 +102,7 @@ void Fit::refine(std::span<const Sample> samples) {
     if (std::ranges::all_of(refined, [](double weight) { return std::abs(weight) < kLargestWeight; })) {
       weights_ = refined;
       earlier_ = equations;
+      earlier_typical_ = typical;
       return;
     }
   }

@@ -32,6 +32,7 @@ class Fit {
   size_t order_ = 0;
   Weights weights_{};
   Equations earlier_{};  // of the earlier fits
+  double earlier_typical_ = 1;  // residual, before the latest of them
 };
 
 }  // namespace halyard::codec

@@ -57,6 +57,19 @@ TEST_P(Codec, ShrinksWavesAndZerosButNotNoise) {
   EXPECT_GT(ratio(Kind::kNoise), 0.99);
 }
 
+TEST_P(Codec, RegainsItsRatioSoonAfterAJumpInTheData) {
+  const StreamShape shape = shape_of(GetParam(), 2048);
+  End<Encoder> calm(shape), disturbed(shape);
+  size_t calm_bytes = 0, disturbed_bytes = 0;
+  for (int step = 0; step < 20; ++step) encode(disturbed, make_strip(shape, Kind::kWave, 3 * step));
+  for (int step = 0; step < 50; ++step) {
+    const Bytes strip = make_strip(shape, Kind::kWave, step);
+    const size_t calm_size = encode(calm, strip).size(), disturbed_size = encode(disturbed, strip).size();
+    if (step >= 30) calm_bytes += calm_size, disturbed_bytes += disturbed_size;
+  }
+  EXPECT_LT(disturbed_bytes, 1.25 * calm_bytes);
+}
+
 TEST_P(Codec, EveryInstructionSetGivesTheBytesOfThePortableCode) {
   const StreamShape shape = shape_of(GetParam(), 700);
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
