@@ -62,7 +62,7 @@ class Halo(unittest.TestCase):
     def test_a_wavefield_compresses_as_a_solvers_does_and_random_bytes_do_not(self):
         compressing = dict(HALYARD_PATHS="tcp", HALYARD_COMPRESS="on")
         for options in "", "--uneven":
-            result = run("halo", f"-n 4 --steps 40 --data wave {options}", **compressing)
+            result = run("halo", f"-n 4 --steps 200 --data wave {options}", **compressing)
             self.assertTrue(2.5 < result["compression_ratio"] < 3.5 and result["codec_us_per_step"] > 0, result)
         self.assertAlmostEqual(run("halo", "-n 4 --steps 20", **compressing)["compression_ratio"], 1, 2)
 
