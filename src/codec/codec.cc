@@ -12,7 +12,8 @@ namespace {
 // A strip goes through the kernels in chunks, whose residuals stay in the first-level cache.
 constexpr size_t kChunkBytes = 2 * kKiB;
 constexpr size_t kChunkGroups = kChunkBytes / kMaxGroupBytes;
-// Once the history is full, the coefficients are fitted at every this many strips. A fit costs about a third of an encoding.
+// Once the history is full, the coefficients are fitted at every this many strips. A fit costs about a third of an
+// encoding.
 constexpr uint32_t kStripsBetweenFits = 16;
 // They are also fitted as soon as the messages have grown by one part in this many, and for as long as each fit
 // shrinks them by as much.
@@ -142,7 +143,8 @@ template <typename Real>
 
 size_t Encoder::output_space(const StreamShape& shape) {
   const size_t groups = groups_in(shape);
-  return sizeof(MessageHeader) + kMaxDepth * sizeof(double) + packed_widths_bytes(groups) + (groups + 1) * kMaxGroupBytes;
+  return sizeof(MessageHeader) + kMaxDepth * sizeof(double) + packed_widths_bytes(groups) +
+         (groups + 1) * kMaxGroupBytes;
 }
 
 size_t Encoder::encode(ByteView strip, ByteSpan output) {

@@ -12,8 +12,9 @@ namespace {
 // The loss is quadratic for residuals up to this many times the typical one, and logarithmic beyond.
 constexpr double kOutlierFactor = 4;
 // The normal equations of a signal with few frequencies are singular. Their diagonal is raised by this share of itself
-// for the sake of rounding, and by a ridge, which keeps weights on differences far smaller than the residuals unchanged.
-// The ridges are in units of the typical residual squared, and are tried in turn until the weights are within bounds.
+// for the sake of rounding, and by a ridge, which keeps weights on differences far smaller than the residuals
+// unchanged. The ridges are in units of the typical residual squared, and are tried in turn until the weights are
+// within bounds.
 constexpr double kRoundingRidge = 1e-14;
 constexpr std::array kRidges{1e-2, 1e1, 1e4};
 // Weights below this give coefficients that the format can hold.
@@ -60,7 +61,8 @@ Weights solve(Fit::Equations equations, size_t order, double ridge) {
     for (size_t other = 0; other < order; ++other) {
       if (other == pivot) continue;
       const double factor = equations[other][pivot] / equations[pivot][pivot];
-      for (size_t column = 0; column <= kMaxDepth; ++column) equations[other][column] -= factor * equations[pivot][column];
+      for (size_t column = 0; column <= kMaxDepth; ++column)
+        equations[other][column] -= factor * equations[pivot][column];
     }
   }
   Weights solution{};

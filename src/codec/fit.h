@@ -31,7 +31,7 @@ class Fit {
  private:
   size_t order_ = 0;
   Weights weights_{};
-  Equations earlier_{};  // of the earlier fits
+  Equations earlier_{};         // of the earlier fits
   double earlier_typical_ = 1;  // residual, before the latest of them
 };
 

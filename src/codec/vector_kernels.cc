@@ -48,7 +48,8 @@ struct Vectors {
     // The offset makes every exponent that is too large overflow into the sign bit, so one comparison tests both ends.
     constexpr Bits kOffset = Math::kExponentMask - Math::kLargestBits;
     const auto in_range = is_greater(hn::Add(hn::And(value, all(Math::kExponentMask)), all(kOffset)), kOffset);
-    hn::Store(hn::BitCast(RealTag(), hn::IfThenElseZero(in_range, hn::Add(value, all(Math::kScaleBits)))), RealTag(), slot);
+    hn::Store(hn::BitCast(RealTag(), hn::IfThenElseZero(in_range, hn::Add(value, all(Math::kScaleBits)))), RealTag(),
+              slot);
   }
 
   static HWY_INLINE Vector predict(const Prediction<Real>& prediction, const Real* row) {
@@ -136,7 +137,8 @@ struct Planes {
   // Within each four words, gathers their first bytes, then their second bytes, and so on. It is its own inverse.
   static HWY_INLINE Words transpose_bytes(Words words) {
     alignas(16) static constexpr uint8_t kOrder[16] = {0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15};
-    return hn::BitCast(WordTag(), hn::TableLookupBytes(hn::BitCast(ByteTag(), words), hn::LoadDup128(ByteTag(), kOrder)));
+    return hn::BitCast(WordTag(),
+                       hn::TableLookupBytes(hn::BitCast(ByteTag(), words), hn::LoadDup128(ByteTag(), kOrder)));
   }
 
   template <int kShift>

@@ -134,7 +134,8 @@ TEST_P(Codec, NeverGivesAWrongValueFromADamagedHistoryOrMessage) {
   for (int trial = 0; trial < 600; ++trial) {
     End<Encoder> encoder(shape);
     End<Decoder> decoder(shape);
-    for (int step = 0; step < 10; ++step) ASSERT_TRUE(decode(decoder, encode(encoder, make_strip(shape, Kind::kWave, step))));
+    for (int step = 0; step < 10; ++step)
+      ASSERT_TRUE(decode(decoder, encode(encoder, make_strip(shape, Kind::kWave, step))));
     const Bytes strip = make_strip(shape, Kind::kWave, 10);
     Bytes message = encode(encoder, strip);
     const ByteSpan victim = trial % 2 ? decoder.history() : ByteSpan(message);

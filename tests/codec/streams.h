@@ -1,5 +1,5 @@
-// Streams of strips for the codec's tests. They are made with integers and exact conversions alone, so they are the same
-// under every compiler, processor and rounding mode.
+// Streams of strips for the codec's tests. They are made with integers and exact conversions alone, so they are the
+// same under every compiler, processor and rounding mode.
 #pragma once
 
 #include <cstring>
@@ -26,7 +26,8 @@ inline int64_t oscillation(size_t place, int step) {
   int64_t sum = 0;
   for (const int64_t divisor : {37, 110, 300}) {
     uint64_t seed = place / 8 * 1000 + divisor;
-    int64_t present = static_cast<int64_t>(split_mix(seed) >> 16) + (static_cast<int64_t>(place % 8) << 43), last = present;
+    int64_t present = static_cast<int64_t>(split_mix(seed) >> 16) + (static_cast<int64_t>(place % 8) << 43),
+            last = present;
     for (int each = 0; each < step % 64; ++each) last = std::exchange(present, 2 * present - present / divisor - last);
     sum += present;
   }
@@ -67,7 +68,8 @@ typename Format<Real>::Bits value_of(Kind kind, size_t place, int step) {
 inline Bytes make_strip(const StreamShape& shape, Kind kind, int step) {
   Bytes strip(shape.strip_bytes);
   for (size_t place = 0; place < shape.values(); ++place) {
-    const uint64_t bits = shape.element == Element::kFloat32 ? value_of<float>(kind, place, step) : value_of<double>(kind, place, step);
+    const uint64_t bits =
+        shape.element == Element::kFloat32 ? value_of<float>(kind, place, step) : value_of<double>(kind, place, step);
     std::memcpy(&strip[place * size_of(shape.element)], &bits, size_of(shape.element));
   }
   return strip;

@@ -12,7 +12,8 @@ using namespace halyard::codec::test;
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   fuzz::Script script(data, size);
   const Element element = script.take() % 2 ? Element::kFloat32 : Element::kFloat64;
-  const StreamShape shape{element, (1 + script.take<uint16_t>() % 600) * size_of(element), 1 + script.take() % kMaxDepth};
+  const StreamShape shape{element, (1 + script.take<uint16_t>() % 600) * size_of(element),
+                          1 + script.take() % kMaxDepth};
   const Kind kind = kKinds[script.take() % kKinds.size()];
   End<Encoder> encoder(shape);
   End<Decoder> decoder(shape, script.take() % 2 ? portable_kernels() : vector_kernels());

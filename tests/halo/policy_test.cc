@@ -28,10 +28,12 @@ class Ring {
       const size_t compressing = std::ranges::count_if(members_, &CompressionPolicy::compresses);
       compressed_steps += compressing == members_.size();
       split_steps += compressing != 0 && compressing != members_.size();
-      const double time = jitter(random_) * std::max(compressing < members_.size() ? costs.raw : 0, compressing ? costs.compressed : 0);
+      const double time =
+          jitter(random_) * std::max(compressing < members_.size() ? costs.raw : 0, compressing ? costs.compressed : 0);
       const std::vector<CompressionPolicy> before = members_;
       for (size_t each = 0; each < members_.size(); ++each) {
-        for (const size_t shift : {size_t{1}, members_.size() - 1}) members_[each].merge(before[(each + shift) % members_.size()].gossip());
+        for (const size_t shift : {size_t{1}, members_.size() - 1})
+          members_[each].merge(before[(each + shift) % members_.size()].gossip());
         const double seen = time * jitter(random_);
         members_[each].on_step(duration(std::max(seen, pace)), duration(seen));
       }

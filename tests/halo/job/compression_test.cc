@@ -21,7 +21,10 @@ class TypedRing {
   explicit TypedRing(size_t floats = 1500, size_t doubles = 333)
       : shapes_{{{Element::kFloat32, 4 * floats}, {Element::kFloat64, 8 * doubles}}} {
     const int next = (my_rank() + 1) % job_size(), last = (my_rank() + job_size() - 1) % job_size();
-    edges_ = {{next, 0, 1, 4 * floats, 0}, {last, 2, 3, 8 * doubles, 0}, {last, 1, 0, 0, 4 * floats}, {next, 3, 2, 0, 8 * doubles}};
+    edges_ = {{next, 0, 1, 4 * floats, 0},
+              {last, 2, 3, 8 * doubles, 0},
+              {last, 1, 0, 0, 4 * floats},
+              {next, 3, 2, 0, 8 * doubles}};
     const std::array types{HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE, HALYARD_STRIP_FLOAT, HALYARD_STRIP_DOUBLE};
     EXPECT_OK(halyard_halo_create_typed(HALYARD_WORLD, edges_.data(), types.data(), edges_.size(), &halo_));
   }
@@ -96,8 +99,12 @@ TEST(Compressed, EndsThatDisagreeOnTheTypeAreAnErrorEverywhere) {
 // Field 0 rotates among three arrays. Field 1 is exchanged at one step in three, and field 2 holds integers.
 TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
   constexpr int kRows = 4, kColumns = 512;
-  const halyard_grid_options options{.size = sizeof options, .dimensions = 2, .cells = {kRows * job_size(), kColumns},
-                                     .periodic = {1}, .blocks = {job_size(), 1}, .placement = HALYARD_PLACE_LAST_FASTEST};
+  const halyard_grid_options options{.size = sizeof options,
+                                     .dimensions = 2,
+                                     .cells = {kRows * job_size(), kColumns},
+                                     .periodic = {1},
+                                     .blocks = {job_size(), 1},
+                                     .placement = HALYARD_PLACE_LAST_FASTEST};
   halyard_grid grid = nullptr;
   ASSERT_OK(halyard_grid_create(HALYARD_WORLD, &options, &grid));
   using Array = std::array<std::array<uint32_t, kColumns>, kRows + 2>;
@@ -124,9 +131,12 @@ TEST(Compressed, AGridPredictsEachFieldFromItsOwnPast) {
     ASSERT_OK(halyard_grid_exchange(grid, fields.data(), fields.size()));
     for (const int field : fields)
       for (const int row : {0, kRows + 1})
-        for (int column = 0; column < kColumns; ++column) ASSERT_EQ(array_of(field)[row][column], cell(field, step, row, column));
+        for (int column = 0; column < kColumns; ++column)
+          ASSERT_EQ(array_of(field)[row][column], cell(field, step, row, column));
     if (step >= 30) {
-      EXPECT_GT(counter("compressible_bytes") - raw, (fields.size() == 1 ? 2 : 1.3) * (counter("compressed_bytes") - sent)) << step;
+      EXPECT_GT(counter("compressible_bytes") - raw,
+                (fields.size() == 1 ? 2 : 1.3) * (counter("compressed_bytes") - sent))
+          << step;
     }
   }
   EXPECT_EQ(counter("strips_refetched"), 0);
