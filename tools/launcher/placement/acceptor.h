@@ -21,6 +21,7 @@ class Acceptor {
     return Accepted{accept.ballot};
   }
 
+  bool has_accepted() const { return !accepted_.empty(); }
   Ballot promised() const { return promised_; }
 
  private:

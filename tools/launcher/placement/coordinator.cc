@@ -36,6 +36,7 @@ void Coordinator::handle(Token from, const Envelope& envelope, const Placement& 
     spares_[from] = {*standby, now};
   if (!host) return;
   unanswered_since_.erase(*host);
+  outlived_ranks_.insert(*host);
   if (std::holds_alternative<Attention>(body)) attention_until_ = now + 2 * kAttentionInterval;
   if (!round_) return;
 
@@ -68,9 +69,9 @@ bool Coordinator::has_work(const Placement& placement, std::span<const FailedHos
 
 void Coordinator::advance(const Placement& placement, std::span<const FailedHost> failed, size_t position,
                           Ballot highest, Time now) {
-  std::erase_if(unanswered_since_, [&](const auto& entry) {
-    return std::ranges::find(failed, entry.first, &FailedHost::host) == failed.end();
-  });
+  const auto is_well = [&](HostIndex host) { return !std::ranges::binary_search(failed, host, {}, &FailedHost::host); };
+  std::erase_if(unanswered_since_, [&](const auto& entry) { return is_well(entry.first); });
+  std::erase_if(outlived_ranks_, is_well);
   if (!round_) {
     due_since_ = has_work(placement, failed, position, now) ? std::min(due_since_, now) : kNever;
     if (due_since_ == kNever || now < rest_until_) return;
@@ -162,7 +163,8 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
     if (given_up) survey.given_up.insert(host);
     if (!placement.held(host) || round.promises.contains(host)) continue;
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
-    if ((went_silent || now - since >= patience_.with_holder) && placement.is_majority(votes_for_failure[host]))
+    const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
+    if ((machine_gone || now - since >= patience_.with_holder) && placement.is_majority(votes_for_failure[host]))
       survey.lost.insert(host);
   }
   for (const auto& [host, since] : waiting_since_)

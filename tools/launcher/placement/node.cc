@@ -79,6 +79,7 @@ void Node::handle_current(Token from, const Envelope& envelope, Time now) {
     else if (standby_ && offers_itself())
       send(from, *standby_);
   } else if (const auto* accept = std::get_if<Accept>(&envelope.body)) {
+    if (!acceptor_.has_accepted()) accepted_at_ = now;
     if (index()) send(from, acceptor_.on_accept(*accept));
   } else if (const auto* commit = std::get_if<Commit>(&envelope.body)) {
     for (const auto& [host, question] : commit->change.confirmations)
@@ -142,8 +143,15 @@ size_t Node::choose_coordinators(const Placement& placement, std::span<const Fai
   return position;
 }
 
+// A change whose coordinator has failed must be finished now. Left alone, it would be finished by the next round,
+// whenever that comes, and might then remove a host that has long been well again.
+bool Node::wants_attention(Time now) const {
+  const bool unfinished = acceptor_.has_accepted() && now - accepted_at_ > kPeerSilence && !retired_;
+  return index() && (leaving_ || !released_.empty() || !questions_.empty() || unfinished);
+}
+
 void Node::call_coordinators(Time now) {
-  if (!offers_itself() && !wants_attention()) {
+  if (!offers_itself() && !wants_attention(now)) {
     called_since_.clear();
     unanswered_since_ = kNever;
     return;
@@ -171,9 +179,9 @@ void Node::deliver_to_self(Time now) {
 }
 
 bool Node::busy(Time now) const {
-  if (offers_itself() || wants_attention()) return true;
+  if (offers_itself() || wants_attention(now)) return true;
   if (!placement_ || !index() || retired_) return false;
-  if (coordinator_.in_demand(now)) return true;
+  if (coordinator_.in_demand(now) || acceptor_.has_accepted()) return true;
   return std::ranges::count(coordinators_, index()) > 0 &&
          (coordinator_.has_ranks_to_place() || host_.any_rank_vacant() || placement_->any_can_go_home());
 }

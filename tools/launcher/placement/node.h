@@ -16,7 +16,7 @@ class Node {
   // What the node needs to know from the rest of the launcher.
   class Host {
    public:
-    virtual std::vector<FailedHost> failed_hosts(const Placement& placement) = 0;
+    virtual std::vector<FailedHost> failed_hosts(const Placement& placement) = 0;  // in the order of the hosts
     virtual bool any_rank_vacant() = 0;
     virtual Capacity capacity() = 0;
 
@@ -62,7 +62,7 @@ class Node {
   void take_answer(const Answer& answer);
   size_t choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now);
   void call_coordinators(Time now);
-  bool wants_attention() const { return index() && (leaving_ || !released_.empty() || !questions_.empty()); }
+  bool wants_attention(Time now) const;
   bool offers_itself() const { return standby_ && !retired_ && !index(); }
   HostReport report(const Placement& placement);
   Version version() const { return placement_ ? placement_->version() : kNoVersion; }
@@ -77,6 +77,7 @@ class Node {
 
   std::optional<Placement> placement_;
   Acceptor acceptor_;
+  Time accepted_at_{};
   Coordinator coordinator_;
   bool retired_ = false;
 
