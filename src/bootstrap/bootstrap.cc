@@ -21,7 +21,7 @@ class Alone final : public Allgather {
   void gather(ByteView mine, ByteSpan all, Time /*deadline*/) override { std::ranges::copy(mine, all.begin()); }
 };
 
-// The caller's own, which keeps its own time.
+// The allgather that the caller gave to halyard_init. No deadline can be imposed on it.
 class Callback final : public Allgather {
  public:
   explicit Callback(const halyard_init_options& options) : options_(options) {

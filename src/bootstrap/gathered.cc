@@ -27,7 +27,7 @@ struct SignedEndpoint {
   Proof proof;  // so that ranks with different secrets learn why they cannot connect
 };
 
-constexpr std::string_view kEndpointPurpose = "bootstrap: card";
+constexpr std::string_view kEndpointPurpose = "bootstrap: endpoint";
 
 std::string first_line_of(const std::string& path) {
   std::string line;

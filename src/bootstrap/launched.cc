@@ -34,7 +34,7 @@ Fd borrow(int control) {
   return Fd::checked(fcntl(control, F_DUPFD_CLOEXEC, 0), "keep the socket to the launcher");
 }
 
-// The launcher sees its own children exit, but needs help to see any further.
+// The launcher sees only its own children exit. For a process inside a wrapper it needs a pidfd.
 Fd pidfd_if_wrapped(const Fd& control) {
   if (is_under_valgrind()) return {};
   if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid()) return {};
@@ -67,7 +67,7 @@ class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
       : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
-    insist({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
+    report_reliably({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
     report_exit_status_later(control);
     addresses_ = select_addresses(settings);
   }
@@ -77,7 +77,7 @@ class Launched final : public Bootstrap {
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
-    insist({.kind = Report::Kind::kEndpoint,
+    report_reliably({.kind = Report::Kind::kEndpoint,
             .endpoint = mine,
             .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms)},
            self ? &self : nullptr);
@@ -95,27 +95,27 @@ class Launched final : public Bootstrap {
 
   // These may be lost: every rank hears every verdict, and the failure detector must not wait for a stopped launcher.
   void report_joined(Rank rank, const Endpoint& endpoint) override {
-    offer({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
+    try_report({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
   }
   void report_verdict(const Verdict& verdict) override {
-    if (verdict.cause != HALYARD_CAUSE_LEFT) offer({.kind = Report::Kind::kVerdict, .verdict = verdict});
+    if (verdict.cause != HALYARD_CAUSE_LEFT) try_report({.kind = Report::Kind::kVerdict, .verdict = verdict});
   }
   void report_eviction(const Eviction& eviction) override {
-    offer({.kind = Report::Kind::kEviction, .eviction = eviction});
+    try_report({.kind = Report::Kind::kEviction, .eviction = eviction});
   }
 
-  void report_page(const Fd& page) override { insist({.kind = Report::Kind::kPage}, &page); }
-  void report_evicted(const Verdict& reason) override { insist({.kind = Report::Kind::kEvicted, .verdict = reason}); }
-  void report_finalized() override { insist({.kind = Report::Kind::kFinalized}); }
+  void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
+  void report_evicted(const Verdict& reason) override { report_reliably({.kind = Report::Kind::kEvicted, .verdict = reason}); }
+  void report_finalized() override { report_reliably({.kind = Report::Kind::kFinalized}); }
 
   // A launcher that heard of this process's exit first would replace the ranks that fail because of it.
   void abort(int exit_status) override {
-    insist({.kind = Report::Kind::kAbort, .exit_status = exit_status});
+    report_reliably({.kind = Report::Kind::kAbort, .exit_status = exit_status});
     if (replaces_ranks_) await_socket(control_.get(), POLLIN, now() + kForAnAbortToSpread);
   }
 
   void report_checkpointing(bool saves_checkpoints) override {
-    insist({.kind = saves_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
+    report_reliably({.kind = saves_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
   }
   bool move_requested() const override { return has_flag(rank_, kAskedToMove); }
   std::vector<Rank> ranks_to_move() const override {
@@ -125,11 +125,11 @@ class Launched final : public Bootstrap {
       if (has_flag(rank, kListedToMove)) ranks.push_back(rank);
     return ranks;
   }
-  void report_ready_to_move() override { insist({.kind = Report::Kind::kReadyToMove}); }
+  void report_ready_to_move() override { report_reliably({.kind = Report::Kind::kReadyToMove}); }
 
-  void report_awaiting_replacement() override { offer({.kind = Report::Kind::kAwaitingReplacement}); }
+  void report_awaiting_replacement() override { try_report({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
-  void report_stranded() override { insist({.kind = Report::Kind::kStranded}); }
+  void report_stranded() override { report_reliably({.kind = Report::Kind::kStranded}); }
 
  private:
   // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.
@@ -138,17 +138,17 @@ class Launched final : public Bootstrap {
            (reinterpret_cast<const RankFlags*>(flags_.data())[rank].load(std::memory_order_acquire) & flag) != 0;
   }
 
-  bool offer(const Report& report) { return send_packet(control_, bytes_of(report)); }
+  bool try_report(const Report& report) { return send_packet(control_, bytes_of(report)); }
 
-  void insist(const Report& report, const Fd* attachment = nullptr) {
+  void report_reliably(const Report& report, const Fd* attachment = nullptr) {
     if (attachment && send_packet(control_, bytes_of(report), attachment)) return;
     const Time deadline = now() + kLauncherPatience;
-    while (!offer(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
+    while (!try_report(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
   }
 
   Welcome await_welcome(Time deadline) {
     if (!await_socket(control_.get(), POLLIN, deadline)) {
-      insist({.kind = Report::Kind::kOverdue});
+      report_reliably({.kind = Report::Kind::kOverdue});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherPatience))
         fail(HALYARD_TIMED_OUT, "the launcher did not answer within HALYARD_STARTUP_TIMEOUT");
     }

@@ -84,7 +84,7 @@ class Pmi final : public Allgather {
     }
   }
 
-  pid_t owner_ = getpid();  // a forked child must not say goodbye for it
+  pid_t owner_ = getpid();  // a forked child must not finalize its parent's session
   Fd socket_;
   Rank rank_;
   Rank size_;

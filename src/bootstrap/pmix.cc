@@ -102,7 +102,7 @@ class Pmix final : public Allgather {
     check(result.get(), "fence");
   }
 
-  pid_t owner_ = getpid();  // a forked child must not say goodbye for it
+  pid_t owner_ = getpid();  // a forked child must not finalize its parent's session
   void* library_;
   pmix_proc_t self_{};
   Rank size_ = 0;

@@ -24,7 +24,7 @@ class Allgather {
 
 std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_ptr<Allgather> allgather);
 
-// A launcher lets a process say goodbye once, and an MPI library in this process may need it after we have finalized.
+// A launcher lets a process finalize its session once, and an MPI library here may need it after Halyard has finalized.
 // So each of these is one session that lasts until the process exits.
 std::shared_ptr<Allgather> pmi_session(Time deadline);
 std::shared_ptr<Allgather> pmix_session();

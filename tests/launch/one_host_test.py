@@ -304,6 +304,25 @@ class Restarting(LaunchTest):
             self.expect(job, 0)
             self.assertEqual(job.out.count("incarnation"), 4, job)
 
+    def test_replacements_that_cannot_join_use_no_restarts(self):
+        down = self.folder / "down"
+        job = self.stepping(1, "sh", "-c", f'[ -e {down} ] && export HALYARD_INTERFACES=nothing0; exec "$@"', "wrapper")
+        down.touch()
+        job.signal_rank(1, signal.SIGKILL)
+        job.wait_for("no interface that is up", 4)
+        down.unlink()
+        job.wait_for("is stepping", 8)
+        self.finishes(job)
+
+    def test_a_rank_whose_replacements_always_crash_ends_the_job_and_the_first_failure_is_named(self):
+        broken = self.folder / "broken"
+        job = self.run_job(2, "sh", "-c", f'[ -e {broken} ] && exit 5; exec {MEMBER} steps {self.stop_file}',
+                           options=["--restarts", 20], STARTUP_TIMEOUT="6s", GRACE="0")
+        job.wait_for("is stepping", 2)
+        broken.touch()
+        job.signal_rank(1, signal.SIGKILL)
+        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no replacement joined.*last attempt exited with status 5")
+
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])
         self.expect(job, 7)

@@ -82,6 +82,38 @@ class Takeover(ClusterTest):
         self.assertEqual([each.wait() for each in (returned, idle, job.launchers[5])], [130] * 3, job)
 
 
+class GivingWay(ClusterTest):
+    def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
+        job = self.cluster(running=False)
+        job.program = ["sh", "-c", '[ -z "$BROKEN" ] && exec "$@"', "wrapper", *job.program]
+        job.environment["BROKEN"] = "yes"
+        job.start_spare(5)
+        del job.environment["BROKEN"]
+        job.start_all().await_stepping()
+        job.power_off(1)
+        job.launchers[5].wait_for("in place of host 1")
+        job.start_spare(6)
+        self.settled()
+        self.assertEqual(job.ranks_on(6), [2, 3])
+        job.finish()
+
+    def test_one_of_two_hosts_that_stay_cut_from_each_other_gives_way(self):
+        job = self.cluster(spares=[5])
+        network.drop(network.between([network[3]], [network[4]]), network.between([network[4]], [network[3]]))
+        until(lambda: self.takers_of(3) + self.takers_of(4), lambda: f"a takeover: {job}", 30)
+        self.settled()
+        job.finish()
+
+    def test_a_job_that_was_split_evenly_twice_comes_back_on_its_own_hosts(self):
+        job = self.cluster(hosts=4, ranks=8, spares=[5, 6])
+        for _ in range(2):
+            network.isolate([network[machine] for machine in (0, 1, 5)])
+            until(lambda: not any(job.ranks_on(machine) for machine in range(4)), lambda: f"both halves to stop: {job}")
+            network.heal()
+            self.settled()
+        job.finish()
+
+
 class Returning(ClusterTest):
     def test_a_paused_host_that_wakes_after_its_spare_took_over_becomes_a_spare(self):
         job = self.cluster(spares=[5])

@@ -40,6 +40,10 @@ std::vector<FailedHost> World::Machine::failed_hosts(const Placement& placement)
   return hosts;
 }
 
+bool World::Machine::has_members() {
+  return world.conditions_.chaotic || std::ranges::any_of(owned, [&](Rank rank) { return world.processes_[rank].runner == token; });
+}
+
 World::World(HostIndex hosts, Rank ranks, uint64_t seed, const Conditions& conditions)
     : options_{.ranks = ranks, .hosts = hosts}, conditions_(conditions), random_(seed) {
   std::vector<Holder> holders;

@@ -26,6 +26,7 @@ class World {
     Machine(World& world, Token token);
 
     std::vector<FailedHost> failed_hosts(const Placement& placement) override;
+    bool has_members() override;
     bool any_rank_vacant() override { return !world.failed_.empty(); }
     Capacity capacity() override { return {.free_bytes = free_bytes, .largest_rank_bytes = 100, .most_guests = 1000}; }
     bool active() const { return up && !paused; }

@@ -87,7 +87,8 @@ void Drains::note_cut_off() {
 }
 
 void Drains::note_joining() {
-  joining_timer_.set(kJoiningPatience, [this] {
+  const bool small = self_.options.hosts <= kMostHostsOnSmallNetwork;
+  joining_timer_.set(small ? kJoiningPatience : kJoiningPatienceOnLargeNetwork, [this] {
     if (!can_move() || parts_.admissions.any_member() || parts_.ranks.empty()) return;
     give_way();
     note_joining();

@@ -34,7 +34,7 @@ struct Child {
 __attribute__((no_sanitize("address", "thread", "undefined"))) int become_rank(void* argument) {
   const Child& child = *static_cast<Child*>(argument);
   ExecRequest& request = *child.request;
-  // The first copies only the descriptors that it leaves open. Before Linux 5.9 they must all be copied.
+  // close_range copies only the descriptors that it leaves open. Before Linux 5.9 they must all be copied.
   if (syscall(SYS_close_range, request.first_unwanted, ~0U, CLOSE_RANGE_UNSHARE) != 0 &&
       syscall(SYS_unshare, CLONE_FILES) != 0) {
     request.error = errno;

@@ -16,7 +16,7 @@ struct ExecRequest {
   char* const* environment = nullptr;
   int standard[3]{};
   int inherited[2]{};
-  int first_unwanted = 0;            // no descriptor from here up is the child's business
+  int first_unwanted = 0;            // the child closes every descriptor from this one up
   const cpu_set_t* cores = nullptr;  // null for all
   const rlimit* descriptor_limit = nullptr;
 

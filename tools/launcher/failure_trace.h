@@ -1,4 +1,5 @@
-// A launcher's hold on its ranks' pages, by which the first failure's trace includes even a rank that has crashed.
+// Writes the trace that HALYARD_TRACE asks for, at the first failure. The launcher keeps every rank's status page
+// mapped, so that the trace includes even a rank that has crashed.
 #pragma once
 
 #include <map>
@@ -15,9 +16,9 @@ class FailureTrace {
   explicit FailureTrace(const Self& self) : self_(self), path_(self.settings.trace_file) {}
 
   void keep(const Fd& page);
-  // Only the first call that finds any pages counts. It writes on a thread of its own.
+  // Starts writing the trace, on a thread of its own. Only the first call that finds any pages does so.
   void on_failure();
-  // Waits for that, and returns what to tell the user, if anything.
+  // Waits until the trace is written, and returns what to tell the user, if anything.
   std::optional<std::string> finish();
 
  private:

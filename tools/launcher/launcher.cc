@@ -55,6 +55,7 @@ int Launcher::run() {
 // and its vote for as long as they are needed. A spare simply waits until the hosts are done.
 void Launcher::run_until_the_end() {
   for (bool reported_done = false;; loop_.run_once()) {
+    reported_done = reported_done && local_work_done();
     if (!shutdown_.ending() && !reported_done && local_work_done()) {
       while (!shutdown_.ending() && !output_.flushed()) loop_.run_once(now() + 1ms);
       if (const int error = output_.error(); error != 0 && error != EPIPE)

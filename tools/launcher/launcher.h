@@ -59,6 +59,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) override {
     return vacancies_.failed_hosts(placement);
   }
+  bool has_members() override { return admissions_.any_member(); }
   bool any_rank_vacant() override { return admissions_.rank_table() && !admissions_.rank_table()->vacancies().empty(); }
   placement::Capacity capacity() override { return drains_.leaving() ? placement::Capacity{} : takeover_.capacity(); }
 

@@ -1,4 +1,8 @@
-// The launcher's event loop. A handler may destroy any Interest or Timer, its own included.
+// The launcher's event loop. A handler may destroy any FdWatch or Timer, its own included.
+//
+// It does not use the agent's Poller, which may hand a handler a stale event and takes only a few at a time. Here a
+// handler runs only if its own descriptor was ready, and everything that has arrived is read before any timer judges a
+// silence.
 #pragma once
 
 #include <sys/epoll.h>

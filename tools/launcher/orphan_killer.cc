@@ -17,7 +17,7 @@ OrphanKiller::OrphanKiller(size_t slots)
   pid_ = fork();
   if (pid_ < 0) fail_errno("start a process");
   lifeline_ = std::move(lifeline.write);
-  if (pid_ == 0) stand(lifeline.read.get());
+  if (pid_ == 0) wait_and_kill(lifeline.read.get());
 }
 
 OrphanKiller::~OrphanKiller() {
@@ -26,7 +26,7 @@ OrphanKiller::~OrphanKiller() {
   waitpid(pid_, nullptr, 0);
 }
 
-void OrphanKiller::stand(int lifeline) const {
+void OrphanKiller::wait_and_kill(int lifeline) const {
   prctl(PR_SET_NAME, "halyard-guard");
   setpgid(0, 0);  // out of reach of whatever is sent to the launcher's group
   block_signals();

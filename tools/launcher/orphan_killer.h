@@ -20,7 +20,7 @@ class OrphanKiller {
 
  private:
   std::span<pid_t> groups() const { return {reinterpret_cast<pid_t*>(shared_.data()), shared_.size() / sizeof(pid_t)}; }
-  [[noreturn]] void stand(int lifeline) const;
+  [[noreturn]] void wait_and_kill(int lifeline) const;
 
   Mapping shared_;
   Fd lifeline_;

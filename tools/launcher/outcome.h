@@ -12,9 +12,9 @@ namespace halyard::launcher {
 struct Ending {
   // In order of urgency.
   enum class Kind : uint8_t {
-    kFailure,    // the survivors get their grace
-    kInterrupt,  // they get SIGINT, and a few seconds
-    kAbort,      // they get a moment
+    kFailure,    // the surviving ranks have HALYARD_GRACE to exit
+    kInterrupt,  // they get SIGINT, and have kAfterInterrupt
+    kAbort,      // they have kAfterAbort
   };
 
   Kind kind = Kind::kFailure;
@@ -26,7 +26,7 @@ struct Ending {
 
 class Outcome {
  public:
-  // Returns whether that was news: the first ending, a better account of it, or a more urgent one.
+  // Returns whether it changes anything: the first ending, a better account of it, or a more urgent one.
   bool consider(const Ending& ending) {
     const bool better = !first_ || (ending.rank == first_->rank && ending.firsthand && !first_->firsthand);
     if (better) first_ = ending;

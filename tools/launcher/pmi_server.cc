@@ -64,7 +64,7 @@ std::string PmiServer::answer(Rank rank, const PmiLine& request) {
   if (command == "get_my_kvsname") return "cmd=my_kvsname kvsname=" + job_name_;
   if (command == "put") {
     store_[std::string(request.field("key"))] = request.field("value");
-    news_ += fmt::format("{} {}\n", request.field("key"), request.field("value"));
+    puts_ += fmt::format("{} {}\n", request.field("key"), request.field("value"));
     return "cmd=put_result rc=0 msg=success";
   }
   if (command == "init") {
@@ -84,7 +84,7 @@ std::string PmiServer::answer(Rank rank, const PmiLine& request) {
     listener_.on_abort(rank, std::atoi(std::string(request.field("exitcode")).c_str()));
     return {};
   }
-  // Spawning, whose request takes many lines, and the naming service.
+  // Spawning, whose request takes many lines, and the naming service are not supported.
   if (request.text() == "endcmd") return "cmd=spawn_result rc=-1";
   if (command.empty()) return {};
   return fmt::format("cmd={}_result rc=-1 msg=not_supported", command.substr(0, command.find('_')));
@@ -100,13 +100,13 @@ void PmiServer::enter_barrier(Rank rank) {
   in_barrier_.push_back(rank);
   listener_.on_barrier_entered();
   if (std::ssize(in_barrier_) != options_.block_of(options_.host_index).count) return;
-  const std::string news = std::exchange(news_, {});
-  const ByteView bytes = std::as_bytes(std::span(news));
+  const std::string puts = std::exchange(puts_, {});
+  const ByteView bytes = std::as_bytes(std::span(puts));
   listener_.on_barrier_full({bytes.begin(), bytes.end()});
 }
 
-void PmiServer::release(ByteView news) {
-  for (const std::string_view line : split({reinterpret_cast<const char*>(news.data()), news.size()}, '\n')) {
+void PmiServer::release(ByteView puts) {
+  for (const std::string_view line : split({reinterpret_cast<const char*>(puts.data()), puts.size()}, '\n')) {
     const size_t space = line.find(' ');
     store_[std::string(line.substr(0, space))] = line.substr(space + 1);
   }

@@ -17,8 +17,8 @@ class PmiServer {
    public:
     // A rank has entered the barrier.
     virtual void on_barrier_entered() = 0;
-    // All of this host's have. `release` should follow, with every host's `news`.
-    virtual void on_barrier_full(Bytes news) = 0;
+    // All this host's ranks have entered it. `release` should follow, with every host's `puts` joined together.
+    virtual void on_barrier_full(Bytes puts) = 0;
     virtual void on_abort(Rank rank, int exit_status) = 0;
 
    protected:
@@ -30,11 +30,11 @@ class PmiServer {
   void open(Rank rank, Fd socket);
 
   enum class Use { kNone, kUnfinished, kFinalized };
-  // Hears the last of a rank that has exited, and says how far it got.
+  // Reads the last requests of a rank that has exited, and says how far it got with PMI.
   Use close(Rank rank);
 
   bool barrier_in_progress() const { return !in_barrier_.empty(); }
-  void release(ByteView news);
+  void release(ByteView puts);
 
  private:
   struct Client {
@@ -56,7 +56,7 @@ class PmiServer {
   std::string job_name_;
   std::unordered_map<Rank, Client> clients_;
   std::unordered_map<std::string, std::string> store_;
-  std::string news_;  // a line of "KEY VALUE" for each put
+  std::string puts_;  // a line of "KEY VALUE" for each put
   std::vector<Rank> in_barrier_;
 };
 

@@ -8,20 +8,20 @@ namespace halyard::launcher {
 namespace {
 
 // A signal handler can be given nothing but globals.
-std::atomic<int> bell{-1};
+std::atomic<int> wake_pipe{-1};
 std::atomic<uint32_t> pending{0};
 
 void note(int signal) {
   const int saved = errno;
-  if (pending.fetch_or(1U << signal) == 0) std::ignore = write(bell, "", 1);
+  if (pending.fetch_or(1U << signal) == 0) std::ignore = write(wake_pipe, "", 1);
   errno = saved;
 }
 
 }  // namespace
 
 Signals::Signals(Loop& loop, std::function<void(int)> handler)
-    : handler_(std::move(handler)), interest_(loop, bell_.read.get(), [this] { deliver(); }) {
-  bell = bell_.write.get();
+    : handler_(std::move(handler)), interest_(loop, wake_pipe_.read.get(), [this] { deliver(); }) {
+  wake_pipe = wake_pipe_.write.get();
   pending = 0;
   struct sigaction action {};
   action.sa_handler = note;
@@ -39,12 +39,12 @@ Signals::Signals(Loop& loop, std::function<void(int)> handler)
 
 Signals::~Signals() {
   for (size_t i = 0; i < kCaught.size(); ++i) sigaction(kCaught[i], &before_[i], nullptr);
-  bell = -1;
+  wake_pipe = -1;
 }
 
 void Signals::deliver() {
-  char rings[64];
-  std::ignore = read(bell_.read.get(), rings, sizeof rings);
+  char drained[64];
+  std::ignore = read(wake_pipe_.read.get(), drained, sizeof drained);
   const uint32_t signals = pending.exchange(0);
   for (const int signal : kCaught)
     if (signals & (1U << signal)) handler_(signal);

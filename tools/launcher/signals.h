@@ -21,7 +21,7 @@ class Signals {
   void deliver();
 
   std::function<void(int)> handler_;
-  Pipe bell_{O_NONBLOCK};
+  Pipe wake_pipe_{O_NONBLOCK};
   FdWatch interest_;
   std::array<struct sigaction, kCaught.size()> before_{};
 };

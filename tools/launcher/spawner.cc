@@ -17,8 +17,8 @@
 namespace halyard::launcher {
 namespace {
 
-// The C library flushes each line only to a terminal, so when a person is watching, each rank gets one. They are
-// scarce.
+// The C library flushes each line only to a terminal, so when a person is watching, each rank gets a
+// pseudo-terminal. The system has only a few thousand, so a host with more ranks than this uses pipes.
 constexpr Rank kMostTerminals = 256;
 
 Fd keep(const Fd& end) {

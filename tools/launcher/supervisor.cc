@@ -157,7 +157,8 @@ void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
   someone_cut_off_ |= process.cut_off;
   if (process.fault.empty())
     process.fault = reason.process.rank == rank ? describe(reason.cause) : "lost touch with the job";
-  if (process.cut_off) parts_.drains.note_cut_off();
+  // A host that has lost its majority is replaced anyway, or else no host can be.
+  if (reason.cause == HALYARD_CAUSE_UNREACHABLE) parts_.drains.note_cut_off();
   if (parts_.admissions.replaces_ranks()) return process.kill_soon();
   on_hosts_lost();
   parts_.shutdown.end({.rank = rank, .text = fmt::format("rank {} {}", rank, process.fault)}, Tell::kNobody);

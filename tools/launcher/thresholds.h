@@ -36,6 +36,10 @@ constexpr Duration kVacancyReview = 250ms;
 constexpr unsigned kAttemptsBeforeGivingWay = 4;
 constexpr Duration kJoiningPatience = 5s;
 constexpr Duration kEvictionWindow = 60s;
+// In a job of more hosts than this, the first packet to a new peer can take seconds. The wait to join is then longer,
+// and connections to hubs are not started afresh in a hurry.
+constexpr size_t kMostHostsOnSmallNetwork = 32;
+constexpr Duration kJoiningPatienceOnLargeNetwork = 25s;
 // Evictions this close together are one occasion.
 constexpr Duration kSameEviction = 1s;
 

@@ -58,7 +58,11 @@ bool Coordinator::has_work(const Placement& placement, std::span<const FailedHos
                            Time now) const {
   if (attention_until_ > now) return true;
   if (position >= kCoordinators) return false;
-  if (std::ranges::any_of(failed, [&](const FailedHost& each) { return placement.held(each.host); })) return true;
+  // A launcher that is alive and replacing its ranks needs only an occasional look.
+  for (const FailedHost& each : failed) {
+    const bool answers = outlived_ranks_.contains(each.host) && !unanswered_since_.contains(each.host);
+    if (placement.held(each.host) && !each.given_up && (!answers || now >= rest_until_ + kStandbyInterval)) return true;
+  }
   const bool any_spare = spares(now) > 0;
   for (HostIndex host = 0; any_spare && host < placement.host_count(); ++host)
     if (!placement.held(host) && !is_given_up(failed, host)) return true;
@@ -153,8 +157,13 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
                                 Time now) {
   Survey survey;
   std::map<HostIndex, size_t> votes_for_failure;
+  size_t abstentions = 0;  // of hosts that have no rank left to hear a verdict
   for (const auto& [host, vote] : round.promises) {
     survey.reports[host] = vote.promise.report;
+    if (!vote.promise.report.has_members) {
+      abstentions += placement.votes_of(host);
+      continue;
+    }
     for (const HostIndex accused :
          std::set(vote.promise.report.failed_hosts.begin(), vote.promise.report.failed_hosts.end()))
       votes_for_failure[accused] += placement.votes_of(host);
@@ -164,7 +173,7 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
     if (!placement.held(host) || round.promises.contains(host)) continue;
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
     const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
-    if ((machine_gone || now - since >= patience_.with_holder) && placement.is_majority(votes_for_failure[host]))
+    if ((machine_gone || now - since >= patience_.with_holder) && placement.is_majority(votes_for_failure[host], abstentions))
       survey.lost.insert(host);
   }
   for (const auto& [host, since] : waiting_since_)

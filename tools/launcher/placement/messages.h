@@ -73,11 +73,12 @@ struct Prepare {
 // What a holder tells the coordinator about itself and the job.
 struct HostReport {
   std::vector<HostIndex> failed_hosts;  // those on which every rank has failed, by its own ranks' word
+  uint8_t has_members = 0;              // some rank there is in the job, so it hears verdicts
   Capacity capacity;
   std::vector<Question> questions;
   std::vector<Rank> released;  // guests that it has stopped, so that they can go home
   uint8_t leaving = 0;         // it has stopped all its ranks, and gives up its index
-  HALYARD_FIELDS(failed_hosts, capacity, questions, released, leaving)
+  HALYARD_FIELDS(failed_hosts, has_members, capacity, questions, released, leaving)
 };
 
 // The answer to a Prepare.

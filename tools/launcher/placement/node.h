@@ -17,6 +17,7 @@ class Node {
   class Host {
    public:
     virtual std::vector<FailedHost> failed_hosts(const Placement& placement) = 0;  // in the order of the hosts
+    virtual bool has_members() = 0;
     virtual bool any_rank_vacant() = 0;
     virtual Capacity capacity() = 0;
 

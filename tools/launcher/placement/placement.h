@@ -91,7 +91,7 @@ class Placement {
 
   // A holder has one vote for each of its ranks, which is also how the ranks count their own majority.
   size_t votes_of(HostIndex host) const { return held(host) ? ranks_on_[host].size() : 0; }
-  bool is_majority(size_t votes) const { return 2 * votes > total_votes_; }
+  bool is_majority(size_t votes, size_t abstentions = 0) const { return 2 * votes > total_votes_ - abstentions; }
 
  private:
   void move(std::span<const RankMove> moves);

@@ -134,6 +134,9 @@ Change plan(const Placement& placement, const Survey& survey) { return Planner(p
 bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind) {
   if (kind == Question::Kind::kSpareFree)
     std::erase_if(survey.spares, [](const Standby& each) { return each.last_resort; });
+  // If no rank is left anywhere, only the launchers that saw the ranks exit can bring the job back. A spare cannot.
+  if (std::ranges::none_of(survey.reports, [&](const auto& each) { return each.first != host && each.second.has_members; }))
+    return false;
   survey.reports[host].leaving = 1;
   Placement after = placement;
   after.apply(plan(placement, survey));

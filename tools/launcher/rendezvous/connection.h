@@ -20,7 +20,7 @@ class Connection {
 
   // Moves what bytes it can, and returns the messages that are now whole. The connection may be closed afterwards.
   std::vector<Message> pump();
-  // Only once it is proven.
+  // These may be called only once the connection is proven.
   void send(Encoded bytes);
   void send(Message message) { send(std::make_shared<Bytes>(encode(std::move(message)))); }
   // Closes this end once everything is sent. The other end then closes its own.

@@ -6,6 +6,7 @@
 #include <system_error>
 
 #include "base/error.h"
+#include "launcher/thresholds.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
 
@@ -13,17 +14,18 @@ namespace halyard::launcher::rendezvous {
 namespace {
 
 constexpr Duration kTick = 1s;
+// How many ticks of silence end a connection.
 constexpr int kTicksToConnect = 8;  // on a large virtual network the first packet can take seconds
-constexpr int kTicksOfSilence = 20;
+constexpr int kTicksOfSilence = 20;  // longer than the longest gap between pings
 constexpr int kTicksInDoubt = 3;
 constexpr int kTicksInHurry = 1;
-constexpr HostIndex kMostHostsToHurry = 32;  // a larger network pays dearly for each new connection
 
+// Between attempts to connect.
 constexpr Duration kShortestBackoff = 20ms;
 constexpr Duration kLongestBackoff = 1s;
-constexpr Duration kTimeToReconnect = 1500ms;
+constexpr Duration kTimeToReconnect = 1500ms;  // before a hub whose connection broke counts as gone
 constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
-constexpr Duration kHeadStart = 1s;            // for host 0, where launchers share a machine
+constexpr Duration kHeadStart = 1s;            // for host 0 to serve the address, where launchers share a machine
 
 }  // namespace
 
@@ -158,7 +160,7 @@ void HubClient::send(const Encoded& bytes) {
 }
 
 void HubClient::hurry() {
-  hurried_ = self_.options.hosts <= kMostHostsToHurry;
+  hurried_ = self_.options.hosts <= kMostHostsOnSmallNetwork;
   doubt();
 }
 

@@ -51,6 +51,11 @@ void Rendezvous::abandon(std::string reason) {
   listener_.on_ending({.kind = Ending::Kind::kAbort, .text = std::move(reason)});
 }
 
+void Rendezvous::rejoin() {
+  done_.reset();
+  send(join_of(self_, session_));
+}
+
 void Rendezvous::on_connected(HubClient& client) {
   client.send(join_of(self_, session_));
   for (const Progress& each : progress_) {

@@ -38,7 +38,7 @@ class Rendezvous final : HubClient::Owner {
 
   SessionId session() const { return session_; }
   // Self::host has changed.
-  void rejoin() { send(join_of(self_, session_)); }
+  void rejoin();
 
   // Gives this host's part of the topic's next round.
   void contribute(Topic topic, Bytes part);

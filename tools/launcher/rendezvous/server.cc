@@ -14,12 +14,12 @@ namespace {
 constexpr int kTicksToProve = 10s / Hub::kTick;
 constexpr int kTicksOfSilence = 30s / Hub::kTick;
 
-// The table for 4,096 ranks, sent to 1,000 hosts, is 197 MB. Sent at once it would overflow the first queue on the way,
+// The table for 4,096 ranks, sent to 1,000 hosts, is about 300 MB. Sent at once it would overflow the first queue on the way,
 // and leave each connection to its retransmit timer.
 constexpr size_t kBurst = kMiB;
 constexpr Duration kBurstGap = 10ms;
 
-// Every launcher may call at once, and each is a stranger at first.
+// How many unproven connections to allow. Every launcher may call at once, and each is unproven at first.
 size_t room_for_strangers(const JobOptions& options) {
   constexpr size_t kLeast = 16;
   const size_t needed = descriptors_for(options.block_of(0).count) + options.hosts;
@@ -38,7 +38,7 @@ Server::Server(Loop& loop, Fd listener, const Secret& secret, const Self& self)
   listening_.emplace(loop_, listener_.get(), [this] { accept_some(); });
 }
 
-// Fewer than the queue holds, so that each gets one pass of the loop before it can be evicted.
+// It accepts fewer than the queue of strangers holds, so that each gets one pass of the loop before it can be evicted.
 void Server::accept_some() {
   if (!ticker_.pending()) ticker_.set(Hub::kTick, [this] { tick(); });
   for (size_t count = 0; count < std::min<size_t>(64, most_strangers_ / 4); ++count) {
@@ -54,7 +54,7 @@ void Server::accept_some() {
   }
 }
 
-// From the longer queue, so that a flood of one kind does not push out a launcher that is passing through the other.
+// It evicts from the longer queue, so that a flood of one kind does not push out a launcher that is passing through the other.
 bool Server::evict_stranger() {
   const std::set<ConnectionId>& longer = mute_.size() > unproven_.size() ? mute_ : unproven_;
   if (longer.empty()) return false;

@@ -1,4 +1,5 @@
-// A hub's listening socket and connections. A stranger gets a few seconds and a place in a bounded queue.
+// A hub's listening socket and connections. A *stranger*, a caller that has not yet proved the secret, gets a few
+// seconds and a place in a bounded queue.
 #pragma once
 
 #include <set>
