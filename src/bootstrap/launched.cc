@@ -78,9 +78,9 @@ class Launched final : public Bootstrap {
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Fd self = pidfd_if_wrapped(control_);
     report_reliably({.kind = Report::Kind::kEndpoint,
-            .endpoint = mine,
-            .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms)},
-           self ? &self : nullptr);
+                     .endpoint = mine,
+                     .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms)},
+                    self ? &self : nullptr);
     const Welcome welcome = await_welcome(deadline);
     Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
     job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
@@ -105,7 +105,9 @@ class Launched final : public Bootstrap {
   }
 
   void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
-  void report_evicted(const Verdict& reason) override { report_reliably({.kind = Report::Kind::kEvicted, .verdict = reason}); }
+  void report_evicted(const Verdict& reason) override {
+    report_reliably({.kind = Report::Kind::kEvicted, .verdict = reason});
+  }
   void report_finalized() override { report_reliably({.kind = Report::Kind::kFinalized}); }
 
   // A launcher that heard of this process's exit first would replace the ranks that fail because of it.

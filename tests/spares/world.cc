@@ -41,7 +41,8 @@ std::vector<FailedHost> World::Machine::failed_hosts(const Placement& placement)
 }
 
 bool World::Machine::has_members() {
-  return world.conditions_.chaotic || std::ranges::any_of(owned, [&](Rank rank) { return world.processes_[rank].runner == token; });
+  return world.conditions_.chaotic ||
+         std::ranges::any_of(owned, [&](Rank rank) { return world.processes_[rank].runner == token; });
 }
 
 World::World(HostIndex hosts, Rank ranks, uint64_t seed, const Conditions& conditions)

@@ -17,6 +17,7 @@ Drains::Drains(Loop& loop, const Self& self, const Parts& parts)
       mailbox_(loop, self, [this](HostIndex host) { on_command(host); }),
       timer_(loop),
       killer_(loop),
+      eviction_timer_(loop),
       joining_timer_(loop),
       command_timer_(loop) {
   parts.rendezvous.subscribe<DrainRequest>([this](Token from, DrainRequest& request) { on_request(from, request); });
@@ -81,9 +82,18 @@ void Drains::give_way() {
   if (can_move() && !reason_) on_request(self_.token, {DrainReason::kUnreliable, tenure_});
 }
 
+// If the cut between two hosts lasts, a replacement here will get no further than its predecessor. So the host gives
+// way at once if that costs nothing, because every rank here has lost its work anyway. If some are in groups that still
+// step, it waits to be evicted a second time.
 void Drains::note_cut_off() {
   const Duration since_last = now() - std::exchange(cut_off_at_, now());
-  if (since_last > kSameEviction && since_last < kEvictionWindow) give_way();
+  if (since_last > kSameEviction && since_last < kEvictionWindow) return give_way();
+  eviction_timer_.set(kTimeToReportError, [this] {
+    const auto has_lost_its_work = [&](const auto& entry) {
+      return !entry.second.fault.empty() || entry.second.last_idle_at() > cut_off_at_ - kSameEviction;
+    };
+    if (std::ranges::all_of(parts_.ranks.processes(), has_lost_its_work)) give_way();
+  });
 }
 
 void Drains::note_joining() {

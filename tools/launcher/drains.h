@@ -83,6 +83,7 @@ class Drains {
       commands_;  // hosts that `halyard drain` is waiting for, and their holders' versions
   Timer timer_;
   Timer killer_;
+  Timer eviction_timer_;
   Timer joining_timer_;
   Timer command_timer_;
 };

@@ -44,6 +44,7 @@ void RankProcess::note(const Report& report) {
   }
   if (report.kind == Kind::kExiting && wrapped_) wrapped_->exit_status = report.exit_status;
   if (report.kind == Kind::kFinalized) wrapped_.reset();
+  if (report.kind == Kind::kAwaitingReplacement) last_idle_at_ = now();
   has_checkpointed_ |= report.kind == Kind::kCheckpointing;
   ready_to_move_ |= report.kind == Kind::kReadyToMove;
   stranded_ |= report.kind == Kind::kStranded;

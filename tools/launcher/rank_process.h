@@ -49,6 +49,8 @@ class RankProcess {
   bool reached_init() const { return reached_init_; }
   bool has_checkpointed() const { return has_checkpointed_; }
   bool ready_to_move() const { return ready_to_move_; }
+  // When it started, or last began to wait for a replacement. A process has no work in progress at such a time.
+  Time last_idle_at() const { return last_idle_at_; }
   bool stranded() const { return stranded_; }
   // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
   struct MemberFailure {
@@ -88,6 +90,7 @@ class RankProcess {
   std::optional<MemberFailure> member_failure_;
   Timer killer_{loop_};
   Timer stop_{loop_};
+  Time last_idle_at_ = now();
   bool killed_ = false;
   bool dismissed_ = false;
   bool reached_init_ = false;

@@ -173,7 +173,8 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
     if (!placement.held(host) || round.promises.contains(host)) continue;
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
     const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
-    if ((machine_gone || now - since >= patience_.with_holder) && placement.is_majority(votes_for_failure[host], abstentions))
+    if ((machine_gone || now - since >= patience_.with_holder) &&
+        placement.is_majority(votes_for_failure[host], abstentions))
       survey.lost.insert(host);
   }
   for (const auto& [host, since] : waiting_since_)

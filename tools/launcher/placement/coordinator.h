@@ -77,7 +77,7 @@ class Coordinator {
   Time guests_tried_at_{};
   std::map<Token, Spare> spares_;
   std::map<HostIndex, Time> unanswered_since_;  // for failed hosts, counted only while a majority does answer
-  std::set<HostIndex> outlived_ranks_;  // failed hosts whose launchers have been heard from since
+  std::set<HostIndex> outlived_ranks_;          // failed hosts whose launchers have been heard from since
   std::map<HostIndex, Time> waiting_since_;     // for vacant indices that still have ranks
 };
 

@@ -98,7 +98,8 @@ void Node::take_answer(const Answer& answer) {
 }
 
 HostReport Node::report(const Placement& placement) {
-  HostReport report{.has_members = host_.has_members(), .questions = questions_, .released = released_, .leaving = leaving_};
+  HostReport report{
+      .has_members = host_.has_members(), .questions = questions_, .released = released_, .leaving = leaving_};
   for (const FailedHost& failed : host_.failed_hosts(placement)) report.failed_hosts.push_back(failed.host);
   report.capacity = host_.capacity();
   if (retired_) report.capacity.most_guests = 0;

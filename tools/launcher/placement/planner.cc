@@ -135,7 +135,8 @@ bool answer(const Placement& placement, Survey survey, HostIndex host, Question:
   if (kind == Question::Kind::kSpareFree)
     std::erase_if(survey.spares, [](const Standby& each) { return each.last_resort; });
   // If no rank is left anywhere, only the launchers that saw the ranks exit can bring the job back. A spare cannot.
-  if (std::ranges::none_of(survey.reports, [&](const auto& each) { return each.first != host && each.second.has_members; }))
+  if (std::ranges::none_of(survey.reports,
+                           [&](const auto& each) { return each.first != host && each.second.has_members; }))
     return false;
   survey.reports[host].leaving = 1;
   Placement after = placement;

@@ -15,7 +15,7 @@ namespace {
 
 constexpr Duration kTick = 1s;
 // How many ticks of silence end a connection.
-constexpr int kTicksToConnect = 8;  // on a large virtual network the first packet can take seconds
+constexpr int kTicksToConnect = 8;   // on a large virtual network the first packet can take seconds
 constexpr int kTicksOfSilence = 20;  // longer than the longest gap between pings
 constexpr int kTicksInDoubt = 3;
 constexpr int kTicksInHurry = 1;

@@ -14,8 +14,8 @@ namespace {
 constexpr int kTicksToProve = 10s / Hub::kTick;
 constexpr int kTicksOfSilence = 30s / Hub::kTick;
 
-// The table for 4,096 ranks, sent to 1,000 hosts, is about 300 MB. Sent at once it would overflow the first queue on the way,
-// and leave each connection to its retransmit timer.
+// The table for 4,096 ranks, sent to 1,000 hosts, is about 300 MB. Sent at once it would overflow the first queue on
+// the way, and leave each connection to its retransmit timer.
 constexpr size_t kBurst = kMiB;
 constexpr Duration kBurstGap = 10ms;
 
@@ -54,7 +54,8 @@ void Server::accept_some() {
   }
 }
 
-// It evicts from the longer queue, so that a flood of one kind does not push out a launcher that is passing through the other.
+// It evicts from the longer queue, so that a flood of one kind does not push out a launcher that is passing through the
+// other.
 bool Server::evict_stranger() {
   const std::set<ConnectionId>& longer = mute_.size() > unproven_.size() ? mute_ : unproven_;
   if (longer.empty()) return false;
