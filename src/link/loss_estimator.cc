@@ -17,6 +17,14 @@ void LossEstimator::raise_to_report(Level level, Time now) {
   update();
 }
 
+// The short timeouts of a lossy network sometimes find a healthy path late, and that must not keep them short.
+void LossEstimator::on_dead_path(Time now) {
+  advance(now);
+  if (any()) return;
+  reported_rate_ = kDeadPathLossRate;
+  update();
+}
+
 void LossEstimator::decay(Time now) {
   const double kept = std::exp(-in_seconds(now - decayed_at_) / in_seconds(kLossMemory));
   decayed_at_ = now;

@@ -42,6 +42,8 @@ constexpr Duration kLossDecayPeriod = 10ms;
 constexpr double kMinLossSamplePackets = 500;
 // A lower rate counts as none, because early probes would then cost more than the losses do.
 constexpr double kNegligibleLossRate = 1.0 / 8192;
+// A dead path counts as this rate, which lasts about 3 s. The peer hears of it, and so leaves that path sooner too.
+constexpr double kDeadPathLossRate = 0.001;
 // From here until the rate is negligible again, loss is heavy, and sockets are tuned for it. Below it the usual
 // settings are faster.
 constexpr double kHeavyLossRate = 0.004;

@@ -379,6 +379,56 @@ def black_hole(setting, seconds=10, hosts=4, ranks=8):
 
 
 @scenario()
+def rate_limited(setting, hosts=3):
+    """A link that is slow but loses nothing draws almost no probes, whatever the size of its packets."""
+    network = Network(hosts, whole_packets=True, mtu=60000)
+    for machine in network:
+        machine.throttle("500mbit", latency="1s")
+    reports = {}
+    for mtu in 1500, 9000, 60000:
+        for machine in network:
+            machine.output("ip", "link", "set", "eth0", "mtu", str(mtu))
+        job = NetworkJob(setting, network, hosts, hosts)
+        for host in range(hosts):
+            job.launch(host, "bench", "halo", "--json", "--grid", f"{hosts}x1x1", "--steps", 600)
+        job.await_exit(120)
+        reports[mtu] = report = report_of(job.launchers[0].out)
+        expect(report["wrong"] == 0 and report["probes"] < 0.05 * 600 * 2 * hosts, f"at an MTU of {mtu}: {report}")
+    return reports
+
+
+@scenario()
+def loss_comes_and_goes(setting, hosts=3):
+    """Loss that begins in a running job has its sockets tuned for it, and when it ends they are replaced by plain ones."""
+    network = Network(hosts, whole_packets=True)
+    if not re.search(r"under loss +bbr$", network[0].output(setting.halyard, "info"), re.MULTILINE):
+        return {"skipped": "this kernel refuses BBR, by which a tuned socket is recognised"}
+    job = NetworkJob(setting, network, hosts, hosts)
+    for host in range(hosts):
+        job.launch(host, "bench", "halo", "--grid", f"{hosts}x1x1", "--rate", 100, "--seconds", 200)
+
+    def paths():
+        lines = network[0].output("ss", "-tniHO", "state", "established").splitlines()
+        return [line for line in lines if f":{RENDEZVOUS_PORT} " not in line and "bytes_sent" in line]
+
+    def carrying_strips():
+        return any(int(re.search(r"bytes_sent:(\d+)", line)[1]) > 10_000_000 for line in paths())
+
+    def tuned():
+        return any(" bbr " in line for line in paths())
+
+    until(carrying_strips, "strips to flow", START_SECONDS, interval=0.1)
+    expect(not tuned(), f"a socket was tuned for loss before there was any: {paths()}")
+    began = time.time()
+    network.lose(2)
+    until(tuned, "a socket to be tuned for loss", 10, interval=0.05)
+    noticed = time.time()
+    network.heal()
+    until(lambda: carrying_strips() and not tuned(), lambda: f"plain sockets to carry the strips: {paths()}", 30, interval=0.1)
+    return {"noticed_s": round(noticed - began, 2), "forgotten_s": round(time.time() - noticed, 2)}
+
+
+@scenario()
 def halved_strips(setting, hosts=4):
     """Where packets are large, and a queue makes host 0 far, both paths to a peer carry strips, and outlive resets."""
     network = Network(hosts, mtu=60000)

@@ -90,6 +90,19 @@ TEST_P(Exchange, ALostRetransmissionIsHedgedOnTheOtherPath) {
   EXPECT_EQ(left.counters().hedges.get(), 1U);
 }
 
+TEST_P(Exchange, ADeadPathDoesNotCostEachEndALongTimeoutInTurn) {
+  connect({});
+  run_for(100ms);
+  world.run_for(200ms);
+  world.tcp(0).lose_until = {kNever, kNever};
+  const Time began = world.now;
+  for (Process* sender : {&left, &right}) {
+    const Record& strip = sender->issue(kStream, 0, kStrip);
+    EXPECT_TRUE(world.run([&] { return strip.updated; }, began + 10s));
+  }
+  EXPECT_LT(world.now - began, 90ms);
+}
+
 // One sender, on paths whose faults are staged by hand.
 class LossTimers : public testing::Test {
  protected:

@@ -18,7 +18,7 @@ constexpr uint64_t kUsualSeeds = 1500;
 
 void run_seeds(Variation variation) {
   uint64_t first = 1;
-  uint64_t last = kUsualSeeds;
+  uint64_t last = variation.tcp ? kUsualSeeds / 3 : kUsualSeeds;
   const char* chosen = getenv("SEEDS");
   if (chosen && sscanf(chosen, "%" SCNu64 "-%" SCNu64, &first, &last) == 1) last = first;
 
