@@ -113,6 +113,19 @@ class Jobs(unittest.TestCase):
         for launcher in launchers:
             self.assertNotIn("incarnation 1", launcher.finish())
 
+    def test_a_spare_takes_a_lost_hosts_ranks(self):
+        program = MEMBER, "steps", self.stop_file
+        meeting = "[fd00:a::1]:7000,[fd00:a::2]:7000"
+        lost, *launchers = [self.host(index, *program, rendezvous=meeting) for index in range(HOSTS)]
+        spare = self.start(2, "run", "-n", 2 * HOSTS, "--hosts", HOSTS, "--spare", "--rendezvous", meeting,
+                           "--restarts", 2, "--", *program)
+        lost.wait_for("is stepping", 2)
+        lost.process.kill()
+        spare.wait_for("is stepping", 2)
+        self.stop_file.touch()
+        for launcher in *launchers, spare:
+            launcher.finish()
+
     def test_ranks_with_different_versions_are_told_so(self):
         shell("ip -n h2 address add 192.0.2.3/24 dev neta")
         self.addCleanup(shell, "ip -n h2 address del 192.0.2.3/24 dev neta")

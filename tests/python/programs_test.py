@@ -1,8 +1,10 @@
 """Whole Python programs, as a user starts, interrupts and installs them. PYTHON names an interpreter with NumPy."""
 import os
+import random
 import subprocess
 import tempfile
 import textwrap
+import time
 import unittest
 from pathlib import Path
 
@@ -81,6 +83,7 @@ class Endings(unittest.TestCase):
             checkpoint.run(work)
             """), restarts=1) as job:
             self.assertEqual((job.finish(), job.lines), (1, []), job)
+            self.assertIn("rank 1 exited with status 1", job.errors[-1])
 
     def test_an_abort_gives_the_job_its_status(self):
         with start(3, script("halyard.init(); halyard.abort(7) if halyard.rank() == 2 else time.sleep(600)")) as job:
@@ -139,6 +142,45 @@ class Recovery(WithFolder):
             lines, again = self.wave(6, "--crash", victim, hosts=hosts)
             self.assertEqual((lines[-1], again), (result, picture))
             self.assertRegex(lines[-2], "starting at step (50|100)$")
+
+    def test_kills_at_random_moments_change_no_bit(self):
+        """The ranks step until told to stop, and then compare their state with that of one process that did it all."""
+        stop, dice = self.folder / "stop", random.Random(7)
+        with start(6, script(f"""
+            halyard.init(resilient=True)
+            initial = np.random.default_rng(1).integers(0, 1 << 63, (48, 40), "uint64")
+            grid = halyard.Grid(initial.shape, periodic=True)
+            state = dict(u=grid.zeros(1, "uint64"), new=grid.zeros(1, "uint64"))
+            field = grid.add_field(state["u"], 1)
+            grid.commit()
+            state["u"][field.owned] = initial[grid.block.slices]
+            checkpoint = halyard.Checkpoint(state, interval_steps=7)
+            def mixed(u):
+                return 3 * u[1:-1, 1:-1] + (u[2:, 1:-1] ^ u[:-2, 1:-1] >> 7) + (u[1:-1, 2:] ^ u[1:-1, :-2] >> 5)
+            def work(first):
+                for step in range(first, 1 << 60):
+                    checkpoint.step(step)
+                    field.bind(state["u"])
+                    if step == first + 20 and halyard.rank() == 0:
+                        print("stepping")
+                    if step % 20 == 0 and halyard.world.allreduce(int(os.path.exists("{stop}"))):
+                        break
+                    grid.exchange()
+                    state["new"][field.owned] = mixed(state["u"])
+                    state["u"], state["new"] = state["new"], state["u"]
+                whole = initial
+                for _ in range(step):
+                    whole = mixed(np.pad(whole, 1, "wrap"))
+                print("right" if (field.array[field.owned] == whole[grid.block.slices]).all() else "wrong")
+            checkpoint.run(work)
+            """), restarts=8, hosts=3, OMP_NUM_THREADS="1") as job:
+            for kill in range(8):
+                job.wait_for("stepping", kill + 1)
+                time.sleep(dice.uniform(0, 0.02))
+                job.kill(dice.randrange(6))
+            job.wait_for("stepping", 9)
+            stop.touch()
+            self.assertEqual((job.finish(), job.count("right"), job.count("wrong")), (0, 6, 0), job)
 
     def test_a_new_job_resumes_from_a_directory_only_with_the_same_blocks_and_types(self):
         def run(placement="last_fastest", dtype="float64"):

@@ -7,6 +7,7 @@ import sys
 from types import SimpleNamespace
 from typing import Any, Callable, Literal, Mapping, TypeVar
 
+from . import _job
 from ._arrays import Array, checked, first_element
 from ._errors import Error, check, result_of
 from ._grid import _grids
@@ -96,6 +97,10 @@ class Checkpoint:
                 result, failure = work(first[0]), None
             except Error as error:
                 status[0], failure = error.status, error
+            except SystemExit as leaving:
+                if leaving.code:  # an exit handler cannot see the status, and would finalize as if all were well
+                    _job.failing = True
+                raise
             self._follow_state()
         if failure and failure.status == status[0]:
             raise failure

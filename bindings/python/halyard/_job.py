@@ -11,6 +11,7 @@ from ._errors import Error, check, result_of
 from ._library import c_string, ffi, lib, sized
 
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
+failing = False  # the program is known to be exiting with an error
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
 
 
@@ -61,7 +62,7 @@ def finalize() -> None:
 def _finalize_at_exit() -> None:
     if _joined_pid != os.getpid():
         return
-    if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+    if failing or (hasattr(sys, "last_value") and not hasattr(sys, "ps1")):
         lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
         return
     try:
