@@ -13,8 +13,8 @@ Each launcher needs the number of hosts, its own index and a rendezvous. The fir
 A node's name is not always a host name, as with several daemons on one machine. Asking `scontrol` every time would send three requests from each of 1,000 launchers, so it is asked only for
 a name that does not resolve. Spares need no option of their own: they are the tasks beyond `--hosts`.
 
-`srun`'s status is its worst task's, so a job that survives a lost node looks like a failure. The batch script has each launcher write its own status to one file, and believes the last. If a
-cut-off launcher gives up after the others have finished, the job is requeued needlessly, and resumes near its end.
+`srun`'s status is its worst task's, so a job that survives a lost node looks like a failure. One launcher's success is no proof either, since a drained one exits with 0 and the job
+may fail later. So the batch script believes a majority of the launchers. A job that finishes on fewer machines than that is requeued needlessly, and resumes near its end.
 
 ## The Debian package
 

@@ -54,7 +54,7 @@ void check_is_section(const SegyFile& file, bool has_line_numbers) {
   for (int byte = 1; byte < SEGY_TRACE_HEADER_SIZE; byte += 4)
     if (repeats_evenly(read_field(file, byte)))
       file.refuse(
-          fmt::format("the numbers at byte {} suggest a 3-D volume, but those at bytes 189 and 193 do not; {}, "
+          fmt::format("the numbers at byte {} suggest a 3-D volume, but its line numbers do not; {}, "
                       "or give --section if it is a 2-D line",
                       byte, kChooseBytes));
   if (!has_line_numbers && is_constant(read_field(file, SEGY_TR_ENSEMBLE)))

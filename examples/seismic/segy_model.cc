@@ -26,19 +26,34 @@ double depth_interval(const SegyFile& file) {
   file.refuse(fmt::format("the unit of its sample interval, {}, is in doubt; give --depth-spacing", interval));
 }
 
-// The distance from one trace to another that is `steps` cells away, for each cell, in the file's unit of length. It is
-// 0 if the file has no coordinates, or has them as angles.
-double trace_interval(const SegyFile& file, int from, int to, int steps) {
-  if (steps == 0 || file.int16_field(from, SEGY_TR_COORD_UNITS) > 1) return 0;
+// How far a line of traces may bend, and how much one step along it may differ from the mean, as rounded coordinates
+// do.
+constexpr double kMostExtraLength = 0.02, kMostStepError = 0.5;
+
+// The distance between neighbours on a line of traces, in the file's unit of length. It is 0 if the file has no
+// coordinates, or has them as angles.
+double trace_interval(const SegyFile& file, const std::vector<int>& line) {
+  if (line.size() < 2 || file.int16_field(line[0], SEGY_TR_COORD_UNITS) > 1) return 0;
   const auto coordinate = [&](int trace, int byte) {
     const double stored = file.int32_field(trace, byte), scalar = file.int16_field(trace, SEGY_TR_SOURCE_GROUP_SCALAR);
     return scalar < 0 ? stored / -scalar : stored * std::max(scalar, 1.0);
   };
   for (const int x : {SEGY_TR_CDP_X, SEGY_TR_SOURCE_X, SEGY_TR_GROUP_X}) {
-    const int y = x + 4;
-    const double distance =
-        std::hypot(coordinate(to, x) - coordinate(from, x), coordinate(to, y) - coordinate(from, y));
-    if (distance > 0) return distance / steps;
+    const auto distance = [&, y = x + 4](int from, int to) {
+      return std::hypot(coordinate(to, x) - coordinate(from, x), coordinate(to, y) - coordinate(from, y));
+    };
+    const double straight = distance(line.front(), line.back()), interval = straight / (line.size() - 1);
+    if (straight == 0) continue;
+    double length = 0, worst = 0;
+    for (size_t index = 1; index < line.size(); ++index) {
+      const double step = distance(line[index - 1], line[index]);
+      length += step;
+      worst = std::max(worst, std::abs(step - interval));
+    }
+    if (length > (1 + kMostExtraLength) * straight || worst > kMostStepError * interval)
+      file.refuse(
+          "the traces of a line are not evenly spaced on a straight line; check the line numbers, or give --spacing");
+    return interval;
   }
   return 0;
 }
@@ -50,9 +65,12 @@ StoredModel open_segy_model(const ModelOptions& options) {
   const auto layout = std::make_shared<const TraceLayout>(find_layout(file, options));
   const bool in_feet = file.binary_field(SEGY_BIN_MEASUREMENT_SYSTEM) == kFeet;
 
-  const int origin = layout->trace_at(0, 0), last_x = layout->length - 1, last_y = layout->width - 1;
-  Metres spacing{trace_interval(file, origin, layout->trace_at(last_x, 0), last_x),
-                 trace_interval(file, origin, layout->trace_at(0, last_y), last_y),
+  std::vector<int> along_x(layout->length), along_y(layout->width);
+  for (int x = 0; x < layout->length; ++x) along_x[x] = layout->trace_at(x, 0);
+  for (int y = 0; y < layout->width; ++y) along_y[y] = layout->trace_at(0, y);
+  // Headers that the command line overrides are not read, so they cannot cause a refusal.
+  Metres spacing{options.spacing[0] > 0 ? 0 : trace_interval(file, along_x),
+                 options.spacing[1] > 0 ? 0 : trace_interval(file, along_y),
                  options.spacing[2] > 0 ? 0 : depth_interval(file)};
   for (double& length : spacing) length *= in_feet ? kMetresPerFoot : 1;
   return {.size = {layout->length, layout->width, file.samples()},

@@ -34,13 +34,14 @@ requeue() {
 }
 trap 'requeue "the time limit is near"' USR1
 
-# srun reports a failure if any node was lost, even when the job finished without it. So each launcher writes down its
-# own status, and the last one stands. srun runs in the background, because bash takes a trap only between commands.
-outcome=.halyard-status-$SLURM_JOB_ID
-rm -f "$outcome"
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c '"$@"; echo $? >"$0"' "$outcome" \
+# srun reports a failure if any node was lost, even when the job finished without it, and a drained launcher exits with 0
+# though the job may fail later. So each launcher that ends well leaves a file, and a majority decides.
+# srun runs in the background, because bash takes a trap only between commands.
+ended_well=.halyard-$SLURM_JOB_ID
+rm -rf "$ended_well" && mkdir "$ended_well"
+trap 'rm -rf "$ended_well"' EXIT
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c '"$@" && touch "$0/$SLURM_PROCID"' "$ended_well" \
   halyard run -n $((hosts * ranks_per_node)) --hosts $hosts --restarts "$restarts" -- "$@" &
 wait
 
-status=$(cat "$outcome" && rm "$outcome")
-[ "$status" = 0 ] || requeue "the job has failed"
+[ "$(find "$ended_well" -type f | wc -l)" -gt $((hosts / 2)) ] || requeue "the job has failed"

@@ -95,6 +95,8 @@ class Models(WithModel):
         for crossline, order in itertools.product((None, 21), ("inline", "crossline")):
             self.assert_refused("byte 9 suggest a 3-D volume", *self.segy(inline=9, crossline=crossline, order=order))
         self.assert_refused("no line or CDP numbers", *self.segy(inline=None, crossline=None))
+        # Only its coordinates give this one away.
+        self.assert_refused("not evenly spaced on a straight line", *self.segy(inline=None, crossline=None, step=(11, 13)), "--section")
 
     def test_the_headers_give_the_spacing(self):
         wanted = self.outcome(*self.segy(), "--spacing", "12.5x15", "--depth-spacing", 5)
