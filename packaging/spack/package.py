@@ -29,6 +29,7 @@ class Halyard(CMakePackage):
     depends_on("hwloc@2:")
     depends_on("libsodium")
     depends_on("isa-l")
+    depends_on("highway@1:")
     depends_on("liburing@2.2:", when="+uring")
     depends_on("pmix", when="+pmix")
 
