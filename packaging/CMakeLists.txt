@@ -60,6 +60,7 @@ install(DIRECTORY slurm kubernetes container DESTINATION ${CMAKE_INSTALL_DOCDIR}
 install(FILES ${top}/bindings/fortran/heat.f90 DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples/fortran)
 # A .mod file serves only the compiler that wrote it, so users of another one need the source.
 install(DIRECTORY ${top}/bindings/fortran DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard PATTERN heat.f90 EXCLUDE)
+install(FILES fortran-source.cmake DESTINATION ${CMAKE_INSTALL_DATADIR}/halyard/fortran RENAME CMakeLists.txt)
 
 # The man pages are made by running the programs, which a cross build cannot do.
 find_program(help2man help2man)
