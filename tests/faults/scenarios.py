@@ -9,10 +9,12 @@ import sys
 import time
 
 import host_faults
+import spare_faults
 import stranger as attacks
 from check_job import CheckJob, NetworkJob, expect_clean, report_of
 from harness import Network, expect, send_signal, until
 from harness.job import RENDEZVOUS_PORT
+from moving_job import MovingJob
 
 SCENARIOS = {}
 
@@ -130,6 +132,28 @@ def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=1
         job.await_running()
     time.sleep(1)
     return _expect_answers(job.finish())
+
+
+@scenario()
+def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spares=3, ranks=14, groups=1, rate=40,
+           state="2MiB", megabits=400, compress="on", loss=0.0):
+    """Hosts are lost, paused, cut off and drained while the stencil load runs, and spares take their ranks."""
+    network = Network(hosts + spares)
+    for machine in network:  # so that a save, a restore and a rebuild each last long enough to be hit
+        machine.throttle(f"{megabits}mbit")
+        machine.add_firewall(loss)
+    options = {"groups": groups, "rate": rate, "strip-bytes": "16K", "state-bytes": state, "checkpoint-every": rate}
+    job = MovingJob(setting, network, hosts, ranks, options, {"HALYARD_COMPRESS": compress}).start_all()
+    deck = kinds.split(",") * rounds
+    setting.rng.shuffle(deck)
+    for kind in deck:
+        began = time.time()
+        for rank in range(ranks):  # losses count together until the redundancy has been rebuilt
+            job.await_event("saved", began, lambda process: process.rank == rank)
+        time.sleep(setting.rng.uniform(0, 1))
+        print(f"{time.time():.2f} {kind}", file=sys.stderr, flush=True)
+        spare_faults.KINDS[kind](job, setting.rng)
+    return job.finish()
 
 
 @scenario()

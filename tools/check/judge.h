@@ -47,6 +47,8 @@ struct JudgeOptions {
   bool faults_known = true;
   // How far clocks, and the faults' times, may be out. It never lengthens the 3 s.
   double skew = 0;
+  // Whether these are the records of one host, which may have been a spare that was never needed.
+  bool may_be_empty = false;
 };
 
 // The records may be those of some hosts only, and may lack their traffic.

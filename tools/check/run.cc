@@ -52,7 +52,7 @@ std::vector<Step> complete_workload(Options& options) {
   if (workload.batch_bytes < 64 || workload.batch_bytes > 256 * kMiB)
     fail(HALYARD_INVALID_ARGUMENT, "--bytes must be from 64 to 256MiB");
   workload.recover = job.restarts > 0;
-  workload.host = static_cast<int>(job.host_index);
+  workload.host = job.spare ? -1 : static_cast<int>(job.host_index);
 
   if (workload.strip_bytes < 64 || workload.strip_bytes > 256 * kMiB || workload.state_bytes < 64)
     fail(HALYARD_INVALID_ARGUMENT, "--strip-bytes must be from 64 to 256MiB, and --state-bytes at least 64");
@@ -67,6 +67,7 @@ std::vector<Step> complete_workload(Options& options) {
   if (chosen && schedule.empty())
     fail(HALYARD_INVALID_ARGUMENT, "none of these --faults fits in the run; give it more --seconds, or more ranks");
   workload.share_faults = job.hosts > 1 && !schedule.empty();
+  if (job.spare) schedule.clear();
   return schedule;
 }
 
@@ -102,6 +103,7 @@ int run(Options options) {
     throw;
   }
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
+  options.terms.may_be_empty = options.job.hosts > 1;
   const Outcome outcome = judge_and_report(options, {workload.records});
   const bool right = outcome.right && status == 0;
   if (keep || !right || !options.terms.faults_known)
