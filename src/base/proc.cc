@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -37,6 +38,14 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   return KernelStatus{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
                       Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
                       static_cast<uint64_t>(number(kStartTicks))};
+}
+
+// The last field of /proc/PID/stat is the wait status that the process will have.
+int signal_being_dumped(pid_t pid) {
+  if (read_proc_file(pid, "status").find("CoreDumping:\t1") == std::string::npos) return 0;
+  const std::string stat = read_proc_file(pid, "stat");
+  const int signal = WTERMSIG(std::atoi(stat.c_str() + (stat.rfind(' ') + 1)));
+  return signal != 0 ? signal : SIGABRT;  // Linux before 5.17 does not show it yet
 }
 
 bool is_under_valgrind() {

@@ -25,6 +25,9 @@ std::string read_proc_file(pid_t pid, const char* name);
 // From /proc/PID/stat, which a process has until it has been reaped. Nothing if that cannot be read.
 std::optional<KernelStatus> kernel_status_of(pid_t pid);
 
+// The signal that has killed the process, while the kernel is writing its core dump. Otherwise 0.
+int signal_being_dumped(pid_t pid);
+
 // Whether this process runs under Valgrind, whose older versions print a warning for each system call that they lack.
 bool is_under_valgrind();
 

@@ -1,6 +1,7 @@
 // How a process finds its job.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -33,6 +34,8 @@ struct Job {
     uint32_t launcher_id = 0;
   };
   std::optional<Machine> machine;  // if empty, as in `endpoints[rank]`
+  // If set, it says whether the launcher has just stopped and continued the whole job. Valid while the Bootstrap lives.
+  std::function<bool()> was_suspended;
 
   // Returns `mine` with the fields filled in that say where this process runs.
   Endpoint locate(Endpoint mine = {}) const {

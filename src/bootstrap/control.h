@@ -48,6 +48,7 @@ using RankFlags = std::atomic<uint8_t>;
 constexpr uint8_t kListedToMove = 1;
 constexpr uint8_t kAskedToMove = 2;  // set only once every rank of the move is listed
 constexpr uint8_t kGivenUp = 4;
+constexpr uint8_t kJobSuspended = 8;  // the launcher has stopped every rank of the job, or has just continued them
 
 // The launcher's answer to an endpoint. With HALYARD_OK it carries a descriptor, the sealed table of every rank's
 // endpoint, and a second copy follows that carries the page of flags.

@@ -1,12 +1,14 @@
 // A rank of `halyard run`.
 #include <fcntl.h>
 #include <poll.h>
+#include <stdio_ext.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 
 #include "base/proc.h"
@@ -63,12 +65,26 @@ void report_exit_status_later(int control) {
       nullptr);
 }
 
+// The C library flushes each line only to a terminal. A rank's output is a pipe to the launcher, so without this, what
+// it has printed would be lost when it is killed. A program can still choose other buffering after halyard_init.
+void flush_output_at_each_line() {
+  static char* buffer = nullptr;  // never freed, since the stream uses it until the process has exited
+  struct stat facts {};
+  const bool is_pipe = fstat(STDOUT_FILENO, &facts) == 0 && S_ISFIFO(facts.st_mode);
+  const bool flushes_already = __flbf(stdout) != 0 || __fbufsize(stdout) == 1;
+  if (!is_pipe || flushes_already || buffer) return;
+  buffer = new char[BUFSIZ];
+  std::fflush(stdout);
+  std::setvbuf(stdout, buffer, _IOLBF, BUFSIZ);
+}
+
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
       : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
     report_reliably({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
     report_exit_status_later(control);
+    flush_output_at_each_line();
     addresses_ = select_addresses(settings);
   }
 
@@ -86,6 +102,7 @@ class Launched final : public Bootstrap {
     job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
     if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
     if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
+    job.was_suspended = [this] { return has_flag(rank_, kJobSuspended); };
     replaces_ranks_ = welcome.replaces_ranks != 0;
     check_ip_version(job, mine);
     return job;

@@ -27,6 +27,7 @@ Membership::Membership(const Setup& setup, Time now)
       timing_(setup.failure_timeout, setup.startup_timeout, view_.host_count()),
       mine_(before_admission(setup.mine)),
       replacement_(setup.replacement),
+      was_suspended_(setup.was_suspended),
       started_at_(now),
       grace_until_(now + setup.startup_timeout),
       self_{setup.rank, 0},
@@ -158,6 +159,7 @@ void Membership::wake(Time now) {
     vector_.discount(gap, now);
     evaluator_.note_own_pause(now);
   }
+  if (gap > timing_.pause_gap && was_suspended_ && was_suspended_()) return peers_.restart_timeouts(now);
   if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);

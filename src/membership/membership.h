@@ -6,6 +6,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <utility>
 #include <variant>
@@ -32,6 +33,8 @@ class Membership {
     std::optional<Incarnation> seen_exit;
     Duration failure_timeout{};  // zero when silence is never a failure
     Duration startup_timeout{};
+    // If set, it is asked after a pause whether every process of the job was stopped together, as Ctrl-Z does.
+    std::function<bool()> was_suspended;
   };
 
   struct Outgoing {
@@ -143,6 +146,7 @@ class Membership {
   const Timing timing_;
   const Endpoint mine_;
   const bool replacement_;
+  std::function<bool()> was_suspended_;
   const Time started_at_;
   Time grace_until_;  // for observers that have never been heard, and may not have started yet
   Identity self_;

@@ -147,6 +147,10 @@ void PeerTable::stalled(Identity process, Stall stall, Time now) {
   peer.stall_reported = now;
 }
 
+void PeerTable::restart_timeouts(Time now) {
+  for (auto& [rank, peer] : peers_) peer.counts_from = std::max(peer.counts_from, now);
+}
+
 void PeerTable::discount_own_pause(Duration pause_gap) {
   for (auto& [rank, peer] : peers_)
     if (view_.host_of(rank) != view_.host_of(own_rank_)) peer.counts_from = peer.quiet_since() + pause_gap;

@@ -102,6 +102,8 @@ class PeerTable {
   void stalled(Identity process, Stall stall, Time now);
   // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
   void discount_own_pause(Duration pause_gap);
+  // Counts every peer's silence from now.
+  void restart_timeouts(Time now);
 
   // Whether this process has used, or has said that it will use, a connection to that host. A partial partition between
   // two hosts that exchange no data holds up no call, so it evicts nobody.

@@ -143,7 +143,9 @@ def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spare
         machine.throttle(f"{megabits}mbit")
         machine.add_firewall(loss)
     options = {"groups": groups, "rate": rate, "strip-bytes": "16K", "state-bytes": state, "checkpoint-every": rate}
-    job = MovingJob(setting, network, hosts, ranks, options, {"HALYARD_COMPRESS": compress}).start_all()
+    # A move that no fault explains would be a false failure, and on a shared machine any host can seem slow.
+    settings = {"HALYARD_COMPRESS": compress, "HALYARD_MOVE_SLOW_HOSTS": "off"}
+    job = MovingJob(setting, network, hosts, ranks, options, settings).start_all()
     deck = kinds.split(",") * rounds
     setting.rng.shuffle(deck)
     for kind in deck:

@@ -11,6 +11,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   const auto options = std::make_shared<JobOptions>();
   CLI::App* run = app.add_subcommand("run", "Run a program as a job");
   add_job_options(*run, *options);
+  run->add_flag("--tag-output", options->tag_output, "Start each line of output with its rank, as in [3]");
   const CLI::Option* mixed =
       run->add_flag("--mixed")->description("Let the hosts run different programs or arguments")->group(kManyHosts);
   CLI::Option* program = run->add_option("PROGRAM", "The program and its arguments");
@@ -25,7 +26,7 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   run->callback([=, &exit_status] {
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
-    if (!*mixed) options->work = describe_work(*run, {});
+    if (!*mixed) options->work = describe_work(*run, {"--tag-output"});
     exit_status = launch(*options, {words.begin(), words.end()});
   });
 }

@@ -12,7 +12,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
     : self_{options, settings, random_word() | Token{1} << 63, options.spare ? kNoHost : options.host_index},
       spawner_(options, settings, command),
       orphan_killer_(options.ranks),
-      output_(loop_, hooks,
+      output_(loop_, hooks, options.tag_output,
               [this] {
                 shutdown_.end(
                     {.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
@@ -106,15 +106,26 @@ void Launcher::on_signal(int signal) {
     case SIGPIPE:
       return;
     case SIGTSTP:
-      ranks_.signal_all(SIGSTOP);
-      raise(SIGSTOP);
-      return ranks_.signal_all(SIGCONT);
+      return suspend();
     case SIGUSR1:
     case SIGUSR2:
       return ranks_.signal_all(signal);
     default:
       return on_interrupt(signal);
   }
+}
+
+// On one host this stops the whole job, so its ranks are told that the pause is no failure. On several, the other hosts
+// run on, and rightly give these ranks up.
+void Launcher::suspend() {
+  const Rank ranks_told = self_.options.hosts == 1 ? self_.options.ranks : 0;
+  for (Rank rank = 0; rank < ranks_told; ++rank) admissions_.flags().set(rank, kJobSuspended);
+  ranks_.signal_all(SIGSTOP);
+  raise(SIGSTOP);
+  ranks_.signal_all(SIGCONT);
+  suspension_over_.set(self_.settings.failure_timeout, [this, ranks_told] {
+    for (Rank rank = 0; rank < ranks_told; ++rank) admissions_.flags().clear(rank, kJobSuspended);
+  });
 }
 
 // Ctrl-C means the whole job, except on a spare. The other signals mean this host, whose ranks another can take if the

@@ -30,6 +30,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   void run_until_the_end();
   bool local_work_done() const;
   void on_signal(int signal);
+  void suspend();
   void on_interrupt(int signal);
   void on_shutdown(const Ending& ending);
   void on_placement_changed();
@@ -83,6 +84,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   Drains drains_;
   slow_hosts::Service slow_hosts_;
   Supervisor supervisor_;
+  Timer suspension_over_{loop_};
 };
 
 }  // namespace halyard::launcher

@@ -2,10 +2,23 @@
 
 #include <sys/wait.h>
 
+#include "launcher/thresholds.h"
+
 namespace halyard::launcher {
 
 LocalRanks::LocalRanks(Loop& loop, const Parts& parts, Duration failure_timeout, Listener& listener)
-    : loop_(loop), parts_(parts), failure_timeout_(failure_timeout), listener_(listener) {}
+    : loop_(loop), parts_(parts), failure_timeout_(failure_timeout), listener_(listener) {
+  look_for_core_dumps(0);
+}
+
+// The kernel tells nobody that a dump has begun, and reports the exit only when it has ended, which can take minutes.
+void LocalRanks::look_for_core_dumps(Rank from) {
+  auto next = processes_.lower_bound(from);
+  for (size_t count = 0; count < kRanksPerCoreDumpCheck && next != processes_.end(); ++count)
+    next++->second.check_for_core_dump();
+  from = next == processes_.end() ? 0 : next->first;
+  core_dump_check_.set(kCoreDumpCheck, [this, from] { look_for_core_dumps(from); });
+}
 
 void LocalRanks::start(Rank rank) {
   queue_.push_back(rank);

@@ -22,6 +22,7 @@ class LocalRanks final : RankProcess::Listener {
     // As in RankProcess::Listener.
     virtual void on_member_exit(RankProcess& process) = 0;
     virtual void on_long_stop(RankProcess& process) = 0;
+    virtual void on_core_dump(RankProcess& process, pid_t pid, int signal) = 0;
     // The process is no longer among the local ranks, and its last output has been forwarded.
     virtual void on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) = 0;
     virtual void on_start_failed(Rank rank, std::string reason) = 0;
@@ -58,6 +59,7 @@ class LocalRanks final : RankProcess::Listener {
 
  private:
   void start_some();
+  void look_for_core_dumps(Rank from);
   void adopt(Spawned& spawned);
 
   void on_report(RankProcess& process, const Report& report, const Fd& attachment) override {
@@ -65,6 +67,7 @@ class LocalRanks final : RankProcess::Listener {
   }
   void on_member_exit(RankProcess& process) override { listener_.on_member_exit(process); }
   void on_long_stop(RankProcess& process) override { listener_.on_long_stop(process); }
+  void on_core_dump(RankProcess& process, pid_t pid, int signal) override { listener_.on_core_dump(process, pid, signal); }
   void on_exit(RankProcess& process, int wait_status) override;
 
   Loop& loop_;
@@ -75,6 +78,7 @@ class LocalRanks final : RankProcess::Listener {
   std::unordered_map<pid_t, Rank> children_;
   std::deque<Rank> queue_;
   Timer starter_{loop_};
+  Timer core_dump_check_{loop_};
 };
 
 }  // namespace halyard::launcher

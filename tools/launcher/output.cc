@@ -15,8 +15,9 @@ constexpr size_t kMostQueued = 4 * kMiB;
 
 }  // namespace
 
-Output::Output(Loop& loop, const LaunchHooks& hooks, Loop::Handler on_reader_left)
+Output::Output(Loop& loop, const LaunchHooks& hooks, bool tag_lines, Loop::Handler on_reader_left)
     : hooks_(hooks),
+      tag_lines_(tag_lines),
       on_reader_left_(std::move(on_reader_left)),
       interest_(loop, pipes_.descriptor(), [this] { pump(); }),
       pause_(loop) {}
@@ -72,7 +73,7 @@ void Output::finish(Key key) { forward(key, sources_.extract(key).mapped().unfin
 void Output::forward(Key key, std::string_view text) {
   saw_open_mpi_ = saw_open_mpi_ || (key.second == Stream::kError && shows_open_mpi(text));
   while (!text.empty()) {
-    const size_t end = hooks_.on_line ? std::min(text.find('\n'), text.size()) : text.size();
+    const size_t end = hooks_.on_line || tag_lines_ ? std::min(text.find('\n'), text.size()) : text.size();
     const std::string_view piece = text.substr(0, end + 1);
     if (!hooks_.on_line || !hooks_.on_line(key.first, key.second, text.substr(0, end))) write(key, piece);
     text.remove_prefix(piece.size());
@@ -82,7 +83,10 @@ void Output::forward(Key key, std::string_view text) {
 // A missing newline is supplied only when another's line would run on, so one rank's bytes pass through unchanged.
 void Output::write(Key key, std::string_view text) {
   const auto [rank, stream] = key;
-  if (const auto open = mid_line_.extract(stream); open && open.mapped() != rank) writer_.write(stream, "\n");
+  const auto open = mid_line_.extract(stream);
+  const bool continues_line = open && open.mapped() == rank;
+  if (open && !continues_line) writer_.write(stream, "\n");
+  if (tag_lines_ && rank != kNoRank && !continues_line) writer_.write(stream, fmt::format("[{}] ", rank));
   writer_.write(stream, text);
   if (!text.ends_with('\n')) mid_line_[stream] = rank;
 }

@@ -12,7 +12,7 @@ namespace halyard::launcher {
 class Output {
  public:
   // `on_reader_left` is called when there is output and nobody to take it, as after `| head`.
-  Output(Loop& loop, const LaunchHooks& hooks, Loop::Handler on_reader_left);
+  Output(Loop& loop, const LaunchHooks& hooks, bool tag_lines, Loop::Handler on_reader_left);
 
   void open(Rank rank, Stream stream, Fd pipe);
   // Forwards what is left in the pipes of a rank that has exited.
@@ -41,6 +41,7 @@ class Output {
   void write(Key key, std::string_view text);
 
   const LaunchHooks& hooks_;
+  bool tag_lines_;
   Loop::Handler on_reader_left_;
   Writer writer_;
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/proc.h"
 #include "launcher/descriptors.h"
 #include "launcher/thresholds.h"
 
@@ -95,7 +96,17 @@ void RankProcess::signal(int number) const {
   if (member_ && number == SIGKILL) syscall(SYS_pidfd_send_signal, member_.get(), SIGKILL, nullptr, 0);
 }
 
+void RankProcess::check_for_core_dump() {
+  if (core_signal_ != 0 || wait_status_) return;
+  core_signal_ = signal_being_dumped(member_pid());
+  if (core_signal_ != 0) listener_.on_core_dump(*this, member_pid(), core_signal_);
+}
+
 void RankProcess::kill() {
+  if (const int signal = wait_status_ ? 0 : signal_being_dumped(member_pid()); signal != 0) {
+    core_signal_ = signal;
+    return killer_.set(kCoreDumpCheck, [this] { kill(); });  // a wrapper may outlive the dump
+  }
   killed_ = true;
   signal(SIGKILL);
 }

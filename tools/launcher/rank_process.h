@@ -19,6 +19,8 @@ class RankProcess {
     // The member has exited, and its last report has been heard.
     virtual void on_member_exit(RankProcess& process) = 0;
     virtual void on_long_stop(RankProcess& process) = 0;
+    // The member, whose id is `pid`, has been killed by that signal, and the kernel is writing its core dump.
+    virtual void on_core_dump(RankProcess& process, pid_t pid, int signal) = 0;
     // The child and the member have both exited. The listener may destroy `process`.
     virtual void on_exit(RankProcess& process, int wait_status) = 0;
 
@@ -33,6 +35,7 @@ class RankProcess {
   const Fd& control() const { return control_; }
 
   void signal(int number) const;
+  // A process that is dumping core is left to finish.
   void kill();
   // Leaves it a moment to see the error that it is getting, and to say so.
   void kill_soon();
@@ -42,6 +45,9 @@ class RankProcess {
   bool dismissed() const { return dismissed_; }
   // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
   void time_stop(Duration limit);
+  // Tells the listener, once, if the member is dumping core.
+  void check_for_core_dump();
+  int core_signal() const { return core_signal_; }  // 0 if it has not been seen to
   // The child has been reaped.
   void exited(int wait_status);
 
@@ -72,6 +78,7 @@ class RankProcess {
     std::optional<int> exit_status;
   };
 
+  pid_t member_pid() const { return wrapped_ ? wrapped_->pid : pid_; }
   void hear();
   void note(const Report& report);
   void conclude_wrapped_member();
@@ -93,6 +100,7 @@ class RankProcess {
   Time last_idle_at_ = now();
   bool killed_ = false;
   bool dismissed_ = false;
+  int core_signal_ = 0;
   bool reached_init_ = false;
   bool has_checkpointed_ = false;
   bool ready_to_move_ = false;

@@ -13,6 +13,7 @@ namespace halyard::launcher {
 
 struct Failure {
   std::string account;  // completes "rank 3 ..."
+  std::string location;  // see `location_of`
   int exit_status = 1;
   bool counts = true;            // against --restarts
   bool evicted = false;          // by the job, which may since have given this host's index to a spare

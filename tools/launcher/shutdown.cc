@@ -45,7 +45,10 @@ bool Shutdown::is_repeated_signal() {
     signalled_at_ = now();
     return false;
   }
-  if (now() - signalled_at_ > kSameSignal) kill_after(0s);
+  if (now() - signalled_at_ <= kSameSignal) return true;
+  kill_after(0s);
+  for (auto& [rank, process] : ranks_.processes())
+    if (process.core_signal() != 0) process.signal(SIGKILL);  // which `kill` would not do
   return true;
 }
 

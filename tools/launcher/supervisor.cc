@@ -9,14 +9,17 @@ namespace halyard::launcher {
 namespace {
 
 // An ending that is known only from a verdict, and not from the failed rank's own launcher.
-Ending second_hand(const Verdict& verdict, int exit_status = 1) {
+Ending second_hand(const Verdict& verdict, const RankTable* table, int exit_status = 1) {
   const Rank rank = verdict.process.rank;
   const std::string_view what = verdict.cause == HALYARD_CAUSE_EXITED ? "exited early" : describe(verdict.cause);
-  return {.firsthand = false, .rank = rank, .exit_status = exit_status, .text = fmt::format("rank {} {}", rank, what)};
+  return {.firsthand = false, .rank = rank, .exit_status = exit_status,
+          .text = fmt::format("rank {} {}{}", rank, what, table ? location_of(table->endpoints()[rank]) : "")};
 }
 
 // The account is empty if the process ended well.
 Failure explain_exit(const RankProcess& process, int wait_status, PmiServer::Use pmi) {
+  if (const int signal = process.core_signal(); signal != 0)
+    return {.account = "was killed by " + signal_name(signal), .exit_status = 128 + signal};
   Failure failure{.account = process.fault,
                   .exit_status = process.killed() || wait_status == 0 ? 1 : exit_status_of(wait_status),
                   .evicted = !process.fault.empty(),
@@ -115,7 +118,7 @@ void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
     if (!exited) process->fault = describe(verdict.cause);
     if (admissions.replaces_ranks() && !exited) process->kill_soon();
   }
-  if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(second_hand(verdict), Tell::kNobody);
+  if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(second_hand(verdict, table), Tell::kNobody);
   on_hosts_lost();
   parts_.vacancies.review();
   parts_.placement.review();
@@ -161,7 +164,7 @@ void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
   if (reason.cause == HALYARD_CAUSE_UNREACHABLE) parts_.drains.note_cut_off();
   if (parts_.admissions.replaces_ranks()) return process.kill_soon();
   on_hosts_lost();
-  parts_.shutdown.end({.rank = rank, .text = fmt::format("rank {} {}", rank, process.fault)}, Tell::kNobody);
+  parts_.shutdown.end({.rank = rank, .text = fmt::format("rank {} {}{}", rank, process.fault, location_of(process.pid(), self_.host))}, Tell::kNobody);
 }
 
 // Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
@@ -195,6 +198,17 @@ void Supervisor::on_member_exit(RankProcess& process) {
   parts_.placement.review();
 }
 
+// The process will never run again, so the job is told now. Its replacement starts when the dump is complete.
+void Supervisor::on_core_dump(RankProcess& process, pid_t pid, int signal) {
+  const std::string what = fmt::format("rank {} was killed by {}", process.rank(), signal_name(signal));
+  const std::string where = location_of(pid, self_.host);
+  parts_.output.say(fmt::format("{}, and is writing a core dump{}", what, where));
+  if (process.dismissed()) return;
+  if (!parts_.admissions.replaces_ranks())
+    parts_.shutdown.end({.rank = process.rank(), .exit_status = 128 + signal, .text = what + where}, Tell::kEveryHost);
+  on_member_exit(process);
+}
+
 void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) {
   const Rank rank = process.rank();
   Admissions& admissions = parts_.admissions;
@@ -213,6 +227,7 @@ void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use p
     return review_waits();
   }
   if (failure.account.empty()) failure = {.account = "exited without finalizing", .only_if_awaited = true};
+  failure.location = location_of(process.pid(), self_.host);
   failure.counts = !needed || process.was_member || process.fault == describe(HALYARD_CAUSE_PAUSED) ||
                    failure.only_if_awaited || !admissions.rank_table();
   // MPI has no way to take a replacement.
@@ -234,10 +249,10 @@ void Supervisor::on_failure(RankProcess& process, const Failure& failure, bool r
   if (process.heard && !parts_.admissions.replaces_ranks()) {
     if (process.heard->cause == HALYARD_CAUSE_EXITED && !parts_.admissions.owns(process.heard->process.rank))
       parts_.shutdown.expect_exit_status();
-    parts_.shutdown.end(second_hand(*process.heard, failure.exit_status), tell);
+    parts_.shutdown.end(second_hand(*process.heard, parts_.admissions.rank_table(), failure.exit_status), tell);
   }
   parts_.shutdown.end(
-      {.rank = rank, .exit_status = failure.exit_status, .text = fmt::format("rank {} {}", rank, failure.account)},
+      {.rank = rank, .exit_status = failure.exit_status, .text = fmt::format("rank {} {}{}", rank, failure.account, failure.location)},
       tell);
 }
 

@@ -31,6 +31,7 @@ class Supervisor final : public LocalRanks::Listener {
   void on_report(RankProcess& process, const Report& report, const Fd& attachment) override;
   void on_member_exit(RankProcess& process) override;
   void on_long_stop(RankProcess& process) override;
+  void on_core_dump(RankProcess& process, pid_t pid, int signal) override;
   void on_exit(RankProcess& process, int wait_status, PmiServer::Use pmi) override;
   void on_start_failed(Rank rank, std::string reason) override;
 

@@ -21,6 +21,9 @@ constexpr Duration kSameSignal = 300ms;
 constexpr Duration kForExitStatus = 2s;
 // Before saying why a job is ending. Most have ended by then, and their last line says it.
 constexpr Duration kBeforeExplaining = 1s;
+// Between looks for ranks that are dumping core, and how many ranks one look covers. Each costs about 20 us.
+constexpr Duration kCoreDumpCheck = 250ms;
+constexpr size_t kRanksPerCoreDumpCheck = 128;
 
 // Replacing ranks.
 

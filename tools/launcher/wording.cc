@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <cstring>
+
+#include "path/socket_address.h"
 
 namespace halyard::launcher {
 
@@ -15,6 +18,16 @@ std::string name_some(std::string_view noun, std::span<const uint32_t> first, si
     return fmt::format("{}s {} and {} more", noun, fmt::join(first, ", "), total - first.size());
   if (first.size() == 1) return fmt::format("{} {}", noun, first.front());
   return fmt::format("{}s {} and {}", noun, fmt::join(first.first(first.size() - 1), ", "), first.back());
+}
+
+std::string location_of(pid_t pid, HostIndex host) {
+  std::array<char, 256> name{};
+  gethostname(name.data(), name.size() - 1);
+  return fmt::format(" [pid {} on host {}, {}]", pid, host, name.data());
+}
+
+std::string location_of(const Endpoint& endpoint) {
+  return fmt::format(" [pid {} on host {}, {}]", endpoint.pid, endpoint.host, address_text(endpoint.addresses[0]));
 }
 
 std::string describe_exit(int wait_status) {

@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import atexit
+import io
 import os
 import sys
 from typing import Any, Iterable
@@ -36,6 +37,8 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
                                 onerror=lambda _type, error, _traceback: failures.append(error))
         _keep_alive.append(callback)
         options.allgather, options.rank, options.ranks = callback, comm.Get_rank(), comm.Get_size()
+    if "HALYARD_LAUNCHER_FD" in os.environ and isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)  # or what it has printed would be lost if it were killed
     _interrupt.start()
     status = lib.halyard_init(options)
     if failures:

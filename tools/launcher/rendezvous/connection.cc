@@ -83,6 +83,11 @@ void Connection::flush() {
   if (finishing_ && outbox_.empty()) shutdown(socket_.get(), SHUT_WR);
 }
 
+bool Connection::has_other_secret() const {
+  const Hello& hello = handshake_.hello();
+  return state() == Handshake::State::kRefused && hello.magic == Hello::kMagic && hello.version == Hello::kVersion;
+}
+
 IpAddress Connection::local_address() const { return SocketAddress::local_end(socket_).ip(); }
 
 }  // namespace halyard::launcher::rendezvous

@@ -31,6 +31,8 @@ class Connection {
   bool closed() const { return closed_; }
   int error() const { return error_; }  // the errno that closed it, if one did
   IpAddress local_address() const;
+  // The caller speaks this protocol, but failed to prove the secret.
+  bool has_other_secret() const;
 
   // Counts a tick, and returns how many have passed since a byte last came.
   int count_silence() { return ++silent_ticks_; }

@@ -31,6 +31,7 @@ class Hub {
   // A caller from another machine came to `address`.
   void reached_at(const IpAddress& address) { address_ = address; }
   void handle(ConnectionId id, Message message);
+  void note_other_secret() { last_refusal_ = "its HALYARD_SECRET differs from that of " + self_.name(); }
   void hang_up(ConnectionId id);
   void tick();
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }

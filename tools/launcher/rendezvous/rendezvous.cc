@@ -41,8 +41,9 @@ std::string Rendezvous::reason_for_waiting() const {
     if (status->session != 0 && self_.host == kNoHost) return "the job that is running there is ending";
     if (status->session != 0)
       return fmt::format("a job is already running there, and is not waiting for a new host {}", self_.host);
-    return name_some("host", status->first_missing, status->missing) + " did not turn up" +
-           (status->refusal.empty() ? "" : ", and a launcher was refused: " + status->refusal);
+    const std::string missing = name_some("host", status->first_missing, status->missing);
+    if (status->refusal.empty()) return missing + " did not turn up";
+    return fmt::format("{} did not join, and a launcher was refused: {}", missing, status->refusal);
   }
   return clients_.front().trouble();
 }

@@ -70,6 +70,7 @@ void Server::serve(ConnectionId id) {
   if (connection.proven() && unproven_.erase(id) && !is_loopback(connection.local_address()))
     hub_.reached_at(connection.local_address());
   for (Message& message : messages) hub_.handle(id, std::move(message));
+  if (connection.has_other_secret()) hub_.note_other_secret();
   if (connection.closed()) drop(id);
   deliver();
 }
