@@ -43,8 +43,14 @@ class FailureDetector::Running {
  public:
   Running(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket, Counters& counters,
           Listener& listener)
-      : setup_{job.endpoints,           job.rank, mine, job.replacement, job.seen_exit, settings.failure_timeout,
-               settings.startup_timeout, job.was_suspended},
+      : setup_{job.endpoints,
+               job.rank,
+               mine,
+               job.replacement,
+               job.seen_exit,
+               settings.failure_timeout,
+               settings.startup_timeout,
+               job.was_suspended},
         counters_(counters),
         listener_(listener),
         socket_(std::move(socket), job.secret, job.id, mine.host, settings.impairment),

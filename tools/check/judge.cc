@@ -6,7 +6,8 @@ namespace halyard::check {
 
 Judgement judge(const Records& records, const JudgeOptions& terms) {
   Judgement judgement;
-  if (records.logs.empty() && !terms.may_be_empty) judgement.violations.push_back({"Records", "no process left a record"});
+  if (records.logs.empty() && !terms.may_be_empty)
+    judgement.violations.push_back({"Records", "no process left a record"});
   judge_data(records, judgement);
   judge_checkpoints(records, terms, judgement);
   if (terms.faults_known) {

@@ -67,7 +67,9 @@ class LocalRanks final : RankProcess::Listener {
   }
   void on_member_exit(RankProcess& process) override { listener_.on_member_exit(process); }
   void on_long_stop(RankProcess& process) override { listener_.on_long_stop(process); }
-  void on_core_dump(RankProcess& process, pid_t pid, int signal) override { listener_.on_core_dump(process, pid, signal); }
+  void on_core_dump(RankProcess& process, pid_t pid, int signal) override {
+    listener_.on_core_dump(process, pid, signal);
+  }
   void on_exit(RankProcess& process, int wait_status) override;
 
   Loop& loop_;

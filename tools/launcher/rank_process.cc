@@ -40,6 +40,7 @@ void RankProcess::note(const Report& report) {
   if (report.kind == Kind::kStarting) {
     const auto pid = static_cast<pid_t>(report.endpoint.pid);
     reached_init_ = true;
+    member_pid_ = pid;
     if (wrapped_ && wrapped_->pid != pid) conclude_wrapped_member();  // the wrapper has gone on to another program
     if (pid != pid_) wrapped_ = {pid, std::nullopt};
   }

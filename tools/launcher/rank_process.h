@@ -32,6 +32,7 @@ class RankProcess {
 
   Rank rank() const { return rank_; }
   pid_t pid() const { return pid_; }
+  pid_t member_pid() const { return member_pid_; }  // of the latest member, or else of the child
   const Fd& control() const { return control_; }
 
   void signal(int number) const;
@@ -78,7 +79,6 @@ class RankProcess {
     std::optional<int> exit_status;
   };
 
-  pid_t member_pid() const { return wrapped_ ? wrapped_->pid : pid_; }
   void hear();
   void note(const Report& report);
   void conclude_wrapped_member();
@@ -88,6 +88,7 @@ class RankProcess {
   Loop& loop_;
   Rank rank_;
   pid_t pid_;
+  pid_t member_pid_ = pid_;
   Listener& listener_;
   Fd control_;
   std::optional<FdWatch> reports_;

@@ -81,16 +81,19 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
   if (!failure.counts) {
     const History* history = history_of(rank);
     if (history && std::has_single_bit(history->attempts))  // so as not to fill the log
-      parts_.output.say(fmt::format("{} before it joined; trying again (attempt {}){}", what, history->attempts + 1, failure.location));
+      parts_.output.say(fmt::format("{} before it joined; trying again (attempt {}){}", what, history->attempts + 1,
+                                    failure.location));
   } else if (used_ < most) {
     const std::string tally = fmt::format(" ({} of {})", ++used_, most);
-    parts_.output.say(fmt::format("{}; replacing it{}{}", what, most == JobOptions::kEndlessRestarts ? "" : tally, failure.location));
+    parts_.output.say(
+        fmt::format("{}; replacing it{}{}", what, most == JobOptions::kEndlessRestarts ? "" : tally, failure.location));
   } else {
     const std::string first =
         first_failure_ == what || first_failure_.empty() ? "" : "; the first failure here was that " + first_failure_;
-    return parts_.shutdown.end(
-        {.rank = rank, .exit_status = failure.exit_status, .text = what + ", and no restarts are left" + failure.location + first},
-        failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
+    return parts_.shutdown.end({.rank = rank,
+                                .exit_status = failure.exit_status,
+                                .text = what + ", and no restarts are left" + failure.location + first},
+                               failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
   }
   parts_.ranks.start(rank);
 }

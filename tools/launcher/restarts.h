@@ -12,7 +12,7 @@
 namespace halyard::launcher {
 
 struct Failure {
-  std::string account;  // completes "rank 3 ..."
+  std::string account;   // completes "rank 3 ..."
   std::string location;  // see `location_of`
   int exit_status = 1;
   bool counts = true;            // against --restarts

@@ -12,7 +12,9 @@ namespace {
 Ending second_hand(const Verdict& verdict, const RankTable* table, int exit_status = 1) {
   const Rank rank = verdict.process.rank;
   const std::string_view what = verdict.cause == HALYARD_CAUSE_EXITED ? "exited early" : describe(verdict.cause);
-  return {.firsthand = false, .rank = rank, .exit_status = exit_status,
+  return {.firsthand = false,
+          .rank = rank,
+          .exit_status = exit_status,
           .text = fmt::format("rank {} {}{}", rank, what, table ? location_of(table->endpoints()[rank]) : "")};
 }
 
@@ -164,7 +166,10 @@ void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
   if (reason.cause == HALYARD_CAUSE_UNREACHABLE) parts_.drains.note_cut_off();
   if (parts_.admissions.replaces_ranks()) return process.kill_soon();
   on_hosts_lost();
-  parts_.shutdown.end({.rank = rank, .text = fmt::format("rank {} {}{}", rank, process.fault, location_of(process.pid(), self_.host))}, Tell::kNobody);
+  parts_.shutdown.end(
+      {.rank = rank,
+       .text = fmt::format("rank {} {}{}", rank, process.fault, location_of(process.member_pid(), self_.host))},
+      Tell::kNobody);
 }
 
 // Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
@@ -227,7 +232,7 @@ void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use p
     return review_waits();
   }
   if (failure.account.empty()) failure = {.account = "exited without finalizing", .only_if_awaited = true};
-  failure.location = location_of(process.pid(), self_.host);
+  failure.location = location_of(process.member_pid(), self_.host);
   failure.counts = !needed || process.was_member || process.fault == describe(HALYARD_CAUSE_PAUSED) ||
                    failure.only_if_awaited || !admissions.rank_table();
   // MPI has no way to take a replacement.
@@ -251,9 +256,10 @@ void Supervisor::on_failure(RankProcess& process, const Failure& failure, bool r
       parts_.shutdown.expect_exit_status();
     parts_.shutdown.end(second_hand(*process.heard, parts_.admissions.rank_table(), failure.exit_status), tell);
   }
-  parts_.shutdown.end(
-      {.rank = rank, .exit_status = failure.exit_status, .text = fmt::format("rank {} {}{}", rank, failure.account, failure.location)},
-      tell);
+  parts_.shutdown.end({.rank = rank,
+                       .exit_status = failure.exit_status,
+                       .text = fmt::format("rank {} {}{}", rank, failure.account, failure.location)},
+                      tell);
 }
 
 // A spare that cannot start the program leaves the job to another one.
