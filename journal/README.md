@@ -68,6 +68,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 |---|---|
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
+| [spares](spares.md) | How do the launchers agree on which spare takes a lost host's index? |
+| [exits-and-restarts](exits-and-restarts.md) | Which exits are failures, and which use a restart? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |
 | [ipv6](ipv6.md) | How do IPv6 addresses fit into an endpoint, and why does a job use one version? |
 | [proving-the-secret](proving-the-secret.md) | Why is a connection proven, and not encrypted? |

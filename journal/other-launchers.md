@@ -1,7 +1,7 @@
 # Starting under other launchers
 
 **One interface.** PMI-1, PMIx, the caller's callback and a job of one are each only an allgather. It runs twice, because a rank must know
-whether the job is on one host before it listens, and it must listen before it has a card.
+whether the job is on one host before it listens, and it must listen before it has an endpoint.
 
 **The secret on one host.** Users of `mpirun -n 4` should not need to make one, and it may never be on the wire. Sending it through the
 launcher breaks that, since `mpiexec` may be on a login node. Sealing a copy for each rank makes an allgather grow as the square. So rank 0

@@ -3,6 +3,9 @@
 **The problem.** A thousand launchers must swap 4,096 cards with no remote shell, on a network where the first packet to a new peer can
 take seconds. Afterwards no launcher may be special: host 0 can be lost and replaced, and its replacement must not start a second job.
 
+Since this was written, the launchers have come to agree among themselves on who holds each index: see [spares](spares.md). The hubs still
+decide nothing. A *card* is now called an endpoint, and *calling the roll* is waiting for every host to connect.
+
 ## Options
 
 Only the last was built; the others were ruled out on paper.

@@ -11,7 +11,7 @@ as well, but the ranks would not be the launcher's children, which is where peop
 **A wrong guess.** Waiting for each exec in turn, as `vfork` does, looked fast enough, and was on a quiet machine. On a busy one each child
 waits its turn for a core. Starting 24 at a time hides that. One run each, on 32 shared cores:
 
-| Seconds from start to exit | Load average | 216 of `true` | 4,096 of `true` | 4,096 that swap cards |
+| Seconds from start to exit | Load average | 216 of `true` | 4,096 of `true` | 4,096 that swap endpoints |
 |---|---|---|---|---|
 | One at a time | quiet | | 2.3 | |
 | One at a time | 96 | 0.83 | 13.6 | 20.9 |
@@ -20,10 +20,10 @@ waits its turn for a core. Starting 24 at a time hides that. One run each, on 32
 The loads differ, so the table overstates the gain by an unknown amount.
 
 **Nothing left behind.** `PR_SET_PDEATHSIG` kills the ranks when the launcher is killed, but not the children of a rank that is a script. So
-each rank leads a process group, and a guard process kills the groups when its pipe from the launcher closes. The price is that rank 0 cannot
+each rank leads a process group, and a small process (`OrphanKiller`) kills the groups when its pipe from the launcher closes. The price is that rank 0 cannot
 read the terminal, so the launcher relays it.
 
 **A wrapper's exit is not the rank's.** A replacement needs no majority if its predecessor was seen to exit, so that must be true of the
-process that joined, and not of the shell around it. A process whose parent is not the launcher sends a pidfd of itself along with its card.
+process that joined, and not of the shell around it. A process whose parent is not the launcher sends a pidfd of itself along with its endpoint.
 
 **Output** is written by a thread of its own. Otherwise `halyard run ... | less` would stop the launcher from replacing a rank.

@@ -391,6 +391,14 @@ class Replacing(LaunchTest):
         self.launchers[1].wait_for("is stepping", 2)
         self.finishes()
 
+    def test_ranks_that_exit_with_0_are_replaced_only_if_a_rank_on_another_host_waits(self):
+        launchers = self.hosts(3, 3, MEMBER, "no-finalize", options=["--restarts", 1])
+        self.expect(launchers, 0)
+        self.assertEqual([launcher.out.count("incarnation") for launcher in launchers], [1] * 3)
+        self.launchers = self.hosts(3, 3, MEMBER, "desert-once", self.stop_file, options=["--restarts", 1])
+        self.launchers[2].wait_for("is stepping")
+        self.finishes()
+
     def test_a_second_launcher_cannot_evict_a_healthy_host(self):
         self.running()
         self.expect(self.member(1, STARTUP_TIMEOUT="3s"), 1, "is not waiting for a new host 1")

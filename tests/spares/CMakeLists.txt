@@ -1,6 +1,6 @@
 halyard_unit_tests(spares)
 target_link_libraries(spares_test PRIVATE halyard_launcher)
 
-halyard_python_tests(spares spares_test.py Takeover GivingWay Returning Guests Draining SlowHosts)
-set_tests_properties(spares.Takeover spares.GivingWay spares.Returning spares.Guests spares.Draining spares.SlowHosts
+halyard_python_tests(spares spares_test.py Seismic Takeover GivingWay Returning Guests Draining SlowHosts)
+set_tests_properties(spares.Seismic spares.Takeover spares.GivingWay spares.Returning spares.Guests spares.Draining spares.SlowHosts
                      PROPERTIES SKIP_RETURN_CODE 77)

@@ -1,13 +1,14 @@
 """Hosts are lost, paused, cut off and drained while a job steps. See cluster.py for what is checked throughout."""
 import re
 import signal
+import subprocess
 import tempfile
 import time
 import unittest
 from pathlib import Path
 
 from cluster import Cluster
-from harness import Network, enter_private_namespaces, send_signal, test_program, until
+from harness import Network, enter_private_namespaces, program, send_signal, test_program, until
 
 MEMBER = test_program("launch_member")
 network = None
@@ -46,6 +47,15 @@ class Takeover(ClusterTest):
             (taker,) = self.takers_of(lost)
             self.assertEqual(job.ranks_on(taker), [2 * lost, 2 * lost + 1])
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost|here until")
+        job.finish()
+
+    def test_a_spare_can_join_after_the_rendezvous_has_gone_at_an_address_that_the_job_prints(self):
+        job = self.cluster()
+        job.power_off(0)
+        job.rendezvous = job.await_matches(r"a new spare can join with --rendezvous (\S+)", 1)[0]
+        job.start_spare(5)
+        until(lambda: job.ranks_on(5) == [0, 1], lambda: f"the takeover: {job}")
+        self.settled()
         job.finish()
 
     def test_the_rendezvous_and_a_coordinator_can_be_lost_at_once(self):
@@ -224,6 +234,23 @@ class SlowHosts(ClusterTest):
         self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["3"])
         self.assertEqual(job.steps_computed_twice(), 0, job)
         job.finish()
+
+
+class Seismic(ClusterTest):
+    def test_the_checksum_is_that_of_a_calm_run_after_a_takeover_guests_and_a_handover(self):
+        seismic = [program("halyard-seismic"), "--size", "40x24x40", "--steps", "2000", "--checkpoint-every", "50"]
+        calm = subprocess.check_output([program("halyard"), "run", "-n", "2", "--", *seismic], text=True).splitlines()[-1]
+        job = self.cluster(running=False, hosts=4, ranks=8, program=seismic, COMPRESS="on", IMPAIR="delay=1ms")
+        job.start_all(spares=[5]).launchers[0].wait_for("step 200 of")
+        job.power_off(2)
+        job.launchers[0].wait_for("recovered")
+        job.launchers[3].process.terminate()
+        job.launchers[0].wait_for("recovered", 2)
+        self.assertEqual(job.everything_said().count("here until a spare takes host 3"), 2, job)
+        job.start_spare(6).wait_for("in place of host 3")
+        until(lambda: job.ranks_on(6) == [6, 7], lambda: f"the handover: {job}")
+        self.assertEqual([job.launchers[machine].wait() for machine in (0, 1, 3, 5, 6)], [0, 0, 143, 0, 0], job)
+        self.assertEqual(job.launchers[0].out.splitlines()[-1], calm)
 
 
 class Draining(ClusterTest):

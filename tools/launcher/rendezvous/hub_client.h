@@ -36,7 +36,7 @@ class HubClient {
   // As `doubt`, and an attempt to connect is started afresh sooner than TCP would try again.
   void hurry();
   void stop_reconnecting() { reconnecting_ = false; }
-  uint16_t port() const { return hub_address_.port; }
+  const HubAddress& address() const { return hub_address_; }
   // Stops for good, and closes the connection once everything is sent.
   void hang_up();
 

@@ -100,8 +100,24 @@ void Rendezvous::on_message(HubClient& client, Message& message) {
 }
 
 void Rendezvous::on_changed() {
-  if (session_ != 0) return listener_.on_hosts_lost();
+  if (session_ != 0) {
+    advertise_backup_hub();
+    return listener_.on_hosts_lost();
+  }
   if (std::ranges::all_of(clients_, &HubClient::wrong_secret)) abandon(clients_.front().trouble());
+}
+
+// A new launcher knows only the address that it is given, so once the listed hubs are gone the user needs another.
+void Rendezvous::advertise_backup_hub() {
+  const auto own = backup_hubs_.find(self_.token);
+  if (own == backup_hubs_.end() || advertised_ || done_ || !reconnecting_) return;
+  const auto listed_end = std::next(clients_.begin(), std::ssize(clients_) - std::ssize(backup_hubs_));
+  if (std::any_of(clients_.begin(), listed_end,
+                  [](const HubClient& each) { return each.attached() || each.finished(); }))
+    return;
+  advertised_ = true;
+  listener_.on_remark(fmt::format("nothing serves the rendezvous; a new spare can join with --rendezvous {}",
+                                  own->second.client->address().text()));
 }
 
 void Rendezvous::begin(const HubClient& client, SessionId session, bool founder) {
@@ -154,7 +170,7 @@ uint16_t Rendezvous::serve_backup_hub(const IpAddress& address) {
   PortRange ports = self_.settings.ports;
   if (ports.first != 0 && ports.last - ports.first <= self_.options.block_of(0).count) {
     if (is_loopback(address)) return 0;
-    ports.first = ports.last = clients_.front().port();
+    ports.first = ports.last = clients_.front().address().port;
   }
   try {
     BoundSocket listener = bind_socket(SOCK_STREAM, address, ports);

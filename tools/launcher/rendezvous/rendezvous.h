@@ -105,6 +105,7 @@ class Rendezvous final : HubClient::Owner {
   void look_for_running_job();
   void watch_for_silence(Time heard_at);
   void deliver(const HubClient& client, Routed& routed);
+  void advertise_backup_hub();
   void drop_unwanted_backup_hubs();
   void complete(const Gather& whole);
   bool note(const Absence& absence);
@@ -124,8 +125,9 @@ class Rendezvous final : HubClient::Owner {
   std::string loss_;
   bool all_heard_ = false;
   bool reconnecting_ = true;
+  bool advertised_ = false;
 
-  std::list<HubClient> clients_;
+  std::list<HubClient> clients_;  // the listed hubs come first
   std::map<Token, BackupHub> backup_hubs_;
   std::optional<Server> backup_server_;
 

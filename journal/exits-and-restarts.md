@@ -1,0 +1,45 @@
+# What an exit means, and what uses a restart
+
+## A wrapper hid a crash
+
+`halyard run -n 2 -- sh -c './crashes | tee log'` exited with 0. The launcher saw the rank's process go, through its pidfd, but only a
+parent can read an exit status.
+
+| | |
+|---|---|
+| Any wrapped process that exits without finalizing has failed | A program that never finalizes would succeed bare and fail inside `time`. |
+| Read the status from the pidfd | Needs Linux 6.15. |
+| **The library sends its status from an `on_exit` handler** | Chosen. A process that ends without sending one has died. |
+
+The library is now linked with `-z nodelete`, since the handler outlives `dlclose`. A wrapped process that calls `_exit(0)` without
+finalizing counts as having died.
+
+## A program that never finalizes ran twice
+
+With `--restarts`, an exit with 0 and without finalizing was a failure. It is one if a single rank deserts, and not if all of them are
+simply done. Rank 0 may go on writing results for minutes, so no delay tells the two apart. Never replacing such a rank would have been
+simplest, but programs could rely on it. So it is replaced only when another rank waits for it, which that rank reports to its launcher.
+
+## An interface that was down burned every restart
+
+Twenty replacements failed in `halyard_init` within a second. An attempt that exits before it joins is now free, and is repeated after
+0.1 s, doubling to 1 s. What ends it is the start-up timeout. If the last attempt had not even called `halyard_init`, the program is at
+fault and the job ends. Otherwise the host is, and only the groups that need the rank do.
+
+The cost is that a replacement which always crashes before `halyard_init` ends the job after 60 s, where it took a moment.
+
+## Open MPI
+
+Its programs found no PMIx server, and each ran as a job of one. Serving PMIx would mean depending on its server library.
+
+| | |
+|---|---|
+| Look for `libmpi.so.40` in the program | Misses wrappers and Python, and refuses a program that only links it. |
+| `OMPI_MCA_ess=^singleton`, or the name of no component | Tried with Open MPI 4.1. `MPI_Init` ignores both, and the second breaks `mpirun`. |
+| **Tell a singleton to read its server's address from a file that does not exist** | Chosen. Only `MPI_Init` without `mpirun` fails, and it prints the name, which the launcher recognises. |
+
+## One event loop or two
+
+The launcher's loop and the agent's both wrap epoll, in about 50 lines each. They were left apart. The agent's collects events without its
+lock, so it allows stale ones, and it takes 32 at a time. The launcher must not mistake a stale event for a process's exit, and after a
+long stop it must read everything that has arrived before a timer judges anyone's silence.

@@ -1,0 +1,73 @@
+# Spares: who takes a lost host's index
+
+## The problem
+
+Membership answers in 3 s, and then the job stood still until a person started another launcher. A spare has to do that with nobody's
+help, within 5 s of the loss. Three things make it hard.
+
+- The host that is lost may be the one that served the only rendezvous.
+- Two machines must never hold one index, even across a partition. But the hubs [decide nothing](rendezvous.md), and there may be several.
+- The verdict takes 2.3 s, and joining, recovering and restoring take their share. That leaves about half a second to choose the spare.
+  On a large network one new connection can take longer than that.
+
+## Options
+
+Only the last was built. The others were ruled out on paper.
+
+| | Why not |
+|---|---|
+| Each hub picks a spare, as it used to pick a new launcher with the same `--host-index` | Two hubs pick two spares. |
+| Let them race, and let membership choose | Membership admits one process for each *rank*. Two spares could each win some of a host's ranks, and both would keep trying for the rest. |
+| Every launcher computes the same choice, by hashing | They would first have to agree on which spares are alive. |
+| Raft among a committee of five launchers | Machines fail in racks. The committee's majority can be on the other side of a partition from the ranks' majority, and then nobody can act. |
+| **Paxos among all the holders, one instance for each change** | Chosen. |
+
+A holder has a vote for each of its ranks, so the launchers' majority is the ranks' majority. A lost host is removed from the placement
+at once, spare or no spare, so the majority shrinks as membership's does. Each change is voted on by the holders of the version before it,
+which is all that reconfiguration needs. Nothing is written to disk, because a launcher that starts again is a new voter.
+
+The first phase does three jobs in one round trip. It is Paxos's prepare. It asks whether the accused launcher and the spares are alive.
+And each answer lists the hosts that the sender's ranks have found dead, so that a host is removed only on a majority's word.
+
+The price is five small messages for each host, through each hub, for each change. All hosts that are lost together go in one change.
+
+### Backup hubs
+
+Every launcher of a job with restarts listens on one more port, and the first two in a fixed order are called by everyone once the job has
+started. So the loss of the rendezvous costs no new connection. They are called only after the table of endpoints has gone round, which
+they would otherwise each send again: 300 MB on 1,000 hosts.
+
+A launcher that is started later knows only the address on its command line. If that machine is gone, it cannot find the job, so the
+coordinators then print their own hubs' addresses.
+
+### One path for three things
+
+A host that comes back, a manual replacement and `--spare` are all spares, of which the first two prefer one index. A drain is a loss that
+the host reports itself, after a checkpoint. Guests going home are a drain of some ranks. So the planner is about 150 lines.
+
+### How long survivors wait
+
+They wait 10 s for a spare. That figure was not measured against others. Guests slow their hosts by a quarter or more, and handing them back
+costs a checkpoint and a recovery, so a cut of a few seconds should not cause it.
+
+## Wrong guesses
+
+- **"A majority's promises, with no change to propose, confirm that a host still holds its index."** The simulator's seed 1413: a
+  coordinator got a host's removal accepted by a few launchers, and they were all cut off. The host came back, was confirmed by a majority
+  that had not heard of it, and ran for several seconds. Then the cut healed, and the next round had to finish the removal, as Paxos requires.
+  Safe, but a healthy host lost its ranks. A confirmation now takes a version of its own, which voids anything accepted before it.
+- **"An unfinished change can wait for the next round."** Seed 5935: it waited 17 s. A launcher that has accepted a change and seen no
+  commit for 1.5 s now calls a coordinator. In the same seed, a launcher that had just been confirmed was removed for missing one survey
+  by 150 ms. That short wait now applies only to a launcher that has not been heard from since its ranks went silent.
+- **"A host that keeps being cut off should give way to a spare."** After two even splits of the network, every host did. No rank was left
+  anywhere, and only the launchers that saw their ranks exit can bring such a job back, so it died. Now only an eviction for an
+  unreachable peer counts, and a host gives way only if some other host still has a rank in the job.
+- **"If a cut between two hosts lasts, the replacement will be evicted again at once."** It joins, and then waits in its set-up for a
+  connection, for the whole start-up timeout. So a host whose ranks have all lost their work gives way at the first such eviction.
+- **The first test of duelling coordinators proved little.** With 30% loss it made 31 changes in 60 seeds. It now makes about 1,700, and
+  with the rule that an accepted change must be finished taken out, it finds two holders of one index at seed 13.
+
+## Measured
+
+**In the simulator,** 40 of 1,000 hosts are lost at once, the first coordinator among them, with 40 spares and delays of up to 20 ms. All ranks run
+again after 2.98 s, of which the model gives 2.3 s to the verdict and 0.3 s to joining. It takes 12,578 messages.
