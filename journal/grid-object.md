@@ -69,3 +69,26 @@ of the two commits above:
 | The grid object, at every second step | 327 to 405, median 375 |
 
     halyard run -n 27 -- halyard-seismic --size 144x144x144 --noise-sources 300 --steps 1200 --time-from 200 --no-checkpoints
+
+We expected it to win once a wait costs a millisecond, and it did not. These are 8 ranks with the same blocks, over TCP in `bench/box`, at 6785bad.
+Each figure is the range of three runs in turn, and all have the same checksum.
+
+| Steps a second | Every step | Every second step | MPICH |
+|---|---|---|---|
+| 0.25 ms each way, no compression | 1,081 to 1,217 | 694 to 960 | 954 to 1,100 |
+| 1 ms each way, no compression | 642 to 685 | 601 to 654 | 588 to 639 |
+| 1 ms each way and 2 Gbit/s in all, `HALYARD_COMPRESS=on` | 461 to 526 | 261 to 267 | 137 |
+| *KiB on the interface for each step, raw and compressed* | 1,547 and 460 | 1,738 and 810 | |
+
+    DELAY_US=1000 RATE_MBIT=2000 HALYARD_PATHS=tcp HALYARD_COMPRESS=on bench/box 12 halyard run -n 8 -- halyard-seismic \
+        --size 80x80x80 --noise-sources 60 --steps 1000 --time-from 400 --no-checkpoints
+
+The ordinary step already hides part of the delay behind its interior. And where the link is the limit, skipping a step spoils the prediction: the
+ratio falls from 3.4 to 2.1. Three quarters of this small grid is absorbing sponge, where waves are weak, so expect lower ratios from a large model.
+The default stays at every step. The option remains for those with longer delays or smaller blocks, which we did not measure.
+
+## The MPI twin
+
+Its first version waited in `MPI_Waitsome`, which only spins. With 8 ranks on 4 cores it did not finish 500 steps in 12 s, and it would have been an
+easy rival on machines with more ranks than cores. It now polls and yields, and made 195 to 320 steps a second there, on a busy machine. Raising UCX's
+rendezvous threshold and segment size gave the higher figures.

@@ -131,7 +131,7 @@ HALYARD_API halyard_status halyard_grid_start(halyard_grid grid, const int* fiel
 /* Completes the exchange. If it fails, the ghost cells may hold old values or new ones. */
 HALYARD_API halyard_status halyard_grid_wait(halyard_grid grid);
 /* Completes the exchange and sets `done` to 1 if every neighbour's cells have arrived, and otherwise sets it to 0. It
- * never blocks. After a 1, halyard_grid_wait is not needed, and returns at once. */
+ * does not wait for them. After a 1, halyard_grid_wait is not needed, and returns at once. */
 HALYARD_API halyard_status halyard_grid_test(halyard_grid grid, int* done);
 /* halyard_grid_start, and then halyard_grid_wait. */
 HALYARD_API halyard_status halyard_grid_exchange(halyard_grid grid, const int* fields, size_t count);
