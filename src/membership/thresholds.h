@@ -94,7 +94,7 @@ struct Timing {
   Duration evict_after = percent(120);      // 2.4 s: one end of a partial partition is evicted
   Duration stalled_after = percent(125);    // 2.5 s: the same if only data is cut
   Duration no_quorum_after = percent(125);  // 2.5 s: a process that has heard no majority excludes itself
-  Duration verdict_overdue = percent(137);  // 2.74 s: the last moment to give up on a verdict and still answer in 3 s
+  Duration verdict_overdue = percent(133);  // 2.66 s: a verdict should have come; giving up now still answers in 3 s
   Duration deaf_after = percent(20);        // 0.4 s: four fast heartbeats, missed from most observers, show a cut then
   Duration linger = percent(200);           // 4 s for which a peer is monitored after the reason for it has ended
   Duration slow_contact = percent(50);      // 1 s: a new route that delays a packet this long may stall again...

@@ -376,6 +376,25 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
 
 
 @scenario()
+def deaf_after_a_fault(setting, gap=1.0, hosts=6, ranks=12):
+    """A host is lost, and another stops receiving before the verdict. The 3 s count from the first fault."""
+    lost, deaf = 1, 2
+    network = Network(hosts)
+    job = NetworkJob(setting, network, hosts, ranks)
+    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_shots", 1, job.folder / "stop"])
+    job.await_matches(r"incarnation 0 steps", ranks, START_SECONDS)
+    network.isolate([network[lost]])
+    began = time.monotonic()
+    time.sleep(gap)
+    network.drop(network.between(None, [network[deaf]]))
+    until(lambda: len(re.findall(r"(?m)^rank \d+: ", job.launchers[deaf].out)) == ranks // hosts,
+          lambda: f"the deaf host's answers: {job}", 10, interval=0.01)
+    seconds = time.monotonic() - began
+    expect(seconds < 3, f"the deaf host was answered {seconds:.2f} s after the first fault")
+    return {"answer_seconds": seconds}
+
+
+@scenario()
 def lossy(setting, percent=1.0, seconds=30, hosts=8, ranks=64, rate=50):
     """Real packet loss and real connection resets."""
     network = Network(hosts, whole_packets=True)
