@@ -162,7 +162,7 @@ Evaluator::Decision Evaluator::decide(Time now) const {
 void Evaluator::note_reports(const Datagram& heartbeat) {
   const Tick sent = clock_.tick_of(heartbeat.header.stamp);
   for (const PartitionReport& report : heartbeat.reports)
-    if (reports_.is_current(report) && report.target != report.reporter &&
+    if (!report.settled && reports_.is_current(report) && report.target != report.reporter &&
         view_.host_of(report.target) != view_.host_of(own_rank_))
       pending_.note_report(report.target, clock_.start_of(sent - report.made));
 }

@@ -12,12 +12,23 @@ void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const uint32_t one = are_hosts ? view_.host_of(reporter) : reporter;
   const uint32_t other = are_hosts ? view_.host_of(target) : target;
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
-  const Report report{reporter, target, made, incarnation_of(target)};
+  const Report report{reporter, target, made, incarnation_of(target), evictions_on(parties)};
   if (const auto found = reports_.find(parties); found != reports_.end()) {
+    if (found->second.evictions != report.evictions) settle(parties, found->second);
     if (made > found->second.made) found->second = report;
   } else if (reports_.size() < thresholds::kMostReports + (are_hosts ? 0 : thresholds::kMoreReportsWithinHosts)) {
     reports_.emplace(parties, report);
   }
+}
+
+uint32_t PartitionReports::evictions_on(const Parties& parties) const {
+  return parties.are_hosts ? view_.evictions_on(parties.lower) + view_.evictions_on(parties.higher) : 0;
+}
+
+void PartitionReports::settle(const Parties& parties, const Report& report) {
+  if (parties.lower == parties.higher || settled_.size() >= thresholds::kMostReports) return;
+  Report& known = settled_.try_emplace(parties, report).first->second;
+  known.made = std::max(known.made, report.made);
 }
 
 bool PartitionReports::both_alive(Rank one, Rank other, Time since) const {
@@ -42,6 +53,8 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
     if (parties.are_hosts == among_hosts && parties.lower != parties.higher &&
         both_alive(report.reporter, report.target, now - timing_.recent))
       add_pair(parties.lower, parties.higher);
+  for (const auto& [parties, report] : settled_)
+    if (among_hosts) add_pair(parties.lower, parties.higher);
 
   const auto blame = [&](const auto& entry) {
     const auto& [party, unreachable] = entry;
@@ -67,20 +80,36 @@ bool PartitionReports::any_within(HostIndex host) const {
 // A host that receives nothing reports all its peers, dead or alive. So the receiver keeps a report only if it knows
 // that both parties are alive.
 void PartitionReports::merge(const Datagram& datagram, Time now) {
-  for (const PartitionReport& report : datagram.reports)
-    if (is_current(report) && both_alive(report.reporter, report.target, now - timing_.suspect_after))
-      note(report.reporter, report.target, clock_.tick_of(datagram.header.stamp) - report.made);
+  for (const PartitionReport& report : datagram.reports) {
+    const Tick made = clock_.tick_of(datagram.header.stamp) - report.made;
+    if (report.settled) {
+      const auto [lower, higher] = std::minmax({view_.host_of(report.reporter), view_.host_of(report.target)});
+      settle({true, lower, higher}, {report.reporter, report.target, made});
+    } else if (is_current(report) && both_alive(report.reporter, report.target, now - timing_.suspect_after)) {
+      note(report.reporter, report.target, made);
+    }
+  }
 }
 
 void PartitionReports::forget_old(Time now) {
-  std::erase_if(reports_, [&](const auto& entry) { return now - clock_.start_of(entry.second.made) > timing_.recent; });
+  for (const auto& [parties, report] : reports_)
+    if (report.evictions != evictions_on(parties)) settle(parties, report);
+  const auto older_than = [&](Duration age) {
+    return [this, oldest = now - age](const auto& entry) { return clock_.start_of(entry.second.made) < oldest; };
+  };
+  std::erase_if(reports_, older_than(timing_.recent));
+  std::erase_if(settled_, older_than(timing_.pair_memory));
 }
 
 void PartitionReports::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
   const Tick reference = clock_.tick_of(blank.header.stamp);
-  for (const auto& [parties, report] : reports_)
+  const auto copy = [&](const Report& report, bool settled) {
     with_room(datagrams, blank, sizeof(PartitionReport))
-        .reports.push_back({report.reporter, report.target, age_at(reference, report.made), report.incarnation});
+        .reports.push_back(
+            {report.reporter, report.target, age_at(reference, report.made), report.incarnation, settled});
+  };
+  for (const auto& [parties, report] : reports_) copy(report, false);
+  for (const auto& [parties, report] : settled_) copy(report, true);
 }
 
 }  // namespace halyard

@@ -32,6 +32,7 @@ class PartitionReports {
   bool is_current(const PartitionReport& report) const { return report.incarnation == incarnation_of(report.target); }
 
   void merge(const Datagram& datagram, Time now);
+  // Also remembers the pairs that have led to an eviction.
   void forget_old(Time now);
   void copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const;
 
@@ -49,10 +50,13 @@ class PartitionReports {
     Rank target;
     Tick made;
     uint8_t incarnation;  // as in PartitionReport
+    uint32_t evictions;   // on the two hosts, when it was made
   };
 
   void note(Rank reporter, Rank target, Tick made);
   uint8_t incarnation_of(Rank rank) const { return static_cast<uint8_t>(view_.holder(rank).incarnation); }
+  uint32_t evictions_on(const Parties& parties) const;
+  void settle(const Parties& parties, const Report& report);
   bool both_alive(Rank one, Rank other, Time since) const;
   bool lacks_quorum(HostIndex host, Time now) const;
 
@@ -61,6 +65,9 @@ class PartitionReports {
   const JobClock& clock_;
   const HeartbeatVector& vector_;
   std::map<Parties, Report> reports_;
+  // Pairs of hosts that have led to an eviction, which ends their reports. When a cut spreads slowly, they show which
+  // host the pairs have in common.
+  std::map<Parties, Report> settled_;
 };
 
 }  // namespace halyard

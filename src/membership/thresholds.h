@@ -107,6 +107,7 @@ struct Timing {
   Duration round_trip = percent(25);     // 0.5 s for an indirect probe to reach the other observers and return
   Duration quorum_poll = percent(65);    // 1.3 s for an alert to cross the job and the heartbeat vector to return
   Duration recent = percent(75);         // 1.5 s: older signs of life and reports do not count
+  Duration pair_memory = percent(375);   // 7.5 s, about the greatest age: how long an evicted pair is still evidence
   Duration least_probing = percent(10);  // 0.2 s for which a peer must have been alive under fast probes
   Duration heal_grace = percent(15);     // 0.3 s for a peer to be heard after a cut heals, before verdicts resume
 

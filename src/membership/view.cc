@@ -121,6 +121,7 @@ void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool
   living_on_[new_host] += int{living};
   living_count_ += int{living} - int{living_[rank]};
   HALYARD_ASSERT(living_on_[old_host] >= 0 && living_on_[new_host] <= living_count_);
+  if (living_[rank] && cause == HALYARD_CAUSE_UNREACHABLE) ++evictions_[old_host];
   if (new_host != old_host) relocate(rank, old_host, new_host);
 
   digest_ ^= digest_of(rank);

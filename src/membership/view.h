@@ -36,6 +36,8 @@ class View {
   // How many living ranks a sign of life from `host` counts for in a quorum. While a spare and the machine that it
   // replaces both have living ranks, a partition could come between them, so only the smaller share counts.
   Rank votes_of(HostIndex host) const;
+  // How many of the host's processes have been evicted to end a partial partition.
+  uint32_t evictions_on(HostIndex host) const { return evictions_.contains(host) ? evictions_.at(host) : 0; }
   bool on_one_machine(HostIndex host) const { return votes_of(host) == living_on(host); }
   Identity holder(Rank rank) const;  // the newest incarnation, alive or not
   const Endpoint& endpoint(Rank rank) const;
@@ -94,6 +96,7 @@ class View {
   std::unordered_map<HostIndex, std::vector<Rank>> changed_hosts_;  // those that a rank has moved to or from
   std::unordered_map<HostIndex, Rank> split_host_votes_;            // of hosts whose ranks are on several machines
 
+  std::unordered_map<HostIndex, uint32_t> evictions_;
   std::vector<bool> living_;
   std::vector<Rank> living_on_;
   Rank living_count_;

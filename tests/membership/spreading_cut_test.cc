@@ -61,6 +61,28 @@ TEST_P(SpreadingCut, AnObserverWhoseQuestionNeverGotOutCallsNobodySilent) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
 
+// Host 0 loses the others one at a time, so slowly that each pair is alone when it is due. Nothing tells the ends of
+// the first pair apart. After that, host 0 explains all the pairs, though the first has since been evicted and
+// replaced.
+TEST(SlowlySpreadingCut, EvictsTheCommonHostAndNotOneFromEachPair) {
+  Trial trial(1, even_placement(8, 1));
+  World& world = trial.world;
+  trial.start_job();
+  for (Rank rank = 1; rank < trial.size(); ++rank) world.start_flow(world.processes[0], world.processes[rank]);
+  world.run_for(500ms);
+  const Time began = world.now();
+  world.is_cut = [&](Machine from, Machine to) {
+    const Machine other = std::max(from, to);
+    return std::min(from, to) == 0 && other <= 3 && world.now() >= began + 4s * (other - 1);
+  };
+  world.run_for(3s);
+  ASSERT_TRUE(world.processes[1].out);
+  world.kill(world.processes[1]);
+  world.start_replacement(1, 0, world.first_endpoints());
+  world.run_for(9s);
+  for (Rank rank : {0, 2, 3}) EXPECT_EQ(world.processes[rank].out.has_value(), rank == 0) << "rank " << rank;
+}
+
 // Host 0 is in more broken pairs than host 10, but two of those are explained by hosts that are in still more.
 TEST(PartitionReports, EvictTheFewHostsThatExplainAllTheBrokenPairs) {
   std::vector<Endpoint> endpoints(20);
