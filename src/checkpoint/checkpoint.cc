@@ -1,5 +1,6 @@
 #include "checkpoint/checkpoint.h"
 
+#include <algorithm>
 #include <system_error>
 
 #include "base/digest.h"
@@ -39,7 +40,6 @@ void Checkpoint::keep_initial_state() {
 std::optional<uint64_t> Checkpoint::restore() {
   group_.check();
   has_begun_ = true;
-  set_checkpointing(true);
   if (const Options& options = store_.options; !store_.directory && !options.directory.empty())
     store_.directory.emplace(options.directory, options.name,
                              Provenance{options.program, options.description, store_.memory.layout(),
@@ -63,6 +63,9 @@ std::optional<uint64_t> Checkpoint::restore() {
   info_.origin = origin;
   is_open_ = true;
   is_moving_ = false;
+  // Launchers move a slow host by themselves if its ranks save checkpoints. They must not if that would lose them all.
+  const std::span<const uint64_t> machines = session->machines();
+  set_checkpointing(store_.directory || std::ranges::count(machines, machines[0]) != std::ssize(machines));
   disk_error_ = reported_disk_error_ = {};
   steps_at_report_.reset();
   if (store_.history.has_saved && !store_.options.start_again_if_lost) initial_.reset();
