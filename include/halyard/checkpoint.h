@@ -48,7 +48,7 @@ typedef struct halyard_checkpoint_options {
   /* Save whenever the step is a multiple of this. With 0 the library chooses, from what a checkpoint costs and how
    * often failures come. */
   uint64_t interval_steps;
-  /* The first guess at the time between failures in the group, which those that come then correct. 0 means 600. */
+  /* The time between failures in the group, which the library lowers if they come more often. 0 means 600. */
   double seconds_between_failures;
   halyard_redundancy redundancy;
   /* How many hosts may be lost at once, from 1 to 4. 0 means 2. A group on too few hosts gets less. */

@@ -6,9 +6,10 @@ namespace halyard::checkpoint {
 
 Duration choose_interval(const Timings& timings, Duration assumed) {
   if (timings.cost == 0) return kFirstInterval;
-  const double between_failures = (static_cast<double>(assumed.count()) + static_cast<double>(timings.elapsed)) /
-                                  static_cast<double>(timings.failures + 1);
-  const Duration best(static_cast<int64_t>(std::sqrt(2 * static_cast<double>(timings.cost) * between_failures)));
+  const double seen = in_seconds(Duration(timings.elapsed));
+  const double estimate = (kAssumptionWeight * in_seconds(assumed) + seen) / (kAssumptionWeight + timings.failures);
+  const double between_failures = std::min(estimate, in_seconds(assumed));
+  const Duration best(std::llround(1e9 * std::sqrt(2 * in_seconds(Duration(timings.cost)) * between_failures)));
   return std::max(best, kMinIntervalInSaves * Duration(timings.save));
 }
 
@@ -47,13 +48,16 @@ void Schedule::on_saved(Duration processor_time, Time now) {
   const Duration took = now - save_began_.time;
   timings_.save = took.count();
 
-  // The delay includes what the network and the other members lost, but is noisy. Processor time is its floor.
-  Duration cost = std::max<Duration>(processor_time, 1ns);
-  if (undisturbed_step_ > 0s)
-    cost = std::max(cost, took - undisturbed_step_ * static_cast<int64_t>(steps_ - save_began_.steps));
-  const double weight = timings_.cost == 0 ? 1 : kCostWeight;
-  timings_.cost =
-      std::llround(weight * static_cast<double>(cost.count()) + (1 - weight) * static_cast<double>(timings_.cost));
+  // The delay includes what the network and the other members lost, and can be ten times the processor time. It is
+  // noisy, so the processor time is its floor, and stands in for it until there are undisturbed steps to compare with.
+  const Duration floor = std::max<Duration>(processor_time, 1ns);
+  if (undisturbed_step_ == 0s) {
+    if (timings_.samples == 0) timings_.cost = floor.count();
+    return;
+  }
+  const Duration delay = std::max(floor, took - undisturbed_step_ * static_cast<int64_t>(steps_ - save_began_.steps));
+  timings_.samples = std::min(timings_.samples + 1, kCostSamples);
+  timings_.cost = (timings_.cost * (timings_.samples - 1) + delay.count()) / timings_.samples;
 }
 
 Timings Schedule::timings(Time now) const {

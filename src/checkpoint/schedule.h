@@ -13,6 +13,7 @@ namespace halyard::checkpoint {
 struct Timings {
   uint64_t step = 0;        // of one step, lately
   uint64_t cost = 0;        // by which a checkpoint delays the program; 0 until one has been measured
+  uint64_t samples = 0;     // how many measurements `cost` is the average of
   uint64_t save = 0;        // from the start of the latest checkpoint until it was saved
   uint64_t since_save = 0;  // since the latest one began
   uint64_t elapsed = 0;     // since the job's first restore
@@ -20,7 +21,8 @@ struct Timings {
 };
 
 // Young's interval, the square root of twice the cost times the time between failures, which minimizes the sum of the
-// time spent on checkpoints and on repeated steps. `assumed` counts as one interval between failures that was seen.
+// time spent on checkpoints and on repeated steps. 
+// The time between failures starts as `assumed`, and falls if they come more often than that.
 Duration choose_interval(const Timings& timings, Duration assumed);
 
 class Schedule {

@@ -42,9 +42,12 @@ constexpr uint64_t kMaxPollGrowth = 4;
 constexpr Duration kFirstInterval = 500ms;
 // The chosen interval is at least this many times as long as a save, which leaves undisturbed steps to compare with.
 constexpr int kMinIntervalInSaves = 3;
-// The weight of the newest measurement in the smoothed cost of a checkpoint.
-constexpr double kCostWeight = 0.25;
+// About how many checkpoints the cost is averaged over. A single measurement can be off by as much as the cost itself.
+constexpr uint64_t kCostSamples = 4;
 // The assumed time between failures, until some have been seen.
 constexpr Duration kDefaultTimeBetweenFailures = 600s;
+// How many observed failures the assumption is worth. It is low, so that the first failures shorten the interval at
+// once: an interval that is half the best costs little, and so does being wrong about a single early failure.
+constexpr double kAssumptionWeight = 0.25;
 
 }  // namespace halyard::checkpoint

@@ -46,10 +46,10 @@ class Simulation {
 TEST(Schedule, SettlesOnYoungsIntervalForTheDelayThatItMeasures) {
   Simulation simulation(5ms, 120ms);
   simulation.run_for(200s);
-  EXPECT_NEAR(in_seconds(simulation.schedule.interval(simulation.time)), std::sqrt(2 * 0.12 * 800), 0.5);
+  EXPECT_NEAR(in_seconds(simulation.schedule.interval(simulation.time)), std::sqrt(2 * 0.12 * 600), 0.5);
   const int before = simulation.saves;
   simulation.run_for(200s);
-  EXPECT_NEAR(simulation.saves - before, 14, 1);
+  EXPECT_NEAR(simulation.saves - before, 16, 1);
 }
 
 TEST(Schedule, SavesMoreOftenWhenFailuresComeMoreOften) {
@@ -57,8 +57,9 @@ TEST(Schedule, SavesMoreOftenWhenFailuresComeMoreOften) {
     const Timings timings{.cost = Duration(30ms).count(), .elapsed = Duration(600s).count(), .failures = failures};
     return in_seconds(choose_interval(timings, 600s));
   };
+  EXPECT_NEAR(interval(0), 6, 0.01);
   EXPECT_NEAR(interval(1), 6, 0.01);
-  EXPECT_NEAR(interval(17), 2, 0.01);
+  EXPECT_NEAR(interval(11), 2, 0.01);
 }
 
 TEST(Schedule, PollsAFewTimesASecondWhateverAStepTakes) {
