@@ -21,7 +21,7 @@ struct Timings {
 };
 
 // Young's interval, the square root of twice the cost times the time between failures, which minimizes the sum of the
-// time spent on checkpoints and on repeated steps. 
+// time spent on checkpoints and on repeated steps.
 // The time between failures starts as `assumed`, and falls if they come more often than that.
 Duration choose_interval(const Timings& timings, Duration assumed);
 

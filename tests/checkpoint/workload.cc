@@ -143,7 +143,7 @@ class Workload {
     return HALYARD_OK;
   }
 
-  static size_t words_of(int member) { return number("bytes", 100'000) / 8 + size_t{97} * member; }
+  static size_t words_of(int member) { return number("bytes", 100'000) / 8 + size_t{97} * (member % 16); }
   void write_state(uint64_t step) {
     for (size_t index = 0; index < state_.size(); ++index) state_[index] = word_of(rank, step, index);
   }
