@@ -53,7 +53,7 @@ class AddressList {
     return std::ranges::find(slots_[1].words, 0u) - slots_[1].words.begin();
   }
   IpAddress operator[](size_t index) const {
-    return version() == IpVersion::k6 ? slots_[index] : IpAddress::from_v4(slots_[1].words[index]);
+    return version() == IpVersion::k6 ? slots_.at(index) : IpAddress::from_v4(slots_[1].words.at(index));
   }
   bool operator==(const AddressList&) const = default;
 
