@@ -28,6 +28,8 @@ class Burst {
   }
   // The time spent in sending is not part of a gap.
   void on_sent(Time now) { latest_ = now; }
+  // Nor is a poll of the network, during which the program cannot send.
+  void on_poll(Time began, Time ended) { credit_ -= began - std::exchange(latest_, ended); }
   // Ends the burst. It alone needs no lock; a race can cost only a system call.
   void on_wait() { waited_.store(true, std::memory_order_relaxed); }
 

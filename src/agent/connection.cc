@@ -180,6 +180,10 @@ void Connection::on_ready(int descriptor, uint32_t events) {
 
 void Connection::store(std::byte* to, ByteView from) { store_whole_words(to, from); }
 
+void Connection::scatter(std::byte* to, size_t stride, ByteView from, size_t block_bytes) {
+  store_blocks(to, from.data(), {from.size() / block_bytes, block_bytes, stride, block_bytes});
+}
+
 uint64_t Connection::update(std::byte* word, const Header& header) {
   return update_word(word, header.width, static_cast<halyard_atomic_op>(header.op), header.operand, header.extra);
 }

@@ -93,6 +93,7 @@ class Connection final : private Poller::Handler, private Target {
     return shared_.regions.locate(Address(address), bytes);
   }
   void store(std::byte* to, ByteView from) override;
+  void scatter(std::byte* to, size_t stride, ByteView from, size_t block_bytes) override;
   uint64_t update(std::byte* word, const Header& header) override;
   bool has_room_for_message() const override { return shared_.mailbox.has_room(); }
   void deliver(uint64_t tag, ByteView body) override { shared_.mailbox.add(peer(), tag, body); }

@@ -17,20 +17,20 @@ class HandoffDelay {
  public:
   Duration length(Time now) const {
     if (now < zero_until_) return {};
-    return now < short_until_ ? thresholds::kShortHandoff : thresholds::kLongHandoff;
+    return now < short_until_ ? short_ : thresholds::kLongHandoff;
   }
 
-  void on_needed(Time now) {
-    if (now >= short_until_)
-      period_ = now < short_until_ + 4 * thresholds::kLongHandoff ? std::min<Duration>(2 * period_, 2s)
-                                                                  : thresholds::kHandoffMemory;
-    short_until_ = std::max(short_until_, now + period_);
-  }
+  void on_needed(Time now) { short_until_ = std::max(short_until_, now + thresholds::kHandoffMemory); }
 
-  // The delay has run out, and the background thread has applied data that was waiting.
-  void on_late_delivery(Time now) {
-    on_needed(now);
-    if (now - called_at_ >= thresholds::kShortHandoff / 2) delivered_at_ = now;
+  // The delay has run out, and between these times the background thread has applied data that was waiting.
+  void on_late_delivery(Time began, Time ended) {
+    on_needed(ended);
+    const bool was_away = began - called_at_ >= thresholds::kShortHandoff / 2;
+    if (was_away) delivered_at_ = ended;
+    // A program that is still sending was locked out meanwhile. With many peers that takes long, since each has a
+    // batch.
+    short_ = std::clamp((ended - began) * (was_away ? 0 : thresholds::kSendingPerPoll), thresholds::kShortHandoff,
+                        thresholds::kLongHandoff);
   }
 
   // A program's thread has sent, or has begun or ended a wait. If it had been away for long, and calls just after a
@@ -39,11 +39,15 @@ class HandoffDelay {
     called_at_ = now;
     if (now - std::exchange(delivered_at_, {}) >= thresholds::kPromptReturn) return;
     zero_until_ = now + thresholds::kHandoffMemory;
-    short_until_ = std::max(short_until_, zero_until_ + thresholds::kHandoffMemory);
+    on_needed(zero_until_);
+  }
+  void on_wait_ended(Time now) {
+    on_call(now);
+    short_ = thresholds::kShortHandoff;
   }
 
  private:
-  Duration period_ = thresholds::kHandoffMemory;
+  Duration short_ = thresholds::kShortHandoff;
   Time short_until_{};
   Time zero_until_{};
   Time called_at_{};

@@ -79,12 +79,13 @@ void Loop::run_in_background() {
     lock_.yield_to_waiters();
     const std::lock_guard guard(lock_);
     if (stopping_) return;
-    const bool rang = alarm_at_.load() <= now();
+    const Time began = now();
+    const bool rang = alarm_at_.load() <= began;
     if (rang) alarm_at_ = kNever;
     if (has_leader_ || (!listening_ && !rang)) continue;
     const auto events = poller_.collect(storage, {});
     due_ = work_.poll(events);
-    if (!listening_ && !events.empty()) handoff_delay_.on_late_delivery(now());
+    if (!listening_ && !events.empty()) handoff_delay_.on_late_delivery(began, now());
     hand_over();
   }
 }
@@ -125,7 +126,7 @@ Loop::Leader::~Leader() {
   const Time present = now();
   loop_.has_leader_ = false;
   loop_.left_at_ = present;
-  loop_.handoff_delay_.on_call(present);
+  loop_.handoff_delay_.on_wait_ended(present);
   const Time alarm = loop_.alarm_at_;
   const Time end = present + loop_.handoff_delay_.length(present);
   // If the program stayed away for the whole delay last time, it probably will again. An alarm that is nearly right is

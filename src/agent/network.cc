@@ -124,6 +124,7 @@ void Network::poll(std::span<const epoll_event> events) {
     due_ = std::min(due_, entry.connection.due());
   }
   queued_.clear();
+  if (holds_batch()) burst_.on_poll(poll_began_, now());
   holds_batch_.store(false, std::memory_order_relaxed);
   if (const std::optional<Error> error = std::exchange(shortage_, std::nullopt)) throw Error(*error);
   if (!timers) return;

@@ -45,6 +45,8 @@ constexpr size_t kLargestCombinedPutBytes = 1 * kKiB;
 constexpr Duration kLongHandoff = 8ms;
 // It covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
 constexpr Duration kShortHandoff = 1ms;
+// A program that never stops sending gets this many times as long as the background thread took, up to kLongHandoff.
+constexpr int kSendingPerPoll = 6;
 // How long a shorter delay is kept before the longer one is tried again. A wrong try then costs a polling program 2%.
 constexpr Duration kHandoffMemory = 50ms;
 // A program that calls this soon after a late delivery was polling for it. It allows for a wait for the lock.

@@ -147,8 +147,8 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
   std::byte* word = signal ? locate_in(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
     for (size_t j = 0; j < strides.count[1]; ++j)
-      for (size_t i = 0; i < strides.count[0]; ++i)
-        store_whole_words(to + remote_offset(strides, i, j), local_block(source, strides, i, j));
+      store_blocks(to + remote_offset(strides, 0, j), local_block(source, strides, 0, j).data(),
+                   {strides.count[0], strides.block_bytes, strides.remote_stride[0], strides.local_stride[0]});
     apply_signal(word, signal);
   });
   after_direct_put(*peer, signal, bytes);
@@ -169,8 +169,7 @@ void Transfers::put_strided_as_frames(Context& context, Rank rank, Address targe
                           .copy = true};
       if (end - first > 1) {
         packed.resize((end - first) * block);
-        for (size_t i = first; i < end; ++i)
-          std::memcpy(&packed[(i - first) * block], local_block(source, strides, i, j).data(), block);
+        store_blocks(packed.data(), operation.source.data(), {end - first, block, block, strides.local_stride[0]});
         operation.header = {.kind = FrameKind::kScatter,
                             .address = operation.header.address,
                             .operand = block,

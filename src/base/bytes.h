@@ -3,6 +3,7 @@
 
 #include <bit>
 #include <cstddef>
+#include <cstring>
 #include <span>
 #include <type_traits>
 #include <vector>
@@ -30,6 +31,11 @@ template <typename T>
 ByteSpan writable_bytes_of(T& value) {
   static_assert(std::is_trivially_copyable_v<T>);
   return std::as_writable_bytes(std::span(&value, 1));
+}
+
+// Copies to the start of `to`. The std::ranges::copy of GCC 12 goes a byte at a time when its source is const.
+inline void copy_bytes(ByteView from, ByteSpan to) {
+  if (!from.empty()) std::memmove(to.data(), from.data(), from.size());
 }
 
 constexpr size_t round_up(size_t value, size_t unit) { return (value + unit - 1) / unit * unit; }

@@ -235,7 +235,7 @@ std::optional<size_t> Decoder::decode(ByteView input, ByteSpan strip) {
 template <typename Real>
 bool Decoder::decode_as(const MessageHeader& header, ByteView body, ByteSpan strip) {
   if (header.method == Method::kStored && body.size() == strip.size()) {
-    std::ranges::copy(body, strip.begin());
+    copy_bytes(body, strip);
     history_.store<Real>(strip);
     return true;
   }

@@ -53,7 +53,7 @@ void gather(Group& group, ByteView mine, ByteSpan all, AbortCheck abort_check) {
   TreeChannels& channels = group.channels();
   const size_t share = mine.size();
   Bytes subtree(tree.own().size() * share);  // in the tree's order
-  std::ranges::copy(mine, subtree.begin());
+  copy_bytes(mine, subtree);
   for (size_t child = 0; child < tree.children().size(); ++child) {
     const Tree::Branch branch = tree.children()[child];
     channels.children()[child].read({&subtree[(branch.begin - tree.own().begin) * share], branch.size() * share},
@@ -90,12 +90,12 @@ void broadcast_eagerly(Group& group, const CollectiveCall& call, ByteSpan data, 
   const Tree& tree = group.members().tree();
   const bool is_root = root == group.members().self();
   const auto take_roots = [&](size_t child, ByteSpan into, ByteView from) {
-    if (tree.holds(tree.children()[child], root)) std::copy_n(from.begin(), data.size(), into.begin());
+    if (tree.holds(tree.children()[child], root)) copy_bytes(from.first(data.size()), into);
   };
   const TreeChannels::Payload payload{is_root ? data : ByteSpan(), tree.holds(tree.own(), root) ? data.size() : 0,
                                       data.size()};
   const ByteView result = group.channels().agree(call, payload, take_roots, abort_check);
-  if (!is_root) std::ranges::copy(result, data.begin());
+  if (!is_root) copy_bytes(result, data);
 }
 
 void allgather_eagerly(Group& group, const CollectiveCall& call, ByteView mine, ByteSpan all, AbortCheck abort_check) {
@@ -112,7 +112,7 @@ void allreduce_eagerly(Group& group, const CollectiveCall& call, Fold fold, Byte
                        AbortCheck abort_check) {
   const size_t bytes = mine.size();
   const auto merge = [&](size_t, ByteSpan into, ByteView from) { fold(into.first(bytes), from.first(bytes)); };
-  std::ranges::copy(group.channels().agree(call, {mine, bytes, bytes}, merge, abort_check), result.begin());
+  copy_bytes(group.channels().agree(call, {mine, bytes, bytes}, merge, abort_check), result);
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ ByteView TreeChannels::agree(const CollectiveCall& call, const Payload& payload,
   HALYARD_ASSERT(addresses_sent_);  // a group is broken until its channels have been opened
   EagerMessage& mine = *reinterpret_cast<EagerMessage*>(outgoing_.get());
   mine.argument_check = ArgumentCheck(agent_.self().rank, call);
-  std::ranges::copy(payload.own, mine.payload.begin());
+  copy_bytes(payload.own, mine.payload);
   ++rounds_;
 
   if (!children_.empty()) {

@@ -78,7 +78,7 @@ ByteView EdgeCodec::encode(size_t set, Selection selection, StripHeader header, 
       length += encode_section(streams_[section], contents, output.subspan(length));
     } else {
       skip(streams_[section]);
-      std::ranges::copy(contents, output.begin() + length);
+      copy_bytes(contents, output.subspan(length));
       length += contents.size();
     }
   }
@@ -126,7 +126,7 @@ bool EdgeCodec::decode_sections(ByteView input, Selection selection) {
     if (method == kEncoded && streams_[section].decoder) {
       length = streams_[section].decoder->decode(input, contents);
     } else if (method == kAsItIs && input.size() >= contents.size()) {
-      std::ranges::copy(input.first(contents.size()), contents.begin());
+      copy_bytes(input.first(contents.size()), contents);
       length = contents.size();
     }
     if (!length) return false;

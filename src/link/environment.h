@@ -36,6 +36,11 @@ class Target {
   // Null unless the whole range may be addressed by a peer.
   virtual std::byte* locate(uint64_t address, uint64_t bytes) = 0;
   virtual void store(std::byte* to, ByteView from) = 0;
+  // Stores each block of `from` one stride after the last.
+  virtual void scatter(std::byte* to, size_t stride, ByteView from, size_t block_bytes) {
+    for (size_t block = 0; block < from.size() / block_bytes; ++block)
+      store(to + block * stride, from.subspan(block * block_bytes, block_bytes));
+  }
   // Applies the header's update to `word`, after all earlier stores, and returns the old value.
   virtual uint64_t update(std::byte* word, const Header& header) = 0;
   virtual bool has_room_for_message() const = 0;

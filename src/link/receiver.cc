@@ -133,12 +133,9 @@ void Receiver::apply(const Header& header, ByteView payload) {
         if (header.flags & Header::kFetch) replies_.reply_word(header.token, old, header.width);
       }
       break;
-    case FrameKind::kScatter: {
-      std::byte* first = target_.locate(header.address, scatter_extent(header));
-      for (size_t block = 0; block < payload.size() / header.operand; ++block)
-        target_.store(first + block * header.extra, payload.subspan(block * header.operand, header.operand));
+    case FrameKind::kScatter:
+      target_.scatter(target_.locate(header.address, scatter_extent(header)), header.extra, payload, header.operand);
       break;
-    }
     case FrameKind::kGet:
       replies_.reply(header.token, {target_.locate(header.address, header.operand), header.operand});
       break;

@@ -53,7 +53,28 @@ void store_aligned_words(std::byte*& to, ByteView& from) {
   if (!from.empty()) step<uint8_t>(to, from);
 }
 
+// A column of an array has one word in each block, and a call for each would cost several times as much as its store.
+template <typename Word>
+bool store_if_single_words(std::byte* to, const std::byte* from, Blocks blocks) {
+  if (blocks.bytes != sizeof(Word) || (reinterpret_cast<uintptr_t>(to) | blocks.to_stride) % sizeof(Word) != 0)
+    return false;
+  for (size_t index = 0; index < blocks.count; ++index) {
+    std::byte* word = to + index * blocks.to_stride;
+    ByteView source(from + index * blocks.from_stride, sizeof(Word));
+    step<Word>(word, source);
+  }
+  return true;
+}
+
 }  // namespace
+
+void store_blocks(std::byte* to, const std::byte* from, Blocks blocks) {
+  if (store_if_single_words<uint64_t>(to, from, blocks) || store_if_single_words<uint32_t>(to, from, blocks)) return;
+  if (blocks.to_stride == blocks.bytes && blocks.from_stride == blocks.bytes)
+    return store_any_range(to, {from, blocks.count * blocks.bytes});
+  for (size_t index = 0; index < blocks.count; ++index)
+    store_any_range(to + index * blocks.to_stride, {from + index * blocks.from_stride, blocks.bytes});
+}
 
 void store_whole_words(std::byte* to, ByteView from) {
   if (from.size() == 8 && reinterpret_cast<uintptr_t>(to) % 8 == 0) return step<uint64_t>(to, from);

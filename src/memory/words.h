@@ -17,6 +17,16 @@ void store_whole_words(std::byte* to, ByteView from);
 // The same promises, with non-temporal stores where the processor has them: the lines are neither fetched nor kept.
 [[gnu::noinline]] void stream_whole_words(std::byte* to, ByteView from);
 
+// The shape of a strided copy. The strides are in bytes.
+struct Blocks {
+  size_t count;
+  size_t bytes;
+  size_t to_stride;
+  size_t from_stride;
+};
+// Does store_whole_words for each block in turn.
+void store_blocks(std::byte* to, const std::byte* from, Blocks blocks);
+
 // Returns the word's old value. It is a full barrier, so it also releases the data that a signal announces.
 template <typename Word>
 Word update_word(Word& word, halyard_atomic_op op, Word operand, Word expected) {

@@ -28,6 +28,26 @@ TEST_P(WholeWords, CopiesExactlyItsRangeAtEveryAlignmentAndLength) {
   }
 }
 
+TEST(StridedBlocks, AreCopiedExactlyAtEveryAlignmentSizeAndStride) {
+  const auto source = test::pattern(1, 200);
+  for (size_t start = 0; start < 9; ++start) {
+    for (size_t bytes = 1; bytes <= 17; ++bytes) {
+      for (const size_t to_gap : {0, 1, 4, 8}) {
+        for (const size_t from_gap : {0, 3}) {
+          const Blocks blocks{5, bytes, bytes + to_gap, bytes + from_gap};
+          std::vector<uint8_t> memory(200);
+          std::vector<uint8_t> expected(200);
+          for (size_t index = 0; index < blocks.count; ++index)
+            std::copy_n(&source[index * blocks.from_stride], bytes, &expected[start + index * blocks.to_stride]);
+          store_blocks(std::as_writable_bytes(std::span(memory)).data() + start,
+                       std::as_bytes(std::span(source)).data(), blocks);
+          ASSERT_EQ(memory, expected) << bytes << " bytes from " << start;
+        }
+      }
+    }
+  }
+}
+
 TEST_P(WholeWords, NeverShowsAReaderHalfOfAWord) {
   alignas(64) std::array<uint64_t, 80> words{};
   std::atomic<bool> done = false;

@@ -22,7 +22,7 @@ TEST(HandoffDelay, IsShortOnlyForAWhileAfterItWasNeeded) {
 TEST(HandoffDelay, IsZeroForAProgramThatCallsAsSoonAsALateDeliveryIsMadeAndThenIsTriedShort) {
   HandoffDelay delay;
   delay.on_call(kStart);
-  delay.on_late_delivery(kStart + 8ms);
+  delay.on_late_delivery(kStart + 7990us, kStart + 8ms);
   delay.on_call(kStart + 8010us);
   EXPECT_EQ(delay.length(kStart + 9ms), 0s);
   EXPECT_EQ(delay.length(kStart + 9ms + kHandoffMemory), kShortHandoff);
@@ -31,7 +31,7 @@ TEST(HandoffDelay, IsZeroForAProgramThatCallsAsSoonAsALateDeliveryIsMadeAndThenI
 TEST(HandoffDelay, IsKeptForAProgramThatGoesOnComputing) {
   HandoffDelay delay;
   delay.on_call(kStart);
-  delay.on_late_delivery(kStart + 1ms);
+  delay.on_late_delivery(kStart + 990us, kStart + 1ms);
   delay.on_call(kStart + 3ms);
   EXPECT_EQ(delay.length(kStart + 3ms), kShortHandoff);
 }
@@ -39,9 +39,19 @@ TEST(HandoffDelay, IsKeptForAProgramThatGoesOnComputing) {
 TEST(HandoffDelay, IsKeptForAProgramThatNeverStopsSending) {
   HandoffDelay delay;
   delay.on_call(kStart);
-  delay.on_late_delivery(kStart + 50us);
+  delay.on_late_delivery(kStart + 40us, kStart + 50us);
   delay.on_call(kStart + 60us);
   EXPECT_EQ(delay.length(kStart + 60us), kShortHandoff);
+}
+
+TEST(HandoffDelay, GrowsWithTheTimeForWhichASenderWasLockedOutUntilItsNextWait) {
+  HandoffDelay delay;
+  delay.on_call(kStart);
+  delay.on_late_delivery(kStart + 10us, kStart + 710us);
+  delay.on_call(kStart + 720us);
+  EXPECT_EQ(delay.length(kStart + 720us), 700us * thresholds::kSendingPerPoll);
+  delay.on_wait_ended(kStart + 2ms);
+  EXPECT_EQ(delay.length(kStart + 2ms), kShortHandoff);
 }
 
 }  // namespace
