@@ -62,7 +62,14 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |
 | [python](python.md) | Why is the Python package not compiled, and how does Ctrl-C end a collective call? |
 | [seismic-files](seismic-files.md) | How does the example avoid misreading a model, or destroying a file? |
-| [seismic-checkpoints](seismic-checkpoints.md) | How does the example survive with no disk? |
+
+| Checkpoints | |
+|---|---|
+| [checkpoint-protocol](checkpoint-protocol.md) | Which checkpoint is restored, and how do members agree on when to save? |
+| [checkpoint-redundancy](checkpoint-redundancy.md) | Copies or an erasure code? |
+| [checkpoint-pacing](checkpoint-pacing.md) | What does saving in the background hide, and how is the interval chosen? |
+| [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
+| [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 
 | Launching and looking | |
 |---|---|

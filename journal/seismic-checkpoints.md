@@ -1,5 +1,7 @@
 # The seismic example's checkpoints
 
+This is the example's first design. It now uses [the library's checkpoints](checkpoint-protocol.md).
+
 The example must end with the same bits whichever rank dies, and whenever, with no disk. It must also be short enough to copy.
 
 ## Which step to go back to
