@@ -64,6 +64,9 @@ costs a checkpoint and a recovery, so a cut of a few seconds should not cause it
   unreachable peer counts, and a host gives way only if some other host still has a rank in the job.
 - **"If a cut between two hosts lasts, the replacement will be evicted again at once."** It joins, and then waits in its set-up for a
   connection, for the whole start-up timeout. So a host whose ranks have all lost their work gives way at the first such eviction.
+- **"A spare has no ranks, so it need not track who used to own which."** A campaign of 550 faults passed, but one recovery took 7.4 s, and
+  its log had failures that no fault explained. A machine had got back an index that it once held, still listed itself as a former owner, and
+  as coordinator had its own replacements evicted. In a test made to repeat that, the job hung. The campaign now fails on such lines.
 - **The first test of duelling coordinators proved little.** With 30% loss it made 31 changes in 60 seeds. It now makes about 1,700, and
   with the rule that an accepted change must be finished taken out, it finds two holders of one index at seed 13.
 

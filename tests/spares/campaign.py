@@ -106,9 +106,25 @@ class Campaign:
             launcher.process.terminate()
         expect(all(launcher.wait() == 143 for launcher in launchers), str(self.job))
 
+    def no_spare(self):
+        self.job.power_off(*self.spares(), *self.holders())
+
+    def drain_with_no_spare(self):
+        self.job.power_off(*self.spares())
+        self.drain()
+
+    def lost_in_handover(self):
+        self.drain_with_no_spare()
+        self.job.await_stepping()
+        self.bring_back()
+        time.sleep(self.rng.uniform(0, 0.6))
+        self.job.power_off(*self.holders())
+
     KINDS = (power_off, two_at_once, launcher_killed, waiting_spare_too, spare_lost_in_takeover, paused_and_woken,
-             woken_in_takeover, partition, healed_in_takeover, drain, sigterm)
-    MAY_LOSE_CHECKPOINT = (two_at_once, partition)
+             woken_in_takeover, partition, healed_in_takeover, drain, sigterm, no_spare, drain_with_no_spare,
+             lost_in_handover)
+    MAY_LOSE_CHECKPOINT = (two_at_once, partition, lost_in_handover)
+    LOSE_NO_STEP = (drain, sigterm, drain_with_no_spare)
 
     def strike(self, kind):
         """Returns the seconds from the start of the fault until every rank had stepped on to two more checkpoints."""
@@ -124,10 +140,13 @@ class Campaign:
         if rest:
             next(rest, None)
         self.bring_back()
+        until(lambda: sorted(len(job.ranks_on(each)) for each in job.launchers)[-HOSTS:] == [job.ranks // HOSTS] * HOSTS,
+              lambda: f"every guest to go home: {job}", 30)
         job.await_stepping()
         job.check_placement()
         expect(kind in self.MAY_LOSE_CHECKPOINT or not re.search(r"restored \d+ lost", job.events()), f"lost: {job}")
-        expect(kind not in (Campaign.drain, Campaign.sigterm) or job.steps_computed_twice() == 0, f"steps lost: {job}")
+        expect(not re.search("exited with status|cannot stay", job.events()), f"a failure that no fault explains: {job}")
+        expect(kind not in self.LOSE_NO_STEP or job.steps_computed_twice() == 0, f"steps lost: {job}")
         return seconds
 
 
@@ -135,6 +154,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--faults", type=int, default=len(Campaign.KINDS))
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--kinds", help="which ones, with commas between")
     parser.add_argument("--loss", type=float, default=0, help="percent of packets")
     parser.add_argument("--logs", type=Path, help="a folder in which to keep the launchers' output")
     arguments = parser.parse_args()
@@ -145,9 +165,10 @@ def main():
             machine.add_firewall(arguments.loss / 100)
         campaign = Campaign(job.start_all(range(HOSTS, MACHINES)), arguments.seed)
         job.await_stepping()
+        wanted = [kind for kind in Campaign.KINDS if kind.__name__ in (arguments.kinds or kind.__name__).split(",")]
         kinds = []
         for number in range(arguments.faults):
-            kinds = kinds or campaign.rng.sample(Campaign.KINDS, len(Campaign.KINDS))
+            kinds = kinds or campaign.rng.sample(wanted, len(wanted))
             kind = kinds.pop()
             print(f"fault {number}: {kind.__name__}", flush=True)
             seconds[kind.__name__].append(round(campaign.strike(kind), 1))

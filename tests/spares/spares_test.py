@@ -138,6 +138,18 @@ class Returning(ClusterTest):
         self.assertEqual(job.ranks_on(2), [8, 9])
         job.finish()
 
+    def test_a_coordinator_that_gets_its_old_index_back_does_not_take_its_own_ranks_for_stale_ones(self):
+        job = self.cluster(spares=[5])
+        for machine in 1, 2, 3, 4, 2, 1:  # each is replaced by the one before
+            times = job.launchers[machine].out.count("stands by")
+            job.signal(signal.SIGSTOP, machine)
+            job.await_stepping()
+            job.signal(signal.SIGCONT, machine)
+            job.launchers[machine].wait_for("stands by", times + 1)
+        self.assertEqual(job.index_of(2), 2)
+        self.assertNotRegex(job.everything_said(), "exited|draining")
+        job.finish()
+
     def test_host_0_comes_back_with_an_empty_disk_and_becomes_a_spare(self):
         job = self.cluster(spares=[5])
         job.power_off(0)

@@ -34,6 +34,7 @@ class Drains {
   // replacement has begun to ask to join.
   void note_cut_off();
   void note_joining();
+  void note_joined() { joining_timer_.cancel(); }
 
   // This launcher belongs to a job, so `halyard drain` can find it.
   void begin();

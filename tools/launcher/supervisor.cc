@@ -100,7 +100,10 @@ void Supervisor::on_endpoint(RankProcess& process, const Report& report) {
 
 void Supervisor::on_joined(Rank rank, const Endpoint& endpoint) {
   if (!is_rank(rank) || !parts_.admissions.note_joined(rank, endpoint)) return;
-  if (parts_.admissions.joined(rank)) parts_.restarts.note_joined(rank);
+  if (parts_.admissions.joined(rank)) {
+    parts_.restarts.note_joined(rank);
+    parts_.drains.note_joined();
+  }
   parts_.takeover.fence_if_deposed(rank);
   parts_.vacancies.review();
 }

@@ -16,7 +16,7 @@ Takeover::Takeover(Loop& loop, Self& self, const Parts& parts)
     if (job.endpoints.empty() || parts_.admissions.over() || parts_.shutdown.ending()) return;
     job.next_round = parts_.rendezvous.next_round(Topic::kEndpoints);
     job.input = parts_.input.copy();
-    parts_.rendezvous.send_to(from, std::move(job));
+    parts_.rendezvous.reply(from, std::move(job));
   });
   parts.rendezvous.subscribe<RunningJob>([this](Token /*from*/, RunningJob& job) { on_running_job(job); });
 }
@@ -79,9 +79,8 @@ void Takeover::on_placement_changed() {
     take_index(*index, tenure);
     parts_.rendezvous.rejoin();
   }
-  if (placement.version() == placement::kFirstVersion) return;
   note_former_owners();
-  follow_placement();
+  if (placement.version() > placement::kFirstVersion) follow_placement();
 }
 
 void Takeover::take_index(HostIndex host, placement::Version since) {
@@ -139,18 +138,16 @@ void Takeover::on_running_job(RunningJob& job) {
   follow_placement();
 }
 
+// This must follow every version, even while this launcher is a spare: a former owner can get its ranks back.
 void Takeover::note_former_owners() {
   const placement::Placement& placement = *self_.placement;
-  const RankTable* table = parts_.admissions.rank_table();
-  if (!table) return;
-  if (owners_.empty())
-    for (const Endpoint& endpoint : table->endpoints()) owners_.push_back(endpoint.launcher_id);
+  owners_.resize(self_.options.ranks);
   for (Rank rank = 0; rank < self_.options.ranks; ++rank) {
     const Token token = placement.holder(placement.host_of(rank)).token;
     const uint32_t owner = token == 0 ? 0 : launcher_id_of(token);
     const uint32_t former = std::exchange(owners_[rank], owner);
     if (former == owner) continue;
-    former_owners_.insert({rank, former});
+    if (former != 0) former_owners_.insert({rank, former});
     former_owners_.erase({rank, owner});
     fence_if_deposed(rank);
   }

@@ -126,7 +126,8 @@ struct GivenUp {
 struct Routed {
   Token to = 0;
   Token from = 0;
-  uint64_t sequence = 0;  // counts the sender's messages, so that a copy through a second hub can be dropped
+  // Counts the sender's messages, so that a copy through a second hub can be dropped. Zero if there is no such copy.
+  uint64_t sequence = 0;
   PeerMessage body;
   HALYARD_FIELDS(to, from, sequence, body)
 };

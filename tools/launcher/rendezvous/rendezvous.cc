@@ -154,14 +154,16 @@ void Rendezvous::watch_for_silence(Time heard_at) {
 
 void Rendezvous::send_to(Token to, PeerMessage body) { send(Routed{to, self_.token, ++sent_, std::move(body)}); }
 
-void Rendezvous::deliver(const HubClient& client, Routed& routed) {
+void Rendezvous::deliver(HubClient& client, Routed& routed) {
   uint64_t& latest = latest_from_[routed.from];
-  if (routed.sequence <= latest) return;
-  latest = routed.sequence;
+  if (routed.sequence != 0 && routed.sequence <= latest) return;
+  latest = std::max(latest, routed.sequence);
   const auto* envelope = std::get_if<placement::Envelope>(&routed.body);
   if (envelope && std::holds_alternative<placement::Snapshot>(envelope->body))
     begin(client, client.hub_status().value_or(HubStatus{}).session, false);
+  delivering_ = &client;
   if (const auto& handler = handlers_[routed.body.index()]; handler && session_ != 0) handler(routed.from, routed.body);
+  delivering_ = nullptr;
 }
 
 // A firewall is known to pass HALYARD_PORTS and the rendezvous's own port. The ranks and the status server come first

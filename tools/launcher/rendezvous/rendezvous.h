@@ -51,6 +51,8 @@ class Rendezvous final : HubClient::Owner {
 
   // To one launcher, or to placement::kEveryone (but this one) or kAnyHolder.
   void send_to(Token to, PeerMessage body);
+  // From within a handler: answers through the one hub that brought the request. It is for answers that are large.
+  void reply(Token to, PeerMessage body) { delivering_->send(Routed{to, self_.token, 0, std::move(body)}); }
   // Each kind of message has one handler, which is given the sender.
   template <typename Body>
   void subscribe(std::function<void(Token, Body&)> handler) {
@@ -104,7 +106,7 @@ class Rendezvous final : HubClient::Owner {
   void begin(const HubClient& client, SessionId session, bool founder);
   void look_for_running_job();
   void watch_for_silence(Time heard_at);
-  void deliver(const HubClient& client, Routed& routed);
+  void deliver(HubClient& client, Routed& routed);
   void advertise_backup_hub();
   void drop_unwanted_backup_hubs();
   void complete(const Gather& whole);
@@ -131,6 +133,7 @@ class Rendezvous final : HubClient::Owner {
   std::map<Token, BackupHub> backup_hubs_;
   std::optional<Server> backup_server_;
 
+  HubClient* delivering_ = nullptr;  // while a handler runs
   uint64_t sent_ = 0;
   std::unordered_map<Token, uint64_t> latest_from_;
   std::array<std::function<void(Token, PeerMessage&)>, std::variant_size_v<PeerMessage>> handlers_;
