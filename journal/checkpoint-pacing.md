@@ -26,6 +26,12 @@ The two smallest windows are flattered there, since their second saves had not q
 had expected it to hide nearly all, but these machines have no idle processor to hide it in. The price is that a checkpoint is older when it becomes usable, which a
 failure adds to the lost work.
 
+## Only the changes
+
+The first version sent the whole state each time. Then we worked out the example's state for a run of ten minutes: the ranks under the line of receivers hold 15 MB of traces beside 3 MB of
+wavefield, and nearly all of it is the same as at the previous checkpoint. So a sender now compares its snapshot with the previous one, in blocks of 16 KiB, and a holder that has the
+previous shard starts from a copy of it. Both snapshots are in memory anyway, so the comparison is exact and needs no hashes. The tables above were measured before this.
+
 ## The interval
 
 It is Young's: the square root of twice the cost times the time between failures.

@@ -38,8 +38,8 @@ The poll also carries a full disk, so that every member gets that error at the s
 
 ## Rebuilding
 
-After a restore the replacements hold no shards. We save the same snapshot again, as a new generation, and do not send only the missing shards. It
-is no new code, it follows ranks that have changed machine, and the replacement's link is the limit either way.
+After a restore the replacements hold no shards. We save the same snapshot again, as a new generation. That is no new code, and it follows ranks that
+have changed machine. Since a save sends [only what its holder lacks](checkpoint-pacing.md#only-the-changes), just the missing shards travel.
 
 We first meant to leave all of it to the background. But the example's old test kills a rank a few milliseconds after each recovery, 24 times, and
 three such kills before one rebuild ends would lose the checkpoint. So a restore waits up to 0.5 s for the rebuild, at full speed. For blocks of
@@ -78,4 +78,4 @@ With `CHECKPOINT_FAULTS=200 CHECKPOINT_SEED=11`, the three `RandomKills` tests m
 - Only a group's own members hold its shards, because a holder in another group would make one group's failures the concern of two. So a group
   on one host has no protection from that host's loss, except a shared directory.
 - A member talks to ten more ranks than before. A lasting cut between two of their hosts now evicts one side, as a cut between halo neighbours does.
-- The whole state is sent each time, even the parts that have not changed.
+- Files are written whole each time, though only the changes cross the network.

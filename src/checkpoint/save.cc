@@ -15,6 +15,7 @@ Duration thread_time() {
 Save::Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving)
     : store_(store),
       generation_(store.pending),
+      previous_(store.stable),
       previous_in_directory_(store.history.in_directory),
       directory_is_local_(!store.directory_is_shared),
       leaving_(std::move(leaving)),
@@ -64,11 +65,15 @@ void Save::spread(Messenger& messenger) {
   std::vector<OutgoingShard> outgoing;
   for (const Member holder : placement.holders_of(self)) {
     const auto index = static_cast<int32_t>(outgoing.size());
-    outgoing.push_back(
-        {holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
+    OutgoingShard& shard = outgoing.emplace_back(OutgoingShard{
+        holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
+    if (!previous_) continue;
+    shard.changes = changed_ranges(label.code, index, label.shard_bytes(), previous_->snapshot.bytes(), snapshot);
+    if (shard.changes.empty() || shard.changes.front().bytes < label.shard_bytes()) shard.base = previous_->label;
   }
   const Group::UseGuard use(group);
-  generation_->held = exchange_shards(messenger, outgoing, placement.owners_held_by(self), store_.landing_pool);
+  generation_->held = exchange_shards(messenger, outgoing, placement.owners_held_by(self), store_.landing_pool,
+                                      previous_ ? previous_->held : std::span<const Shard>());
   generation_->label = label;
   generation_->is_complete = true;
 }

@@ -46,6 +46,7 @@ class Save {
   // changes and the pools, and it has its own copies of the rest.
   Store& store_;
   std::shared_ptr<Generation> generation_;
+  const std::shared_ptr<const Generation> previous_;  // may be null
   const GenerationId previous_in_directory_;
   const bool directory_is_local_;
   const std::vector<bool> leaving_;

@@ -74,18 +74,29 @@ void Messenger::receive(Member sender, Topic topic, ByteSpan body) {
   std::ranges::copy(*message, body.begin());
 }
 
-void Messenger::write(Member to, Address address, ByteView data) {
+void Messenger::write(Member to, Address address, ByteView data, std::span<const ByteRange> ranges) {
   const auto check = [&] { session_.check(); };
   Context& context = session_.context();
+  const auto complete = [&] {
+    if (!sleep_until([&] { return agent_.completion().is_complete(context); }))
+      agent_.completion().quiet(context, check);
+  };
   try {
-    for (size_t at = 0; at < data.size();) {
-      check();
-      const ByteView part = data.subspan(at, std::min(urgent_ ? kUrgentWindow : kBackgroundWindow, data.size() - at));
-      agent_.transfers().put(context, session_.identity(to).rank, address + at, part, nullptr, Buffer::kBorrowed);
-      if (!sleep_until([&] { return agent_.completion().is_complete(context); }))
-        agent_.completion().quiet(context, check);
-      at += part.size();
+    size_t room = 0;  // in the window
+    for (const ByteRange range : ranges) {
+      for (size_t at = range.offset, end = at + range.bytes; at < end;) {
+        if (room == 0) {
+          complete();
+          room = urgent_ ? kUrgentWindow : kBackgroundWindow;
+        }
+        check();
+        const ByteView part = data.subspan(at, std::min(room, end - at));
+        agent_.transfers().put(context, session_.identity(to).rank, address + at, part, nullptr, Buffer::kBorrowed);
+        at += part.size();
+        room -= part.size();
+      }
     }
+    complete();
     check();  // the operations with a rank that fails are complete too
   } catch (...) {
     agent_.completion().free_buffers(context, check);

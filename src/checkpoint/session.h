@@ -10,6 +10,7 @@
 #include <mutex>
 #include <thread>
 
+#include "checkpoint/changes.h"
 #include "collective/group.h"
 
 namespace halyard::checkpoint {
@@ -66,8 +67,8 @@ class Messenger {
   void connect(std::span<const Member> members);
   void send(Member to, Topic topic, ByteView body);
   void receive(Member sender, Topic topic, ByteSpan body);
-  // Returns when `data` has landed. Whether or not it throws, the library has finished with `data`.
-  void write(Member to, Address address, ByteView data);
+  // Returns when those ranges of `data` have landed. Whether or not it throws, the library has finished with `data`.
+  void write(Member to, Address address, ByteView data, std::span<const ByteRange> ranges);
 
   // An all-reduce on the group's tree.
   void reduce(Topic topic, std::span<uint64_t> words, uint64_t (*combine)(uint64_t, uint64_t));

@@ -1,17 +1,42 @@
 #include "checkpoint/shard_exchange.h"
 
+#include <algorithm>
+#include <tuple>
+
 namespace halyard::checkpoint {
 namespace {
 
-Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing) {
-  Shard shard;
-  messenger.receive(sender, Topic::kOffer, writable_bytes_of(shard.label));
+struct Offer {
+  ShardLabel shard;
+  Label base;
+};
+
+struct Answer {
+  Address address;
+  uint64_t has_base = 0;
+};
+
+bool is_base_of(const Offer& offer, const ShardLabel& held) {
+  const auto encoding = [](const ShardLabel& label) {
+    return std::tuple(label.owner, label.index, label.state.bytes, label.state.code.data, label.state.code.parity);
+  };
+  return held.state.id == offer.base.id && held.state.checksum == offer.base.checksum &&
+         encoding(held) == encoding(offer.shard);
+}
+
+Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing, std::span<const Shard> held) {
+  Offer offer;
+  messenger.receive(sender, Topic::kOffer, writable_bytes_of(offer));
+  Shard shard{offer.shard, {}};
   const ErasureCode code = shard.label.state.code;
   const Group& group = messenger.session().group();
   if (!code.is_valid() || shard.label.index < 0 || shard.label.index >= code.shards())
     fail(HALYARD_INTERNAL_ERROR, "rank {} offered a malformed checkpoint shard", group.members().rank_of(sender));
   shard.data = landing.take(shard.label.state.shard_bytes());
-  messenger.send(sender, Topic::kAddress, bytes_of(group.arena().address_of(shard.data.bytes().data())));
+  const auto base = std::ranges::find_if(held, [&](const Shard& each) { return is_base_of(offer, each.label); });
+  if (base != held.end()) std::ranges::copy(base->data.bytes(), shard.data.bytes().begin());
+  const Answer answer{group.arena().address_of(shard.data.bytes().data()), base != held.end()};
+  messenger.send(sender, Topic::kAddress, bytes_of(answer));
   return shard;
 }
 
@@ -19,20 +44,22 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing) {
 
 // Each phase waits only for messages that its peers send in an earlier phase, so no cycle of members can deadlock.
 std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
-                                   std::span<const Member> senders, BufferPool& landing) {
+                                   std::span<const Member> senders, BufferPool& landing, std::span<const Shard> held) {
   std::vector<Member> partners(senders.begin(), senders.end());
   for (const OutgoingShard& shard : outgoing) partners.push_back(shard.to);
   messenger.session().check();
   messenger.connect(partners);
 
-  for (const OutgoingShard& shard : outgoing) messenger.send(shard.to, Topic::kOffer, bytes_of(shard.label));
+  for (const OutgoingShard& shard : outgoing)
+    messenger.send(shard.to, Topic::kOffer, bytes_of(Offer{shard.label, shard.base}));
   std::vector<Shard> incoming;
-  for (const Member sender : senders) incoming.push_back(accept_offer(messenger, sender, landing));
+  for (const Member sender : senders) incoming.push_back(accept_offer(messenger, sender, landing, held));
   for (const OutgoingShard& shard : outgoing) {
     HALYARD_ASSERT(shard.bytes.size() == shard.label.state.shard_bytes());
-    Address address;
-    messenger.receive(shard.to, Topic::kAddress, writable_bytes_of(address));
-    messenger.write(shard.to, address, shard.bytes);
+    Answer answer;
+    messenger.receive(shard.to, Topic::kAddress, writable_bytes_of(answer));
+    const std::vector<ByteRange> whole{{0, shard.bytes.size()}};
+    messenger.write(shard.to, answer.address, shard.bytes, answer.has_base ? shard.changes : whole);
     messenger.send(shard.to, Topic::kLanded, {});
   }
   for (const Member sender : senders) messenger.receive(sender, Topic::kLanded, {});

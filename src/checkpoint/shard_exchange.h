@@ -13,11 +13,16 @@ struct OutgoingShard {
   Member to;
   ShardLabel label;
   ByteView bytes;
+  // If the receiver holds the same shard of the state `base`, it starts from a copy of that, and only `changes` are
+  // sent.
+  Label base{};
+  std::vector<ByteRange> changes{};
 };
 
-// Sends `outgoing`, and returns one shard from each of `senders`, in buffers from `landing`, an arena's pool. The
-// caller holds a Group::UseGuard.
+// Sends `outgoing`, and returns one shard from each of `senders`, in buffers from `landing`, an arena's pool. `held`
+// are the shards that may serve as bases. The caller holds a Group::UseGuard.
 std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
-                                   std::span<const Member> senders, BufferPool& landing);
+                                   std::span<const Member> senders, BufferPool& landing,
+                                   std::span<const Shard> held = {});
 
 }  // namespace halyard::checkpoint

@@ -14,6 +14,10 @@ constexpr int kMaxHostsLost = 4;
 constexpr int kDefaultHostsLost = 2;
 constexpr int kMaxShards = kMaxDataShards + kMaxHostsLost - 1;
 
+// The unit in which a state is compared with the previous checkpoint's. A smaller one would spend more on a put's
+// system call than it saved in bytes.
+constexpr size_t kChangeBlockBytes = 16 * kKiB;
+
 // The bytes that a background save may have unacknowledged. A halo strip never queues behind more than this of each
 // rank's checkpoint, which is 1 ms at 1 Gbit/s.
 constexpr size_t kBackgroundWindow = 128 * kKiB;

@@ -55,7 +55,10 @@ void reach(const std::string& event, uint64_t count) {
   }
 }
 
+// Some stretches of the state change at every step, some at every eighth, and some never.
 uint64_t word_of(int member, uint64_t step, size_t index) {
+  const size_t stretch = index / 2500 % 5;
+  step = stretch == 0 ? step : stretch == 1 ? step / 8 : 0;
   return (step + 1) * 0x9E3779B97F4A7C15 + member * 0xD1B54A32D192ED03 + index * (2 * step + 3);
 }
 
@@ -135,11 +138,11 @@ class Workload {
     void* out = nullptr;
     const void* in = nullptr;
     TRY(halyard_halo_outbox(halo_, 0, &out));
-    *static_cast<uint64_t*>(out) = state_.back();
+    *static_cast<uint64_t*>(out) = state_.front();
     TRY(halyard_halo_start(halo_));
     TRY(halyard_halo_wait(halo_));
     TRY(halyard_halo_inbox(halo_, 1, &in));
-    require(*static_cast<const uint64_t*>(in) == word_of(left(), step_, words_of(left()) - 1), "strip", step_);
+    require(*static_cast<const uint64_t*>(in) == word_of(left(), step_, 0), "strip", step_);
     return HALYARD_OK;
   }
 

@@ -68,6 +68,24 @@ TEST_F(Checkpoint, RestoresWhatTheMemoryHeldWhenTheSaveBegan) {
   }
 }
 
+TEST_F(Checkpoint, SendsOnlyWhatHasChanged) {
+  const auto bytes_moved = [] {
+    std::array<uint64_t, 2> counts{};
+    EXPECT_OK(halyard_counter("bytes_sent", &counts[0]));
+    EXPECT_OK(halyard_counter("direct_bytes", &counts[1]));
+    return counts[0] + counts[1];
+  };
+  create();
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  const uint64_t before = bytes_moved();
+  if (!state_.empty()) ++state_[100'000];
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 2));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  EXPECT_LT(bytes_moved() - before, 50'000);
+}
+
 TEST_F(Checkpoint, FollowsPointersThatSwap) {
   std::array<uint64_t, 2> levels{1, 2};
   uint64_t* current = &levels[0];

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "checkpoint/changes.h"
 #include "checkpoint/placement.h"
 
 namespace halyard::checkpoint {
@@ -37,6 +38,33 @@ TEST(ErasureCode, AnyOfTheShardsAsManyAsTheDataGiveTheStateBack) {
   for (int data = 1; data <= kMaxDataShards; ++data)
     for (int parity = 0; parity < kMaxHostsLost; ++parity)
       for (const size_t bytes : {0, 1, 255, 256, 257, 10'007}) expect_every_choice_to_decode({data, parity}, bytes);
+}
+
+TEST(ErasureCode, AShardWithItsChangesAppliedIsTheNewShard) {
+  constexpr size_t kBytes = 40 * kChangeBlockBytes + 77;
+  const Bytes before = random_state(kBytes);
+  Bytes now = before;
+  for (const size_t at : {size_t{0}, 13 * kChangeBlockBytes, 14 * kChangeBlockBytes - 1, kBytes - 1})
+    now[at] = ~now[at];
+  for (const ErasureCode code : {ErasureCode{1, 1}, ErasureCode{3, 0}, ErasureCode{4, 2}}) {
+    const size_t shard_bytes = code.shard_bytes(kBytes);
+    Bytes old_parities(code.parity * shard_bytes);
+    Bytes new_parities = old_parities;
+    code.encode(before, shard_bytes, old_parities);
+    code.encode(now, shard_bytes, new_parities);
+    for (int index = 0; index < code.shards(); ++index) {
+      const ByteView old_shard = code.shard(index, before, shard_bytes, old_parities);
+      const ByteView new_shard = code.shard(index, now, shard_bytes, new_parities);
+      Bytes patched(old_shard.begin(), old_shard.end());
+      size_t sent = 0;
+      for (const auto [offset, bytes] : changed_ranges(code, index, shard_bytes, before, now)) {
+        std::ranges::copy(new_shard.subspan(offset, bytes), &patched[offset]);
+        sent += bytes;
+      }
+      EXPECT_TRUE(std::ranges::equal(patched, new_shard)) << code.data << "+" << code.parity << ", shard " << index;
+      EXPECT_LE(sent, 4 * kChangeBlockBytes);
+    }
+  }
 }
 
 // Host h has sizes[h] members, dealt out in turn.
