@@ -8,6 +8,11 @@
 
 namespace halyard {
 
+// Another member has found a mismatch in a recovery, and has gone on to halyard_finalize.
+struct MismatchElsewhere : Error {
+  using Error::Error;
+};
+
 // Runs `body`. Returns false if it throws HALYARD_PEER_FAILED, and passes on any other error.
 template <typename Body>
 bool completes_without_failure(const Body& body) {
@@ -20,16 +25,17 @@ bool completes_without_failure(const Body& body) {
   }
 }
 
-// Calls `wait(abort_check, deadline)`. If a peer's failure aborts that, it waits for the grace period more before it
-// reports the failure.
+// Calls `wait(abort_check, deadline)`. If a peer's failure or a MismatchElsewhere aborts that, it waits for a grace
+// period more before it reports the error.
 template <typename Wait, typename AbortCheck>
 void wait_with_grace(const Wait& wait, const AbortCheck& abort_check) {
   try {
     wait(abort_check, kNever);
   } catch (const Error& failure) {
-    if (failure.status() != HALYARD_PEER_FAILED) throw;
+    const bool is_mismatch = dynamic_cast<const MismatchElsewhere*>(&failure);
+    if (failure.status() != HALYARD_PEER_FAILED && !is_mismatch) throw;
     try {
-      wait([] {}, now() + thresholds::kGracePeriod);
+      wait([] {}, now() + (is_mismatch ? thresholds::kMismatchGracePeriod : thresholds::kGracePeriod));
     } catch (const Error&) {
       throw failure;
     }

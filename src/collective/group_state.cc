@@ -41,6 +41,7 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round) {
   round_ = round;
   if (parent_) parent_round_ = parent_->round();
   suspended_ = false;
+  has_mismatch_ = false;
   verified_at_ = kNotVerified;  // so that the next check examines the group again
 }
 

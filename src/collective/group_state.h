@@ -50,6 +50,10 @@ class GroupState {
   void close_round(uint64_t round);
   void restore(const Incarnations& incarnations, uint64_t round);
 
+  // Whether a recovery has found that the members' set-ups differ, and none has succeeded since.
+  bool has_mismatch() const { return has_mismatch_; }
+  void note_mismatch() { has_mismatch_ = true; }
+
  private:
   static constexpr uint64_t kNotVerified = UINT64_MAX;
 
@@ -66,6 +70,7 @@ class GroupState {
   // the count, so at least one of the two sees the other.
   mutable std::atomic<uint64_t> verified_at_{kNotVerified};  // the agent's news when all was last well
   std::atomic<uint64_t> suspensions_{0};
+  std::atomic<bool> has_mismatch_{false};
 
   mutable std::mutex mutex_;
   std::optional<Incarnations> incarnations_;

@@ -9,11 +9,16 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "collective/grace_period.h"
 
 namespace halyard {
 namespace {
 
-uint64_t topic_of_refusals(const GroupState& state) { return mix(state.id(), CollectiveCall::kFinalize); }
+// A member that finalizes because of a mismatch has not finished the work, and the others must not think that it has.
+// So its refusal has a topic of its own.
+uint64_t topic_of_refusals(const GroupState& state, bool after_mismatch) {
+  return mix(state.id(), CollectiveCall::kFinalize, after_mismatch);
+}
 
 // The cause tells this apart from the mismatches that are mistakes.
 [[noreturn]] void fail_finalized(Identity member) {
@@ -81,6 +86,7 @@ void Recovery::run() {
       // every member at the same point, and keeps the round, since a new one could make a slow member miss the error.
       if (error.status() != HALYARD_MISMATCH && !incarnations_.failure(agent_, group_.members()))
         state_.close_round(round_);
+      if (error.status() == HALYARD_MISMATCH && error.verdict().cause != HALYARD_CAUSE_LEFT) state_.note_mismatch();
       throw;
     } catch (const std::exception&) {
       state_.close_round(round_);
@@ -143,8 +149,15 @@ void Recovery::attempt() {
 void Recovery::check_attempt() const {
   incarnations_.check(agent_, group_.members());
   state_.check_parent();
-  const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_));
-  if (refusal && refusal->author == incarnations_.identity(refusal->author.rank)) fail_finalized(refusal->author);
+  for (const bool after_mismatch : {true, false}) {
+    const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_, after_mismatch));
+    if (!refusal || refusal->author != incarnations_.identity(refusal->author.rank)) continue;
+    if (!after_mismatch) fail_finalized(refusal->author);
+    throw MismatchElsewhere(HALYARD_MISMATCH,
+                            fmt::format("the group cannot recover: rank {} found that the members' set-ups differ, "
+                                        "and has called halyard_finalize",
+                                        refusal->author.rank));
+  }
   if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(state_.id());
       broadcast && broadcast->round > round_)
     throw Superseded();
@@ -186,8 +199,9 @@ void refuse_recovery(Agent& agent, const GroupState& state) {
   // A refusal lapses when its author is replaced, so each change of incarnations needs a refusal with a higher round.
   uint64_t round = 1;
   for (const Identity replacement : incarnations->replacements()) round += replacement.incarnation;
-  const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic_of_refusals(state));
-  if (!refusal || refusal->round < round) agent.fencing().broadcast_epoch(topic_of_refusals(state), round);
+  const uint64_t topic = topic_of_refusals(state, state.has_mismatch());
+  const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic);
+  if (!refusal || refusal->round < round) agent.fencing().broadcast_epoch(topic, round);
 }
 
 }  // namespace halyard

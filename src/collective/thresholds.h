@@ -25,6 +25,9 @@ constexpr size_t kRingSlotBytes = 64 * kKiB;
 // How long a member still waits for a collective call's result after it has learnt of a failure. It covers the result's
 // way down the tree, and counts against the 3 s within which a failure must be reported.
 constexpr Duration kGracePeriod = 100ms;
+// The same after it has learnt that another member got a mismatch from that result. No promise limits this wait, and
+// only the result says what differs.
+constexpr Duration kMismatchGracePeriod = 1s;
 
 // How often a recovery checks whether the other threads have left the group's calls. They have been woken already, so
 // the wait is about one scheduling delay.

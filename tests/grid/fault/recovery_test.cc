@@ -89,6 +89,21 @@ TEST(GridRecovery, RefusesAReplacementThatDescribesAnotherGrid) {
   halyard_finalize();
 }
 
+// The cause HALYARD_CAUSE_LEFT tells a program that the others have finished the work, so it would exit with status 0.
+TEST(GridRecovery, NeverTakesAMismatchForTheEndOfTheJob) {
+  const uint32_t incarnation = join();
+  CheckedGrid grid(HALYARD_WORLD, grid_options({12, 10, 11}, true));
+  describe(grid, incarnation == 0 ? 2 : 3);
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  if (incarnation == 0) lose(1, HALYARD_WORLD);
+  EXPECT_STATUS(recover(HALYARD_WORLD), HALYARD_MISMATCH);
+  if (my_rank() != 2) {
+    EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_MISMATCH);
+    EXPECT_NE(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << last_message();
+  }
+  halyard_finalize();
+}
+
 TEST(GridRecovery, FollowsAnExchangeInWhichMembersListedDifferentFields) {
   join();
   CheckedGrid grid(HALYARD_WORLD, grid_options({12, 10, 11}, true));
