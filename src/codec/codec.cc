@@ -33,7 +33,7 @@ class DefaultRounding {
   std::fenv_t saved_;
 };
 
-size_t groups_in(const StreamShape& shape) { return shape.tiles() * shape.tile_bytes() / kMaxGroupBytes; }
+size_t groups_in(const StreamShape& shape) { return shape.padded_bytes() / kMaxGroupBytes; }
 
 // Eight widths take five bytes, as bit planes. A width of 32 is written as 31, which is never a width.
 size_t packed_widths_bytes(size_t groups) { return (groups + 7) / 8 * 5; }
@@ -63,21 +63,21 @@ size_t unpack_widths(const std::byte* packed, size_t groups, uint8_t* widths) {
   return sum;
 }
 
+template <typename Real>
 struct Chunk {
-  size_t offset;  // in the strip
   size_t bytes;   // without the padding of the last tile
-  size_t first_tile;
-  size_t tiles;
+  size_t first;   // value
+  size_t values;  // with that padding
   size_t groups;
+  size_t widths_offset;
 
-  Chunk(const StreamShape& shape, size_t at)
-      : offset(at),
-        bytes(std::min(kChunkBytes, shape.strip_bytes - at)),
-        first_tile(at / shape.tile_bytes()),
-        tiles((bytes + shape.tile_bytes() - 1) / shape.tile_bytes()),
-        groups(tiles * shape.tile_bytes() / kMaxGroupBytes) {}
-  bool is_padded() const { return bytes != groups * kMaxGroupBytes; }
-  size_t widths_offset() const { return packed_widths_bytes(offset / kMaxGroupBytes); }
+  Chunk(size_t offset, size_t strip_bytes)
+      : bytes(std::min(kChunkBytes, strip_bytes - offset)),
+        first(offset / sizeof(Real)),
+        values(round_up(bytes / sizeof(Real), kTileValues)),
+        groups(values * sizeof(Real) / kMaxGroupBytes),
+        widths_offset(packed_widths_bytes(offset / kMaxGroupBytes)) {}
+  bool is_padded() const { return bytes != values * sizeof(Real); }
 };
 
 struct Scratch {
@@ -86,43 +86,52 @@ struct Scratch {
   std::array<uint8_t, kChunkGroups> widths;
 };
 
+// Calls `body(Real())` for the history's type, with the default rounding.
+template <typename Body>
+auto for_element(const History& history, const Body& body) {
+  const DefaultRounding rounding;
+  return history.shape().element == Element::kFloat32 ? body(float()) : body(double());
+}
+
 template <typename Real>
-Real coefficient_from(typename Format<Real>::Signed fixed_point) {
-  return std::ldexp(static_cast<Real>(fixed_point), -Format<Real>::kFractionBits);
+void predict_all(History& history) {
+  history.predict<Real>(history.shape().padded_bytes() / sizeof(Real));
 }
 
 // Writes the widths and the planes, and returns the end of the planes.
 template <typename Real>
-[[gnu::noinline]] std::byte* encode_chunks(const Kernels& kernels, const StreamShape& shape,
-                                           const Prediction<Real>& prediction, ByteView strip, std::byte* widths) {
+std::byte* encode_chunks(History& history, ByteView strip, std::byte* widths) {
+  const Kernels& kernels = history.kernels();
   Scratch scratch;
-  std::byte* planes = widths + packed_widths_bytes(groups_in(shape));
+  std::byte* planes = widths + packed_widths_bytes(groups_in(history.shape()));
   for (size_t at = 0; at < strip.size(); at += kChunkBytes) {
-    const Chunk chunk(shape, at);
+    const Chunk<Real> chunk(at, strip.size());
+    history.predict<Real>(chunk.first + chunk.values);
     const std::byte* values = strip.data() + at;
     if (chunk.is_padded()) {
       scratch.padded = {};
       values = static_cast<const std::byte*>(std::memcpy(scratch.padded.data(), values, chunk.bytes));
     }
-    kernels.of<Real>().subtract(prediction, chunk.first_tile, chunk.tiles, values, scratch.residuals.data());
+    kernels.of<Real>().subtract(history.next_slot<Real>() + chunk.first, chunk.values, values, scratch.residuals.data());
     scratch.widths = {};
     planes = kernels.pack(scratch.residuals.data(), chunk.groups, scratch.widths.data(), planes);
-    pack_widths(scratch.widths.data(), chunk.groups, widths + chunk.widths_offset());
+    pack_widths(scratch.widths.data(), chunk.groups, widths + chunk.widths_offset);
   }
   return planes;
 }
 
 // `coded` is the widths and the planes. Returns whether its length is the one that the widths give.
 template <typename Real>
-[[gnu::noinline]] bool decode_chunks(const Kernels& kernels, const StreamShape& shape,
-                                     const Prediction<Real>& prediction, ByteView coded, ByteSpan strip) {
-  const size_t widths_bytes = packed_widths_bytes(groups_in(shape));
+bool decode_chunks(History& history, ByteView coded, ByteSpan strip) {
+  const size_t widths_bytes = packed_widths_bytes(groups_in(history.shape()));
   if (coded.size() < widths_bytes) return false;
   ByteView planes = coded.subspan(widths_bytes);
+  const Kernels& kernels = history.kernels();
   Scratch scratch;
   for (size_t at = 0; at < strip.size(); at += kChunkBytes) {
-    const Chunk chunk(shape, at);
-    const size_t plane_bytes = unpack_widths(coded.data() + chunk.widths_offset(), chunk.groups, scratch.widths.data());
+    const Chunk<Real> chunk(at, strip.size());
+    history.predict<Real>(chunk.first + chunk.values);
+    const size_t plane_bytes = unpack_widths(coded.data() + chunk.widths_offset, chunk.groups, scratch.widths.data());
     if (plane_bytes > planes.size()) return false;
     const std::byte* from = planes.data();
     if (plane_bytes + kMaxGroupBytes > planes.size()) {  // the kernel would read beyond the message
@@ -133,7 +142,7 @@ template <typename Real>
     planes = planes.subspan(plane_bytes);
 
     std::byte* values = chunk.is_padded() ? scratch.padded.data() : strip.data() + at;
-    kernels.of<Real>().add(prediction, chunk.first_tile, chunk.tiles, scratch.residuals.data(), values);
+    kernels.of<Real>().add(history.next_slot<Real>() + chunk.first, chunk.values, scratch.residuals.data(), values);
     if (chunk.is_padded()) std::memcpy(strip.data() + at, values, chunk.bytes);
   }
   return planes.empty();
@@ -142,113 +151,135 @@ template <typename Real>
 }  // namespace
 
 size_t Encoder::output_space(const StreamShape& shape) {
-  const size_t groups = groups_in(shape);
-  return sizeof(MessageHeader) + kMaxDepth * sizeof(double) + packed_widths_bytes(groups) +
-         (groups + 1) * kMaxGroupBytes;
+  return kMaxExpansion + packed_widths_bytes(groups_in(shape)) + shape.padded_bytes() + kMaxGroupBytes;
+}
+
+void Encoder::predict_ahead() {
+  if (!can_predict_ahead()) return;
+  for_element(history_, [&]<typename Real>(Real) {
+    sample_history<Real>();
+    predict_all<Real>(history_);
+  });
 }
 
 size_t Encoder::encode(ByteView strip, ByteSpan output) {
-  const DefaultRounding rounding;
-  const bool floats = history_.shape().element == Element::kFloat32;
-  return floats ? encode_as<float>(strip, output) : encode_as<double>(strip, output);
+  return for_element(history_, [&]<typename Real>(Real) { return encode_as<Real>(strip, output); });
 }
 
 template <typename Real>
 size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
-  const size_t order = history_.size();
-  MessageHeader header{0, digest(strip), history_.position(), Method::kPredicted, static_cast<uint8_t>(order), 0};
-  std::byte* const body = output.data() + sizeof header;
-  std::byte* end = body;
-  const bool fitting = needs_fit();
-  if (order == 0) {
-    history_.store<Real>(strip);
-  } else {
-    if (fitting) fit<Real>(strip, order);
-    Prediction<Real> prediction = history_.prediction<Real>(order);
-    const std::array<double, kMaxDepth> coefficients = fit_.coefficients();
-    for (size_t term = 0; term < order; ++term, end += sizeof(Real)) {
-      const typename Format<Real>::Signed fixed_point =
-          std::llrint(std::ldexp(coefficients[term], Format<Real>::kFractionBits));
-      std::memcpy(end, &fixed_point, sizeof fixed_point);
-      prediction.coefficients[term] = coefficient_from<Real>(fixed_point);
-    }
-    end = encode_chunks(kernels_, history_.shape(), prediction, strip, end);
-  }
-  history_.advance();
+  if (can_predict_ahead()) sample_history<Real>();
+  const bool first = history_.position() == 0, fitting = !samples_.empty();
+  const size_t next_order = first ? 1 : fitting ? history_.size() : 0;
+  // The first coefficients are zeros, which predict that a strip equals the one before.
+  const History::Coefficients coefficients = fitting ? fit<Real>(strip) : History::Coefficients();
 
-  if (order == 0 || end >= body + strip.size()) {
+  MessageHeader header{0, digest(strip), history_.position(), Method::kPredicted, static_cast<uint8_t>(next_order), 0};
+  std::byte* body = output.data() + sizeof header;
+  for (size_t term = 0; term < next_order; ++term, body += sizeof(Real))
+    std::memcpy(body, &coefficients[term], sizeof(Real));  // the low bytes
+  if (first) history_.store<Real>(strip);
+  std::byte* end = first ? body + strip.size() : encode_chunks<Real>(history_, strip, body);
+  if (end >= body + strip.size()) {
     header.method = Method::kStored;
     end = std::copy(strip.begin(), strip.end(), body);
   }
   header.bytes = end - output.data();
-  last_fit_gained_ = fitting && header.bytes + header.bytes / kChangeThatForcesAFit < last_bytes_;
-  last_bytes_ = header.bytes;
-  if (fitting) bytes_after_fit_ = last_bytes_;
   std::memcpy(output.data(), &header, sizeof header);
+
+  history_.advance();
+  if (next_order != 0) history_.set_coefficients(next_order, coefficients);
+  note_length(end - body, fitting);
   return header.bytes;
+}
+
+void Encoder::note_length(size_t bytes, bool fitted) {
+  last_fit_gained_ = fit_is_new_ && bytes + bytes / kChangeThatForcesAFit < last_bytes_;
+  if (fit_is_new_) bytes_after_fit_ = bytes;
+  last_bytes_ = bytes;
+  fit_is_new_ = fitted;
 }
 
 bool Encoder::needs_fit() const {
   const uint32_t position = history_.position();
-  return position <= history_.shape().depth || position % kStripsBetweenFits == 0 ||
-         last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kChangeThatForcesAFit || last_fit_gained_;
+  return position <= history_.shape().depth || position % kStripsBetweenFits == 0 || last_fit_gained_ ||
+         last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kChangeThatForcesAFit;
+}
+
+// There is one sample in each of equal stretches of the strip, at an offset that changes from one fit to the next.
+size_t Encoder::sample_place(size_t sample) const {
+  const size_t stretch = history_.shape().values() / samples_.size();
+  return sample * stretch + ((sample + history_.position()) * 0x9e3779b97f4a7c15 >> 32) % stretch;
+}
+
+// It must come before the prediction, which overwrites the oldest strip.
+template <typename Real>
+void Encoder::sample_history() {
+  if (!needs_fit()) return;
+  samples_.resize(std::min(history_.shape().values(), kMaxSamples));
+  for (size_t age = 0; age < history_.size(); ++age) {
+    const Real* strip = history_.strip<Real>(age);
+    for (size_t each = 0; each < samples_.size(); ++each) samples_[each][age + 1] = strip[sample_place(each)];
+  }
 }
 
 template <typename Real>
-void Encoder::fit(ByteView strip, size_t order) {
-  const uint32_t position = history_.position();
-  if (position == order) fit_.set_order(order);
-
-  // One sample from each of equal stretches of the strip, at an offset that changes from one fit to the next.
-  const Prediction<Real> prediction = history_.prediction<Real>(order);
-  const size_t values = history_.shape().values(), count = std::min(values, kMaxSamples), stretch = values / count;
-  std::array<Sample, kMaxSamples> samples;
-  for (size_t each = 0; each < count; ++each) {
-    const size_t index = each * stretch + ((each + position) * 0x9e3779b97f4a7c15 >> 32) % stretch;
+History::Coefficients Encoder::fit(ByteView strip) {
+  for (size_t each = 0; each < samples_.size(); ++each) {
     typename Format<Real>::Bits value = 0;
-    std::memcpy(&value, strip.data() + index * sizeof value, sizeof value);
-    samples[each][0] = Arithmetic<Real>::to_history(value);
-    const Real* row = prediction.history + index / kTileValues * prediction.row_values + index % kTileValues;
-    for (size_t age = 0; age < kMaxDepth; ++age) samples[each][age + 1] = row[prediction.slots[age]];
+    std::memcpy(&value, strip.data() + sample_place(each) * sizeof value, sizeof value);
+    samples_[each][0] = Arithmetic<Real>::to_history(value);
   }
-  fit_.refine({samples.data(), count});
+  if (history_.position() == history_.size()) fit_.set_order(history_.size());
+  fit_.refine(samples_);
+  samples_.clear();
+  History::Coefficients fixed_point{};
+  std::ranges::transform(fit_.coefficients(), fixed_point.begin(), [](double coefficient) {
+    return std::llrint(std::ldexp(coefficient, Format<Real>::kFractionBits));
+  });
+  return fixed_point;
+}
+
+void Decoder::predict_ahead() {
+  if (can_predict_ahead()) for_element(history_, [&]<typename Real>(Real) { predict_all<Real>(history_); });
 }
 
 std::optional<size_t> Decoder::decode(ByteView input, ByteSpan strip) {
-  const DefaultRounding rounding;
   MessageHeader header{};
   if (input.size() >= sizeof header) std::memcpy(&header, input.data(), sizeof header);
   if (header.position == 0) history_.clear();
   if (header.bytes >= sizeof header && header.bytes <= input.size() && header.position == history_.position()) {
-    const ByteView body = input.subspan(sizeof header, header.bytes - sizeof header);
-    const bool floats = history_.shape().element == Element::kFloat32;
-    const bool well_formed = floats ? decode_as<float>(header, body, strip) : decode_as<double>(header, body, strip);
-    if (well_formed && digest(strip) == header.checksum) {
-      history_.advance();
+    const ByteView rest = input.subspan(sizeof header, header.bytes - sizeof header);
+    if (for_element(history_, [&]<typename Real>(Real) { return decode_as<Real>(header, rest, strip); }))
       return header.bytes;
-    }
   }
   history_.clear();
   return std::nullopt;
 }
 
 template <typename Real>
-bool Decoder::decode_as(const MessageHeader& header, ByteView body, ByteSpan strip) {
+bool Decoder::decode_as(const MessageHeader& header, ByteView rest, ByteSpan strip) {
+  const size_t next_order = header.next_order;
+  if (next_order > std::min(history_.size() + 1, history_.shape().depth) || rest.size() < next_order * sizeof(Real))
+    return false;
+  const ByteView body = rest.subspan(next_order * sizeof(Real));
   if (header.method == Method::kStored && body.size() == strip.size()) {
     copy_bytes(body, strip);
     history_.store<Real>(strip);
-    return true;
+  } else if (header.method != Method::kPredicted || history_.order() == 0 || !decode_chunks<Real>(history_, body, strip)) {
+    return false;
   }
-  const size_t order = header.order;
-  if (header.method != Method::kPredicted || order == 0 || order > history_.size()) return false;
-  if (body.size() < order * sizeof(Real)) return false;
-  Prediction<Real> prediction = history_.prediction<Real>(order);
-  for (size_t term = 0; term < order; ++term) {
+  if (digest(strip) != header.checksum) return false;
+
+  History::Coefficients coefficients{};
+  for (size_t term = 0; term < next_order; ++term) {
     typename Format<Real>::Signed fixed_point = 0;
-    std::memcpy(&fixed_point, body.data() + term * sizeof fixed_point, sizeof fixed_point);
-    prediction.coefficients[term] = coefficient_from<Real>(fixed_point);
+    std::memcpy(&fixed_point, rest.data() + term * sizeof fixed_point, sizeof fixed_point);
+    coefficients[term] = fixed_point;
   }
-  return decode_chunks(kernels_, history_.shape(), prediction, body.subspan(order * sizeof(Real)), strip);
+  history_.advance();
+  if (next_order != 0) history_.set_coefficients(next_order, coefficients);
+  return true;
 }
 
 }  // namespace halyard::codec

@@ -4,12 +4,15 @@
 //
 //   prediction = h[0] + c[0] * h[0] + c[1] * (h[0] - h[1]) + c[2] * (h[1] - h[2]) + ...
 //
-// The encoder fits the coefficients c and sends them. The residual is the distance from the prediction to the value,
-// counted in representable numbers, so every bit pattern can be sent. Residuals travel as 32-bit words in groups of
-// eight, each group as its bit planes up to the highest that is not zero.
+// The encoder fits the coefficients c, and sends them with the strip before the first that uses them. So both ends can
+// make a prediction before its strip exists, while they would otherwise be waiting.
 //
-//   MessageHeader | the strip as it is                                                  (kStored)
-//   MessageHeader | `order` coefficients | a 5-bit width for each group | bit planes    (kPredicted)
+// The residual is the distance from the prediction to the value, counted in representable numbers, so every bit pattern
+// can be sent. Residuals travel as 32-bit words in groups of eight, each group as its bit planes up to the highest that
+// is not zero.
+//
+//   MessageHeader | `next_order` coefficients | the strip as it is                            (kStored)
+//   MessageHeader | `next_order` coefficients | a 5-bit width for each group | bit planes     (kPredicted)
 //
 // The prediction is the same on every processor, because it never meets a case that processors treat differently:
 //  - The history holds each value times 2^kScale. It holds zero in place of a denormal, a huge value, an infinity or a
@@ -40,7 +43,7 @@ struct MessageHeader {
   uint64_t checksum;  // of the decoded strip
   uint32_t position;  // strips since the history was last emptied, counted up to a limit and then cyclically
   Method method;
-  uint8_t order;  // how many earlier strips the prediction uses
+  uint8_t next_order;  // how many strips later predictions use; 0 if that and the coefficients stay as they are
   uint16_t unused;
 };
 

@@ -16,45 +16,74 @@ struct StreamShape {
   size_t depth = kMaxDepth;             // how many strips the history holds, from 1 to kMaxDepth
 
   size_t values() const { return strip_bytes / size_of(element); }
-  size_t tiles() const { return (values() + kTileValues - 1) / kTileValues; }
-  size_t tile_bytes() const { return kTileValues * size_of(element); }
-  size_t history_bytes() const { return depth * tiles() * tile_bytes(); }
+  size_t padded_bytes() const { return round_up(values(), kTileValues) * size_of(element); }
+  // Strips are often a power of two long. The gap keeps the slots from competing for the same sets of the cache.
+  size_t slot_bytes() const { return padded_bytes() + 3 * kCacheLine; }
+  size_t history_bytes() const { return depth * slot_bytes(); }
 };
 
+// It has a slot for each strip. A strip's prediction is written over the oldest, and is then replaced by the strip.
 class History {
  public:
+  // In units of 2^-kFractionBits.
+  using Coefficients = std::array<int64_t, kMaxDepth>;
+
   // `memory` has `shape.history_bytes()` bytes, is aligned to a cache line, and outlives the object.
-  History(const StreamShape& shape, std::byte* memory) : shape_(shape), memory_(memory) {}
+  History(const StreamShape& shape, std::byte* memory, const Kernels& kernels)
+      : shape_(shape), memory_(memory), kernels_(kernels) {}
 
   const StreamShape& shape() const { return shape_; }
+  const Kernels& kernels() const { return kernels_; }
   uint32_t position() const { return position_; }
   // How many earlier strips it holds.
   size_t size() const { return std::min<size_t>(position_, shape_.depth); }
+  // How many of them the next prediction uses; 0 if there is none.
+  size_t order() const { return order_; }
+  // Whether there is a prediction to make, which has not been begun.
+  bool can_predict_ahead() const { return order_ != 0 && predicted_values_ == 0; }
 
-  void clear() { position_ = 0; }
-  // Counts a strip that a kernel has stored.
+  void clear() { position_ = 0, order_ = 0, predicted_values_ = 0; }
+  // Counts the strip that is now in the next slot.
   void advance() {
     if (++position_ == 2 * kPositionCycle) position_ = kPositionCycle;
+    predicted_values_ = 0;
   }
+  // For later predictions. `order` is from 1 to `size()`.
+  void set_coefficients(size_t order, const Coefficients& coefficients) { order_ = order, coefficients_ = coefficients; }
 
-  // `order` is from 1 to `size()`. The coefficients are left at zero.
+  // The strip that is `age` older than the newest.
   template <typename Real>
-  Prediction<Real> prediction(size_t order) const {
-    Prediction<Real> prediction{reinterpret_cast<Real*>(memory_), shape_.depth * kTileValues};
-    for (size_t age = 0; age < kMaxDepth; ++age)
-      prediction.slots[age] = slot_of(position_ - 1 - std::min(age, order - 1));
-    prediction.next_slot = slot_of(position_);
-    return prediction;
+  const Real* strip(size_t age) const {
+    return slot<Real>(position_ - 1 - age);
+  }
+  template <typename Real>
+  Real* next_slot() const {
+    return slot<Real>(position_);
   }
 
-  // Stores a strip that was not predicted.
+  // Makes sure that the next slot has the predictions of the first `values` values, which are whole tiles. The rounding
+  // mode must be the default.
+  template <typename Real>
+  [[gnu::noinline]] void predict(size_t values) {
+    if (values <= predicted_values_) return;
+    Prediction<Real> prediction;
+    for (size_t term = 0; term < kMaxDepth; ++term) {
+      prediction.history[term] = strip<Real>(std::min(term, order_ - 1));
+      constexpr Real kUnit = Real{1} / static_cast<Real>(uint64_t{1} << Format<Real>::kFractionBits);
+      if (term < order_) prediction.coefficients[term] = static_cast<Real>(coefficients_[term]) * kUnit;
+    }
+    kernels_.of<Real>().predict(prediction, predicted_values_, values - predicted_values_, next_slot<Real>());
+    predicted_values_ = values;
+  }
+
+  // Puts a strip that was not predicted in the next slot.
   template <typename Real>
   void store(ByteView strip) {
-    Real* slot = reinterpret_cast<Real*>(memory_) + slot_of(position_);
-    for (size_t at = 0; at < strip.size(); at += shape_.tile_bytes(), slot += shape_.depth * kTileValues) {
+    Real* to = next_slot<Real>();
+    for (size_t at = 0; at < strip.size(); at += kTileValues * sizeof(Real), to += kTileValues) {
       std::array<typename Format<Real>::Bits, kTileValues> tile{};
       std::copy_n(strip.data() + at, std::min(sizeof tile, strip.size() - at), reinterpret_cast<std::byte*>(&tile));
-      std::ranges::transform(tile, slot, Arithmetic<Real>::to_history);
+      std::ranges::transform(tile, to, Arithmetic<Real>::to_history);
     }
   }
 
@@ -62,11 +91,18 @@ class History {
   // A multiple of every depth, so that going round the cycle moves no strip to another slot.
   static constexpr uint32_t kPositionCycle = 840 << 20;
 
-  uint32_t slot_of(size_t position) const { return position % shape_.depth * kTileValues; }
+  template <typename Real>
+  Real* slot(uint32_t position) const {
+    return reinterpret_cast<Real*>(memory_ + position % static_cast<uint32_t>(shape_.depth) * shape_.slot_bytes());
+  }
 
   StreamShape shape_;
   std::byte* memory_;
+  const Kernels& kernels_;
   uint32_t position_ = 0;
+  size_t order_ = 0;
+  Coefficients coefficients_{};
+  size_t predicted_values_ = 0;
 };
 
 }  // namespace halyard::codec

@@ -8,22 +8,23 @@
 
 namespace halyard::codec {
 
-// One strip's prediction. The history is a row for each tile, and each row has a slot for each earlier strip.
+// What one strip's prediction is made from.
 template <typename Real>
 struct Prediction {
-  Real* history = nullptr;
-  size_t row_values = 0;
-  // Offsets in a row, newest strip first. Terms beyond the order repeat the last slot, so their differences are zero.
-  std::array<uint32_t, kMaxDepth> slots{};
-  uint32_t next_slot = 0;  // which receives this strip
+  // The earlier strips, newest first. Terms beyond the order repeat the last of them, so their differences are zero.
+  std::array<const Real*, kMaxDepth> history{};
   std::array<Real, kMaxDepth> coefficients{};
 };
 
-// Each handles `tiles` tiles from tile `first`, and stores their values in the history. `values` may be unaligned.
+// A `slot` is the part of the history that receives a strip, and may be the oldest strip of the prediction. Each kernel
+// handles `count` values, which are whole tiles. `values` may be unaligned.
 template <typename Real>
 struct PredictionKernels {
-  void (*subtract)(const Prediction<Real>&, size_t first, size_t tiles, const std::byte* values, uint32_t* residuals);
-  void (*add)(const Prediction<Real>&, size_t first, size_t tiles, const uint32_t* residuals, std::byte* values);
+  // Writes the predictions of the values from index `first` to the slot, as ordered integers.
+  void (*predict)(const Prediction<Real>&, size_t first, size_t count, Real* slot);
+  // These two replace the predictions in the slot by the values, as the history holds them.
+  void (*subtract)(Real* slot, size_t count, const std::byte* values, uint32_t* residuals);
+  void (*add)(Real* slot, size_t count, const uint32_t* residuals, std::byte* values);
 };
 
 // `residuals` is always aligned to 64 bytes, and `groups` is even.

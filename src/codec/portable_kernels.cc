@@ -6,54 +6,54 @@
 namespace halyard::codec {
 namespace {
 
-// The prediction of one value, as an ordered integer. `row` points at the value's place in the first slot.
 template <typename Real>
-auto predict(const Prediction<Real>& prediction, const Real* row) {
-  const auto& [history, row_values, slots, next_slot, coefficients] = prediction;
-  Real change = 0;
-  for (size_t term = kMaxDepth - 1; term > 0; --term)
-    change += coefficients[term] * (row[slots[term - 1]] - row[slots[term]]);
-  change += coefficients[0] * row[slots[0]];
-  return Arithmetic<Real>::ordered(Arithmetic<Real>::from_history(row[slots[0]] + change));
+void predict(const Prediction<Real>& prediction, size_t first, size_t count, Real* slot) {
+  const auto& [history, coefficients] = prediction;
+  for (size_t at = first; at < first + count; ++at) {
+    Real change = 0;
+    for (size_t term = kMaxDepth - 1; term > 0; --term)
+      change += coefficients[term] * (history[term - 1][at] - history[term][at]);
+    change += coefficients[0] * history[0][at];
+    const auto predicted = Arithmetic<Real>::ordered(Arithmetic<Real>::from_history(history[0][at] + change));
+    std::memcpy(slot + at, &predicted, sizeof predicted);
+  }
 }
 
-// Calls `code(predicted, index of the value, index of its first residual word)`, which returns the value.
-template <typename Real, typename Code>
-void for_each_value(const Prediction<Real>& prediction, size_t first, size_t tiles, const Code& code) {
-  for (size_t tile = 0; tile < tiles; ++tile) {
-    for (size_t lane = 0; lane < kTileValues; ++lane) {
-      Real* row = prediction.history + (first + tile) * prediction.row_values + lane;
-      const auto value =
-          code(predict(prediction, row), tile * kTileValues + lane, tile * kTileValues * (sizeof(Real) / 4) + lane);
-      row[prediction.next_slot] = Arithmetic<Real>::to_history(value);
-    }
+// Where the residual of a value is, or its low half.
+template <typename Real>
+size_t word_of(size_t index) {
+  return index / kTileValues * kTileValues * (sizeof(Real) / 4) + index % kTileValues;
+}
+
+template <typename Real>
+typename Format<Real>::Bits load_bits(const void* from) {
+  typename Format<Real>::Bits bits = 0;
+  std::memcpy(&bits, from, sizeof bits);
+  return bits;
+}
+
+template <typename Real>
+void subtract(Real* slot, size_t count, const std::byte* values, uint32_t* residuals) {
+  using Math = Arithmetic<Real>;
+  for (size_t at = 0; at < count; ++at) {
+    const auto value = load_bits<Real>(values + at * sizeof(Real));
+    const auto residual = Math::zigzag(Math::ordered(value) - load_bits<Real>(slot + at));
+    residuals[word_of<Real>(at)] = static_cast<uint32_t>(residual);
+    if constexpr (sizeof(Real) == 8) residuals[word_of<Real>(at) + kTileValues] = residual >> 32;
+    slot[at] = Math::to_history(value);
   }
 }
 
 template <typename Real>
-void subtract(const Prediction<Real>& prediction, size_t first, size_t tiles, const std::byte* values,
-              uint32_t* residuals) {
+void add(Real* slot, size_t count, const uint32_t* residuals, std::byte* values) {
   using Math = Arithmetic<Real>;
-  for_each_value(prediction, first, tiles, [&](auto predicted, size_t index, size_t word) {
-    typename Math::Bits value = 0;
-    std::memcpy(&value, values + index * sizeof value, sizeof value);
-    const auto residual = Math::zigzag(Math::ordered(value) - predicted);
-    residuals[word] = static_cast<uint32_t>(residual);
-    if constexpr (sizeof(Real) == 8) residuals[word + kTileValues] = residual >> 32;
-    return value;
-  });
-}
-
-template <typename Real>
-void add(const Prediction<Real>& prediction, size_t first, size_t tiles, const uint32_t* residuals, std::byte* values) {
-  using Math = Arithmetic<Real>;
-  for_each_value(prediction, first, tiles, [&](auto predicted, size_t index, size_t word) {
-    typename Math::Bits residual = residuals[word];
-    if constexpr (sizeof(Real) == 8) residual |= uint64_t{residuals[word + kTileValues]} << 32;
-    const auto value = Math::ordered(predicted + Math::unzigzag(residual));
-    std::memcpy(values + index * sizeof value, &value, sizeof value);
-    return value;
-  });
+  for (size_t at = 0; at < count; ++at) {
+    typename Math::Bits residual = residuals[word_of<Real>(at)];
+    if constexpr (sizeof(Real) == 8) residual |= uint64_t{residuals[word_of<Real>(at) + kTileValues]} << 32;
+    const auto value = Math::ordered(load_bits<Real>(slot + at) + Math::unzigzag(residual));
+    std::memcpy(values + at * sizeof value, &value, sizeof value);
+    slot[at] = Math::to_history(value);
+  }
 }
 
 // Byte p of a group holds bit p of each of its words, with the first word's in the lowest bit.
@@ -90,7 +90,7 @@ const std::byte* unpack(const std::byte* planes, const uint8_t* widths, size_t g
 }  // namespace
 
 const Kernels& portable_kernels() {
-  static constexpr Kernels kKernels{{subtract<float>, add<float>}, {subtract<double>, add<double>}, pack, unpack};
+  static constexpr Kernels kKernels{{predict<float>, subtract<float>, add<float>}, {predict<double>, subtract<double>, add<double>}, pack, unpack};
   return kKernels;
 }
 

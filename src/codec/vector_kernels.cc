@@ -52,13 +52,13 @@ struct Vectors {
               slot);
   }
 
-  static HWY_INLINE Vector predict(const Prediction<Real>& prediction, const Real* row) {
+  static HWY_INLINE Vector predict_at(const Prediction<Real>& prediction, size_t at) {
     const RealTag tag;
     auto change = hn::Zero(tag);
-    auto older = hn::Load(tag, row + prediction.slots[kMaxDepth - 1]);
+    auto older = hn::Load(tag, prediction.history[kMaxDepth - 1] + at);
     HWY_UNROLL(8)
     for (size_t term = kMaxDepth - 1; term > 0; --term) {
-      const auto newer = hn::Load(tag, row + prediction.slots[term - 1]);
+      const auto newer = hn::Load(tag, prediction.history[term - 1] + at);
       change = hn::Add(change, hn::Mul(hn::Set(tag, prediction.coefficients[term]), hn::Sub(newer, older)));
       older = newer;
     }
@@ -86,40 +86,45 @@ struct Vectors {
   }
 
   // The histories of a host's ranks seldom fit in its caches, and hardware prefetchers stop at the end of each page.
-  static HWY_INLINE void prefetch_ahead(const Real* row, size_t row_values) {
-    constexpr size_t kDistance = 4096 / sizeof(Real), kLine = 64 / sizeof(Real);
-    for (size_t at = 0; at < row_values; at += kLine) __builtin_prefetch(row + kDistance + at);
+  static constexpr size_t kLineValues = 64 / sizeof(Real), kPrefetchValues = 1024 / sizeof(Real);
+
+  static void predict(const Prediction<Real>& shared, size_t first, size_t count, Real* slot) {
+    const Prediction<Real> prediction = shared;  // a copy, which the stores below cannot change
+    for (size_t line = first; line < first + count; line += kLineValues) {
+      HWY_UNROLL(8)
+      for (const Real* strip : prediction.history) __builtin_prefetch(strip + line + kPrefetchValues);
+      for (size_t at = line; at < line + kLineValues; at += kLanes)
+        hn::Store(hn::BitCast(RealTag(), predict_at(prediction, at)), RealTag(), slot + at);
+    }
   }
 
-  static void subtract(const Prediction<Real>& shared, size_t first, size_t tiles, const std::byte* values,
-                       uint32_t* residuals) {
-    const Prediction<Real> prediction = shared;  // a copy, which the stores below cannot change
-    Real* row = prediction.history + first * prediction.row_values;
+  static HWY_INLINE Vector predicted(const Real* slot) {
+    __builtin_prefetch(slot + 2 * kPrefetchValues);
+    return hn::BitCast(BitsTag(), hn::Load(RealTag(), slot));
+  }
+
+  static void subtract(Real* slot, size_t count, const std::byte* values, uint32_t* residuals) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(values);
-    for (; tiles > 0; --tiles, row += prediction.row_values, residuals += kTileValues * sizeof(Real) / 4) {
-      prefetch_ahead(row, prediction.row_values);
+    for (const Real* end = slot + count; slot < end; slot += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
       for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
         const Vector value = hn::BitCast(BitsTag(), hn::LoadU(ByteTag(), bytes));
-        const Vector difference = hn::Sub(ordered(value), predict(prediction, row + lane));
+        const Vector difference = hn::Sub(ordered(value), predicted(slot + lane));
         store_residuals(hn::Xor(hn::Add(difference, difference), sign_mask(difference)), residuals + lane);
-        remember(value, row + lane + prediction.next_slot);
+        remember(value, slot + lane);
       }
     }
   }
 
-  static void add(const Prediction<Real>& shared, size_t first, size_t tiles, const uint32_t* residuals,
-                  std::byte* values) {
-    const Prediction<Real> prediction = shared;
-    Real* row = prediction.history + first * prediction.row_values;
+  static void add(Real* slot, size_t count, const uint32_t* residuals, std::byte* values) {
     auto* bytes = reinterpret_cast<uint8_t*>(values);
-    for (; tiles > 0; --tiles, row += prediction.row_values, residuals += kTileValues * sizeof(Real) / 4) {
-      prefetch_ahead(row, prediction.row_values);
+    for (const Real* end = slot + count; slot < end; slot += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
       for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
         const Vector word = load_residuals(residuals + lane);
         const Vector difference = hn::Xor(hn::ShiftRight<1>(word), hn::Sub(all(0), hn::And(word, all(1))));
-        const Vector value = ordered(hn::Add(predict(prediction, row + lane), difference));
+        const Vector value = ordered(hn::Add(predicted(slot + lane), difference));
+        __builtin_prefetch(bytes + 2 * kPrefetchValues * sizeof(Real), 1);
         hn::StoreU(hn::BitCast(ByteTag(), value), ByteTag(), bytes);
-        remember(value, row + lane + prediction.next_slot);
+        remember(value, slot + lane);
       }
     }
   }
@@ -224,8 +229,8 @@ struct Planes {
 };
 
 const Kernels* kernels() {
-  static constexpr Kernels kKernels{{Vectors<float>::subtract, Vectors<float>::add},
-                                    {Vectors<double>::subtract, Vectors<double>::add},
+  static constexpr Kernels kKernels{{Vectors<float>::predict, Vectors<float>::subtract, Vectors<float>::add},
+                                    {Vectors<double>::predict, Vectors<double>::subtract, Vectors<double>::add},
                                     Planes::pack,
                                     Planes::unpack};
   return &kKernels;

@@ -96,6 +96,18 @@ ByteSpan Compression::decode(size_t edge, const EdgeBuffers& buffers, size_t set
   return decoded;
 }
 
+bool Compression::work_ahead(Selection selection) {
+  const Time began = now();
+  for (const bool incoming : {true, false}) {
+    for (const std::unique_ptr<EdgeCodec>& codec : codecs_) {
+      if (!codec || !codec->predict_ahead(selection, incoming)) continue;
+      counters_.codec_ns.add((now() - began).count());
+      return true;
+    }
+  }
+  return false;
+}
+
 void Compression::on_call(Time began, bool ends_step) {
   const Time present = now();
   in_calls_ += present - began;

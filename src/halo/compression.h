@@ -34,6 +34,10 @@ class Compression {
   ByteSpan decode(size_t edge, const EdgeBuffers& buffers, size_t set, Selection selection,
                   FunctionRef<void(ByteSpan)> fetch);
 
+  bool is_compressing() const { return compressing_ && offers_any(); }
+  // Does one piece of the work on the coming strips, the incoming ones first. Returns false if there is none left.
+  bool work_ahead(Selection selection);
+
   // The program has been in one of the exchange's calls since `began`. The step ends with the last of them.
   void on_call(Time began, bool ends_step);
 

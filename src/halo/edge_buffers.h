@@ -21,7 +21,7 @@ using Selection = std::span<const uint32_t>;
 class EdgeBuffers {
  public:
   // A compressed strip may be longer than the strip by this much for each section.
-  static constexpr size_t kSpareBytesPerSection = 32;
+  static constexpr size_t kSpareBytesPerSection = 96;
 
   static size_t memory_needed(const HaloEdge& edge);
   // `memory` is zeroed, and aligned to a cache line. It and `edge` outlive the object.

@@ -135,6 +135,17 @@ bool EdgeCodec::decode_sections(ByteView input, Selection selection) {
   return input.empty();
 }
 
+bool EdgeCodec::predict_ahead(Selection selection, bool incoming) {
+  const auto predicts = [](auto& coder) {
+    if (!coder || !coder->can_predict_ahead()) return false;
+    coder->predict_ahead();
+    return true;
+  };
+  return std::ranges::any_of(selection, [&](uint32_t section) {
+    return incoming ? predicts(streams_[section].decoder) : predicts(streams_[section].encoder);
+  });
+}
+
 void EdgeCodec::damage_histories() { std::ranges::fill(decoder_histories_.span(), std::byte{0}); }
 
 }  // namespace halyard

@@ -1,6 +1,8 @@
 // The steps of a halo object.
 #include "halo/halo.h"
 
+#include <sched.h>
+
 #include <algorithm>
 
 #include "base/digest.h"
@@ -124,7 +126,7 @@ bool Halo::test() {
 
 bool Halo::complete(bool block) {
   const Time began = compression_ ? now() : Time();
-  if (!await_strips(block)) return false;
+  if (!(block && compression_ && arrive_while_working()) && !await_strips(block)) return false;
   try {
     for (const size_t edge : send_order_) accept_strip(edge);
   } catch (...) {
@@ -138,6 +140,18 @@ bool Halo::complete(bool block) {
   ++step_;
   if (compression_) compression_->on_call(began, true);
   return true;
+}
+
+// Predictions that are made while the strips travel are off the critical path of this step and the next. Other ranks on
+// this core may still have strips to send, so they go first.
+bool Halo::arrive_while_working() {
+  static const int mode = getenv("X_AHEAD") ? atoi(getenv("X_AHEAD")) : 2;
+  if (mode == 0 || !compression_->is_compressing()) return false;
+  do {
+    if (mode >= 2) sched_yield();
+    if (mode != 3 && await_strips(false)) return true;
+  } while (compression_->work_ahead(selection_));
+  return false;
 }
 
 // The counter's low bits count strips, and its high bits count notices of departure.

@@ -128,10 +128,10 @@ TEST_P(Codec, RefusesEveryMessageFromALostOneUntilARestart) {
 }
 
 TEST_P(Codec, NeverGivesAWrongValueFromADamagedHistoryOrMessage) {
-  const StreamShape shape = shape_of(GetParam(), 40);
+  const StreamShape shape = shape_of(GetParam(), 250);
   uint64_t random = 1;
   int refused = 0;
-  for (int trial = 0; trial < 600; ++trial) {
+  for (int trial = 0; trial < 300; ++trial) {
     End<Encoder> encoder(shape);
     End<Decoder> decoder(shape);
     for (int step = 0; step < 10; ++step)
@@ -145,7 +145,7 @@ TEST_P(Codec, NeverGivesAWrongValueFromADamagedHistoryOrMessage) {
     ASSERT_TRUE(!result || *result == strip);
     refused += !result;
   }
-  EXPECT_GT(refused, 400);  // the rest hit padding, or the slot that was about to be overwritten
+  EXPECT_GT(refused, 150);  // the rest hit padding, or changed no prediction
 }
 
 }  // namespace

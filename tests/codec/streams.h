@@ -89,15 +89,19 @@ struct End {
   StreamShape shape;
   std::vector<Line> memory;
   Coder coder;
+  unsigned calls = 0;
 };
 
+// Each end predicts ahead at some calls, and the two do so at different ones.
 inline Bytes encode(End<Encoder>& end, ByteView strip) {
+  if (++end.calls % 2 == 0) end.coder.predict_ahead();
   Bytes output(Encoder::output_space(end.shape));
   const size_t length = end.coder.encode(strip, output);
   return {output.begin(), output.begin() + length};
 }
 
 inline std::optional<Bytes> decode(End<Decoder>& end, ByteView message) {
+  if (++end.calls % 3 == 0) end.coder.predict_ahead();
   Bytes strip(end.shape.strip_bytes);
   if (end.coder.decode(message, strip) != message.size()) return std::nullopt;
   return strip;

@@ -172,8 +172,8 @@ TEST(Automatic, StripsStayRightAsCompressionIsSwitchedOffAndOn) {
 
 TEST(Automatic, NoiseIsSoonSentAsItIs) {
   TypedRing ring;
-  EXPECT_LT(ring.run(9, Kind::kNoise), 1);
-  EXPECT_EQ(ring.run(19, Kind::kNoise), 1);
+  EXPECT_LT(ring.run(10, Kind::kNoise), 1);
+  EXPECT_EQ(ring.run(18, Kind::kNoise), 1);
 }
 
 // HALYARD_COMPRESS is auto.
