@@ -36,7 +36,7 @@
 enum { OPT_RTO_MIN_US = 45, OPT_DELACK_MAX_US = 46 };  // TCP options of Linux 6.15, newer than libc's headers
 enum { FACES = 6, WARMUP_STEPS = 50, STAMP_STRIDE = 4096 / sizeof(uint64_t) };
 
-static int grid[3] = {3, 3, 3}, block[3], this_host, base_port = 9000, steps = 2000, rate, rto_min_us;
+static int grid[3] = {3, 3, 3}, block[3], this_host, base_port = 9000, steps = 2000, rate, rto_min_us, compute_us;
 static size_t strip_bytes = 65536;
 static const char *host_pattern = "127.0.0.1", *congestion;
 static bool tcp_only, spin;
@@ -158,12 +158,21 @@ static size_t moved(ssize_t result) {
   return result < 0 ? 0 : result;
 }
 
+// Uses up --compute-us of processor time, as a solver's interior would.
+static void compute(void) {
+  if (compute_us == 0) return;
+  const double end = clock_seconds(CLOCK_THREAD_CPUTIME_ID) + compute_us * 1e-6;
+  while (clock_seconds(CLOCK_THREAD_CPUTIME_ID) < end)
+    for (volatile int spins = 0; spins < 5000; spins++) continue;
+}
+
+// It computes after its first sends, while the strips travel.
 static void swap_remote_strips(int slot, int parity, const int sockets[FACES], const char* out) {
   size_t sent[FACES] = {0}, received[FACES] = {0};
   struct pollfd polls[FACES];
   for (int face = 0; face < FACES; face++)
     polls[face] = (struct pollfd){sockets[face], 0, sockets[face] >= 0 ? POLLOUT : 0};
-  for (;;) {
+  for (bool first = true;; first = false) {
     bool pending = false;
     for (int face = 0; face < FACES; face++) {
       struct pollfd* p = &polls[face];
@@ -179,6 +188,7 @@ static void swap_remote_strips(int slot, int parity, const int sockets[FACES], c
       else
         p->fd = -1;
     }
+    if (first) compute();
     if (!pending) return;
     poll(polls, FACES, spin ? 0 : -1);
   }
@@ -214,7 +224,7 @@ static void run_rank(int slot) {
   int sockets[FACES];
   connect_faces(slot, sockets);
   size_t words = strip_bytes / sizeof(uint64_t);
-  uint64_t* outboxes = aligned_alloc(4096, 2 * FACES * strip_bytes);
+  uint64_t* outboxes = aligned_alloc(4096, (2 * FACES * strip_bytes + 4095) / 4096 * 4096);
   memset(outboxes, 1, 2 * FACES * strip_bytes);
   Mailbox* own = &mailboxes[slot];
   double began = 0, cpu_began = 0;
@@ -279,7 +289,8 @@ static void parse_options(int argc, char** argv) {
                                           {"steps", 1, 0, 'n'},
                                           {"rate", 1, 0, 'r'},
                                           {"bytes", 1, 0, 's'},
-                                          {"tcp", 0, 0, 't'},
+                                          {"compute-us", 1, 0, 'c'},
+{"tcp", 0, 0, 't'},
                                           {"spin", 0, 0, 'S'},
                                           {"rto-min-us", 1, 0, 'R'},
                                           {"congestion", 1, 0, 'C'},
@@ -309,6 +320,9 @@ static void parse_options(int argc, char** argv) {
       case 's':
         strip_bytes = atol(optarg);
         break;
+      case 'c':
+        compute_us = atoi(optarg);
+        break;
       case 't':
         tcp_only = true;
         break;
@@ -326,7 +340,7 @@ static void parse_options(int argc, char** argv) {
     }
   if (!block[0]) memcpy(block, grid, sizeof grid);
   if (grid[0] % block[0] || grid[1] % block[1] || grid[2] % block[2]) errx(2, "--block must divide --grid");
-  if (steps < 1 || !strip_bytes || strip_bytes % 4096) errx(2, "--steps must be positive, --bytes a multiple of 4096");
+  if (steps < 1 || !strip_bytes || strip_bytes % 8) errx(2, "--steps must be positive, --bytes a multiple of 8");
 }
 
 int main(int argc, char** argv) {

@@ -28,8 +28,8 @@
 
 namespace halyard::codec {
 
-// The most strips that a prediction uses.
-constexpr size_t kMaxDepth = 8;
+// The most strips that a prediction uses. An eighth gains a solver 2%, and costs a seventh more memory traffic.
+constexpr size_t kMaxDepth = 7;
 // Values are processed in tiles of this many. A strip's last tile is padded with zeros.
 constexpr size_t kTileValues = 16;
 // Residual words that share a width. A tile of doubles gives the low halves of its residuals, then the high halves.

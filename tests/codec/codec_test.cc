@@ -35,7 +35,7 @@ INSTANTIATE_TEST_SUITE_P(Each, Codec, testing::Values(Element::kFloat32, Element
 
 TEST_P(Codec, ChangesNoBitAtAnyLengthOrDepth) {
   for (const size_t values : {1, 15, 16, 17, 255, 513, 1030}) {
-    for (const size_t depth : {1, 3, 8}) {
+    for (const size_t depth : {size_t{1}, size_t{3}, kMaxDepth}) {
       const StreamShape shape = shape_of(GetParam(), values, depth);
       End<Encoder> encoder(shape);
       End<Decoder> decoder(shape);

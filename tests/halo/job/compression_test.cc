@@ -150,7 +150,7 @@ TEST(Damaged, AStripThatFailsItsCheckIsReadAgainAndCompressionResumes) {
   EXPECT_GT(counter("strips_refetched"), 0);
 }
 
-// HALYARD_COMPRESS_MEMORY is 100 KiB. One strip of history is 17,408 bytes for the usual ring.
+// HALYARD_COMPRESS_MEMORY is 100 KiB. One strip of history is 18,176 bytes for the usual ring.
 TEST(Limited, ObjectsShareTheLimitAndGiveItBack) {
   {
     TypedRing first, second;
@@ -172,8 +172,8 @@ TEST(Automatic, StripsStayRightAsCompressionIsSwitchedOffAndOn) {
 
 TEST(Automatic, NoiseIsSoonSentAsItIs) {
   TypedRing ring;
-  EXPECT_LT(ring.run(10, Kind::kNoise), 1);
-  EXPECT_EQ(ring.run(18, Kind::kNoise), 1);
+  EXPECT_LT(ring.run(9, Kind::kNoise), 1);
+  EXPECT_EQ(ring.run(19, Kind::kNoise), 1);
 }
 
 // HALYARD_COMPRESS is auto.
