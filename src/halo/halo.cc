@@ -145,11 +145,10 @@ bool Halo::complete(bool block) {
 // Predictions that are made while the strips travel are off the critical path of this step and the next. Other ranks on
 // this core may still have strips to send, so they go first.
 bool Halo::arrive_while_working() {
-  static const int mode = getenv("X_AHEAD") ? atoi(getenv("X_AHEAD")) : 2;
-  if (mode == 0 || !compression_->is_compressing()) return false;
+  if (!compression_->is_compressing()) return false;
   do {
-    if (mode >= 2) sched_yield();
-    if (mode != 3 && await_strips(false)) return true;
+    sched_yield();
+    if (await_strips(false)) return true;
   } while (compression_->work_ahead(selection_));
   return false;
 }
