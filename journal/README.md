@@ -6,6 +6,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | Moving data | |
 |---|---|
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
+| [strip-codec](strip-codec.md) | How are strips compressed, with the same bits on every processor? |
+| [when-to-compress](when-to-compress.md) | How does a job find out whether compression makes it faster? |
 | [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |

@@ -45,3 +45,17 @@ The benchmark would have shown that a quiet costs nothing. Hence `halyard_halo_q
 
 At first a host's lowest rank, other than the one named, printed the news of a failure. When ranks 0 and 1 were killed together, their host
 said nothing. Now every rank prints it, and the launcher drops the repeats.
+
+## Strips like a wavefield's
+
+`--data wave` must compress as a solver's strips do, be checked byte for byte on any processor, and cost little to make.
+
+| | Why not |
+|---|---|
+| Run a solver | It would be what is timed. |
+| Replay a recording | Hundreds of megabytes, read from memory at each step, with a jump where it repeats. |
+| A sum of a few sinusoids | Seven strips of history predict three frequencies exactly, which would flatter the codec. |
+| **Slide two windows in opposite directions over periodic, band-limited noise, and add them** | |
+
+The two tables take 254 KiB, and are made with integers. A value is one addition and one multiplication, which no compiler can fuse. The strips compress 2.9x. Those of `halyard-seismic`, with its
+model full of waves, compress 3.3x, and recordings of other solvers from 2.0x to 4.3x. Random strips are declared as floats too, so the default run pays for finding out that they do not compress.

@@ -40,3 +40,14 @@ Faces that stay inside a host, on a grid that does not wrap:
 Two details get the uneven case to the best possible. Hosts are sorted by size, so that the hosts of five do not push those of
 four out of line with the layers. And each layer is walked backwards from the one before, so that a stretch which spills into
 the next layer lands on top of itself.
+
+## A pointer that is asked for once
+
+A program that asked for its outbox once, as MPI's persistent requests invite, sent `1 0 3 0 5 0` for 1 to 6, because the buffers alternate. Refusing the second start would have been simple, but by then the
+program has overwritten a strip that the network may still be reading. Copying every strip would tax the programs that keep the rule. So the first request gets a private buffer that is copied at each
+step, and a request at a second step shows that the program can be given the real ones. The same goes for the inbox, where the mistake could not have been detected at all.
+
+## A neighbour that has left
+
+A member that destroys the object or finalizes adds 2^46 to its neighbours' counters, and writes how many steps it started. The wait is still one comparison of one word. Waiting on a second
+word would have made every write on the host wake the waiter.

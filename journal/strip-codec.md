@@ -1,0 +1,95 @@
+# Compressing strips
+
+## The problem
+
+Between machines the exchange equalled bare sockets, and both were limited by bytes: on sixteen two-core machines, strips of 64 KiB made
+135 steps a second and strips of 23,000 bytes made 301. Tidewater needs 200, and no bit may change.
+
+A prototype had compared general compressors with prediction in time, on strips recorded from finite-difference runs. LZ4 gave 1.1x, byte shuffling with LZ4
+1.3x, zfp 1.3x in 860 µs and fpzip 1.6x in 1,600 µs. Prediction from the last six strips gave 2.0x to 3.3x in 57 µs. So the question here was how to build that.
+
+Ratios below are for such recordings (`rtm`: noise injected at the surface; `coarse`: three points in a wavelength; `shot`; `elastic`; `heat`, in doubles), and for
+`halyard-seismic --size 80x80x80 --noise-sources 125` on eight ranks, counted on the interface between steps 500 and 900.
+
+## How many strips of history
+
+| Ratio | 4 | 5 | 6 | **7** | 8 |
+|---|--:|--:|--:|--:|--:|
+| `halyard-seismic` | 2.03 | 2.40 | 2.92 | **3.28** | 3.36 |
+| `rtm` | 1.89 | | 2.33 | | 2.82 |
+| `coarse` | 1.53 | | 1.75 | | 1.98 |
+| `shot` | 2.26 | | 3.28 | | 3.57 |
+| `elastic` | 2.87 | | 4.10 | | 4.29 |
+| `heat` | 3.41 | | 8.69 | | 9.92 |
+
+The cost is memory traffic, and not arithmetic. A strip takes 19 µs while its history is in cache. A host's four ranks have 15 MB of histories, and on the lent
+machines a strip took 63, 72 and 91 µs of elapsed time at depths of 4, 6 and 8. On a clean network, depth 4 made 210 steps a second and depth 7 made 206, which is a
+tie. Behind a capped link only the ratio counts. Seven keeps six edges under 6 MiB.
+
+## Packing the residuals
+
+Bits for each value, worked out from the residuals of a six-strip prediction. Only the first was built.
+
+| | `rtm` | `coarse` | `shot` | `elastic` |
+|---|--:|--:|--:|--:|
+| **A width for each 8 values** | 13.8 | 18.3 | 9.6 | 7.7 |
+| A width for each 4 | 13.5 | 17.9 | 9.4 | 7.5 |
+| A width for each 16, with exceptions | 13.4 | 17.6 | 9.2 | 7.3 |
+| A width for each value, from the prediction's exponent | 12.9 | 16.9 | 8.7 | 7.1 |
+
+The last is 8 to 11% better, because a value near a zero crossing has a large residual in units of its last place, and widens its whole group. But it needs a shift of
+its own for each value, and the codec's time already costs a quarter of the gain. It is the thing to build if links, and not cores, are the limit.
+
+## The same bits on every processor
+
+[format.h](../src/codec/format.h) has the argument. The prototype used fused multiply-adds. Highway's `MulAdd` is fused on some targets and not on others, so we multiply and
+add separately. That loses nothing: the product's rounding is far below the noise that the predictor amplifies anyway. `fegetround` reads only the x87 unit on x86, and so misses a
+program that sets the SSE rounding mode directly. So the codec always sets the mode, which also masks a Fortran program's traps.
+
+`tests/codec/portability/check` encodes with gcc, clang and an AArch64 build under emulation, in vector and portable code, and decodes each result with all six, with
+denormals flushed and rounding upward. libFuzzer ran the decoder a million times under ASan and UBSan with no finding.
+
+## When the histories part
+
+By design they cannot: a recovery makes new ones, and the sender restarts whenever it sends a section raw. But a wrong value must be impossible, so each message has a position and an
+XXH3 checksum, which costs a tenth of the codec's time. The receiver could ask for the strip again, but the sender may be computing. The raw strip stays in the sender's outbox until the receiver
+starts its next step, so the receiver fetches it with a get, and needs no help.
+
+## The fit, and two wrong guesses
+
+We guessed that fitting one strip every sixteen was enough, and on all five recordings it was. Our own test data then showed two failures.
+
+- **Standing waves.** If all places move in step, one strip allows many predictors that are exact for it and wrong for the next. The ratio fell from 7 to 1.2. The ridge was relative to each
+  column, which made huge weights on tiny differences cheap. It is now absolute, and earlier fits count at half weight.
+- **A jump in the data.** With that memory added, one discontinuity spoilt the fit for hundreds of steps: 2.13x in place of 2.93x, noticed only because `auto`, which restarts the
+  history, compressed better than `on`. Earlier fits now count in proportion to their precision.
+
+## Following the bottleneck
+
+Sixteen two-core machines, 64 ranks, `--data wave`, compression on. Steps a second: the median of three or four runs in shuffled order, and the range.
+
+| First set of machines (floor 144) | |
+|---|---|
+| All strips encoded, then sent in one system call | 170 (169 to 188) |
+| Each strip sent while the next is encoded | 166 (135 to 167) |
+
+| The same machines later (floor 125) | | Codec, µs a step |
+|---|---|--:|
+| As it was | 165 (162 to 178) | 725 |
+| Histories in huge pages | 154 (151 to 160) | 654 |
+| AVX2 in place of AVX-512 | 143 (137 to 148) | 767 |
+| No software prefetch | 139 (132 to 141) | 1,056 |
+
+The machines were 30 to 45% idle, and yet raw strips of the compressed size made 277 to 301. So the codec's time was on the critical path: encode, travel, decode. Most of it is the prediction, which does not
+need the strip. **The coefficients now travel one strip early, and a waiting rank makes the predictions** for the strips that are on their way and for its own next ones. A prediction is written over the oldest
+strip, so it takes no memory. The design before this is commit 6785bad.
+
+| Second set of machines (floor 129) | | p99, ms |
+|---|---|---|
+| Predicting only when the strip is there | 195 (192 to 206) | 12 to 13 |
+| Predicting ahead, and looking for the strips after each prediction | 200 (197 to 209) | 13 to 15 |
+| **The same, yielding the core before each** | **206 (204 to 211)** | 15 to 18 |
+| Yielding, but making all predictions before looking | 196 (195 to 202) | 13 to 14 |
+
+We expected 15%, and got 6%. The p99 is of time inside the library, which now includes the next step's predictions and the turns given to other ranks.
+
