@@ -281,20 +281,13 @@ static void parse_shape(const char* text, int shape[3]) {
 }
 
 static void parse_options(int argc, char** argv) {
-  static const struct option options[] = {{"grid", 1, 0, 'g'},
-                                          {"block", 1, 0, 'b'},
-                                          {"hosts", 1, 0, 'H'},
-                                          {"host", 1, 0, 'h'},
-                                          {"port", 1, 0, 'p'},
-                                          {"steps", 1, 0, 'n'},
-                                          {"rate", 1, 0, 'r'},
-                                          {"bytes", 1, 0, 's'},
-                                          {"compute-us", 1, 0, 'c'},
-{"tcp", 0, 0, 't'},
-                                          {"spin", 0, 0, 'S'},
-                                          {"rto-min-us", 1, 0, 'R'},
-                                          {"congestion", 1, 0, 'C'},
-                                          {0}};
+  static const struct option options[] = {{"grid", 1, 0, 'g'},       {"block", 1, 0, 'b'},
+                                          {"hosts", 1, 0, 'H'},      {"host", 1, 0, 'h'},
+                                          {"port", 1, 0, 'p'},       {"steps", 1, 0, 'n'},
+                                          {"rate", 1, 0, 'r'},       {"bytes", 1, 0, 's'},
+                                          {"compute-us", 1, 0, 'c'}, {"tcp", 0, 0, 't'},
+                                          {"spin", 0, 0, 'S'},       {"rto-min-us", 1, 0, 'R'},
+                                          {"congestion", 1, 0, 'C'}, {0}};
   for (int c; (c = getopt_long(argc, argv, "", options, NULL)) != -1;) switch (c) {
       case 'g':
         parse_shape(optarg, grid);

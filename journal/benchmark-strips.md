@@ -58,4 +58,4 @@ said nothing. Now every rank prints it, and the launcher drops the repeats.
 | **Slide two windows in opposite directions over periodic, band-limited noise, and add them** | |
 
 The two tables take 254 KiB, and are made with integers. A value is one addition and one multiplication, which no compiler can fuse. The strips compress 2.9x. Those of `halyard-seismic`, with its
-model full of waves, compress 3.3x, and recordings of other solvers from 2.0x to 4.3x. Random strips are declared as floats too, so the default run pays for finding out that they do not compress.
+model full of waves, compress 3.3x, and recordings of other solvers from 1.9x to 4.2x. Random strips are declared as floats too, so the default run pays for finding out that they do not compress.

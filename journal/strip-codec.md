@@ -16,11 +16,11 @@ Ratios below are for such recordings (`rtm`: noise injected at the surface; `coa
 | Ratio | 4 | 5 | 6 | **7** | 8 |
 |---|--:|--:|--:|--:|--:|
 | `halyard-seismic` | 2.03 | 2.40 | 2.92 | **3.28** | 3.36 |
-| `rtm` | 1.89 | | 2.33 | | 2.82 |
-| `coarse` | 1.53 | | 1.75 | | 1.98 |
-| `shot` | 2.26 | | 3.28 | | 3.57 |
-| `elastic` | 2.87 | | 4.10 | | 4.29 |
-| `heat` | 3.41 | | 8.69 | | 9.92 |
+| `rtm` | 1.89 | | 2.33 | 2.61 | 2.82 |
+| `coarse` | 1.53 | | 1.75 | 1.86 | 1.98 |
+| `shot` | 2.26 | | 3.28 | 3.49 | 3.57 |
+| `elastic` | 2.87 | | 4.10 | 4.21 | 4.29 |
+| `heat` | 3.41 | | 8.69 | 9.12 | 9.92 |
 
 The cost is memory traffic, and not arithmetic. A strip takes 19 µs while its history is in cache. A host's four ranks have 15 MB of histories, and on the lent
 machines a strip took 63, 72 and 91 µs of elapsed time at depths of 4, 6 and 8. On a clean network, depth 4 made 210 steps a second and depth 7 made 206, which is a

@@ -20,9 +20,9 @@ Only the last was built; the others fail on the reasoning given. Ranks merge wha
 ## Details that mattered
 
 - **The cost of a step is its period plus its time in the exchange.** A program that paces itself at 200 Hz has the same period both ways.
-- **No periodic trials.** Where raw strips cannot hold 200 Hz, each trial makes about 90 steps late. So the gap between trials grows eightfold, and a change in the cost of the
+- **No periodic trials.** Where raw strips cannot hold 200 Hz, each trial would make about 90 steps late, by our estimate. So the gap between trials grows eightfold, and a change in the cost of the
   way in use, which is free to measure, brings one forward.
-- **One stall must not decide.** Twenty steps on those machines have a standard error of about 15%. The two longest are dropped, a narrow win must be repeated, and every change is checked again 256 steps later.
+- **One stall must not decide.** Single steps on those machines take up to four times the mean. The two longest are dropped, a narrow win must be repeated, and every change is checked again 256 steps later.
   In `tests/halo/policy_test.cc`, with each step's time varying by 50%, 40 runs spend over 94% of their steps on the better way.
 - **Noise is the sender's own affair.** A section that shrinks by under a tenth is sent raw for 64 strips, then 256, up to 4,096.
 

@@ -90,7 +90,7 @@ struct Scratch {
 template <typename Body>
 auto for_element(const History& history, const Body& body) {
   const DefaultRounding rounding;
-  return history.shape().element == Element::kFloat32 ? body(float()) : body(double());
+  return history.shape().element == Element::kFloat32 ? body(0.0F) : body(0.0);
 }
 
 template <typename Real>
@@ -112,7 +112,8 @@ std::byte* encode_chunks(History& history, ByteView strip, std::byte* widths) {
       scratch.padded = {};
       values = static_cast<const std::byte*>(std::memcpy(scratch.padded.data(), values, chunk.bytes));
     }
-    kernels.of<Real>().subtract(history.next_slot<Real>() + chunk.first, chunk.values, values, scratch.residuals.data());
+    kernels.of<Real>().subtract(history.next_slot<Real>() + chunk.first, chunk.values, values,
+                                scratch.residuals.data());
     scratch.widths = {};
     planes = kernels.pack(scratch.residuals.data(), chunk.groups, scratch.widths.data(), planes);
     pack_widths(scratch.widths.data(), chunk.groups, widths + chunk.widths_offset);
@@ -266,7 +267,8 @@ bool Decoder::decode_as(const MessageHeader& header, ByteView rest, ByteSpan str
   if (header.method == Method::kStored && body.size() == strip.size()) {
     copy_bytes(body, strip);
     history_.store<Real>(strip);
-  } else if (header.method != Method::kPredicted || history_.order() == 0 || !decode_chunks<Real>(history_, body, strip)) {
+  } else if (header.method != Method::kPredicted || history_.order() == 0 ||
+             !decode_chunks<Real>(history_, body, strip)) {
     return false;
   }
   if (digest(strip) != header.checksum) return false;

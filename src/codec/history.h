@@ -49,7 +49,9 @@ class History {
     predicted_values_ = 0;
   }
   // For later predictions. `order` is from 1 to `size()`.
-  void set_coefficients(size_t order, const Coefficients& coefficients) { order_ = order, coefficients_ = coefficients; }
+  void set_coefficients(size_t order, const Coefficients& coefficients) {
+    order_ = order, coefficients_ = coefficients;
+  }
 
   // The strip that is `age` older than the newest.
   template <typename Real>

@@ -90,7 +90,8 @@ const std::byte* unpack(const std::byte* planes, const uint8_t* widths, size_t g
 }  // namespace
 
 const Kernels& portable_kernels() {
-  static constexpr Kernels kKernels{{predict<float>, subtract<float>, add<float>}, {predict<double>, subtract<double>, add<double>}, pack, unpack};
+  static constexpr Kernels kKernels{
+      {predict<float>, subtract<float>, add<float>}, {predict<double>, subtract<double>, add<double>}, pack, unpack};
   return kKernels;
 }
 

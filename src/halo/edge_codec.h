@@ -29,8 +29,8 @@ class EdgeCodec {
   bool decode(size_t set, Selection selection);
   ByteSpan decoded() const { return decoded_.span(); }
 
-  // Makes the prediction for one of the selected sections of the next strip in the given direction. Returns false if all
-  // have been made.
+  // Makes the prediction for one of the selected sections of the next strip in the given direction. Returns false if
+  // all have been made.
   bool predict_ahead(Selection selection, bool incoming);
 
   // For fault injection: makes the decoders' histories differ from the neighbour's encoders'.
