@@ -10,11 +10,13 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [when-to-compress](when-to-compress.md) | How does a job find out whether compression makes it faster? |
 | [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
+| [one-estimator](one-estimator.md) | How does every loss timer follow from one estimate of round trip and loss? |
+| [network-modes](network-modes.md) | Which of the network's seventeen modes earn their place? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
-| [rationed-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
-| [salvo](batched-sends.md) | Why do a step's strips leave in one system call? |
+| [batched-sends](batched-sends.md) | Why do a step's strips leave in one system call? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |

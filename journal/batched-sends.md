@@ -1,5 +1,7 @@
 # One system call for a step's strips
 
+The *salvo* is now `SendBatch`, to *load* is to add to the batch, the *lease* is the hand-off delay, and the *floor* is the bare-socket baseline.
+
 ## The problem
 
 On 1,000 one-core machines the exchange made 0.83x of the floor, and on 27 it made 0.85x to 0.91x, though it sent [fewer packets](halved-strips.md). A trace of every system call and switch

@@ -1,5 +1,7 @@
 # Where the gap to bare sockets goes, between machines
 
+The *depot* is now the staging buffer, an *echo* is a probe's acknowledgement, and the *floor* is the bare-socket baseline.
+
 ## The problem
 
 Between machines, the halo object makes 0.8x to 0.96x of the floor, and blocking OpenSHMEM puts 0.80x to 0.86x. The machines are half idle, and one step in about 25 stalls for 25 ms, for the

@@ -1,5 +1,8 @@
 # A profile of machines whose processor time is rationed
 
+The ten round trips chosen here have been replaced by [one estimator](one-estimator.md). *Calm* and *lossy weather* are now the loss rate, an *echo* is a probe's acknowledgement,
+the *lease* is the hand-off delay, the *depot* is the staging buffer, and the *watch* is the failure detector.
+
 ## The problem
 
 On one-core machines with four ranks each, the halo exchange made 0.85x of the floor, and [counting packets](counting-packets.md) had found no cure. Nobody had profiled it there.

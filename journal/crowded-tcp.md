@@ -1,5 +1,7 @@
 # Where the time goes with 216 ranks over TCP
 
+The *depot* is now the staging buffer.
+
 ## The problem
 
 With 216 ranks on 27 cores we are level with bare sockets, and the target asks for more than they give: 1.5x the best peer. A profile on ten cores put only a fifth of the time in the

@@ -1,5 +1,7 @@
 # Two halves cost less than one strip
 
+*Calm weather* here means that no loss has been seen lately, and the *floor* is the bare-socket baseline.
+
 ## The problem
 
 On small virtual machines a tunnel carries each packet on the ranks' own cores, so [the cost is by the packet](cpu-limited-machines.md). Their packets hold 60,000 bytes, and a strip needs two.

@@ -1,5 +1,8 @@
 # What to do about a late fragment
 
+The timers below have been replaced by [one estimator](one-estimator.md); the three steps remain. *Calm* and *lossy weather* are now the loss rate, *patience* is the probe timeout,
+an *echo* is a probe's acknowledgement, a *scout* is a probe on another path, a *repair* is a retransmission, to *dial* is to connect, and the *lease* is the hand-off delay.
+
 ## The problem
 
 The job runs in lock-step, so one lost packet stops everyone. A strip is the last thing that its sender says for a while, so TCP

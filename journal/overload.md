@@ -1,5 +1,7 @@
 # Offering a full link less
 
+To *give way* is now to throttle, *wary* is the detector's congestion mode, *beats* are heartbeats, *pings* are reachability probes, and to *dial* is to connect.
+
 ## The problem
 
 [Three](full-link.md) [rounds](full-link-starved.md) of [work](machine-pause.md) had taught the detector to bear a link that loses nine packets in ten. Healthy ranks were still lost

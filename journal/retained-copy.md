@@ -1,5 +1,7 @@
 # Copying a blocking put
 
+The *depot* is now the staging buffer, and a *lent* source is a borrowed one.
+
 ## The problem
 
 A blocking put returns, its source changes, and then its path breaks. The bytes must be sent again from somewhere.

@@ -79,7 +79,7 @@ Operation ContractChecker::prepare(Record& record) {
   const size_t length = record.fetch ? record.width : record.bytes;
   const size_t offset = Dice(record.id).below(kNoiseBytes - length);
   record.expected = noise().subspan(offset, length);
-  if (record.kind != Intent::Kind::kMessage && length != 0) house(record, extent(record));
+  if (record.kind != Intent::Kind::kMessage && length != 0) assign_buffer(record, extent(record));
   if (!is_request(record)) record.source.assign(record.expected.begin(), record.expected.end());
   unlanded_[{record.from, record.stream}].push_back(&record);
 
@@ -113,7 +113,7 @@ Operation ContractChecker::prepare(Record& record) {
   return operation;
 }
 
-void ContractChecker::house(Record& record, size_t extent) {
+void ContractChecker::assign_buffer(Record& record, size_t extent) {
   const size_t size = std::bit_ceil(extent) + 16;
   std::vector<size_t>& vacant = vacant_[size];
   if (vacant.empty()) {
@@ -147,7 +147,7 @@ ContractChecker::Buffer* ContractChecker::buffer_at(const std::byte* place) {
 void ContractChecker::store(std::byte* to, ByteView from) {
   if (from.empty()) return;
   const Buffer* buffer = buffer_at(to);
-  if (!buffer) return void(std::memcpy(to, from.data(), from.size()));  // parked, in the link's own memory
+  if (!buffer) return void(std::memcpy(to, from.data(), from.size()));  // held behind a fence, in the link's own memory
   if (!buffer->owner) throw Violation("Once: a byte was written after its signal or its quiet");
 
   const Record& record = *buffer->owner;
@@ -214,16 +214,16 @@ void ContractChecker::complete(Record& record) {
 
 void ContractChecker::take_back(Record& record) {
   release_source(record);
-  if (record.cancelled) return vacate(record);
+  if (record.cancelled) return free_buffer(record);
   if (is_request(record)) consume(record, "a reply had not come, and its lender was not told");
 }
 
 void ContractChecker::consume(Record& record, const char* promise) {
   require(in_place(record), record, promise);
-  vacate(record);
+  free_buffer(record);
 }
 
-void ContractChecker::vacate(Record& record) {
+void ContractChecker::free_buffer(Record& record) {
   if (std::exchange(record.consumed, true) || !record.place) return;
   Buffer& buffer = buffers_[record.address >> 32];
   std::memset(record.place, 0, extent(record));
@@ -233,7 +233,7 @@ void ContractChecker::vacate(Record& record) {
 
 void ContractChecker::check_untouched() const {
   for (const Buffer& buffer : buffers_)
-    if (!blank(buffer.memory)) throw Violation("Once: a buffer was written behind the judge's back");
+    if (!blank(buffer.memory)) throw Violation("Once: a buffer was written without a call to the checker");
 }
 
 }  // namespace halyard::sim

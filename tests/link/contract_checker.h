@@ -1,4 +1,4 @@
-// Stands where a process's memory would be, and holds every write against the contract at the moment it happens.
+// Takes the place of both processes' memory, and checks every write against the contract as it happens.
 #pragma once
 
 #include <deque>
@@ -33,7 +33,7 @@ struct Intent {
   bool ordered = false;  // behind the one before it, as the signal of a strided put is
 };
 
-// What has become of it.
+// An operation, and how far it has got.
 struct Record : Intent {
   uint64_t id = 0;
   int from = 0;
@@ -56,7 +56,7 @@ class ContractChecker {
   Record& add(const Intent& intent);
   Record& owned_by(OwnerThread owner_thread) {
     return records_.at(owner_thread - 1);
-  }  // each request has a lender of its own
+  }  // each request has an owner thread of its own
   // Gives the operation a buffer, the one most lately used if it fits, and says how to ask a link for it.
   Operation prepare(Record& record);
 
@@ -68,7 +68,7 @@ class ContractChecker {
   // The link has said that it is done with the source, or with the whole operation.
   static void release_source(Record& record);
   void complete(Record& record);
-  // It has said that it is done with what the operation was lent, which may not be complete.
+  // The link has released the operation's buffers, although the operation may not be complete.
   void take_back(Record& record);
   // At the end, when every operation is complete.
   void check_untouched() const;
@@ -79,11 +79,11 @@ class ContractChecker {
     Record* owner = nullptr;
   };
 
-  void house(Record& record, size_t extent);
+  void assign_buffer(Record& record, size_t extent);
   Buffer* buffer_at(const std::byte* place);
   void check_order(const Record& record);
   void consume(Record& record, const char* promise);
-  void vacate(Record& record);
+  void free_buffer(Record& record);
 
   std::deque<Record> records_;
   std::deque<Buffer> buffers_;

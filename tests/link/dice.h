@@ -8,7 +8,7 @@
 
 namespace halyard::sim {
 
-// All of a simulation's luck.
+// The seeded source of all a simulation's random choices.
 class Dice {
  public:
   explicit Dice(uint64_t seed) : state_(seed) {}

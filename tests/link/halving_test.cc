@@ -65,7 +65,7 @@ TEST_F(Halving, DrawsNoAcknowledgementsInAnExchangeThoughTheHalvesCross) {
       world.run_for(5ms);
     }
   };
-  exchange();  // a new process probes early
+  exchange();
   const uint64_t acks = receiver.acks.get();
   exchange();
   EXPECT_EQ(receiver.parked.get(), 100U);

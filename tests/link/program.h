@@ -9,7 +9,7 @@ namespace halyard::sim {
 
 class Program {
  public:
-  // Draws its habits from the world's dice: how many threads and contexts, which sizes, how often it fences.
+  // Chooses its behaviour at random: how many threads and contexts, which sizes, and how often it fences.
   Program(World& world, int side);
 
   // Lets each thread go on until it must wait. Every thread ends with a quiet.

@@ -5,7 +5,7 @@
 namespace halyard::sim {
 namespace {
 
-constexpr Duration kDialPeriod = 20ms;
+constexpr Duration kConnectPeriod = 20ms;
 constexpr Duration kTimeToFinish = 120s;
 
 class Simulation {
@@ -16,16 +16,16 @@ class Simulation {
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
     world_.placement_chance = dice_.one_of({0.0, 0.5, 1.0});
-    for (size_t paths = dice_.below(4); paths > 0; --paths) dial();
+    for (size_t paths = dice_.below(4); paths > 0; --paths) open_path();
   }
 
   void run(Totals& totals) {
     const Duration between_faults = dice_.one_of<Duration>({100us, 2ms, 30ms});
     for (size_t faults = dice_.one_of({0, 3, 20, 100}); faults > 0 && !finished(); --faults) {
       run_until(world_.now + dice_.up_to(between_faults));
-      strike();
+      inject_fault();
     }
-    calm();
+    stop_faults();
     run_until(world_.now + kTimeToFinish);
     if (!finished()) throw Violation("Progress: the programs did not finish, although the faults had stopped");
 
@@ -69,40 +69,40 @@ class Simulation {
       return finished() || next_wake() < wake;
     };
     while (advance(), !finished() && world_.now < end) {
-      if (dial_at_ <= world_.now) {
-        if (wants_path(0) || wants_path(1)) dial();
-        dial_at_ = world_.now + kDialPeriod;
+      if (connect_at_ <= world_.now) {
+        if (wants_path(0) || wants_path(1)) open_path();
+        connect_at_ = world_.now + kConnectPeriod;
       }
-      wake = std::min({end, dial_at_, next_wake()});
+      wake = std::min({end, connect_at_, next_wake()});
       world_.run(advance, wake);
     }
   }
 
-  // The agent's rule: it dials only when its link has something in flight, and no path that works.
+  // The agent's rule: it opens a path only when its link has something in flight, and no path that works.
   bool wants_path(int side) {
     const Link& link = world_.side(side).link();
     return link.in_flight() && (link.paths().up().count() == 0 || link.recovery().needs_new_path());
   }
 
-  void dial() {
+  void open_path() {
     PathModel model{.latency = dice_.one_of<Duration>({2us, 50us, 2ms}),
                     .capacity = dice_.one_of<size_t>({2 * kKiB, 100 * kKiB, 8 * kMiB})};
     if (tcp_) {
       model.tcp = {.mtu = dice_.one_of<size_t>({1500, 9000, 60'000}),
-                   .loss = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1}),
+                   .loss = faults_stopped_ ? 0 : dice_.one_of({0.0, 0.01, 0.1}),
                    .bytes_per_second = dice_.one_of({0.0, 125e6})};
     } else if (impaired_) {
       model.jitter = dice_.one_of<Duration>({1ns, 100us, 5ms});
-      model.drop = calm_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
+      model.drop = faults_stopped_ ? 0 : dice_.one_of({0.0, 0.01, 0.1, 0.5});
       model.duplicate = dice_.one_of({0.0, 0.01, 0.3});
     }
     world_.open(model, dice_.below(100));
   }
 
-  void strike() {
+  void inject_fault() {
     const int side = static_cast<int>(dice_.below(2));
     const Duration span = dice_.up_to(dice_.one_of<Duration>({200us, 20ms, 500ms}));
-    if (dice_.chance(0.15)) return dial();
+    if (dice_.chance(0.15)) return open_path();
     if (dice_.chance(0.1)) return void(world_.side(side).paused_until = world_.now + span);
     if (dice_.chance(0.1)) return void(world_.side(side).mailbox_full ^= true);
 
@@ -120,8 +120,8 @@ class Simulation {
   }
 
   // Black holes stay: the links must find their way round them.
-  void calm() {
-    calm_ = true;
+  void stop_faults() {
+    faults_stopped_ = true;
     for_each_pipe([](Pipe& pipe) { pipe.model.drop = 0; });
     for (const int side : {0, 1}) world_.side(side).mailbox_full = false;
   }
@@ -131,8 +131,8 @@ class Simulation {
   std::array<Program, 2> programs_;
   bool tcp_;
   bool impaired_ = dice_.chance(0.6);
-  bool calm_ = false;
-  Time dial_at_{};
+  bool faults_stopped_ = false;
+  Time connect_at_{};
 };
 
 }  // namespace

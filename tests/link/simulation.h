@@ -5,7 +5,7 @@
 
 namespace halyard::sim {
 
-// What a run has been through, so that a test can tell that the faults do bite.
+// Counters summed over runs, so that a test can tell that the faults had an effect.
 struct Totals {
   uint64_t fragments = 0;
   uint64_t retransmits = 0;
@@ -20,8 +20,8 @@ struct Variation {
   bool tcp = false;  // every path is a modelled TCP connection, whose packets can be lost
 };
 
-// Runs two programs through a storm, then calms it and demands that they finish. Everything follows from the seed.
-// Throws a Violation.
+// Runs two programs under random faults, then stops the faults and requires that they finish. Everything follows from
+// the seed. Throws a Violation.
 void simulate(uint64_t seed, Totals& totals, Variation variation = {});
 
 }  // namespace halyard::sim

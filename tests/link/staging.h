@@ -1,4 +1,5 @@
-// Blocks that a pipe reads late, as the kernel does the depot's. What is read after one has come back is rubbish.
+// A model of the staging buffer, which a pipe reads late as the kernel does. A block that was freed too soon reads as
+// garbage.
 #pragma once
 
 #include <map>
@@ -11,7 +12,7 @@ class Staging final : private BufferPoolOwner {
  public:
   using Reused = std::shared_ptr<bool>;
 
-  // Like the depot, it is sometimes full.
+  // Like the real one, it is sometimes full.
   PooledBuffer take(size_t bytes) {
     if (blocks_.size() == 6) return {};
     PooledBuffer block(new std::byte[bytes], {this, bytes});

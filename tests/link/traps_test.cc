@@ -1,5 +1,5 @@
-// The traps that a link can fall into, each staged by hand. The judge does most of the asserting: it throws at
-// the first write that breaks a promise. The traps that need real processes are in tests/agent.
+// Races that could make a link break the contract, each staged by hand. The contract checker does most of the
+// asserting: it throws at the first write that breaks a promise. The races that need real processes are in tests/agent.
 #include <gtest/gtest.h>
 
 #include "link/world.h"
@@ -9,7 +9,7 @@ namespace {
 
 constexpr StreamId kStream = kFirstContextStream;
 constexpr Intent kStrip{.bytes = 64 * kKiB, .width = 8};
-constexpr Intent kNote{.bytes = 100, .width = 8};
+constexpr Intent kSmallPut{.bytes = 100, .width = 8};
 constexpr PathModel kLossy{.jitter = 1ns};
 
 class Trap : public testing::Test {
@@ -67,7 +67,7 @@ TEST_F(Trap, TheRestOfAHalfReadFragmentGoesNowhereOnceItsCopyIsComplete) {
   ASSERT_TRUE(quiet(sender));
 }
 
-TEST_F(Trap, TheRestOfAHalfReadReplyGoesNowhereOnceItHasBeenDisowned) {
+TEST_F(Trap, TheRestOfAHalfReadReplyGoesNowhereOnceItHasBeenCancelled) {
   const PathId path = world.open({}, 0);
   const Record& get = receiver.issue(kStream, 0, {.kind = Intent::Kind::kGet, .bytes = 64 * kKiB, .misalignment = 3});
   ASSERT_TRUE(eventually([&] { return sender.link().in_flight(); }));
@@ -92,7 +92,7 @@ TEST_F(Trap, ABlockingPutIsSentAgainAsItWasWhenItReturned) {
   EXPECT_GE(sender.counters().retransmits.get(), 3U);
 }
 
-// The other half of this trap, a path that keeps what its socket did not take, is in tests/path.
+// The other half of this case, a path that keeps what its socket did not take, is in tests/path.
 TEST_F(Trap, AFreedSourceIsNotSentAgainWhenTheSlowPathThatFirstCarriedItBreaks) {
   const PathId slow = world.open({}, 0);
   world.open({}, 1);
@@ -107,7 +107,7 @@ TEST_F(Trap, AFreedSourceIsNotSentAgainWhenTheSlowPathThatFirstCarriedItBreaks) 
 
 TEST_F(Trap, TheLastFrameIsSentAgainThoughNothingFollowsItAndNobodyQuiets) {
   const PathId path = world.open(kLossy, 0);
-  const Record& put = sender.issue(kStream, 0, kNote);
+  const Record& put = sender.issue(kStream, 0, kSmallPut);
   world.pipe(path, 0).lose_frames();
   EXPECT_TRUE(signalled(put));
 }
@@ -115,7 +115,7 @@ TEST_F(Trap, TheLastFrameIsSentAgainThoughNothingFollowsItAndNobodyQuiets) {
 TEST_F(Trap, AQuietReturnsThoughEveryAcknowledgementSoFarWasLost) {
   const PathId path = world.open(kLossy, 0);
   world.pipe(path, 1).model.drop = 1;
-  const Record& put = sender.issue(kStream, 0, kNote);
+  const Record& put = sender.issue(kStream, 0, kSmallPut);
   const OperationId end = sender.begin_quiet(kStream);
   world.run_for(1s);
   ASSERT_TRUE(put.updated);
@@ -137,7 +137,7 @@ TEST_F(Trap, TwoProcessesThatFloodEachOtherWithPutsAndGetsBothFinish) {
   EXPECT_TRUE(quiet(receiver));
 }
 
-TEST_F(Trap, FragmentsParkedBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
+TEST_F(Trap, FragmentsHeldBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
   const PathId path = world.open({.capacity = 4 * kWindowBytes, .jitter = 1ns}, 0);
   Epoch epoch = 0;
   for (const size_t bytes : {size_t{0}, kSmallPayloadBytes}) {  // the window fills with fragments, then with bytes
@@ -156,7 +156,7 @@ class TrapAtTheWrap : public Trap {
 
 TEST_F(TrapAtTheWrap, FencesAndDuplicatesAreStillToldApartWhenSequenceNumbersWrap) {
   world.open({.jitter = 2ms, .duplicate = 1}, 0);
-  for (Epoch count = 0; count < 100; ++count) sender.issue(kStream, count / 40, kNote);
+  for (Epoch count = 0; count < 100; ++count) sender.issue(kStream, count / 40, kSmallPut);
   ASSERT_TRUE(quiet(sender));
   world.run_for(1s);
   EXPECT_GE(receiver.counters().duplicates.get(), 100U);
@@ -179,18 +179,18 @@ TEST_F(Trap, AWordIsWrittenWholeWhereverAReadSplitsIt) {
 // What the simulator has found.
 using Regression = Trap;
 
-TEST_F(Regression, APathThatOnceFailedAsAScoutIsStillWatchedWhenItIsUsed) {
+TEST_F(Regression, APathThatOnceFailedAProbeForAnotherIsStillWatchedWhenItIsUsed) {
   const PathId usual = world.open(kLossy, 0);
   const PathId spare = world.open(kLossy, 1);
   world.pipe(spare, 0).model.drop = 1;
   stall(usual);
-  sender.issue(kStream, 0, kNote);
+  sender.issue(kStream, 0, kSmallPut);
   world.run_for(1s);
   wake(usual);
   ASSERT_TRUE(quiet(sender));
   world.reset(usual, 0, 0s);
 
-  const Record& put = sender.issue(kStream, 0, kNote);
+  const Record& put = sender.issue(kStream, 0, kSmallPut);
   world.pipe(spare, 0).model.drop = 0;
   EXPECT_TRUE(signalled(put));
 }
@@ -198,7 +198,7 @@ TEST_F(Regression, APathThatOnceFailedAsAScoutIsStillWatchedWhenItIsUsed) {
 TEST_F(Regression, ABlackHoleIsNoticedThoughItsBacklogKeepsEveryFragmentOut) {
   const PathId only = world.open({.capacity = 0}, 0);
   stall(only);
-  receiver.issue(kStream, 0, kNote);
+  receiver.issue(kStream, 0, kSmallPut);
   ASSERT_TRUE(eventually([&] { return world.pipe(only, 0).blocked(); }));  // by an acknowledgement
   sender.issue(kStream, 0, kStrip);
   EXPECT_TRUE(eventually([&] { return sender.link().recovery().needs_new_path(); }));
@@ -208,25 +208,25 @@ TEST_F(Regression, ASuspectPathThatIsTheLastOneLeftCanStillBeFoundStuck) {
   const PathId suspect = world.open(kLossy, 0);
   const PathId spare = world.open(kLossy, 1);
   world.pipe(suspect, 0).model.drop = 1;
-  sender.issue(kStream, 0, kNote);
+  sender.issue(kStream, 0, kSmallPut);
   ASSERT_TRUE(quiet(sender));
   ASSERT_TRUE(sender.link().paths().is_suspect(suspect));
 
   world.pipe(suspect, 0).model.drop = 0;
   stall(suspect);
   world.reset(spare, 0, 0s);
-  sender.issue(kStream, 0, kNote);
+  sender.issue(kStream, 0, kSmallPut);
   EXPECT_TRUE(eventually([&] { return sender.link().recovery().needs_new_path(); }));
 }
 
 TEST_F(Regression, AContextThatTakesOverAStreamKeepsItsFirstFenceWhenTheWindowIsFull) {
   const PathId path = world.open({}, 0);
-  sender.issue(kStream, 1, kNote);  // the old context had fenced once
+  sender.issue(kStream, 1, kSmallPut);  // the old context had fenced once
   ASSERT_TRUE(quiet(sender));
   stall(path);
   sender.issue(kStream + 1, 0, {.bytes = kWindowBytes});
   sender.issue(kStream, 0, {.bytes = kMaxPayload});
-  sender.issue(kStream, 1, kNote);
+  sender.issue(kStream, 1, kSmallPut);
   wake(path);
   ASSERT_TRUE(quiet(sender));
   const OperationId end = sender.begin_quiet(kStream + 1);

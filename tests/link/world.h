@@ -67,14 +67,14 @@ class World {
   Time now{1h};
   size_t longest_read = SIZE_MAX;
   double placement_chance = 0;
-  bool quiets_fail = false;  // some do, as if a third process had
+  bool quiets_fail = false;  // some quiets fail, as if a third process had died
 
   Process& side(int index) { return sides_[index]; }
   Pipe& pipe(PathId path, int from) { return wires_[path]->pipes[from]; }
   TcpModel& tcp(PathId path) { return *wires_[path]->tcp; }
   bool exists(PathId path) const { return wires_[path].has_value(); }
 
-  // A path with a lower `order` is preferred. If there are too many already, the first makes way.
+  // A path with a lower `order` is preferred. If there are too many already, the first is closed.
   PathId open(const PathModel& model, uint32_t order);
   // One end closes at once. The other can read what is on its way, until it notices.
   void reset(PathId path, int by, Duration unnoticed_for);

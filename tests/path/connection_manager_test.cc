@@ -14,7 +14,7 @@ constexpr JobId kJob = 7;
 constexpr size_t kMaxCalls = 8;
 constexpr Identity kHost{1, 2};
 
-// A process that does nothing but take and make calls.
+// A process that does nothing but accept and open connections.
 struct Exchange final : ConnectionManager::Client {
   Exchange(Poller& poller, const char* passphrase, JobId job, Identity self)
       : secret(passphrase), board({secret, job, self, heap, kMaxCalls}, listeners, poller, counters, *this) {}
@@ -52,7 +52,7 @@ class ConnectionManagers : public testing::Test {
     }
   }
 
-  // True if the caller's end of the call succeeded.
+  // True if the connecting end finished its handshake.
   bool call(Exchange& caller, bool tcp, Identity to = kHost, Purpose purpose = Purpose::kFrames) {
     const int failures = caller.failures;
     caller.paths.clear();

@@ -60,7 +60,7 @@ class SendBatches : public testing::Test {
       line.expected.insert(line.expected.end(), part.begin(), part.end());
   }
 
-  // As the agent does. The sources are then spoilt, since they were lent only until the flush.
+  // As the agent does. The sources are then overwritten, since they were borrowed only until the flush.
   size_t fire_and_flush() {
     std::vector<Path*> dirty;
     for (Line& line : lines)
@@ -98,7 +98,7 @@ class SendBatches : public testing::Test {
   std::deque<std::vector<uint8_t>> sources;
 };
 
-TEST_F(SendBatches, SendNothingBeforeTheyAreFiredAndThenEachPathsOwnBytes) {
+TEST_F(SendBatches, SendNothingBeforeTheyAreSubmittedAndThenEachPathsOwnBytes) {
   open(40);  // more than the ring holds
   for (size_t index = 0; index < lines.size(); ++index) lend(lines[index], index * 1001);
   for (Line& line : lines) EXPECT_EQ(line.far.readable(), 0U);

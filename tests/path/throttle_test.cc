@@ -1,4 +1,4 @@
-// How a path knows a full link, and what it does about one.
+// How a path recognises an overloaded network link, and how it is throttled.
 #include <gtest/gtest.h>
 #include <poll.h>
 
