@@ -1,0 +1,12 @@
+// Switches for measurements, read from TRIAL_NAME in the environment. The next commit removes them.
+#pragma once
+
+#include <cstdlib>
+#include <string>
+
+#define TRIAL(name, usual)                                                                       \
+  ([] {                                                                                          \
+    static const double value = getenv("TRIAL_" #name) ? atof(getenv("TRIAL_" #name)) : (usual); \
+    return value;                                                                                \
+  }())
+#define TRIAL_TEXT(name, usual) (getenv("TRIAL_" #name) ? std::string(getenv("TRIAL_" #name)) : std::string(usual))
