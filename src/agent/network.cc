@@ -66,8 +66,7 @@ void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
   // Under loss the link's timers are shorter than the long hand-off delay, and must not wait for it.
-  link_shared_.urgent |=
-      connection.backlogged() || connection.holds_batch() || (TRIAL(URGENT, 1) && link_shared_.loss.any());
+  link_shared_.urgent |= connection.backlogged() || connection.holds_batch() || link_shared_.loss.any();
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);
@@ -167,8 +166,7 @@ void Network::throttle_if_overloaded(Time now) {
   for_each_active([&](const Connection& each) {
     if (overflowing < thresholds::kOverflowingForOverload && stuck(each) && each.overflowing()) ++overflowing;
   });
-  if (TRIAL(THROTTLE, 1) && overflowing == thresholds::kOverflowingForOverload)
-    overloaded_until_ = now + thresholds::kOverloadMemory;
+  if (overflowing == thresholds::kOverflowingForOverload) overloaded_until_ = now + thresholds::kOverloadMemory;
   for_each_active([&](Connection& each) {
     if (each.throttle(now < overloaded_until_ && stuck(each))) needs_service(each);
   });

@@ -59,10 +59,10 @@ void PathSet::read(PathId id, Link& link, Time now) {
   // The first read takes one frame that is not worth placing directly, and little of one that is.
   size_t read_bytes = thresholds::kDirectReadMinBytes + sizeof(Header);
   Header header;
-  if (TRIAL(PEEK, 1) && std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
+  if (std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < thresholds::kMaxReadsPerPoll; ++reads) {
-    const ByteSpan place = link.payload_to_come(id) >= TRIAL(DIRECT, thresholds::kDirectReadMinBytes)
+    const ByteSpan place = link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
                                ? (++path_shared_.direct_reads, link.placement(id, path.readable()))
                                : ByteSpan();
     const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : thresholds::kReadAfterDirectBytes);

@@ -6,8 +6,6 @@
 #include <cstdint>
 #include <ctime>
 
-#include "base/trial.h"
-
 namespace halyard {
 
 using namespace std::chrono_literals;

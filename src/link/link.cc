@@ -16,7 +16,7 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   if (now - std::exchange(issued_at_, now) > kCacheLifetime) idle_ended_at_ = now;
-  operation.cold = TRIAL(COLD, 1) && now - idle_ended_at_ < kColdBurst;
+  operation.cold = now - idle_ended_at_ < kColdBurst;
   operation.halve = is_worth_halving(operation);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
@@ -25,16 +25,8 @@ OperationId Link::issue(StreamId stream, Operation operation, Time now) {
 // travel with the next data. So a put that needs two packets costs three on one path, and only two on two paths.
 bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
-  if (TRIAL(STRIPE, 0) && packet_bytes_ != 0 && packet_bytes_ < kMinPacketBytesToHalve && bytes > 6 * packet_bytes_ &&
-      bytes <= kMaxPayload && operation.header.kind == FrameKind::kWrite &&
-      (TRIAL(STRIPE, 0) == 2 || shared_.loss.any())) {
-    const auto first = selector_.pick(transport_, false);
-    return first && selector_.second_best(transport_, *first);
-  }
   const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
-  if (!TRIAL(HALVE, 1) || !needs_two || packet_bytes_ < kMinPacketBytesToHalve ||
-      operation.header.kind != FrameKind::kWrite)
-    return false;
+  if (!needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
   const auto path = selector_.pick(transport_, false);
   return window_.bytes() <= bytes && path && selector_.second_best(transport_, *path);
 }
@@ -84,7 +76,7 @@ void Link::service(Time now) {
 // Slow start after a busy path has closed: kRestartFlightFragments may be in flight, and one more for each that is
 // applied. A whole window at once could break every new path before its first fragment had arrived.
 size_t Link::flight_room() const {
-  if (!TRIAL(RESTART, 1) || !restarted_at_) return kWindowFragments;
+  if (!restarted_at_) return kWindowFragments;
   const size_t limit = kRestartFlightFragments + (window_.begin() - *restarted_at_);
   return limit - std::min(limit, window_.sent());
 }

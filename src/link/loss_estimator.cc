@@ -12,7 +12,6 @@ void LossEstimator::add(uint64_t packets, uint64_t lost, Time now) {
 }
 
 void LossEstimator::raise_to_report(Level level, Time now) {
-  if (!TRIAL(GOSSIP, 1)) return;
   advance(now);
   reported_rate_ = std::max(reported_rate_, std::min(std::ldexp(kNegligibleLossRate, level - 1), kMaxLossRate) / 2);
   update();
@@ -42,7 +41,7 @@ void LossEstimator::update() {
   const double measured = lost_ / std::max(packets_, kMinLossSamplePackets);
   const double rate = std::min(std::max(measured, reported_rate_), kMaxLossRate);
   level_ = rate < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate / kNegligibleLossRate);
-  heavy_ = any() && (heavy_ || rate >= TRIAL(HEAVY, kHeavyLossRate));
+  heavy_ = any() && (heavy_ || rate >= kHeavyLossRate);
 }
 
 }  // namespace halyard

@@ -100,8 +100,7 @@ void LossRecovery::check(PathId path, Time now, SendProbe send_probe) {
 
   // On TCP any later packet does the work of a probe, so the timeout runs from the newest fragment.
   Time since = quiet_pending() ? oldest : oldest_sent(path, state.delivered_before);
-  if (TRIAL(NEWEST, 1) && since != kNever && state.reliable && state.timeouts == 0 && !quiet_pending())
-    since = state.last_sent;
+  if (since != kNever && state.reliable && state.timeouts == 0 && !quiet_pending()) since = state.last_sent;
   const Time overdue = oldest + timeouts().overdue();
   const Time late = std::min({overdue, state.recheck_at, since == kNever ? kNever : since + probe_timeout(state)});
   if (now < late && state.timeouts == 0) return schedule(state, late);
@@ -128,12 +127,11 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
   state.recheck_at = kNever;
   const bool probe_all = state.timeouts >= kTimeoutsToProbeAllPaths && window_.sent_on(path) != 0;
   for (const PathId each : selector_.up())
-    if (each == path || (TRIAL(HEDGE, 1) && probe_all)) send_probe(each);
+    if (each == path || probe_all) send_probe(each);
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
   const bool cannot_deliver = stats.retransmitting || (stats.in_flight && now - state.first_timeout > kMaxAckDelay);
-  needs_new_path_ |=
-      TRIAL(REDIAL, 1) && probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
+  needs_new_path_ |= probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
   all_paths_silent_ |= probe_all;
   schedule(state, now + timeouts().backoff(state.timeouts));
 }

@@ -34,8 +34,7 @@ OperationId SendQueue::issue(StreamId id, Operation& operation, Offer offer) {
   Stream& own = stream(id);
   operation.operation_id = next_operation_id_++;
   if (own.unfinished == 0) own.oldest_epoch = operation.epoch;
-  if (TRIAL(PREDICT, 1) && ++own.since_quiet == own.between_quiets &&
-      own.between_quiets <= kMaxOperationsBeforePredictedQuiet)
+  if (++own.since_quiet == own.between_quiets && own.between_quiets <= kMaxOperationsBeforePredictedQuiet)
     operation.header.flags |= Header::kAckNow;
   operation.halve &= !(operation.header.flags & Header::kAckNow);  // that acknowledgement costs the saved packet
 
@@ -111,7 +110,7 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   // Staging pays only when the data would not stay in the cache: for a copy that must be made anyway after an idle
   // period, and for any source on a host that sends more than its cache holds.
   const bool stage = operation.cold ? operation.copy : operation.exceeds_cache;
-  if (TRIAL(STAGE, 1) && stage && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
+  if (stage && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
   if (copy_first) copy_payload(fragment, true);
   offer(fragment);

@@ -15,7 +15,7 @@ class Timeouts {
   // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. The
   // more packets are lost, the more needless probes it is worth sending to repair a loss sooner.
   Duration probe(bool prompt) const {
-    if (loss_.heavy()) return rtt_.upper_bound(TRIAL(DEV, kDeviationsUnderHeavyLoss));
+    if (loss_.heavy()) return rtt_.upper_bound(kDeviationsUnderHeavyLoss);
     if (loss_.any()) return rtt_.upper_bound();
     return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
   }

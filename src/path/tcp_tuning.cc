@@ -44,8 +44,6 @@ TcpSupport try_options(const Fd& socket) {
   // The kernel refuses less than two of its ticks, which last from 1 to 10 ms.
   for (Duration rto = kShortRto; rto <= 4 * kShortRto && support.min_rto == Duration::zero(); rto *= 2)
     if (set_microseconds(socket, kTcpRtoMinUs, rto)) support.min_rto = rto;
-  support.without_loss = TRIAL_TEXT(CC0, support.without_loss);
-  support.with_loss = TRIAL_TEXT(CC1, support.with_loss);
   return support;
 }
 
@@ -66,7 +64,7 @@ void shorten_retransmit_timeout(const Fd& socket) {
   const Duration rto = TcpSupport::get().min_rto;
   if (rto == Duration::zero()) return;
   set_microseconds(socket, kTcpRtoMinUs, rto);
-  if (TRIAL(DELACK, 1)) set_microseconds(socket, kTcpDelackMaxUs, rto);
+  set_microseconds(socket, kTcpDelackMaxUs, rto);
 }
 
 void tolerate_loss(const Fd& socket, bool on) {
