@@ -87,6 +87,7 @@ void PathSet::send(PathId path, const Header& header, ByteView payload) {
 PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }
 
 PooledBuffer PathSet::stage(size_t bytes) {
+  if (deferring_) return {};  // a staged frame is sent by sendfile, which cannot join a SendBatch
   return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? path_shared_.staging.take(bytes) : PooledBuffer();
 }
 

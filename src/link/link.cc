@@ -15,8 +15,6 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
       ack_(first) {}
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
-  if (now - std::exchange(issued_at_, now) > kCacheLifetime) idle_ended_at_ = now;
-  operation.cold = now - idle_ended_at_ < kColdBurst;
   operation.halve = is_worth_halving(operation);
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
@@ -113,7 +111,7 @@ bool Link::transmit(Fragment& fragment, Time now) {
   (first_time ? shared_.counters.fragments_sent : shared_.counters.retransmits).add();
   (first_time ? shared_.counters.bytes_sent : shared_.counters.retransmitted_bytes).add(header.length);
   if (!receiver_.window().has_gap()) {
-    receiver_.acked(false);
+    receiver_.on_ack_sent();
     ack_due_ = kNever;
   }
   send_frame(*path, header, fragment.payload(), now);
@@ -150,7 +148,7 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
              .length = static_cast<uint32_t>(bitmap.size()),
              .operand = probe.value_or(0)};
   send_frame(path, ack, bitmap, now);
-  receiver_.acked(true);
+  receiver_.on_ack_sent();
   ack_due_ = kNever;
   shared_.counters.acks.add();
 }

@@ -98,8 +98,6 @@ class Link final : private Receiver::Replies {
   Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
-  Time issued_at_{};                      // of the latest operation
-  Time idle_ended_at_{};                  // of the latest operation that followed an idle period
   std::array<FrameParser, kMaxPaths> parsers_;
 };
 

@@ -29,7 +29,7 @@ struct Operation {
   bool copy = false;             // the source is copied as it enters the window, and may be reused from then on
   bool at_once = false;          // it is copied even if it must be queued; for at most SourceCopies::kSlice bytes
   bool ordered = false;          // it is applied after the stream's earlier fragments, as if fenced
-  bool exceeds_cache = false;    // this host sends more than its cache holds, so even a borrowed source is staged
+  bool exceeds_cache = false;    // this host sends more than its cache holds, so the source is best staged
   Epoch epoch = 0;
 
   // The link sets these.
@@ -37,7 +37,6 @@ struct Operation {
   bool split = false;      // it needs more than one fragment
   bool halve = false;      // its first half is to go as a fragment of its own, on another path
   bool cancelled = false;  // its reply is to be discarded
-  bool cold = false;       // the link has been idle for so long that its buffers have probably left the cache
 };
 
 // An operation that has not wholly entered the send window.

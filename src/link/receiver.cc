@@ -155,10 +155,7 @@ void Receiver::apply(const Header& header, ByteView payload) {
 void Receiver::record(const Header& header) {
   ++unacked_fragments_;
   unacked_bytes_ += header.length;
-  // A quiet may be waiting for the fragment that fills a gap. If so the peer has asked for an acknowledgement, and the
-  // last one went alone. Otherwise the gap was only the two halves of a put crossing, which needs no packet.
-  const bool fills_gap = window_.has_gap() && header.sequence == window_.next();
-  ack_now_ |= (header.flags & Header::kAckNow) || (fills_gap && acked_alone_);
+  ack_now_ |= (header.flags & Header::kAckNow) != 0;
 
   window_.mark_arrived(header.sequence);
   while (window_.advance()) {

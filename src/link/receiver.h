@@ -46,8 +46,7 @@ class Receiver {
   bool owes_ack_now() const {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
   }
-  // An acknowledgement has been sent: `alone` in a frame of its own, or else in the header of a fragment.
-  void acked(bool alone) { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false, acked_alone_ = alone; }
+  void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false; }
 
  private:
   bool is_wanted(const Header& header);
@@ -68,7 +67,6 @@ class Receiver {
   size_t unacked_fragments_ = 0;
   size_t unacked_bytes_ = 0;
   bool ack_now_ = false;
-  bool acked_alone_ = true;
   ReceiveWindow window_;
 };
 

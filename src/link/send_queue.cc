@@ -107,28 +107,27 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   fragment.source = operation.source.data();
   fragment.use_second_path = std::exchange(operation.halve, false);
   operation.ordered |= fragment.use_second_path && operation.header.width != 0;
-  // Staging pays only when the data would not stay in the cache: for a copy that must be made anyway after an idle
-  // period, and for any source on a host that sends more than its cache holds.
-  const bool stage = operation.cold ? operation.copy : operation.exceeds_cache;
-  if (stage && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
+  // A staging buffer is filled before the send, since the kernel sends from it.
+  if (operation.exceeds_cache && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
-  if (copy_first) copy_payload(fragment, true);
+  if (copy_first) copy_payload(fragment);
   offer(fragment);
-  if (operation.copy && !copy_first) copy_payload(fragment, operation.cold);
+  if (operation.copy && !copy_first) copy_payload(fragment);
 
   operation.source = operation.source.subspan(header.length);
   operation.header.address += header.length;
   return last ? Step::kDone : Step::kMore;
 }
 
-void SendQueue::copy_payload(Fragment& fragment, bool cold) {
+void SendQueue::copy_payload(Fragment& fragment) {
   if (!fragment.source) return;
   const size_t length = fragment.header.length;
-  if (length > fragment.small_copy.size() && !fragment.copy) fragment.copy = blocks_.take(length);
-  if (cold && length > kSmallPayloadBytes)
+  if (fragment.copy) {  // a staging buffer, which this process will not read again
     nontemporal_copy(fragment.copy.get(), {fragment.source, length});
-  else
+  } else {
+    if (length > fragment.small_copy.size()) fragment.copy = blocks_.take(length);
     std::memcpy(fragment.copy ? fragment.copy.get() : fragment.small_copy.data(), fragment.source, length);
+  }
   fragment.source = fragment.copy.get();
 }
 
@@ -167,7 +166,7 @@ bool SendQueue::copy_sources(Stream& stream, OperationId end, SourceCopies& copi
     Fragment& fragment = window_[at];
     if (fragment.stream != &stream || fragment.operation_id >= end || fragment.state == Fragment::State::kApplied)
       continue;
-    if (!fragment.copy) copy_payload(fragment, false);
+    if (!fragment.copy) copy_payload(fragment);
   }
   return true;
 }

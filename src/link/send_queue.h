@@ -49,7 +49,7 @@ class SendQueue {
 
   Stream& stream(StreamId id);
   Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
-  void copy_payload(Fragment& fragment, bool cold);
+  void copy_payload(Fragment& fragment);
 
   SendWindow& window_;
   Requests& requests_;

@@ -26,8 +26,8 @@ constexpr Duration kTimerGranularity = 100us;
 constexpr Duration kMaxTimeout = 200ms;
 // A round trip is late when it exceeds the smoothed time by this many mean deviations, as in RFC 9002.
 constexpr int kDeviations = 4;
-// Under heavy loss a probe leaves sooner. Then about one strip in six draws one, and more cost more than they save.
-constexpr int kDeviationsUnderHeavyLoss = 2;
+// Under loss a probe leaves sooner. About one strip in ten then draws one, and more would cost more than they save.
+constexpr int kDeviationsUnderLoss = 3;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;
@@ -78,9 +78,5 @@ constexpr size_t kMaxPooledBytes = 16 * kMiB;
 constexpr size_t kMinPacketBytesToHalve = 32 * kKiB;
 // Nor is it halved for a peer as near as this, where a second system call costs more than a third packet.
 constexpr Duration kMinRoundTripToHalve = 100us;
-// After a link has sent nothing for this long, its buffers have left the cache...
-constexpr Duration kCacheLifetime = 2ms;
-// ...and for this long its copies bypass the cache. That covers the puts of one step.
-constexpr Duration kColdBurst = 500us;
 
 }  // namespace halyard

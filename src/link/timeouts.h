@@ -12,11 +12,10 @@ class Timeouts {
   Timeouts(const RttEstimator& rtt, const LossEstimator& loss) : rtt_(rtt), loss_(loss) {}
 
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
-  // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. The
-  // more packets are lost, the more needless probes it is worth sending to repair a loss sooner.
+  // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. Under
+  // loss it is worth some needless probes to repair a loss sooner.
   Duration probe(bool prompt) const {
-    if (loss_.heavy()) return rtt_.upper_bound(kDeviationsUnderHeavyLoss);
-    if (loss_.any()) return rtt_.upper_bound();
+    if (loss_.any()) return rtt_.upper_bound(kDeviationsUnderLoss);
     return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
   }
 
