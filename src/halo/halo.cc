@@ -156,7 +156,7 @@ bool Halo::arrive_while_working() {
 // The counter's low bits count strips, and its high bits count notices of departure.
 bool Halo::await_strips(bool block) {
   Waits& waits = group_.agent().waits();
-  const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}};
+  const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}, number_};
   const uint64_t strips = (step_ / 2 + 1) * send_order_.size();
   for (uint64_t departures = 0;;) {
     const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);

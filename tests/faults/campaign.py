@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -32,6 +32,17 @@ PARTS = {
         (3, "hosts --rate 0"),
         *[(0.7, "even-split --rounds 13")] * 2,
         *[(1, f"cut-pair --rounds 25 --cut {cut}") for cut in ("all", "data", "large --full 0")],
+    ],
+    "spares": [
+        *[(1, "spares --rounds 3")] * 4,
+        *[(1, "spares --rounds 3 --groups 2")] * 2,
+        (1, "spares --rounds 3 --loss 0.01"),
+        (1, "spares --rounds 3 --impair history=0.01"),
+        (1, "spares --rounds 3 --hosts 5 --ranks 5 --state 4MiB"),
+        (1, "spares --rounds 12 --kinds lost-in-rebuild,lost-in-restore --state 16MiB --megabits 200"),
+        (0.5, "one-host --load stencil --seconds 200 --paths tcp --rate 100"),
+        (0.5, "power-loss --rounds 40"),
+        *[(0.5, f"groups-apart --harm {harm} --kills 5") for harm in ("lost", "paused", "cut", "unrelated")],
     ],
     "calm": [
         (4, "calm --cause busy-cores --seconds 90"),
@@ -97,6 +108,19 @@ def print_faults(reports):
     print(f"| all | {sum(map(len, by_kind.values()))} | | |\n")
 
 
+def print_coverage(reports):
+    """What the runs with checkpoints put to the test."""
+    phases = Counter(answer["phase"] for report in reports for answer in report.get("answers", []) if answer.get("phase"))
+    if not phases:
+        return
+    print("| With checkpoints | Count |\n|---|--:|")
+    for phase, count in sorted(phases.items()):
+        print(f"| faults in {phase} | {count} |")
+    for key in "steps", "restores_that_had_to_succeed", "clean_drains", "apart_checks":
+        print(f"| {key.replace('_', ' ')} | {sum(report.get(key, 0) for report in reports):,} |")
+    print()
+
+
 def print_runs(results):
     print("| Run | Result | Puts | Also |\n|---|---|--:|---|")
     for arguments, report in results:
@@ -127,6 +151,7 @@ def main():
     results = [(arguments, future.result()) for (_, arguments), future in zip(runs, futures)]
 
     print_faults([report for _, report in results if report])
+    print_coverage([report for _, report in results if report])
     print_runs(results)
     sys.exit(0 if all(report for _, report in results) else 1)
 

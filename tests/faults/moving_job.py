@@ -24,7 +24,11 @@ class Process:
     host: int = -1
     epoch: int = 0
     last: dict = field(default_factory=dict)  # for each kind of event, the time of the latest
+    steps: dict = field(default_factory=dict)  # and the step that it gave
     kind: str = ""  # of the latest event
+
+    def identity(self):
+        return {"rank": self.rank, "incarnation": self.incarnation, "host": self.host}
 
     @property
     def working(self):
@@ -74,7 +78,7 @@ class MovingJob(NetworkJob):
             self.launchers.pop(machine).wait()
 
     def record_fault(self, name, kind, at, until=None, **target):
-        """`target` is `machines` or `process`."""
+        """`target` is `machines`, `process`, or `hosts` and `others`."""
         if "machines" in target:
             target["machines"] = list(map(str, target["machines"]))
         with open(self.folder / "outside.faults", "a") as file:
@@ -98,6 +102,7 @@ class MovingJob(NetworkJob):
             event = json.loads(line)
             process.kind = event["kind"]
             process.last[process.kind] = event["time"]
+            process.steps[process.kind] = event.get("step", 0)
             process.epoch = event["epoch"] if process.kind == "resumed" else process.epoch
             if process.kind in ("started", "joined"):
                 process.rank, process.incarnation, process.host = map(event["process"].get, ("rank", "incarnation", "host"))
@@ -145,8 +150,8 @@ class MovingJob(NetworkJob):
         return report_of(judged.stdout)
 
     def stop(self):
-        for folders in self._records.values():
-            (folders[-1] / "stop").touch()
+        for machine in self.busy_machines():
+            (self._records[machine][-1] / "stop").touch()
 
     def finish(self):
         """Every launcher, spares included, must exit with 0. Returns the judge's report on all the records."""

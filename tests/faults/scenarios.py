@@ -15,6 +15,7 @@ from check_job import CheckJob, NetworkJob, expect_clean, report_of
 from harness import Network, expect, send_signal, until
 from harness.job import RENDEZVOUS_PORT
 from moving_job import MovingJob
+from disk import Disk
 
 SCENARIOS = {}
 
@@ -136,7 +137,7 @@ def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=1
 
 @scenario()
 def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spares=3, ranks=14, groups=1, rate=40,
-           state="2MiB", megabits=400, compress="on", loss=0.0):
+           state="2MiB", megabits=400, compress="on", loss=0.0, impair=""):
     """Hosts are lost, paused, cut off and drained while the stencil load runs, and spares take their ranks."""
     network = Network(hosts + spares)
     for machine in network:  # so that a save, a restore and a rebuild each last long enough to be hit
@@ -144,7 +145,7 @@ def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spare
         machine.add_firewall(loss)
     options = {"groups": groups, "rate": rate, "strip-bytes": "16K", "state-bytes": state, "checkpoint-every": rate}
     # A move that no fault explains would be a false failure, and on a shared machine any host can seem slow.
-    settings = {"HALYARD_COMPRESS": compress, "HALYARD_MOVE_SLOW_HOSTS": "off"}
+    settings = {"HALYARD_COMPRESS": compress, "HALYARD_MOVE_SLOW_HOSTS": "off", "HALYARD_IMPAIR": impair}
     job = MovingJob(setting, network, hosts, ranks, options, settings).start_all()
     deck = kinds.split(",") * rounds
     setting.rng.shuffle(deck)
@@ -155,7 +156,84 @@ def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spare
         time.sleep(setting.rng.uniform(0, 1))
         print(f"{time.time():.2f} {kind}", file=sys.stderr, flush=True)
         spare_faults.KINDS[kind](job, setting.rng)
-    return job.finish()
+    report = job.finish()
+    counters = report["counters"]
+    expect(compress != "on" or counters["compressed_bytes"] < counters["compressible_bytes"], "nothing was compressed")
+    expect((counters["strips_refetched"] > 0) == ("history" in impair), f"{counters['strips_refetched']} strips were refetched")
+    return report
+
+
+@scenario()
+def groups_apart(setting, harm="lost", kills=2):
+    """The last of four groups stays broken: a host of it is `lost`, `paused`, or `cut` from its other host. Or two groups'
+    hosts are `unrelated` and cut. The first group must recover from kills meanwhile, and the first three must finish."""
+    network = Network(9)
+    options = {"groups": 4, "rate": 40, "strip-bytes": "16K", "checkpoint-every": 20, "max-guests": 0}
+    job = MovingJob(setting, network, 8, 16, options, {"HALYARD_MOVE_SLOW_HOSTS": "off"})
+    for host in range(8):
+        job.boot(host, host)
+    job.await_running()
+    for rank in range(job.ranks):
+        job.await_event("saved", 0, lambda process: process.rank == rank)
+
+    at, other = time.time(), 1 if harm == "unrelated" else 6
+    if harm == "lost":
+        job.power_off([7])
+    elif harm == "paused":
+        job.signal(signal.SIGSTOP, [7])
+    else:
+        network.drop(network.between([network[7]], [network[other]]), network.between([network[other]], [network[7]]))
+    for _ in range(kills):
+        time.sleep(setting.rng.uniform(3.5, 5))  # so that the judge has a whole window of steps between the kills
+        victim = job.members()[setting.rng.randrange(4)]
+        killed = time.time()
+        send_signal(job.launchers[victim.machine].pids_of(victim.rank), signal.SIGKILL)
+        job.record_fault("kill", "kill", killed, process=victim.identity())
+        job.await_event("resumed", killed, lambda process: process.rank == victim.rank)
+    job.stop()
+    for rank in range(12):
+        job.await_event("completed", at, lambda process: process.rank == rank)
+
+    if harm == "lost":
+        job.record_fault("host-lost-for-long", "kill", at, machines=[7])
+        job.boot(8)
+    elif harm == "paused":
+        job.signal(signal.SIGCONT, [7])
+        job.record_fault("host-paused-for-long", "pause", at, machines=[7])
+    else:
+        network.heal()
+        job.record_fault(f"long-{harm}-pair", "cut", at, hosts=[7], others=[other])
+    report = job.finish()
+    expect(report["apart_checks"] >= kills + 3, f"the judge had too little to judge: {report}")
+    return report
+
+
+@scenario()
+def power_loss(setting, rounds=3, hosts=3, ranks=6):
+    """The whole job and its disk lose power while a checkpoint is written. The next job must resume, whole, from one
+    that is no older than any that was reported saved."""
+    network, disk = Network(hosts), Disk(setting.folder)
+    options = {"groups": 1, "rate": 100, "strip-bytes": "4K", "checkpoint-every": 10, "checkpoint-dir": disk.path / "saved"}
+    saved, answers = 0, []
+    for last in [False] * rounds + [True]:
+        job = MovingJob(setting, network, hosts, ranks, options).start_all()
+        resumed = {process.steps["restored"] for process in job.members().values()}
+        expect(min(resumed) >= saved, f"step {saved} was reported saved, but the next job resumed from {resumed}")
+        if last:
+            return {**job.finish(), "answers": answers}
+        job.await_event("saved", time.time())
+        job.await_event("saving", time.time())
+        time.sleep(setting.rng.uniform(0, 0.03))
+        at = time.time()
+        job.signal(signal.SIGSTOP, range(hosts))
+        disk.lose_power()
+        job.signal(signal.SIGKILL, range(hosts))
+        job.record_fault("power-loss", "kill", at, machines=range(hosts))
+        until(lambda: not network.processes(network), "the job's processes to go")
+        job.close()
+        disk.restart()
+        answers += expect_clean(job.judge())["answers"]
+        saved = max(process.steps.get("saved", 0) for process in job.read_records())
 
 
 @scenario()

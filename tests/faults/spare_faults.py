@@ -30,13 +30,10 @@ def _lose(job, name, machines):
 def _recover_and_reboot(job, rng, lost):
     """Half of the machines come back claiming the index that they had, and must become spares all the same."""
     job.await_running(without=lost)
-    claims = {machine: rng.choice([index, None]) for machine, index in lost.items()}
-    for machine, index in claims.items():
-        job.boot(machine, index)
-    for machine, index in claims.items():
-        until(job.network[machine].connections, lambda: f"machine {machine} to connect:\n{job.last_words()}", 30, interval=0.1)
-        if index is not None:
-            job.launchers[machine].wait_for("as a spare")
+    for machine, index in lost.items():
+        job.boot(machine, rng.choice([index, None]))
+    for machine in lost:
+        job.launchers[machine].wait_for("as a spare")
 
 
 def host_lost(job, rng):
@@ -175,7 +172,7 @@ def no_spare(job, rng):
           lambda: f"the guests to move to a spare:\n{job.last_words()}", 30, interval=0.05)
     job.await_running()
     for guest in guests:
-        job.record_fault("hand-over", "drain", at, process={key: getattr(guest, key) for key in ("rank", "incarnation", "host")})
+        job.record_fault("hand-over", "drain", at, process=guest.identity())
 
 
 KINDS = {fault.__name__.replace("_", "-"): fault for fault in (

@@ -73,8 +73,8 @@ class Why(InspectTest):
     def test_names_only_the_neighbour_whose_strip_is_missing(self):
         job = self.subject(27, "halo_hang", 17, PATHS="tcp")
         wait = self.wait_of(self.why(job, f"rank 17 {IDLE}; {WHOLE_CUBE}"), 16)
-        self.assertEqual((wait["halo"], wait["step"]), (0, 21))
-        self.assertRegex(self.ask(job, "why"), r"rank 16 has waited [\d.]+ m?s in step 21 of halo object 0 for its "
+        self.assertEqual((wait["halo"], wait["step"]), (1, 21))
+        self.assertRegex(self.ask(job, "why"), r"rank 16 has waited [\d.]+ m?s in step 21 of halo object 1 for its "
                                                r"neighbour, rank 17, which last started step 20\n")
         self.assertEqual((wait["in"], wait["on"], wait["holds"], wait["value"]), ("halo", [17], 65, 66))
 
@@ -248,6 +248,20 @@ class Top(InspectTest):
         self.assertTrue(before <= sample["time_unix"] <= time.time(), sample)
         here = socket.gethostname()
         self.assertEqual((sample["host"], sample["hostname"], sample["ranks"][0]["hostname"]), (0, here, here[:63]))
+
+    def test_shows_the_ratio_and_the_cost_of_compression_only_while_there_is_some(self):
+        def bench(data, mode):
+            job = self.start([HALYARD, "bench", "halo", "-n", 2, "--data", data, "--bytes", "16K", "--rate", 100,
+                              "--seconds", 1000], PATHS="tcp", COMPRESS=mode, FAILURE_TIMEOUT="off")
+            job.wait_for("Halo exchange")
+            return job
+
+        job = bench("wave", "on")
+        until(lambda: all((rank["compression_ratio"] or 0) > 1.2 and rank["compression_cpu"] > 0
+                          for rank in self.sample(job)), "strips to be compressed")
+        until(lambda: re.search(r"compression: [\d.]+ to 1, saving .*% of a core on each of 2 ranks", self.ask(job, "top")),
+              "the line on compression")
+        self.assertNotIn("compression", self.ask(bench("wave", "off"), "top"))
 
     def test_takes_the_screen_and_gives_it_back(self):
         job = self.subject(27, "halo_hang", 17)

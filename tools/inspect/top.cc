@@ -14,6 +14,10 @@ constexpr const char* kColumns = "{:>4} {:>4} {:>4} {:>4} {:>8} {:>6} {:>6} {:>8
 
 std::string percent(double share) { return fmt::format("{:.0f}%", 100 * share); }
 
+std::optional<double> ratio_of(double before, double after) {
+  return after > 0 ? std::optional(before / after) : std::nullopt;
+}
+
 uint64_t open_paths(const Snapshot& rank) {
   return rank.count(&Counters::paths_opened) -
          std::min(rank.count(&Counters::paths_closed), rank.count(&Counters::paths_opened));
@@ -28,7 +32,7 @@ Top::Top(const Survey& before, const Survey& after) : survey_(after), diagnosis_
     Row& row = rows_.emplace_back(Row{rank, present ? &*present : nullptr});
     if (!old || !present || old->facts.started != present->facts.started) continue;
     const Rates& rates = row.rates.emplace(rates_between(*old, *present));
-    for (const auto field : {&Rates::writes, &Rates::bytes_out, &Rates::resends}) total_.*field += rates.*field;
+    for (const auto field : {&Rates::writes, &Rates::bytes_out, &Rates::resends, &Rates::compressible_bytes, &Rates::compressed_bytes}) total_.*field += rates.*field;
   }
   sort(Order::kSlowest);
 }
@@ -46,7 +50,10 @@ Top::Rates Top::rates_between(const Snapshot& before, const Snapshot& after) {
           .writes = rate(&Counters::direct_writes) + rate(&Counters::fragments_sent),
           .bytes_out = rate(&Counters::direct_bytes) + rate(&Counters::bytes_sent),
           .bytes_in = rate(&Counters::bytes_received),
-          .resends = rate(&Counters::retransmits)};
+          .resends = rate(&Counters::retransmits),
+.compressible_bytes = rate(&Counters::compressible_bytes),
+.compressed_bytes = rate(&Counters::compressed_bytes),
+.codec = rate(&Counters::codec_ns) / 1e9};
 }
 
 void Top::sort(Order order) {
@@ -68,6 +75,7 @@ std::vector<std::string> Top::summary() const {
                                 duration_text(seen->snapshot->age(seen->snapshot->facts.started)));
   lines.push_back(fmt::format("in all: {} writes/s, {}B/s, {} resends/s", quantity_text(total_.writes),
                               quantity_text(total_.bytes_out), quantity_text(total_.resends)));
+  if (const std::optional<std::string> line = compression()) lines.push_back(*line);
   lines.push_back(spread_of_waiting());
   for (const Finding& finding :
        std::span(diagnosis_.findings).first(std::min(kMostHeadlines, diagnosis_.findings.size())))
@@ -81,6 +89,23 @@ std::vector<std::string> Top::summary() const {
 
 std::string Top::heading() {
   return fmt::format(kColumns, "RANK", "HOST", "WAIT", "CPU", "WRITES/s", "OUT/s", "IN/s", "RESENT/s", "PATHS", "NOW");
+}
+
+std::optional<std::string> Top::compression() const {
+  if (total_.compressed_bytes == 0) return std::nullopt;
+  size_t ranks = 0;
+  double sum = 0;
+  double most = 0;
+  for (const Row& row : rows_) {
+    if (!row.rates || row.rates->codec == 0) continue;
+    ++ranks;
+    sum += row.rates->codec;
+    most = std::max(most, row.rates->codec);
+  }
+  return fmt::format("compression: {:.2f} to 1, saving {}B/s; it takes {:.1f}% of a core on each of {}, {:.1f}% at most",
+                     total_.compressible_bytes / total_.compressed_bytes,
+                     quantity_text(std::max(total_.compressible_bytes - total_.compressed_bytes, 0.0)),
+                     100 * sum / std::max<size_t>(ranks, 1), count_text(ranks, "rank"), 100 * most);
 }
 
 std::string Top::spread_of_waiting() const {
@@ -134,7 +159,9 @@ Json Top::row_in_json(const Row& row) const {
                  {"writes_per_s", rates->writes},
                  {"bytes_out_per_s", rates->bytes_out},
                  {"bytes_in_per_s", rates->bytes_in},
-                 {"resends_per_s", rates->resends}});
+                 {"resends_per_s", rates->resends},
+{"compression_ratio", ratio_of(rates->compressible_bytes, rates->compressed_bytes)},
+{"compression_cpu", rates->codec}});
   Json counters = Json::object();
   for (size_t index = 0; index < kCounterTable.size(); ++index)
     counters.set(kCounterTable[index].name, rank.counters[index]);
@@ -146,6 +173,7 @@ Json Top::in_json() const {
   Json ranks = Json::array();
   for (const Row& row : rows_) ranks.push_back(row_in_json(row));
   Json json = job_in_json(survey_);
+  json.set("compression_ratio", ratio_of(total_.compressible_bytes, total_.compressed_bytes));
   json.set("ranks", std::move(ranks));
   return json;
 }

@@ -34,6 +34,9 @@ class Top {
     double bytes_out = 0;
     double bytes_in = 0;  // as frames: nobody counts what is stored straight into its heap
     double resends = 0;
+    double compressible_bytes = 0;  // in the strips that went through the codec
+    double compressed_bytes = 0;    // what was sent for them
+    double codec = 0;               // seconds of encoding and decoding, and so a share of a core
   };
   struct Row {
     Rank rank;
@@ -47,6 +50,7 @@ class Top {
   std::string_view state(const Row& row) const;
   std::string present_activity(const Row& row) const;
   Json row_in_json(const Row& row) const;
+  std::optional<std::string> compression() const;
   std::string spread_of_waiting() const;
 
   const Survey& survey_;

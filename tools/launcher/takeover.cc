@@ -43,7 +43,9 @@ void Takeover::begin(const IpAddress& address, bool founder) {
       parts_.admissions.add(rank);
       parts_.ranks.start(rank);
     }
-  } else if (!self_.options.spare) {
+  } else if (self_.options.spare) {
+    parts_.output.say("this machine waits as a spare");
+  } else {
     parts_.output.say(fmt::format("the job is already running; until host {} is vacant, this machine waits as a spare",
                                   self_.options.host_index));
     // If the launcher that started with this index never fails, then this one was started by mistake.
