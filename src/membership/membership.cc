@@ -59,6 +59,7 @@ void Membership::handle_exit(Identity process) {
 
 // This verdict needs no quorum, because a process that wakes after such a pause excludes itself.
 void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
+  if (was_suspended_ && was_suspended_()) return;  // that process may not have been continued yet
   if (when <= now - timing_.suspect_after) reports_.report_unreachable(self_.rank, process.rank, now);
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }

@@ -90,6 +90,15 @@ TEST_F(HubTest, OneSurvivorKeepsNewLaunchersFromStartingASecondJob) {
   EXPECT_THAT(heard<Begin>(0), SizeIs(1));
 }
 
+TEST_F(HubTest, ASecondClaimToAnIndexIsFinallyRefusedOnlyOnceARunningJobWouldHaveCalled) {
+  join(0, 0);
+  join(11, 0);
+  EXPECT_FALSE(heard<Refusal>(11).at(0).final);
+  for (Duration passed{}; passed < 10s; passed += Hub::kTick) hub_.tick();
+  join(12, 0);
+  EXPECT_TRUE(heard<Refusal>(12).at(0).final);
+}
+
 TEST_F(HubTest, ALauncherOfAnEarlierJobCannotEndThisOne) {
   join(11, 1, begin() + 2);
   tell(11, End{});

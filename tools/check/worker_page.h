@@ -10,13 +10,11 @@
 
 namespace halyard::check {
 
-#define HALYARD_CHECKED_CALLS(X)                                                                                \
-  X(none)                                                                                                       \
-  X(init)                                                                                                       \
-  X(set_up)                                                                                                     \
-  X(put)                                                                                                        \
-  X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) X(allgather) X(barrier) X(halo) X(checkpoint) \
-      X(recover) X(part) X(finalize)
+// clang-format off
+#define HALYARD_CHECKED_CALLS(X)                                                                  \
+  X(none) X(init) X(set_up) X(put) X(get) X(atomic) X(fence) X(quiet) X(wait) X(test) X(allreduce) \
+  X(allgather) X(barrier) X(halo) X(checkpoint) X(recover) X(part) X(finalize)
+// clang-format on
 
 enum class ApiCall {
 #define HALYARD_NAME(name) name,

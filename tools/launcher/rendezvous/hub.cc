@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kTicksToReconnect = 1500ms / Hub::kTick;
 constexpr int kTicksToFindNewHub = 20s / Hub::kTick;
+// By then the launchers of a running job have found a new hub at a listed address: a connect timeout and a backoff.
+constexpr int kTicksToHearOfRunningJob = 10s / Hub::kTick;
 constexpr size_t kMostNamed = 8;
 
 std::string name_of(const Join& join) { return join.host == kNoHost ? "a spare" : fmt::format("host {}", join.host); }
@@ -105,9 +107,11 @@ void Hub::refuse_misfit(ConnectionId id, const Join& join, const std::string& re
   refuse(id, join.session == 0 && (session_.id == 0 || only_a_setting), reason);
 }
 
+// Two machines that have held one index in turn may both come back, before this hub has heard that their job is still
+// running. Both must then become spares, so at first the second is only told to try again.
 void Hub::add_founder(ConnectionId id, const Join& join) {
   if (session_.slots[join.host].caller)
-    return refuse(id, true, fmt::format("another launcher was also started with --host-index {}", join.host));
+    return refuse(id, ticks_ >= kTicksToHearOfRunningJob, fmt::format("another launcher was also started with --host-index {}", join.host));
   take_slot(id, join.host);
   session_.slots[join.host].founder = join.token;
   catch_up(id);
@@ -185,6 +189,7 @@ void Hub::catch_up(ConnectionId id) {
 }
 
 void Hub::tick() {
+  ticks_ = std::min(ticks_ + 1, kTicksToHearOfRunningJob);
   if (session_.id == 0 || is_ending()) return;
   std::vector<HostIndex> lost;
   for (HostIndex host = 0; host < self_.options.hosts; ++host) {

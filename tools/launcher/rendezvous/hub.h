@@ -108,6 +108,7 @@ class Hub {
   std::unordered_map<Token, ConnectionId> connection_of_;
   Session session_;
   std::string last_refusal_;
+  int ticks_ = 0;  // since the first caller came; it stops counting once that no longer matters
   HostIndex next_asked_ = 0;
   std::vector<Delivery> deliveries_;
 };
