@@ -118,7 +118,7 @@ class Halo final : public Attachment {
   uint64_t selection_digest_ = 0;
   const uint64_t topic_;  // under which the members show how many steps they have started
   const uint64_t number_ = group_.agent().recorder().number_halo_object();  // what `halyard why` calls it
-  uint64_t step_ = 0;     // the number of completed exchanges
+  uint64_t step_ = 0;                                                       // the number of completed exchanges
   Phase phase_ = Phase::kIdle;
 };
 

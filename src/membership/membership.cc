@@ -160,7 +160,10 @@ void Membership::wake(Time now) {
     vector_.discount(gap, now);
     evaluator_.note_own_pause(now);
   }
-  if (gap > timing_.pause_gap && was_suspended_ && was_suspended_()) return peers_.restart_timeouts(now);
+  // After the whole job has been stopped, timeouts restart for a while and not just once: a report from before the stop
+  // may still come, and `PeerState::hear` would then set the timeout back.
+  if (gap > timing_.pause_gap && was_suspended_ && was_suspended_()) resuming_until_ = now + 2 * timing_.heartbeat;
+  if (now < resuming_until_) return peers_.restart_timeouts(now);
   if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);

@@ -147,6 +147,7 @@ class Membership {
   const Endpoint mine_;
   const bool replacement_;
   std::function<bool()> was_suspended_;
+  Time resuming_until_ = kLongAgo;
   const Time started_at_;
   Time grace_until_;  // for observers that have never been heard, and may not have started yet
   Identity self_;

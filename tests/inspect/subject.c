@@ -45,7 +45,8 @@ static void exchange(void (*something)(int step)) {
         .member = member, .send_bytes = 1024, .receive_bytes = 1024, .send_tag = edge, .receive_tag = edge ^ 1};
   }
   halyard_halo halo;
-  for (int made = 0; made < 2; made++) must(halyard_halo_create(HALYARD_WORLD, edges, 6, &halo)); /* it uses the second */
+  for (int made = 0; made < 2; made++)
+    must(halyard_halo_create(HALYARD_WORLD, edges, 6, &halo)); /* it uses the second */
   for (int step = 0;; step++) {
     if (step == STEPS) ready();
     if (me == late) something(step);

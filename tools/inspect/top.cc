@@ -32,7 +32,9 @@ Top::Top(const Survey& before, const Survey& after) : survey_(after), diagnosis_
     Row& row = rows_.emplace_back(Row{rank, present ? &*present : nullptr});
     if (!old || !present || old->facts.started != present->facts.started) continue;
     const Rates& rates = row.rates.emplace(rates_between(*old, *present));
-    for (const auto field : {&Rates::writes, &Rates::bytes_out, &Rates::resends, &Rates::compressible_bytes, &Rates::compressed_bytes}) total_.*field += rates.*field;
+    for (const auto field :
+         {&Rates::writes, &Rates::bytes_out, &Rates::resends, &Rates::compressible_bytes, &Rates::compressed_bytes})
+      total_.*field += rates.*field;
   }
   sort(Order::kSlowest);
 }
@@ -51,9 +53,9 @@ Top::Rates Top::rates_between(const Snapshot& before, const Snapshot& after) {
           .bytes_out = rate(&Counters::direct_bytes) + rate(&Counters::bytes_sent),
           .bytes_in = rate(&Counters::bytes_received),
           .resends = rate(&Counters::retransmits),
-.compressible_bytes = rate(&Counters::compressible_bytes),
-.compressed_bytes = rate(&Counters::compressed_bytes),
-.codec = rate(&Counters::codec_ns) / 1e9};
+          .compressible_bytes = rate(&Counters::compressible_bytes),
+          .compressed_bytes = rate(&Counters::compressed_bytes),
+          .codec = rate(&Counters::codec_ns) / 1e9};
 }
 
 void Top::sort(Order order) {
@@ -102,10 +104,11 @@ std::optional<std::string> Top::compression() const {
     sum += row.rates->codec;
     most = std::max(most, row.rates->codec);
   }
-  return fmt::format("compression: {:.2f} to 1, saving {}B/s; it takes {:.1f}% of a core on each of {}, {:.1f}% at most",
-                     total_.compressible_bytes / total_.compressed_bytes,
-                     quantity_text(std::max(total_.compressible_bytes - total_.compressed_bytes, 0.0)),
-                     100 * sum / std::max<size_t>(ranks, 1), count_text(ranks, "rank"), 100 * most);
+  return fmt::format(
+      "compression: {:.2f} to 1, saving {}B/s; it takes {:.1f}% of a core on each of {}, {:.1f}% at most",
+      total_.compressible_bytes / total_.compressed_bytes,
+      quantity_text(std::max(total_.compressible_bytes - total_.compressed_bytes, 0.0)),
+      100 * sum / std::max<size_t>(ranks, 1), count_text(ranks, "rank"), 100 * most);
 }
 
 std::string Top::spread_of_waiting() const {
@@ -160,8 +163,8 @@ Json Top::row_in_json(const Row& row) const {
                  {"bytes_out_per_s", rates->bytes_out},
                  {"bytes_in_per_s", rates->bytes_in},
                  {"resends_per_s", rates->resends},
-{"compression_ratio", ratio_of(rates->compressible_bytes, rates->compressed_bytes)},
-{"compression_cpu", rates->codec}});
+                 {"compression_ratio", ratio_of(rates->compressible_bytes, rates->compressed_bytes)},
+                 {"compression_cpu", rates->codec}});
   Json counters = Json::object();
   for (size_t index = 0; index < kCounterTable.size(); ++index)
     counters.set(kCounterTable[index].name, rank.counters[index]);

@@ -111,7 +111,8 @@ void Hub::refuse_misfit(ConnectionId id, const Join& join, const std::string& re
 // running. Both must then become spares, so at first the second is only told to try again.
 void Hub::add_founder(ConnectionId id, const Join& join) {
   if (session_.slots[join.host].caller)
-    return refuse(id, ticks_ >= kTicksToHearOfRunningJob, fmt::format("another launcher was also started with --host-index {}", join.host));
+    return refuse(id, ticks_ >= kTicksToHearOfRunningJob,
+                  fmt::format("another launcher was also started with --host-index {}", join.host));
   take_slot(id, join.host);
   session_.slots[join.host].founder = join.token;
   catch_up(id);
