@@ -73,4 +73,40 @@ costs a checkpoint and a recovery, so a cut of a few seconds should not cause it
 ## Measured
 
 **In the simulator,** 40 of 1,000 hosts are lost at once, the first coordinator among them, with 40 spares and delays of up to 20 ms. All ranks run
-again after 2.98 s, of which the model gives 2.3 s to the verdict and 0.3 s to joining. It takes 12,578 messages.
+again after 2.98 s, of which the model gives 2.3 s to the verdict and 0.3 s to joining. It takes 12,578 messages. After the fixes above, 15,000 seeds of
+random faults and 3,000 of duelling coordinators passed.
+
+**In network namespaces,** at `c95e511`: five hosts of two ranks and four spares, on a machine whose 32 cores had a load average of 65 to 170. Eight runs of
+`tests/spares/campaign.py --faults 70`, with seeds 31 to 38 and 1% loss in the last two, made 560 faults and no violation. The times run from the start of the
+fault until every rank has saved two more checkpoints, which takes about 0.4 s of stepping. Each row is 40 faults.
+
+| | Median | Worst |
+|---|---|---|
+| A host is switched off | 3.2 s | 4.4 s |
+| Its launcher is killed | 3.2 | 3.8 |
+| It is paused, and wakes after the takeover | 3.2 | 4.3 |
+| A waiting spare is lost with it | 3.1 | 3.8 |
+| Two hosts at once | 3.3 | 4.7 |
+| A partition, with spares on both sides | 3.2 | 3.8 |
+| The host wakes during the takeover; the test itself waits 3.1 to 4 s | 4.3 | 5.3 |
+| The cut heals during the takeover; the test itself waits 3.2 to 4.2 s | 4.4 | 6.3 |
+| The spare is lost during the takeover | 5.8 | 6.6 |
+| No spare, so the survivors take the ranks | 13.2 | 13.7 |
+| `halyard drain` | 0.9 | 2.4 |
+| `SIGTERM`, to one host or two | 1.0 | 1.9 |
+| All four spares are switched off, and then a host is drained | 2.5 | 4.4 |
+| The same, then spares come, and a host is lost during the handover | 7.6 | 11.8 |
+
+No drain computed a step twice.
+
+**On sixteen machines** of two cores, at the same commit: 256 launchers of one small rank each, and 12 spares. Hosts were lost by `SIGSTOP`. One run.
+
+| Seconds after the loss | Every rank has its error | The spares have their indices | Every rank has restored |
+|---|---|---|---|
+| Host 0, which served the only rendezvous | 2.40 | 2.59 | 2.97 |
+| Then eleven hosts at once, the first coordinator among them | 2.41 | 2.55 to 2.87 | 3.31 |
+
+The same with 1,000 launchers and 40 spares failed. The job started, and about 9 s later, with no fault, its ranks lost their majority. 256 had used 30% of the
+processors, so saturation is the likely cause, but that was not shown. Spares at 1,000 hosts have therefore run only in the simulator.
+
+Splitting the launcher cost nothing that shows. Starting and ending 4,096 of `true` took 1.89, 1.20 and 1.24 s before, and 1.58, 1.25 and 1.32 s after, run alternately.

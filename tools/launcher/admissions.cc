@@ -97,7 +97,7 @@ void Admissions::admit(ByteView gathered) {
   std::vector<Entry> entries(job.count);
   if (gathered.size() != entries.size() * sizeof(Entry))
     return refuse(Error(HALYARD_LAUNCH_FAILED, "the hosts run different versions of Halyard"));
-  std::ranges::copy(gathered, std::as_writable_bytes(std::span(entries)).begin());
+  copy_bytes(gathered, std::as_writable_bytes(std::span(entries)));
   gathering_ = false;
   const Entry& first = entries.front();
   std::vector<Endpoint> endpoints(job.count);

@@ -51,7 +51,7 @@ template <typename Field>
 void take(ByteView& in, Field& field) {
   const auto fill = [&](ByteSpan bytes) {
     if (bytes.size() > in.size()) fail_malformed();
-    std::ranges::copy(in.first(bytes.size()), bytes.begin());
+    copy_bytes(in.first(bytes.size()), bytes);
     in = in.subspan(bytes.size());
   };
   if constexpr (requires { field.fields(); }) {
