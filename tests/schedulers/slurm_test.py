@@ -77,7 +77,7 @@ class Slurm(unittest.TestCase):
         self.addCleanup(os.chdir, "/")
         for node in NODES:
             if not slurm_processes(node):
-                self.daemons.append(subprocess.Popen(["slurmd", "-D", "-c", "-N", node], env=os.environ | {"DAEMON_OF": node},
+                self.daemons.append(subprocess.Popen(["slurmd", "-D", "-c", "-N", node], env=os.environ | {"DAEMON_OF": node}, cwd="/",
                                                      stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
         until(lambda: run("sinfo", "-h", "-o", "%D %T") == "4 idle\n", lambda: f"idle nodes: {run('sinfo')}", interval=0.2)
 
@@ -94,12 +94,13 @@ class Slurm(unittest.TestCase):
         def state():
             return re.search(r"JobState=(\w+)", run("scontrol", "show", "job", self.job))[1]
         until(lambda: state() in (*states, "COMPLETED", "FAILED"), lambda: f"{states}:\n{self.log()[-4000:]}", interval=0.2)
-        self.assertIn(state(), states, self.log()[-4000:])
+        controller = Path(os.environ["SLURM_CONF"]).with_name("controller.log")
+        self.assertIn(state(), states, self.log()[-4000:] + controller.read_text()[-2000:])
 
     def start_requeued_job(self):
-        """Slurm would hold it for two minutes."""
+        """Slurm would hold it for two minutes. It refuses a job that starts in the second in which it was requeued."""
         self.await_state("PENDING")
-        run("scontrol", "update", f"JobId={self.job}", "StartTime=now")
+        run("scontrol", "update", f"JobId={self.job}", "StartTime=now+2")
 
     def test_each_task_of_a_step_becomes_a_host(self):
         srun = "srun", "--nodes=4", "--ntasks-per-node=1", "halyard"
