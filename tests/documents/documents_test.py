@@ -91,6 +91,12 @@ class Pages(unittest.TestCase):
                         self.assertRegex(run.stdout, rf"{option}\b", f"{page.name}: {line}")
         self.assertGreater(checked, 0)
 
+    def test_the_page_of_settings_names_every_setting(self):
+        """If this fails, run: docs/site/settings build/bin/halyard >docs/settings.md"""
+        made = subprocess.run([ROOT / "docs/site/settings", program("halyard")], check=True, capture_output=True, text=True)
+        rows = re.compile(r"(?m)^\| `HALYARD_\w+` \|")
+        self.assertEqual(rows.findall((ROOT / "docs/settings.md").read_text()), rows.findall(made.stdout))
+
     def test_every_link_leads_somewhere(self):
         for page in [*PAGES, *ROOT.glob("journal/*.md")]:
             for name, anchor in re.findall(r"\]\((?!\w+://)([^)#\s]*)#?([^)\s]*)\)", CODE.sub("", page.read_text())):
