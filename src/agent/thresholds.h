@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/experiment.h"
 #include "base/time.h"
 
 namespace halyard::thresholds {

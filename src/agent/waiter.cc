@@ -23,7 +23,7 @@ struct SpinState {
 
 void yield_core(Time before) {
   sched_yield();
-  spin_state.core_is_shared = now() - before > thresholds::kSharedCoreYield;
+  spin_state.core_is_shared = !kNoSharedCore && now() - before > thresholds::kSharedCoreYield;
 }
 
 }  // namespace
@@ -80,7 +80,8 @@ class Waiter::Wait {
   // network code needs the core. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
   void plan() {
     const bool frames = waiter_.frames_are_flowing(began_);
-    const bool frequent = frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely();
+    const bool frequent =
+        kAlwaysAwake || (!kAlwaysAsleep && (frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely()));
     if (frequent && !spin_state.core_is_shared)
       yield_at_ += frames && !waiter_.rationed_ ? thresholds::kSpinForFrames : thresholds::kSpin;
     sleep_at_ = frequent && !waiter_.rationed_ ? began_ + thresholds::kStayAwake : yield_at_;
@@ -111,7 +112,7 @@ class Waiter::Wait {
     if (const uint64_t generation = waiter_.view_.generation(); std::exchange(generation_, generation) != generation)
       abort_check_();
     if (done_()) return true;
-    if (wake_on_.kind == WakeCondition::Kind::kWord && !leading()) look_away();
+    if (!kNoLookAway && wake_on_.kind == WakeCondition::Kind::kWord && !leading()) look_away();
     return false;
   }
 
@@ -130,7 +131,7 @@ class Waiter::Wait {
   }
 
   void yield() {
-    waiter_.preferred_core_.seek(last_clock_);
+    if (!kNoPreferredCore) waiter_.preferred_core_.seek(last_clock_);
     yield_core(last_clock_);
     if (!spin_state.core_is_shared) return;
     waiter_.preferred_core_.after_yield(last_clock_, now());
