@@ -14,7 +14,7 @@ cache line, and the writer's next add stalls until it is back. No other line mov
 - **A seat in the gate.** The first thread in takes a flag, and gives it up with a plain store. Only a second thread uses the count.
   That leaves two locked instructions. A put with no signal still needs a fence before it looks for sleepers, so it has two as well.
 - **One function.** The checks, the note on the page, the route and the store of one word are inlined into the API's call.
-- **A waiter [looks away](../src/memory/approach.h)** from a counter that is rising quickly and is still 8 or more short: for half the
+- **A waiter [looks away](../src/memory/counter_backoff.h)** from a counter that is rising quickly and is still 8 or more short: for half the
   time that the rest would take at that pace, and 2 µs at most. A ping-pong, or six strips, never meets the condition.
 
 Commit `007408d` has the last behind a switch. Medians and ranges, on 8 cores of a busy machine:

@@ -48,7 +48,7 @@ class Batching {
   bool should_hold(uint64_t burst) {
     earlier_ = std::exchange(burst_, burst) == burst ? earlier_ + 1 : 0;
     if (earlier_ > thresholds::kMostUnbatched) unbatched_ = 1;
-    return !kNoBatching && earlier_ >= unbatched_;
+    return earlier_ >= unbatched_;
   }
 
   // If a batch has waited for long after its burst ended, the program went on to compute. From now on a burst of that

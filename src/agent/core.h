@@ -20,8 +20,8 @@ struct Core {
   Core(const Core&) = delete;
 
   const Endpoint& endpoint() const { return listeners.endpoint; }
-  // How many of the ranks below `end` started on this process's host.
-  size_t local_ranks_below(Rank end) const;
+  // How many ranks started on this process's host, itself included.
+  size_t local_ranks() const;
 
   Settings settings;
   std::unique_ptr<Bootstrap> bootstrap;

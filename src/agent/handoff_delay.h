@@ -16,8 +16,8 @@ namespace halyard {
 class HandoffDelay {
  public:
   Duration length(Time now) const {
-    if (kZeroHandoff || now < zero_until_) return {};
-    return kShortHandoffOnly || now < short_until_ ? short_ : thresholds::kLongHandoff;
+    if (now < zero_until_) return {};
+    return now < short_until_ ? short_ : thresholds::kLongHandoff;
   }
 
   void on_needed(Time now) { short_until_ = std::max(short_until_, now + thresholds::kHandoffMemory); }

@@ -25,14 +25,13 @@ Progress::Progress(Core& core, const MembershipView& view)
     : core_(core), view_(view), loop_(*this, core.endpoint().token) {}
 
 void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
-  const size_t local_ranks = core_.local_ranks_below(core_.job.size());
-  const bool rationed = is_rationed(local_ranks);
+  const bool rationed = is_rationed(core_.local_ranks());
   {
     const Guard guard(*this);
     on_fatal_error_ = std::move(on_fatal_error);
     network_.emplace(std::move(setup));
     waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters,
-                    PreferredCore(core_.local_ranks_below(core_.job.rank), local_ranks), rationed);
+                    rationed);
   }
   loop_.start();
 }

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "base/bytes.h"
-#include "base/experiment.h"
 #include "base/time.h"
 
 namespace halyard::thresholds {

@@ -85,9 +85,7 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   std::byte* word = signal ? locate_in(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
     const auto copy = [&](bool stream) { stream ? stream_whole_words(to, source) : store_whole_words(to, source); };
-    !kNoWorkingSet&& working_set_.store_outgrows_cache(to, source.size()) ? copy(true)
-    : kNoCopyTrial                                                        ? copy(false)
-                                                                          : peer->trial().run(source.size(), copy, now);
+    working_set_.store_outgrows_cache(to, source.size()) ? copy(true) : peer->trial().run(source.size(), copy, now);
     apply_signal(word, signal);
   });
   after_direct_put(*peer, signal, source.size());

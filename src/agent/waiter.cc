@@ -3,7 +3,7 @@
 #include <sched.h>
 
 #include "agent/thresholds.h"
-#include "memory/approach.h"
+#include "memory/counter_backoff.h"
 #include "memory/words.h"
 
 namespace halyard {
@@ -23,7 +23,7 @@ struct SpinState {
 
 void yield_core(Time before) {
   sched_yield();
-  spin_state.core_is_shared = !kNoSharedCore && now() - before > thresholds::kSharedCoreYield;
+  spin_state.core_is_shared = now() - before > thresholds::kSharedCoreYield;
 }
 
 }  // namespace
@@ -80,8 +80,7 @@ class Waiter::Wait {
   // network code needs the core. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
   void plan() {
     const bool frames = waiter_.frames_are_flowing(began_);
-    const bool frequent =
-        kAlwaysAwake || (!kAlwaysAsleep && (frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely()));
+    const bool frequent = frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely();
     if (frequent && !spin_state.core_is_shared)
       yield_at_ += frames && !waiter_.rationed_ ? thresholds::kSpinForFrames : thresholds::kSpin;
     sleep_at_ = frequent && !waiter_.rationed_ ? began_ + thresholds::kStayAwake : yield_at_;
@@ -112,14 +111,14 @@ class Waiter::Wait {
     if (const uint64_t generation = waiter_.view_.generation(); std::exchange(generation_, generation) != generation)
       abort_check_();
     if (done_()) return true;
-    if (!kNoLookAway && wake_on_.kind == WakeCondition::Kind::kWord && !leading()) look_away();
+    if (wake_on_.kind == WakeCondition::Kind::kWord && !leading()) back_off();
     return false;
   }
 
-  void look_away() {
-    if (!approach_.rose_to(peek_word(wake_on_.condition.word, wake_on_.condition.type))) return;
+  void back_off() {
+    if (!backoff_.rose_to(peek_word(wake_on_.condition.word, wake_on_.condition.type))) return;
     const Time present = now();
-    for (const Time end = present + approach_.pause(present); now() < end;) relax();
+    for (const Time end = present + backoff_.pause(present); now() < end;) relax();
   }
 
   bool spin() {
@@ -131,12 +130,9 @@ class Waiter::Wait {
   }
 
   void yield() {
-    if (!kNoPreferredCore) waiter_.preferred_core_.seek(last_clock_);
     yield_core(last_clock_);
-    if (!spin_state.core_is_shared) return;
-    waiter_.preferred_core_.after_yield(last_clock_, now());
     // On a shared core, yielding beats sleeping only while a look costs no system call.
-    if (leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
+    if (spin_state.core_is_shared && leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
   }
 
   bool sleep(Time deadline) {
@@ -158,7 +154,7 @@ class Waiter::Wait {
   AbortCheck abort_check_;
   WaitRecorder& wait_recorder_;
   uint64_t generation_;  // of the membership view, when `abort_check_` last ran
-  Approach approach_{wake_on_.condition};
+  CounterBackoff backoff_{wake_on_.condition};
   Time began_ = now();
   Time last_clock_ = began_;
   Time yield_at_ = began_;

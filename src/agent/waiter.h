@@ -5,7 +5,6 @@
 #include "agent/membership_view.h"
 #include "agent/network.h"
 #include "base/function_ref.h"
-#include "base/preferred_core.h"
 #include "memory/wait_queue.h"
 #include "status/wait_recorder.h"
 
@@ -20,13 +19,12 @@ class Waiter {
  public:
   // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
   Waiter(Loop& loop, Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
-         PreferredCore preferred_core, bool rationed)
+         bool rationed)
       : loop_(loop),
         network_(network),
         view_(view),
         wait_queue_(wait_queue),
         counters_(counters),
-        preferred_core_(preferred_core),
         rationed_(rationed) {}
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
@@ -52,7 +50,6 @@ class Waiter {
   const MembershipView& view_;
   WaitQueue& wait_queue_;
   Counters& counters_;
-  PreferredCore preferred_core_;
   bool rationed_;
 };
 

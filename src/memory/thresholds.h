@@ -1,6 +1,8 @@
 // The memory layer's thresholds, each with its reason. The unit is in the type or at the end of the name.
 #pragma once
 
+#include <cstdint>
+
 #include "base/bytes.h"
 #include "base/time.h"
 
@@ -48,6 +50,13 @@ constexpr Duration kSleepWithNoSlot = 1ms;
 constexpr int kTimedSleepDivisor = 32;
 constexpr Duration kShortestTimedSleep = 500us;
 constexpr Duration kLongestTimedSleep = 50ms;
+
+// Backing off from a rising counter
+
+// A waiter backs off only from a counter that is at least this far short, which a ping-pong or six strips never are.
+constexpr uint64_t kLeastBackoffDistance = 8;
+// The longest pause, and so the latest that a sudden jump is noticed.
+constexpr Duration kLongestBackoff = 2us;
 
 // Non-temporal stores
 

@@ -5,14 +5,16 @@
 
 #include "base/time.h"
 #include "halyard/wait.h"
+#include "memory/thresholds.h"
 
 namespace halyard {
 
-// A counter on its way up to the value that a thread waits for. Each look at it takes its cache line away from the
-// writer, who stalls for as long as several puts take. So while it is still many steps short, the waiter looks away.
-class Approach {
+// Backs off from a counter that is rising towards the value that a thread waits for. Each load of the counter takes its
+// cache line from the writer, which then stalls for as long as several puts take. So while the counter is still far short,
+// the waiter pauses between loads.
+class CounterBackoff {
  public:
-  explicit Approach(const halyard_condition& condition)
+  explicit CounterBackoff(const halyard_condition& condition)
       : goal_(condition.compare == HALYARD_GE || condition.compare == HALYARD_GT || condition.compare == HALYARD_EQ
                   ? condition.value
                   : 0) {}
@@ -20,20 +22,17 @@ class Approach {
   // Whether `value` is a rise that leaves the counter well short. If so, `pause` must follow.
   bool rose_to(uint64_t value) {
     rise_ = value - std::min(value, std::exchange(value_, value));
-    return rise_ != 0 && value < goal_ && goal_ - value >= kNear;
+    return rise_ != 0 && value < goal_ && goal_ - value >= thresholds::kLeastBackoffDistance;
   }
-  // Half the time that the rest of the way would take at the latest pace. Nothing for a counter that is slow anyway.
+  // Half the time that the counter would need to reach its goal at its latest rate. Zero if it rises slowly anyway.
   Duration pause(Time now) {
     const Duration took = now - std::exchange(rose_at_, now);
-    if (took > 2 * kLongestPause) return {};
+    if (took > 2 * thresholds::kLongestBackoff) return {};
     const double rises_to_come = static_cast<double>(goal_ - value_) / static_cast<double>(rise_);
-    return std::chrono::duration_cast<Duration>(std::min(took * rises_to_come / 2, kLongestPause * 1.0));
+    return std::chrono::duration_cast<Duration>(std::min(took * rises_to_come / 2, thresholds::kLongestBackoff * 1.0));
   }
 
  private:
-  static constexpr uint64_t kNear = 8;
-  static constexpr Duration kLongestPause = 2us;  // and so the latest that a sudden leap is noticed
-
   uint64_t goal_;
   uint64_t value_ = UINT64_MAX;
   uint64_t rise_ = 0;
