@@ -76,7 +76,7 @@ These were written for speed, and then read by someone else. Each test failed be
 | A signal sent to a child just after `fork` changed its *parent's* variables. | The handler ran before the child's copy was in place. | Signals are blocked across the fork. | `Annex.IsNotWrittenByTheSignalHandler…` |
 | A stopped writer woke, and wrote into the variables of a rank whose `halyard_finalize` had failed. | The heap goes with the library and the annex does not, and nobody had closed the gates. | A finalize that fails shuts everyone out. | `Annex.TakesNoStoresOnce…` |
 | `halyard_init` crashed on a guard page among the variables, and shared a read-only one. It crashed too when called on a static stack. | It took every page for a plain one. | Such a program gets no annex. | `Annex.IsNotMadeOf…` |
-| An affinity that was set while a rank moved home was undone. | The old one was put back without a look. | It is put back only if nobody has changed it. | `PreferredCore.DoesNotUndo…` |
+| An affinity that was set while a rank moved home was undone. | The old one was put back without a look. | It is put back only if nobody has changed it. | None: the move has [since been removed](waiting-modes.md) |
 
 The first two forms of the finalize test passed without the cure. In one the writer was awake, and heard at once that the owner had
 left. In the other, finalize did not fail until the writer had been silent for 2 s, and killed.

@@ -50,8 +50,8 @@ std::optional<double> cpu_quota(const std::string& root) {
     // A container often sees the host's path for its group, though that group is mounted as the top folder. Going up to
     // the top finds it in either case.
     const std::string top = root + (controllers.empty() ? "/sys/fs/cgroup" : "/sys/fs/cgroup/cpu");
-    for (path.insert(0, "/"); !path.empty(); path.resize(path.rfind('/')))
-      if (const std::optional<double> quota = quota_in(top + path)) least = std::min(*quota, least.value_or(*quota));
+    for (std::string folder = top + path; folder.size() >= top.size(); folder.resize(folder.rfind('/')))
+      if (const std::optional<double> quota = quota_in(folder)) least = std::min(*quota, least.value_or(*quota));
   }
   return least;
 }
