@@ -21,15 +21,19 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [acknowledging-and-batching](acknowledging-and-batching.md) | When to acknowledge, and when to batch? |
 | [small-behind-large](small-behind-large.md) | How does a small put pass a large one? |
 | [static-variables](static-variables.md) | How do OpenSHMEM's variables get the speed of the heap? |
+| [cliffs](cliffs.md) | Which patterns were far slower than the halo, and what cured them? |
+| [splitting-the-agent](splitting-the-agent.md) | How is the agent divided, when it has one lock? |
 
 | Cores and caches | |
 |---|---|
 | [who-runs-the-loop](who-runs-the-loop.md) | The background thread, or the one that waits? |
 | [waiting](waiting.md) | Spin, yield or sleep? |
+| [waiting-modes](waiting-modes.md) | Which of the waiting, batching and copying modes earn their place? |
+| [resource-limits](resource-limits.md) | How does a job start under `ulimit`, a CPU quota or Valgrind? |
 | [binding](binding.md) | Why are ranks not pinned? |
 | [small-puts](small-puts.md) | What does an 8-byte put on one host cost? |
-| [slow-rhythms](cold-caches.md) | What does a step cost once the cache has gone cold? |
-| [crowded-memory](nontemporal-stores.md) | When does a copy go round the cache? |
+| [cold-caches](cold-caches.md) | What does a step cost once the cache has gone cold? |
+| [nontemporal-stores](nontemporal-stores.md) | When does a copy go round the cache? |
 | [fresh-strips](fresh-strips.md) | Why stream strips that would fit in the cache? |
 | [crowded-tcp](crowded-tcp.md) | What limits 216 ranks over TCP? |
 
@@ -38,7 +42,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [membership-datagrams](membership-datagrams.md) | Why do heartbeats use UDP, on a thread of their own? |
 | [membership-heartbeat-vector](membership-heartbeat-vector.md) | How do observers agree, and know that they are the majority? |
 | [membership-joining](membership-joining.md) | How does a replacement know that everyone has fenced its predecessor? |
-| [gate](writer-guard.md) | How is a writer on the same host fenced, in the middle of a copy? |
+| [writer-guard](writer-guard.md) | How is a writer on the same host fenced, in the middle of a copy? |
 | [full-link](full-link.md) | How is a full link told from a cut? |
 | [full-link-starved](full-link-starved.md) | And when the cores are overloaded too? |
 | [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |

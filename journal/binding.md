@@ -1,5 +1,7 @@
 # Should ranks be pinned by default?
 
+*The home core, later called the preferred core, has [since been removed](waiting-modes.md).*
+
 The floor and the peers pin each rank to a core when there is one for each. Halyard leaves that to the kernel, and on shared memory was at 0.89x the
 floor. Pinning looked like free speed.
 

@@ -1,5 +1,7 @@
 # What a step costs when the cache has gone cold
 
+*A rhythm is how often a program sends. The cold copy is now called a non-temporal copy, the depot the staging buffer, and the lease the hand-off delay.*
+
 Paced at 200 steps a second over TCP, a step cost 505 µs of CPU against the floor's 341. With 216 ranks on 27 cores, Halyard made 0.72x the floor's steps.
 In both, about 5 ms pass between one step and the next. The variants are behind switches in commit `a00e080`. Each figure is the median of three or four
 short runs on an idle machine; compare only within a table.

@@ -1,5 +1,7 @@
 # The rate of small puts on one host
 
+*The gate is now called the writer guard, and its seat the flag. Looking away is now called backing off.*
+
 ## The problem
 
 8-byte puts with signals went at 15 million a second, 1.59x the best peer, against a target of 2x. They had gone at 21 million before

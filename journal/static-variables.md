@@ -1,5 +1,7 @@
 # Static variables at the speed of the heap
 
+*The annex is now called the shared data, and the gate the writer guard. The limit of 64 MiB has [since been lifted](cliffs.md#static-variables-past-64-mib).*
+
 ## The problem
 
 OpenSHMEM programs put their flags, counters and often their arrays in static variables. Those are private memory, so a put to one went as

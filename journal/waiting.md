@@ -1,5 +1,7 @@
 # Spin, yield or sleep
 
+*A rhythm is how often a thread waits. A nap is now called a timed sleep.*
+
 ## The problem
 
 With a core for each rank, sleeping is several times slower than spinning. With eight ranks on each core, spinning wastes the core that

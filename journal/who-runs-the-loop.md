@@ -1,5 +1,7 @@
 # Who runs the loop
 
+*The lease is now called the hand-off delay. Its doubling has [since been removed](waiting-modes.md), and it is [zero for a program that polls](cliffs.md#polling-ones-own-memory).*
+
 ## The problem
 
 Writes must land while the program computes, which needs a background thread. But a strip that wakes that thread, which then wakes the

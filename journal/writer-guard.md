@@ -1,5 +1,7 @@
 # Fencing a writer on the same host
 
+*The gate is now called the writer guard, and the gatehouse the guard table. To shut out is to revoke, and to withdraw a heap is to make it private.*
+
 This page was written afterwards, from the code and its tests. Only the chosen design was built, so the others have no numbers.
 
 ## The problem

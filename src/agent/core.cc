@@ -20,7 +20,8 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
 
 size_t Core::local_ranks() const {
   size_t count = 0;
-  for (Rank rank = 0; rank < job.size(); ++rank) count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
+  for (Rank rank = 0; rank < job.size(); ++rank)
+    count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
   return count;
 }
 

@@ -10,8 +10,8 @@
 namespace halyard {
 
 // Backs off from a counter that is rising towards the value that a thread waits for. Each load of the counter takes its
-// cache line from the writer, which then stalls for as long as several puts take. So while the counter is still far short,
-// the waiter pauses between loads.
+// cache line from the writer, which then stalls for as long as several puts take. So while the counter is still far
+// short, the waiter pauses between loads.
 class CounterBackoff {
  public:
   explicit CounterBackoff(const halyard_condition& condition)
