@@ -1,6 +1,6 @@
 # Which of the waiting, batching and copying modes earn their place?
 
-Each adaptive mode was switched off in turn, and was to go if it gained under 3% and mended no fault. These are the nine outside loss recovery. Commit "a switch for each of the waiting, batching and copying modes" has
+Each adaptive mode was switched off in turn, and was to go if it gained under 3% and mended no fault. These are the nine outside loss recovery. Commit `394b01f` has
 the switches, and `bench/patterns/modes` in it runs them. The doubling was measured with an earlier form of them; `681fe54` has the doubling itself.
 
 Figures are medians of three runs in turn, or of nine where marked, on 27 cores of an idle virtual machine. They are steps a second unless they say otherwise. **None was taken on several
