@@ -113,7 +113,7 @@ void Rendezvous::advertise_backup_hub() {
   if (own == backup_hubs_.end() || advertised_ || done_ || !reconnecting_) return;
   const auto listed_end = std::next(clients_.begin(), std::ssize(clients_) - std::ssize(backup_hubs_));
   if (std::any_of(clients_.begin(), listed_end,
-                  [](const HubClient& each) { return each.attached() || each.finished(); }))
+                  [](const HubClient& each) { return each.attached() || each.connected() || each.finished(); }))
     return;
   advertised_ = true;
   listener_.on_remark(fmt::format("nothing serves the rendezvous; a new spare can join with --rendezvous {}",
