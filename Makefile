@@ -15,7 +15,9 @@ all: setup
 setup:
 	@scripts/install-packages build
 
-demo: all
+demo: setup
+	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
+	@cmake --build $(BUILD) -j $(JOBS) --target halyard_command halyard-seismic
 	@echo; echo "A seismic shot on 4 hosts and a spare, all on this machine. Host 0 will be lost on the way."
 	@scripts/lose-a-host $(BUILD)/bin --overwrite --image $(BUILD)/shot.png --traces $(BUILD)/shot.sgy
 	@echo
@@ -53,8 +55,8 @@ check-format:
 	@clang-format --dry-run --Werror $(SOURCES)
 
 tidy:
-	@mkdir -p $(BUILD)/tidy # clang cannot read GCC's precompiled headers, and without them a missing include is an error
-	@sed -E 's/-include [^ ]*cmake_pch\.hxx//' $(BUILD)/compile_commands.json >$(BUILD)/tidy/compile_commands.json
+	@# clang-tidy must see each file by itself, and cannot read GCC's precompiled headers.
+	@cmake -S . -B $(BUILD)/tidy -G Ninja -DHALYARD_UNITY_BUILD=OFF -DHALYARD_PRECOMPILED_HEADERS=OFF >/dev/null
 	@run-clang-tidy -quiet -p $(BUILD)/tidy -j $(JOBS) \
 	  -extra-arg=-Wno-unknown-warning-option -extra-arg=-Wno-ignored-optimization-argument \
 	  '$(CURDIR)/(src|tools|examples)/.*\.cc?$$' >$(BUILD)/tidy.log 2>&1 || { grep -A3 'error:' $(BUILD)/tidy.log; false; }

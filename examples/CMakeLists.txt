@@ -17,6 +17,8 @@ target_compile_options(seismic_physics PRIVATE -ffp-contract=off)
 # The stencil must vectorise. It runs on one thread, and the thread sanitizer would only make it a hundred times slower.
 set_source_files_properties(seismic/wave.cc PROPERTIES COMPILE_OPTIONS
                             "-O3;-fopenmp-simd;-fno-trapping-math;-fno-sanitize=thread")
+# Option parsing runs once, and takes half as long to compile with little optimisation.
+set_source_files_properties(seismic/survey.cc PROPERTIES COMPILE_OPTIONS "$<$<NOT:$<CONFIG:Debug>>:-Og>")
 
 add_executable(halyard-seismic ${seismic_parallel})
 target_link_libraries(halyard-seismic PRIVATE halyard seismic_physics)

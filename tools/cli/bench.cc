@@ -8,10 +8,8 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 
-namespace halyard {
+namespace halyard::bench {
 namespace {
-
-using namespace bench;
 
 struct Invocation {
   std::span<char*> command_line;
@@ -147,12 +145,12 @@ void add_progress(CLI::App& bench, Invocation invocation) {
 }
 
 }  // namespace
+}  // namespace halyard::bench
 
-void add_bench_command(CLI::App& app, int& exit_status, std::span<char*> command_line) {
+void halyard::add_bench_command(CLI::App& app, int& exit_status, std::span<char*> command_line) {
+  using namespace bench;
   CLI::App* bench = app.add_subcommand("bench", "Measure the library");
   bench->require_subcommand(1);
   bench->footer("Example:\n  halyard bench halo -n 8");
   for (const auto add : {add_halo, add_overtake, add_incast, add_progress}) add(*bench, {command_line, exit_status});
 }
-
-}  // namespace halyard

@@ -8,10 +8,8 @@
 #include "cli/commands.h"
 #include "cli/options.h"
 
-namespace halyard {
+namespace halyard::check {
 namespace {
-
-using namespace check;
 
 void add_load_options(CLI::App& command, Options& options) {
   Workload& workload = options.workload;
@@ -66,8 +64,10 @@ void add_stencil_options(CLI::App& command, Workload& workload) {
 }
 
 }  // namespace
+}  // namespace halyard::check
 
-void add_check_command(CLI::App& app, int& exit_status) {
+void halyard::add_check_command(CLI::App& app, int& exit_status) {
+  using namespace check;
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("check", "Inject faults under load, and judge the job against the contract");
   add_job_options(command, options->job);
@@ -105,5 +105,3 @@ void add_check_command(CLI::App& app, int& exit_status) {
     exit_status = run(*options);
   });
 }
-
-}  // namespace halyard

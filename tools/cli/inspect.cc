@@ -7,10 +7,8 @@
 #include "cli/options.h"
 #include "inspect/commands.h"
 
-namespace halyard {
+namespace halyard::inspect {
 namespace {
-
-using namespace inspect;
 
 void add_duration(CLI::App& command, const char* name, Duration& duration, const char* help) {
   add_parsed(command, name, duration, parse_duration, fmt::format("{} (default {:g}s)", help, in_seconds(duration)))
@@ -27,8 +25,10 @@ void add_choice(CLI::App& command, JobChoice& choice) {
 }
 
 }  // namespace
+}  // namespace halyard::inspect
 
-void add_inspect_commands(CLI::App& app, int& exit_status) {
+void halyard::add_inspect_commands(CLI::App& app, int& exit_status) {
+  using namespace inspect;
   const auto options = std::make_shared<Options>();
   const std::map<std::string, Order> orders{
       {"slowest", Order::kSlowest}, {"resends", Order::kResends}, {"rank", Order::kRank}};
@@ -59,5 +59,3 @@ void add_inspect_commands(CLI::App& app, int& exit_status) {
 
   for (CLI::App* command : {top, why, trace}) add_choice(*command, options->choice);
 }
-
-}  // namespace halyard

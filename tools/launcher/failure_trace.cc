@@ -6,7 +6,9 @@
 
 namespace halyard::launcher {
 
-using namespace inspect;
+using inspect::Detail;
+using inspect::Reader;
+using inspect::Snapshot;
 
 void FailureTrace::keep(const Fd& page) {
   if (path_.empty() || writer_.joinable() || !page) return;

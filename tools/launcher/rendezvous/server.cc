@@ -12,7 +12,7 @@ namespace halyard::launcher::rendezvous {
 namespace {
 
 constexpr int kTicksToProve = 10s / Hub::kTick;
-constexpr int kTicksOfSilence = 30s / Hub::kTick;
+constexpr int kTicksOfCallersSilence = 30s / Hub::kTick;
 
 // The table for 4,096 ranks, sent to 1,000 hosts, is about 300 MB. Sent at once it would overflow the first queue on
 // the way, and leave each connection to its retransmit timer.
@@ -85,7 +85,8 @@ void Server::drop(ConnectionId id) {
 void Server::tick() {
   std::vector<ConnectionId> silent;
   for (auto& [id, connection] : connections_)
-    if (connection.count_silence() > (connection.proven() ? kTicksOfSilence : kTicksToProve)) silent.push_back(id);
+    if (connection.count_silence() > (connection.proven() ? kTicksOfCallersSilence : kTicksToProve))
+      silent.push_back(id);
   for (const ConnectionId id : silent) drop(id);
   if (listening_) listening_->await(EPOLLIN);
   hub_.tick();
