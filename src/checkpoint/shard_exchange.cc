@@ -1,6 +1,7 @@
 #include "checkpoint/shard_exchange.h"
 
 #include <algorithm>
+#include <cstring>
 #include <tuple>
 
 namespace halyard::checkpoint {
@@ -34,7 +35,7 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing, std
     fail(HALYARD_INTERNAL_ERROR, "rank {} offered a malformed checkpoint shard", group.members().rank_of(sender));
   shard.data = landing.take(shard.label.state.shard_bytes());
   const auto base = std::ranges::find_if(held, [&](const Shard& each) { return is_base_of(offer, each.label); });
-  if (base != held.end()) std::ranges::copy(base->data.bytes(), shard.data.bytes().begin());
+  if (base != held.end()) std::memcpy(shard.data.bytes().data(), base->data.bytes().data(), shard.data.bytes().size());
   const Answer answer{group.arena().address_of(shard.data.bytes().data()), base != held.end()};
   messenger.send(sender, Topic::kAddress, bytes_of(answer));
   return shard;
