@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "agent/arrival_count.h"
 #include "agent/thresholds.h"
 #include "base/bytes.h"
 #include "base/function_ref.h"
@@ -19,6 +20,7 @@ class Mailbox {
   void add(Identity from, uint64_t tag, ByteView body) {
     messages_.emplace(Key{from, tag}, Bytes(body.begin(), body.end()));
     bytes_ += kOverhead + body.size();
+    arrivals_.add();
   }
 
   // The oldest message with that sender and tag.
@@ -36,12 +38,16 @@ class Mailbox {
     }
   }
 
+  // Unlike the rest, this needs no lock.
+  ArrivalCount& arrivals() { return arrivals_; }
+
  private:
   using Key = std::pair<Identity, uint64_t>;
   static constexpr size_t kOverhead = 128;  // the memory that an empty message takes
 
   std::multimap<Key, Bytes> messages_;
   size_t bytes_ = 0;
+  ArrivalCount arrivals_;
 };
 
 }  // namespace halyard

@@ -67,7 +67,7 @@ void Messenger::receive(Member sender, Topic topic, ByteSpan body) {
   const uint64_t tag = session_.tag(topic);
   std::optional<Bytes> message;
   const auto arrived = [&] { return (message = agent_.messages().take(from, tag)).has_value(); };
-  if (!sleep_until(arrived))
+  if (!sleep_until_message(arrived))
     agent_.waits().wait_for(arrived, [&] { session_.check(); }, {Activity::kCollective, {&from.rank, 1}});
   if (!message || message->size() != body.size())
     halyard::fail(HALYARD_MISMATCH, "rank {} is out of step: members must make the same checkpoint calls", from.rank);
@@ -120,6 +120,21 @@ void Messenger::reduce(Topic topic, std::span<uint64_t> words, uint64_t (*combin
   for (const Tree::Branch child : tree.children()) send(tree.top(child), topic, body);
 }
 
+void Messenger::set_urgent(bool urgent) {
+  urgent_ = urgent;
+  if (urgent) agent_.messages().mailbox().arrivals().add();  // wakes the thread, so that it notices
+}
+
+bool Messenger::sleep_until_message(FunctionRef<bool()> arrived) const {
+  ArrivalCount& arrivals = agent_.messages().mailbox().arrivals();
+  for (uint64_t seen = arrivals.read(); !arrived(); seen = arrivals.read()) {
+    if (urgent_) return false;
+    session_.check();
+    arrivals.sleep(seen, kFailureCheckPeriod);
+  }
+  return true;
+}
+
 bool Messenger::sleep_until(FunctionRef<bool()> done) const {
   for (Duration pause = kShortestPause; !done(); pause = std::min(2 * pause, kLongestPause)) {
     if (urgent_) return false;
@@ -143,7 +158,7 @@ BackgroundTask::BackgroundTask(std::shared_ptr<Session> session, const char* nam
 }
 
 void BackgroundTask::wait() {
-  messenger_.set_urgent(true);
+  if (!is_done()) messenger_.set_urgent(true);
   while (done_.wait_for(kFailureCheckPeriod) != std::future_status::ready) session_->check();
   done_.get();
 }

@@ -62,7 +62,7 @@ class Messenger {
   Messenger(Session& session, bool urgent) : session_(session), agent_(session.group().agent()), urgent_(urgent) {}
 
   Session& session() const { return session_; }
-  void set_urgent(bool urgent) { urgent_ = urgent; }
+  void set_urgent(bool urgent);
 
   void connect(std::span<const Member> members);
   void send(Member to, Topic topic, ByteView body);
@@ -85,7 +85,8 @@ class Messenger {
   }
 
  private:
-  // False if it became urgent before `done` held.
+  // These return false if it became urgent before the condition held. Only a message's arrival can wake a sleeper.
+  bool sleep_until_message(FunctionRef<bool()> arrived) const;
   bool sleep_until(FunctionRef<bool()> done) const;
 
   Session& session_;

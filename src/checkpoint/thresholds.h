@@ -25,12 +25,13 @@ constexpr size_t kBackgroundWindow = 128 * kKiB;
 // to release the buffers after a failure.
 constexpr size_t kUrgentWindow = 4 * kMiB;
 
-// A background thread that waits for a peer sleeps between its checks, at first for the shorter time, which is about
-// a round trip, and doubling up to the longer, at which its checks cost under 0.2% of a core.
+// A background thread that waits for its writes to land sleeps between its checks, at first for the shorter time, which
+// is about a round trip, and doubling up to the longer, at which its checks cost under 0.2% of a core.
 constexpr Duration kShortestPause = 250us;
 constexpr Duration kLongestPause = 4ms;
-// How often a call that waits for a background thread checks for a failure. That thread may be blocked on a disk.
-constexpr Duration kFailureCheckPeriod = 10ms;
+// How often a thread that waits for a message, or for a background thread, checks for a failure. It counts against the
+// 3 s within which a failure must be reported.
+constexpr Duration kFailureCheckPeriod = 50ms;
 
 // How long a restore waits for the redundancy to be rebuilt at full speed, before it leaves the rest to the background.
 // Until then a further loss counts together with the last. This much fits beside detection in a recovery of 5 s.
