@@ -39,9 +39,9 @@ void LossEstimator::decay(Time now) {
 
 void LossEstimator::update() {
   const double measured = lost_ / std::max(packets_, kMinLossSamplePackets);
-  const double rate = std::min(std::max(measured, reported_rate_), kMaxLossRate);
-  level_ = rate < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate / kNegligibleLossRate);
-  heavy_ = any() && (heavy_ || rate >= kHeavyLossRate);
+  rate_ = std::min(std::max(measured, reported_rate_), kMaxLossRate);
+  level_ = rate_ < kNegligibleLossRate ? 0 : 1 + std::ilogb(rate_ / kNegligibleLossRate);
+  heavy_ = any() && (heavy_ || rate_ >= kHeavyLossRate);
 }
 
 }  // namespace halyard

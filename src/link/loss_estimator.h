@@ -26,6 +26,7 @@ class LossEstimator {
     if (now - decayed_at_ >= kLossDecayPeriod) decay(now);
   }
 
+  double rate() const { return rate_; }
   bool any() const { return level_ != 0; }
   // True from when the rate reaches kHeavyLossRate until it is negligible.
   bool heavy() const { return heavy_; }
@@ -41,6 +42,7 @@ class LossEstimator {
   double reported_rate_ = 0;
   Time decayed_at_{};
 
+  double rate_ = 0;
   Level level_ = 0;
   bool heavy_ = false;
 };

@@ -24,6 +24,7 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
   PathState& state = paths_[fragment.path];
   state.ack_requested = fragment.header.flags & Header::kAckNow;
   state.last_sent = now;
+  ++state.fragments_since_sample;
   if (!state.reliable)
     shared_.loss.add(1, 0, now);
   else if (now >= state.sample_at)
@@ -36,10 +37,13 @@ void LossRecovery::on_sent(const Fragment& fragment, Time now) {
 
 void LossRecovery::sample(PathId path, Time now) {
   const PathStats stats = transport_.stats(path);
-  const auto [packets, lost] = paths_[path].sampler.sample(stats);
+  PathState& state = paths_[path];
+  const auto [packets, lost] = state.sampler.sample(stats);
   shared_.loss.add(packets, lost, now);
+  const auto fragments = static_cast<double>(std::exchange(state.fragments_since_sample, 0));
+  packets_per_fragment_ = static_cast<double>(packets) / fragments;
   rtt_.set_minimum(stats.min_round_trip);
-  paths_[path].sample_at = now + timeouts().loss_sample();
+  state.sample_at = now + timeouts().loss_sample();
 }
 
 void LossRecovery::on_quiet(Time now, SendProbe send_probe) {

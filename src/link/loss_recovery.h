@@ -60,9 +60,10 @@ class LossRecovery {
     Time checked_at{};
     uint64_t bytes_acked = 0;  // as of `checked_at`
     LossSampler sampler;
+    uint64_t fragments_since_sample = 0;
   };
 
-  Timeouts timeouts() const { return {rtt_, shared_.loss}; }
+  Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_}; }
   Duration probe_timeout(const PathState& state) const;
   void sample(PathId path, Time now);
   void check(PathId path, Time now, SendProbe send_probe);
@@ -77,6 +78,7 @@ class LossRecovery {
   Transport& transport_;
   LinkShared& shared_;
   RttEstimator rtt_;
+  double packets_per_fragment_ = 1;  // as of the latest sample
   Time due_ = kNever;
   Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;

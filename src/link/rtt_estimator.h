@@ -26,8 +26,9 @@ class RttEstimator {
 
   Duration smoothed() const { return smoothed_; }
   // The longest round trip that is not unusual. With kDeviations it is RFC 9002's probe timeout.
-  Duration upper_bound(int deviations = kDeviations) const {
-    return std::min(smoothed_ + std::max(deviations * variation_, kTimerGranularity), ceiling());
+  Duration upper_bound(double deviations = kDeviations) const {
+    const auto margin = std::chrono::duration_cast<Duration>(deviations * variation_);
+    return std::min(smoothed_ + std::max(margin, kTimerGranularity), ceiling());
   }
   Duration ceiling() const { return 2 * minimum_ + kMaxTimeout; }
 

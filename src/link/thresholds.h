@@ -25,9 +25,13 @@ constexpr Duration kTimerGranularity = 100us;
 // No estimate of queueing and no backoff is longer, so that a dead path is left well before the failure timeout.
 constexpr Duration kMaxTimeout = 200ms;
 // A round trip is late when it exceeds the smoothed time by this many mean deviations, as in RFC 9002.
-constexpr int kDeviations = 4;
+constexpr double kDeviations = 4;
 // Under loss a probe leaves sooner. About one strip in ten then draws one, and more would cost more than they save.
-constexpr int kDeviationsUnderLoss = 3;
+constexpr double kDeviationsUnderLoss = 3;
+// It leaves sooner still as more of the fragments meet a loss, until this share of them does. By then the estimate
+// itself is full of retransmission delays, and one probe is little beside a fragment's many packets.
+constexpr double kCommonLossShare = 0.2;
+constexpr double kDeviationsUnderCommonLoss = 1;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;

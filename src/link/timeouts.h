@@ -2,6 +2,8 @@
 // else.
 #pragma once
 
+#include <cmath>
+
 #include "link/loss_estimator.h"
 #include "link/rtt_estimator.h"
 
@@ -9,14 +11,16 @@ namespace halyard {
 
 class Timeouts {
  public:
-  Timeouts(const RttEstimator& rtt, const LossEstimator& loss) : rtt_(rtt), loss_(loss) {}
+  Timeouts(const RttEstimator& rtt, const LossEstimator& loss, double packets_per_fragment)
+      : rtt_(rtt), loss_(loss), packets_per_fragment_(packets_per_fragment) {}
 
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
   // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. Under
   // loss it is worth some needless probes to repair a loss sooner.
   Duration probe(bool prompt) const {
-    if (loss_.any()) return rtt_.upper_bound(kDeviationsUnderLoss);
-    return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
+    if (!loss_.any()) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
+    const double commonness = std::min(loss_.rate() * packets_per_fragment_ / kCommonLossShare, 1.0);
+    return rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness));
   }
 
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.
@@ -42,6 +46,7 @@ class Timeouts {
  private:
   const RttEstimator& rtt_;
   const LossEstimator& loss_;
+  double packets_per_fragment_;
 };
 
 }  // namespace halyard

@@ -1,0 +1,84 @@
+# One estimate of round trip and loss
+
+## The problem
+
+On sixteen machines at 1% loss the exchange made 0.82x to 0.88x the rate of bare sockets, with twice their p99. After 2,000 steps of warm-up most of that
+gap was gone, so the fault was in noticing loss and not in repairing it.
+
+- Each process waited ten round trips before a probe until it had seen three retransmissions, and it looked for them only when a fragment was already late.
+- Each socket divided its retransmissions by all the packets of its life, so after a clean hour it needed minutes to shorten its timeout. It never undid that.
+- A retransmission counted as loss until its duplicate was reported. On a clean link of 1 Gbit/s that drew up to 14 probes for each strip.
+- Five formulas gave the probe timeout. `HALYARD_IMPAIR` had one of its own, and the simulator had no TCP, so no quick test could show any of this.
+- The change from BBR to CUBIC was refused without root, and nobody was told.
+
+[The three steps](late-fragments.md) of asking the kernel, probing and hedging were sound, and remain. [The protocol](../docs/protocol.md#loss) has the design as it is now.
+
+All figures are steps a second of `halyard bench halo`: 64 ranks on sixteen 2-core virtual machines, as the median of three to five runs in shuffled order, unless
+they say otherwise. The machines differ between tables, and runs vary by 10% or more. Every run is in [bench/results/loss.jsonl](../bench/results/loss.jsonl).
+
+## Which round trip
+
+| Source | |
+|---|---|
+| TCP's smoothed time | It includes delayed acknowledgements: 5 ms on a path of 2 ms, and 13 ms on loopback. Three of the old formulas existed to cap it. |
+| The time for a probe's answer | Exact, but there are samples only when something is late, so it is stale on a clean network and biased on a lossy one. Not built. |
+| **Every acknowledgement, less the time that it was held** | As in RFC 9002. It costs two bytes of the header. It follows queues, so a slow link needs no rule of its own. |
+
+The first version had no ceiling, and a test whose peer answered only when probed drove the estimate past a minute: each sample was the previous timeout and a little more.
+Samples are now capped at the timeout in force, and the estimate at 200 ms above twice the path's minimum.
+
+## Sharing what is learnt
+
+A process sends about 500 strips a second, so alone it sees one loss in two seconds at 0.1%, and pays the long timeout for each that it has forgotten.
+
+| Option | |
+|---|---|
+| Each socket alone | What we had. |
+| Each process alone | With 27 ranks paced at 200 steps a second and 0.1% of frames dropped, 598 of 600 steps were late, against 88 with sharing (one run each). Flat out at 1% loss on loopback: 1,837 against 2,181. |
+| Shared memory on each host | It needs the launcher's help, so jobs under MPI would lack it, and it does nothing with one rank on a host. Not built. |
+| **Report the rate in every frame** | One byte. A process believes half of a report, so a warning fades with each hop and cannot keep itself alive. |
+
+## When to probe under loss
+
+Waiting a time *T* costs each strip about *T* times the loss rate, and the chance of a needless probe falls roughly as 1/*T*. So we first built the
+timeout that minimises the sum: RFC 9002's, scaled by the inverse square root of the loss rate (`8a2a41a`). Sweeping the scale at 1% loss, with 32 KiB strips in one packet each:
+
+| The timeout above the minimum round trip, as a share of RFC 9002's | 0.22 | 0.5 | 0.77 | 1.0 | 1.1 | 2.0 |
+|---|---|---|---|---|---|---|
+| First series; the old code made 189, with a p99 of 56 ms | 202 | 262 | | 261 | | 217 |
+| Second series | | 263 | **275** | | 234 | |
+| Probes for each strip | 0.69 | 0.27 | 0.14 | 0.08 | 0.09 | 0.03 |
+
+The best scale at 1% made the timeout 2.5 times RFC 9002's at 0.1%. The paced job above then had 88 late steps, the old code 3, and a scale of 1.0 had 1. That job has a
+deadline, which the sum ignores. So the best scale hardly depends on the loss rate, and the law gave way to a table of three rows (`79cbd0c`).
+
+Two smaller choices:
+
+- **The timeout runs from the newest fragment,** not the oldest, since on TCP the next strip does a probe's work. From the oldest: 180 against 262, with half as many probes again. On loopback they were equal.
+- **A dead path counts as light loss.** Without loss the first probe waits 40 ms, where it used to wait 12. The two ends of a dead path could each pay that in turn, and the simulator
+  showed a step of 110 ms. Now the first end's report shortens the other's timer. With real sockets the slowest step was 52 to 65 ms.
+
+**The price:** the first loss after a quiet spell costs about 40 ms if no later strip exposes it, or 8 ms if a quiet is waiting.
+
+## Congestion control, and the ordinary user
+
+Any user may choose Reno. Without loss it made 188, CUBIC 202 and BBR 188, with ranges that all overlap; at an MTU of 1,500 and 0.1% loss, Reno made 83 and CUBIC 84. So where BBR is the default,
+everyone now starts on Reno, and root's figures are an ordinary user's too.
+
+| MTU 1,500 | Reno | BBR |
+|---|---|---|
+| 0.1% loss | **83**, p99 36 ms | 76, p99 73 ms |
+| 1% loss | 29 | **66** |
+| 1% loss, 32 KiB strips, no short retransmit timeout | 69 | **92** |
+
+Hence the threshold of 0.4% for heavy loss. At an MTU of 60,000 the two were equal. A socket that has run BBR goes on pacing, so forgetting loss means replacing the socket.
+
+For users who may not have BBR we tried sending half of each strip on each path, which doubles the window. On one machine, with a round trip of 2 ms, that took Reno from 50 and 55 to 58 and 56,
+and BBR from 59 and 72 to 62 and 62, for twice the probes. It was not kept.
+
+## Wrong guesses
+
+- That the probe timeout should follow the square root of the loss rate.
+- That halving a strip should stop under loss, since it makes every loss a tail loss. With the new timers, halved strips made 153 and whole ones 145.
+- That the short retransmit timeout matters most. Without it the exchange lost 0 to 13%; without hedging it lost 22% between machines and 59% on loopback.
+- That one lifetime total of duplicates could be subtracted from one of retransmissions. A network that duplicates packets would then hide its losses, so a duplicate now cancels only a recent retransmission.
