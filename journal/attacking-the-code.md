@@ -73,9 +73,9 @@ These were written for speed, and then read by someone else. Each test failed be
 
 | What happened | Why | Cure | Test |
 |---|---|---|---|
-| A signal sent to a child just after `fork` changed its *parent's* variables. | The handler ran before the child's copy was in place. | Signals are blocked across the fork. | `Annex.IsNotWrittenByTheSignalHandler…` |
-| A stopped writer woke, and wrote into the variables of a rank whose `halyard_finalize` had failed. | The heap goes with the library and the annex does not, and nobody had closed the gates. | A finalize that fails shuts everyone out. | `Annex.TakesNoStoresOnce…` |
-| `halyard_init` crashed on a guard page among the variables, and shared a read-only one. It crashed too when called on a static stack. | It took every page for a plain one. | Such a program gets no annex. | `Annex.IsNotMadeOf…` |
+| A signal sent to a child just after `fork` changed its *parent's* variables. | The handler ran before the child's copy was in place. | Signals are blocked across the fork. | `SharedData.IsNotWrittenByTheSignalHandler…` |
+| A stopped writer woke, and wrote into the variables of a rank whose `halyard_finalize` had failed. | The heap goes with the library and the annex does not, and nobody had closed the gates. | A finalize that fails shuts everyone out. | `SharedData.TakesNoStoresOnce…` |
+| `halyard_init` crashed on a guard page among the variables, and shared a read-only one. It crashed too when called on a static stack. | It took every page for a plain one. | Such a program gets no annex. | `SharedData.IsNotMadeOf…` |
 | An affinity that was set while a rank moved home was undone. | The old one was put back without a look. | It is put back only if nobody has changed it. | None: the move has [since been removed](waiting-modes.md) |
 
 The first two forms of the finalize test passed without the cure. In one the writer was awake, and heard at once that the owner had
@@ -151,7 +151,7 @@ the OpenSHMEM layer. Each test failed before its cure, and no cure touches a put
 |---|---|---|---|
 | `shmem_test_some` reported a word that was half written, in 10 runs of 10. | The `_some` calls asked the library about one word, and read the rest themselves, while the kernel was copying a long put in. | What they find is confirmed by the library. | `test_some_sees_no_half_word…` |
 | In a program that had forked, a signal did not land, and after 60 s a healthy rank was evicted. | A path was closed to make room, but the child kept its socket open. The peer's frames were delivered there, and never read. | A path is shut down before it is closed. | `APathThatMakesWay…` |
-| Each restart cost its host another heap: 2 GiB of 2 GiB, three times running. | Neighbours unmapped the dead heap but not its gates, and a file keeps all its pages while one is mapped. | They swap the gates for a private copy. | `Gate.OfAFailedOwner…` |
+| Each restart cost its host another heap: 2 GiB of 2 GiB, three times running. | Neighbours unmapped the dead heap but not its gates, and a file keeps all its pages while one is mapped. | They swap the gates for a private copy. | `WriterGuard.OfAFailedOwner…` |
 | Making a group took 60 s to fail after a member had died. | It was still connecting to another, slow member, and that wait heeded only the ranks that it dialled. | It heeds the whole meeting. Halo objects and recovery connect by the same call, and have no test of their own. | `SlowPeer.ThatHasYetToBeReached…` |
 
 Freeing 2 GiB took the kernel 0.47 s, so on the watch's thread a large heap would have silenced the survivor. It has a thread of its own.

@@ -56,7 +56,7 @@ Each of these was put into the code on purpose, once. "Seeds" is how many of the
 | A reply needs room in the window | 7 | `TwoProcessesThatFlood…` |
 | Parked fragments may keep out the awaited one | 0 | `FragmentsParkedBehindAFence…` |
 | Sequence numbers compared with `<` | 12 | `…WhenSequenceNumbersWrap` |
-| An end that is dialling refuses the other's call | | `BothEndsDialAtOnce…`, already in start-up |
+| An end that is dialling refuses the other's call | | `BothEndsConnectAtOnce…`, already in start-up |
 | No second look after lying down | | `NoWakeUpIsLost…` |
 | Non-temporal stores, then a plain store of the signal | | `ASignalNeverPassesTheData…` |
 | A direct store does not wait for earlier frames | | `ADirectStoreAfterAFence…` |

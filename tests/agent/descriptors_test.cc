@@ -90,7 +90,7 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
   }
 }
 
-// The second call dials once the shortage has lasted too long, and before the loop next tries the first.
+// The second call connects once the shortage has lasted too long, and before the loop next tries the first.
 TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
   ForkedJob job(4, kTcp.settings);
   job.start([&](int rank) {

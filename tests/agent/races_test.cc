@@ -1,10 +1,10 @@
-// The protocol's traps that need real processes. The rest are in tests/link, tests/path, tests/api and tests/models.
+// The races that need real processes. The rest are in tests/link, tests/path, tests/api and tests/models.
 #include "agent/forked_job.h"
 
 namespace halyard::test {
 namespace {
 
-TEST(Race, BothEndsDialAtOnceAndEverySignalStillCountsOnce) {
+TEST(Race, BothEndsConnectAtOnceAndEverySignalStillCountsOnce) {
   constexpr int kRanks = 6;
   constexpr uint64_t kEach = 200;
   ForkedJob job(kRanks, kTcp.settings);
@@ -20,7 +20,7 @@ TEST(Race, BothEndsDialAtOnceAndEverySignalStillCountsOnce) {
   });
 }
 
-// For a while after set-up the agent's timers run, and each of its turns looks at the beds, which would hide a lost
+// For a while after set-up the agent's timers run, and each poll looks at the wait queue, which would hide a lost
 // wake-up. The signal maps the other's heap, which is the last thing that needs the agent.
 void let_the_agent_go_idle(int rank, uint64_t* word) {
   signal_to(1 - rank, word);

@@ -34,7 +34,7 @@ struct Fixture {
   std::vector<uint8_t> local = std::vector<uint8_t>(kBytes);
   std::vector<uint8_t> fetched = std::vector<uint8_t>(kBytes);
 
-  void lend_two_puts(halyard_context context = kDefault) {
+  void issue_two_nonblocking_puts(halyard_context context = kDefault) {
     local = pattern(7, kBytes);
     ASSERT_OK(halyard_put_nbi(context, buffer, local.data(), kBytes / 2, kSlow));
     ASSERT_OK(halyard_fence(context));
@@ -94,7 +94,7 @@ void stage(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQ
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
   stage([](Fixture& fixture) {
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
@@ -104,7 +104,7 @@ TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
 
 TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
   stage([](Fixture& fixture) {
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
@@ -130,7 +130,7 @@ TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithPutsOfAnyLength) {
     const std::vector<std::vector<uint8_t>> decoys(7, pattern(8, kBytes));
     for (const auto& decoy : decoys) ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, decoy.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
@@ -142,7 +142,7 @@ TEST(SlowPeer, DoesNotHoldUpABarrierWithPutsThatAreQueuedBehindAnEarlierCopy) {
     ASSERT_OK(halyard_fence(kDefault));
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
   });
 }
@@ -163,7 +163,7 @@ TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
     over = true;
     EXPECT_GT(counter("window_stalls"), stalls);
     ASSERT_OK(halyard_fence(kDefault));
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
@@ -181,7 +181,7 @@ TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) 
       EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
     });
     while (stage != 1) std::this_thread::sleep_for(1ms);
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     fixture.job.resume(kSlow);
@@ -209,7 +209,7 @@ void beside_a_failed_quiet(Fixture& fixture, const std::function<void(const std:
   const uint64_t sent = counter("fragments_sent");
   const std::jthread other([&] { body(failed); });
   while (counter("fragments_sent") == sent) std::this_thread::sleep_for(1ms);
-  fixture.lend_two_puts();
+  fixture.issue_two_nonblocking_puts();
   const std::jthread killer = fixture.kill_later();
   EXPECT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   fixture.job.resume(kSlow);
@@ -249,7 +249,7 @@ TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
     const halyard_context context = make_context();
     ASSERT_OK(halyard_put(context, fixture.buffer, fixture.local.data(), 8, kDoomed));
     ASSERT_OK(halyard_get_nbi(context, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-    fixture.lend_two_puts(context);
+    fixture.issue_two_nonblocking_puts(context);
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
     EXPECT_NE(make_context(), context);  // its stream is still in use
@@ -266,7 +266,7 @@ TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
     const std::jthread killer = fixture.kill_later();
     ASSERT_STATUS(halyard_barrier(fixture.line), HALYARD_PEER_FAILED);
     ASSERT_OK(halyard_group_destroy(fixture.line));
-    fixture.lend_two_puts();
+    fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   };
   stage(play, Ending::kRecovery);

@@ -28,7 +28,7 @@ TEST_P(Waiting, ForLongUsesNextToNoCpu) {
     }
     const auto before = cpu_used();
     await(word, 1);
-    EXPECT_LT(cpu_used() - before, 100ms);  // of every thread, the watch's included
+    EXPECT_LT(cpu_used() - before, 100ms);  // of every thread, the failure detector's included
   });
 }
 

@@ -1,4 +1,4 @@
-// A writer that is stopped in the very middle of a copy into a neighbour's heap.
+// A writer that is stopped in the very middle of a copy into a local peer's heap.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -80,13 +80,13 @@ void put_the_owner_out(ForkedJob& job) {
   EXPECT_EQ(wake_writer_once_owner_is_told(job), 0);
 }
 
-TEST(WriterGuard, AnOwnerThatIsOutKillsNobodyAndStillNothingMoreLands) {
+TEST(WriterGuard, AnEvictedOwnerKillsNobodyAndStillNothingMoreLands) {
   ForkedJob job(2, kShm.settings);
   start(job);
   put_the_owner_out(job);
 }
 
-TEST(SharedData, IsWithdrawnFromAWriterThatIsStoppedInsideIt) {
+TEST(SharedData, IsMadePrivateAgainstAWriterThatIsStoppedInsideIt) {
   static uint8_t variables[2 * kHalf];
   ForkedJob job(2, kShm.settings, variables);
   start(job, []() -> uint8_t* {

@@ -39,7 +39,7 @@ TEST_F(Trials, GoBackToStoresWhenTheNeighbourStopsReading) {
   EXPECT_EQ(streamed(2000, 3us, 10us), 0);
 }
 
-TEST_F(Trials, AreNotMisledByColdTurnsOrAnInterruption) {
+TEST_F(Trials, AreNotMisledByColdCopiesOrAnInterruption) {
   streamed(4, 500us, 10us);
   streamed(1, 4ms, 10us);
   streamed(2, 3us, 10us);

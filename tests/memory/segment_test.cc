@@ -17,7 +17,7 @@ class SharedSegment : public testing::Test {
  protected:
   static std::byte& first_byte(const Segment& segment) { return segment.region(Address::kHeap)[0]; }
 
-  // A process that is inside its gate, and stays there.
+  // A process that is inside its writer guard, and stays there.
   pid_t stuck_writer(Identity identity) {
     const pid_t child = fork();
     if (child == 0) alarm(60), pause(), _exit(0);
@@ -31,23 +31,23 @@ class SharedSegment : public testing::Test {
   GuardTable guard_table{own, file};
 };
 
-TEST_F(SharedSegment, CanBeAbandonedUnderAThreadThatIsWritingToIt) {
+TEST_F(SharedSegment, CanBeDetachedUnderAThreadThatIsWritingToIt) {
   std::byte& written = theirs.region(Address::kArena)[0];  // the thread sanitizer follows only the ends of a mapping
-  std::atomic<bool> abandoned = false;
+  std::atomic<bool> detached = false;
   std::jthread writer([&] {
     for (bool last = false; !last;) {
-      last = abandoned.load(std::memory_order_relaxed);  // a real writer is not ordered after it either
+      last = detached.load(std::memory_order_relaxed);  // a real writer is not ordered after it either
       written = last ? std::byte{2} : std::byte{1};
     }
   });
   theirs.detach();
-  abandoned.store(true, std::memory_order_relaxed);
+  detached.store(true, std::memory_order_relaxed);
   writer.join();
   EXPECT_EQ(written, std::byte{2});
   EXPECT_NE(own.region(Address::kArena)[0], std::byte{2});
 }
 
-TEST_F(SharedSegment, CanBeReleasedWithItsGateStillClosedAndItsOwnerUnharmed) {
+TEST_F(SharedSegment, CanBeReleasedWithItsGuardStillClosedAndItsOwnerUnharmed) {
   first_byte(own) = std::byte{1};
   theirs.writer_guard(7).close();
   theirs.detach();
@@ -58,7 +58,7 @@ TEST_F(SharedSegment, CanBeReleasedWithItsGateStillClosedAndItsOwnerUnharmed) {
   EXPECT_EQ(first_byte(own), std::byte{1});
 }
 
-TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
+TEST_F(SharedSegment, ClosesAFailedWritersGuardAndAdmitsOnlyLaterIncarnations) {
   const uint32_t failed = *guard_table.admit({1, 0}, getpid());
   const uint32_t other = *guard_table.admit({2, 0}, getpid());
   EXPECT_EQ(guard_table.admit({1, 0}, getpid()), failed);
@@ -70,7 +70,7 @@ TEST_F(SharedSegment, ClosesAFailedWritersGateAndAdmitsOnlyLaterIncarnations) {
   EXPECT_TRUE(theirs.writer_guard(*guard_table.admit({1, 2}, getpid())).is_open());
 }
 
-TEST_F(SharedSegment, KeepsAGateOccupiedUntilTheLastThreadHasLeftInEitherOrder) {
+TEST_F(SharedSegment, KeepsAGuardOccupiedUntilTheLastThreadHasLeftInEitherOrder) {
   WriterGuard& writer_guard = theirs.writer_guard(0);
   for (const int first : {0, 1}) {
     const std::array places{writer_guard.enter(), writer_guard.enter()};
@@ -81,7 +81,7 @@ TEST_F(SharedSegment, KeepsAGateOccupiedUntilTheLastThreadHasLeftInEitherOrder) 
   }
 }
 
-TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
+TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGuard) {
   const pid_t writer = stuck_writer({1, 0});
   guard_table.revoke({1, 0});
   int status = 0;
@@ -89,7 +89,7 @@ TEST_F(SharedSegment, KillsAFailedWriterThatStaysInsideItsGate) {
   EXPECT_EQ(WTERMSIG(status), SIGKILL);
 }
 
-TEST_F(SharedSegment, IsWithdrawnWithItsContentsByAnOwnerThatMayNotKill) {
+TEST_F(SharedSegment, IsMadePrivateWithItsContentsByAnOwnerThatMayNotKill) {
   const pid_t writer = stuck_writer({1, 0});
   first_byte(theirs) = std::byte{1};
   guard_table.revoke_all();
@@ -119,7 +119,7 @@ TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
   EXPECT_FALSE(theirs.wait_queue().any());
 }
 
-TEST_F(SharedSegment, OnceExposedMakesNapsThatGrowWithTheWait) {
+TEST_F(SharedSegment, OnceExposedMakesTimedSleepsThatGrowWithTheWait) {
   const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
   EXPECT_FALSE(rest.sleep_limit(0s));
   theirs.wait_queue().expose();

@@ -1,4 +1,4 @@
-/* Sleep and wake-up: memory/wait_queue.cc, Waiter::Wait::sleep, Neighbour::wake and Agent::wake_everyone.
+/* Sleep and wake-up: memory/wait_queue.cc, Waiter::Wait::sleep, LocalPeer::wake and Progress::wake_everyone.
  *
  * A thread waits for a sum of two signals. Each writer adds its own and wakes the sleeper if the sum is complete. A
  * writer may die at any step, and then a verdict follows. The promise: the wait ends. A lost wake-up is a deadlock.
@@ -8,14 +8,14 @@
 mtype = { AWAKE, ON_FUTEX, POLLING };
 
 byte word;
-bool occupied; /* the bed's bit */
-mtype posture = AWAKE;
+bool occupied; /* the slot's bit */
+mtype state = AWAKE;
 bool in_futex; /* the kernel has the thread on the futex's queue */
 byte bell;     /* datagrams in the doorbell */
 bool crashed;
-bool news;
+bool verdict;
 
-#define OVER (word >= WRITERS || news)
+#define OVER (word >= WRITERS || verdict)
 
 inline futex_wake() { in_futex = false }
 
@@ -33,8 +33,8 @@ inline may_die() {
   fi
 }
 
-/* The end of Sleepers::wake, for a bed that is due. */
-inline mark_awake() { atomic { was = posture; posture = AWAKE } }
+/* The end of WaitQueue::wake, for a slot that is due. */
+inline mark_awake() { atomic { was = state; state = AWAKE } }
 
 inline call() {
   if
@@ -49,12 +49,12 @@ active proctype sleeper() {
   do
   :: OVER -> break
   :: else ->
-    if /* it polls if it is the one that drives the loop */
+    if /* it polls if it is the event loop's leader */
     :: chosen = ON_FUTEX
     :: chosen = POLLING
     fi;
-    occupied = true; /* Rest::Rest */
-    posture = chosen;
+    occupied = true; /* WaitQueue::Entry's constructor */
+    state = chosen;
     if
 #ifndef NO_SECOND_LOOK
     :: OVER
@@ -65,13 +65,13 @@ active proctype sleeper() {
 #ifdef NO_FUTEX_VALUE
         in_futex = true;
 #else
-        in_futex = (posture == ON_FUTEX);
+        in_futex = (state == ON_FUTEX);
 #endif
         !in_futex
       :: chosen == POLLING -> bell > 0; bell--
       fi
     fi;
-    posture = AWAKE; /* Rest::~Rest */
+    state = AWAKE; /* its destructor */
     occupied = false
   od
 }
@@ -91,7 +91,7 @@ active [WRITERS] proctype writer() {
   if
   :: anyone ->
     if
-    :: posture != AWAKE ->
+    :: state != AWAKE ->
       if
       :: word >= WRITERS -> may_die(); mark_awake(); may_die(); call()
       :: else
@@ -104,18 +104,18 @@ done:
   skip
 }
 
-/* The watch's thread, at the first verdict. */
-active proctype watch() {
+/* The failure detector's thread, at the first verdict. */
+active proctype detector() {
   mtype was;
 end:
   crashed;
-  news = true;
+  verdict = true;
   if
   :: occupied ->
 #ifdef TRUST_THE_MARK
     mark_awake(); call()
 #else
-    posture = AWAKE; futex_wake(); ring() /* Sleepers::rouse */
+    state = AWAKE; futex_wake(); ring() /* WaitQueue::wake_all */
 #endif
   :: else
   fi

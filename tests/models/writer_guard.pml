@@ -1,29 +1,29 @@
-/* The shared-memory gate: memory/writer_guard.h, memory/guard_table.cc, and Agent::visit and on_verdict.
+/* The writer guard: memory/writer_guard.h, memory/guard_table.cc, and Transfers::inside_guard and Fencing::on_verdict.
  *
  * The promise: once the owner has been told that a writer failed, no store of that writer's reaches the owner's heap.
- * Every access to the gate is sequentially consistent, except the store that frees the seat. That one releases, so it
+ * Every access to the guard is sequentially consistent, except the store that clears the flag. That one releases, so it
  * can only be late, as it is when its thread is not scheduled.
  * A writer that is stopped is one that is not scheduled, which Spin tries at every step. */
 
-bool seat_taken; /* Gate */
-byte crowd;
+bool flag; /* WriterGuard */
+byte count;
 bool closed;
-bool admitted; /* Gatehouse::writers_ */
-bool barred;   /* Gatehouse::barred_ */
+bool admitted; /* GuardTable::writers_ */
+bool revoked;   /* GuardTable::revoked_ */
 bool killed;   /* SIGKILL is pending; threads that are on a core run on until they meet it */
 bool dead;
-bool withdrawn; /* the owner's heap is now private memory */
+bool made_private; /* the owner's heap is now private memory */
 bool told;
 
-inline store() { assert(!told || withdrawn) }
+inline store() { assert(!told || made_private) }
 
 /* Two threads of the writer, each making two puts of two stores. */
 active [2] proctype writer() provided (!dead) {
-  bool open, seated;
+  bool open, by_flag;
   byte puts;
-  atomic { /* Gatehouse::admit */
+  atomic { /* GuardTable::admit */
     if
-    :: !admitted && barred -> goto refused
+    :: !admitted && revoked -> goto refused
     :: else -> admitted = true
     fi
   }
@@ -31,12 +31,12 @@ active [2] proctype writer() provided (!dead) {
 #ifdef LOOK_BEFORE_ENTERING
     open = !closed;
 #endif
-    atomic { seated = !seat_taken; seat_taken = true } /* Gate::enter */
-#ifdef ONE_SEAT_FOR_ALL
-    seated = true;
+    atomic { by_flag = !flag; flag = true } /* WriterGuard::enter */
+#ifdef ONE_FLAG_FOR_ALL
+    by_flag = true;
 #endif
     if
-    :: !seated -> crowd++
+    :: !by_flag -> count++
     :: else
     fi;
 #ifndef LOOK_BEFORE_ENTERING
@@ -46,9 +46,9 @@ active [2] proctype writer() provided (!dead) {
     :: open -> store(); store()
     :: else
     fi;
-    if /* Gate::leave */
-    :: seated -> seat_taken = false
-    :: else -> crowd--
+    if /* WriterGuard::leave */
+    :: by_flag -> flag = false
+    :: else -> count--
     fi;
     open = !closed;
     if
@@ -65,20 +65,20 @@ end:
   killed -> dead = true
 }
 
-/* Gatehouse::revoke, or revoke_all if the owner is out; then the verdict is recorded. */
+/* GuardTable::revoke, or revoke_all if the owner has been evicted; then the verdict is recorded. */
 active proctype owner() {
   bool known, occupied;
   atomic {
-#ifndef NO_BAR
-    barred = true;
+#ifndef NO_REVOCATION
+    revoked = true;
 #endif
     known = admitted
   }
   if
   :: known ->
     closed = true;
-    occupied = seat_taken; /* Gate::occupied, in two loads */
-    occupied = occupied || crowd != 0;
+    occupied = flag; /* WriterGuard::occupied, in two loads */
+    occupied = occupied || count != 0;
     if
     :: !occupied
     :: occupied -> /* empties_by has timed out */
@@ -90,9 +90,9 @@ active proctype owner() {
         dead; /* the pidfd is readable, or membarrier has returned */
 #endif
 #endif
-      :: true -> /* the owner is out, or may not signal that process */
-#ifndef NO_WITHDRAWAL
-        withdrawn = true;
+      :: true -> /* the owner has been evicted, or may not signal that process */
+#ifndef NO_PRIVATE_COPY
+        made_private = true;
 #endif
       fi
     fi
