@@ -77,7 +77,6 @@ bool Progress::await_unlocked(const WaitReason& reason, FunctionRef<bool()> done
 }
 
 void Progress::assist() {
-  if (network_->last_traffic() == Time()) return;  // a job on one host does not even read the clock
   waiter_->send_batches();
   waiter_->poll_network(now());
 }
