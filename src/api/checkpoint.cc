@@ -112,9 +112,12 @@ int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* statu
   const halyard_status own = guarded([&] {
     CheckpointObject& looping = object(checkpoint);
     uint64_t& result = required(step, "step");
-    from = looping.loop.next(required(status, "status"), [&] {
-      recover(process().groups(), looping.checkpoint.group(), process().heap().layout());
-    });
+    int outcome = 0;
+    static_assert(sizeof outcome == sizeof *status);
+    std::memcpy(&outcome, &required(status, "status"), sizeof outcome);
+    from = looping.loop.next(
+        outcome, [&] { recover(process().groups(), looping.checkpoint.group(), process().heap().layout()); });
+    if (outcome == HALYARD_OK) *status = HALYARD_OK;
     if (from) result = *from;
   });
   if (own != HALYARD_OK && status) *status = own;

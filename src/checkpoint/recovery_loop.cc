@@ -12,7 +12,7 @@ void fail_no_checkpoint(halyard_origin origin) {
        "start_again_if_lost");
 }
 
-std::optional<uint64_t> RecoveryLoop::next(halyard_status& outcome, FunctionRef<void()> recover) {
+std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> recover) {
   if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
   const bool was_in_body = std::exchange(is_in_body_, false);
   // A failure that has not broken the group is that of a rank outside it, and would only be met again.

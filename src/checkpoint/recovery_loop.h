@@ -12,8 +12,9 @@ class RecoveryLoop {
 
   // Returns the step from which the body is to run, or nothing if the loop is over. `outcome` is how the body ended,
   // and is ignored at the loop's first call. If it is an error that recovery cannot cure, it is left as it is, and is
-  // otherwise set to HALYARD_OK. `recover` is halyard_recover on the object's group.
-  std::optional<uint64_t> next(halyard_status& outcome, FunctionRef<void()> recover);
+  // otherwise set to HALYARD_OK. It is an int because a program may pass a status of its own. `recover` is
+  // halyard_recover on the object's group.
+  std::optional<uint64_t> next(int& outcome, FunctionRef<void()> recover);
 
  private:
   std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
