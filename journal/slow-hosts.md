@@ -25,3 +25,15 @@ would cause on a typical host. The calculation is a chain of dependent multiplic
 
 - That comparing each host's ratio of waiting to running with the median would do. Worked through for four ranks on two cores with short steps, a host with more work comes to 1.33 times the median, and a slow one to as little as 1.25.
 - That the ranks' share of busy time could stand in for the host's. When the exchange itself uses the processor, each rank is out of its waits for half the time while the machine is saturated.
+
+## Numbers
+
+`halyard-seismic` on 15 virtual machines of two cores and one spare, with blocks of 64x64x64 cells. The rate is one rank's writes a second, from `halyard top`. Each row is a single run.
+
+| | Before | While slow | Afterwards | |
+|---|--:|--:|--:|---|
+| 60 ranks; four busy loops start on one host | 310 | 213 | 300 | Its machine was rated at 34%. The job had recovered on the spare 17.8 s after the loops began, and repeated no step. |
+| 60 ranks; one host's ranks are confined to one core | 330 | 305 | | Nothing was moved in 40 s. The job lost only 7%, so the host was probably not holding it back by enough. |
+| 32 ranks, so that two hosts have three and the rest two | | | | Nothing was moved in 45 s. |
+
+On a shared machine whose other work took about 40% of every core, one run with the busy loops moved nothing in 38 s. Every host was slow there, and the loaded one was probably not slow enough beside them.

@@ -34,7 +34,26 @@ On 100 hosts, the same 16 cuts had 67 such verdicts before and 3 after; 24 furth
 A relay now names the rank that heard the verdict, and is void where that rank is known to have failed. So the three that are left harm nobody. The `unheard-verdict` test killed a healthy rank before.
 Some of the 78 evictions may have come this way too; their logs do not say.
 
+## Evicting the hosts that explain the pairs
+
+A pair that exchanges data and has been cut apart for 2.4 s must lose one of its ends, or the 3 s are broken. The old rule evicted the end that was in more broken pairs, each pair by itself.
+
+`tests/membership/sim/large_losses.cc` reproduces the loss with a halo exchange running: every host stops sending across the cut at its own moment within 5 s, and spares take over.
+These are 500 ranks on 125 hosts, of which 12 are cut off, adjacent in twelve runs and scattered in twelve. Each row adds to the one before.
+
+| Rule | Healthy ranks lost in 24 runs | Runs that lost any |
+|---|--:|--:|
+| The end in more broken pairs | 81 | 14 |
+| [Only pairs that exchange data](partial-partitions.md) evict | 42 | 8 |
+| A greedy vertex cover of the broken pairs | 24 | 4 |
+| Pairs that led to an eviction count for 7.5 s more | 29 | 5 |
+
+The last rule does nothing here, or a little harm. It is for a slower cut, in which one host loses a peer every few seconds. An eviction ends its pair's reports, so each new pair looked alone,
+and each lost its healthy end. `SlowlySpreadingCut` in the tests shows that: three healthy hosts went, and now one does.
+
+BIG
+
 ## What is not cured
 
-A pair that has been cut apart for 2.4 s must lose one of its ends, or the 3 s are broken. The end that is in more disputes goes. A healthy host that makes the cut early has lost all its neighbours
-in the tenth, while each of those has lost only it. Nothing that has happened yet tells this from a half-deaf host, which the contract wants evicted.
+Most of the traced losses were a single broken pair whose two ends were in no other, since a pair is reported only 0.9 s after it breaks. Nothing that has happened by the deadline tells the two apart.
+The healthy end is then also the one that is dropping the packets. Probing random hosts from both ends would tell, but on a large network a new route is as silent as a cut one.

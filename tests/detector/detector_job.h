@@ -78,7 +78,7 @@ class DetectorJob {
     Job job;
     Counters counters;
     Told told;
-    std::unique_ptr<FailureDetector> watch;
+    std::unique_ptr<FailureDetector> detector;
 
     Process(const Endpoint& endpoint, Fd socket, Job job) : endpoint(endpoint), socket(std::move(socket)), job(job) {}
   };
@@ -96,7 +96,7 @@ class DetectorJob {
 
   Process& operator[](Rank rank) { return *processes_[rank]; }
 
-  // A process that has its endpoint, and no watch yet.
+  // A process that has its endpoint, and no detector yet.
   std::unique_ptr<Process> make(Rank rank) {
     BoundSocket bound = bind_socket(SOCK_DGRAM, loopback_address(), {});
     const Endpoint endpoint{.host = endpoints[rank].host,
@@ -108,9 +108,9 @@ class DetectorJob {
   }
 
   std::future<Incarnation> start(Process& process, Duration patience = kTestPatience) {
-    process.watch = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
+    process.detector = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
                                                       std::move(process.socket), process.counters, process.told);
-    return std::async(std::launch::async, [&process, patience] { return process.watch->join(now() + patience); });
+    return std::async(std::launch::async, [&process, patience] { return process.detector->join(now() + patience); });
   }
 
   void start_all(Rank except = kNoRank) {

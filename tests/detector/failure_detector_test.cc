@@ -20,7 +20,7 @@ Verdict exited(Rank rank, Incarnation incarnation = 0) { return {{rank, incarnat
 
 constexpr auto nobody = [](Rank) { return false; };
 
-// Runs one rank's watch in a child, which must be made before this process has any other thread.
+// Runs one rank's failure detector in a child, which must be made before this process has any other thread.
 class Child {
  public:
   enum class Manner { kStays, kExitsOnAVerdict };
@@ -65,7 +65,7 @@ class Child {
 TEST(FailureDetector, AJobOfOneJoinsAndLeaves) {
   DetectorJob job(1, 1);
   EXPECT_EQ(job.start(job[0]).get(), 0);
-  job[0].watch->leave();
+  job[0].detector->leave();
 }
 
 TEST(FailureDetector, StartUpEndsAtItsDeadlineIfAnObserverNeverComes) {
@@ -133,7 +133,7 @@ TEST(FailureDetector, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
   EXPECT_FALSE(job[0].told.record().out);
 }
 
-// With no peer to wake it, and less than a beat between the pauses.
+// With no peer to wake it, and less than a heartbeat between the pauses.
 TEST(FailureDetector, ShortPausesInARowAreNotTakenForOneLongOne) {
   DetectorJob job(1, 1);
   const Child child(job, 0);
@@ -162,7 +162,7 @@ TEST(FailureDetector, AStallEvictsOneEndThoughHeartbeatsPass) {
   job.start_all();
   const Time since = now();
   while (job[0].told.record().verdicts.empty() && now() < since + kTestPatience) {
-    job[1].watch->report_backlogs({{{2, 0}, job.endpoints[2], since}});  // no stream port, so every ping is refused
+    job[1].detector->report_backlogs({{{2, 0}, job.endpoints[2], since}});  // no stream port, so every ping is refused
     std::this_thread::sleep_for(100ms);
   }
   EXPECT_GE(now() - since, 2500ms);
@@ -172,11 +172,11 @@ TEST(FailureDetector, AStallEvictsOneEndThoughHeartbeatsPass) {
 TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor) {
   DetectorJob job(20, 2, {kSilenceIsFine, "HALYARD_IMPAIR=drop=0.1,dup=0.1,jitter=5ms"});
   job.start_all();
-  job[3].watch->broadcast_epoch({.topic = 7, .round = 2, .author = {3, 0}});
+  job[3].detector->broadcast_epoch({.topic = 7, .round = 2, .author = {3, 0}});
   job[3].told.once([](const Told::Record& record) { return !record.broadcasts.empty(); });
   job[19].told.once([](const Told::Record& record) { return !record.broadcasts.empty(); });
   job[19].told.fencing_takes = 1500ms;
-  job[0].watch.reset();
+  job[0].detector.reset();
 
   const auto replacement = job.make(0);
   replacement->job.replacement = true;
@@ -193,8 +193,8 @@ TEST(FailureDetector, OneVerdictTellsEveryoneThatTheJobIsOver) {
   DetectorJob job(12, 3, {kSilenceIsFine});
   job.start_all();
   for (const Rank rank : {4, 9}) {
-    job[rank].watch->leave();
-    job[rank].watch.reset();
+    job[rank].detector->leave();
+    job[rank].detector.reset();
   }
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(testing::Field(&Verdict::cause, HALYARD_CAUSE_LEFT)));
 }
@@ -229,7 +229,7 @@ TEST(FailureDetector, AStrangersFloodNeverReachesTheWatch) {
     garbage[8] = std::byte(count % 2);  // to each of the two sockets
     sendto(stranger.get(), garbage.data(), count % garbage.size(), 0, target.get(), target.size());
   }
-  job[1].watch.reset();
+  job[1].detector.reset();
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(1)));
   EXPECT_EQ(job[0].counters.rejected.get(), 0);
 }

@@ -1,4 +1,4 @@
-// The watch needs the loop's lock for each verdict, and sends no heartbeats while it waits for it.
+// The detector needs the loop's lock for each verdict, and sends no heartbeats while it waits for it.
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -32,12 +32,12 @@ struct Asker {
 // Its turn is a long one, as on a starved core.
 struct SlowWork final : Loop::Work {
   Time poll(std::span<const epoll_event> /*events*/) override {
-    watch.emplace(loop.lock());
+    detector.emplace(loop.lock());
     return {};
   }
 
   Loop loop{*this, random_word()};
-  std::optional<Asker> watch;
+  std::optional<Asker> detector;
 };
 
 TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
@@ -47,18 +47,18 @@ TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
     Loop::Leader drive(work.loop);
     ASSERT_TRUE(drive.poll(now(), false));
     const std::lock_guard guard(work.loop.lock());
-    EXPECT_TRUE(work.watch->served);
+    EXPECT_TRUE(work.detector->served);
   }
 }
 
 // The step at which a thread that asked during the first step had had the lock, or `steps` if it never had.
 int step_after_hand_over(Duration shift, int steps) {
   FairLock lock;
-  std::optional<Asker> watch;
+  std::optional<Asker> detector;
   int step = 0;
   lock.run_in_slices(shift, [&] {
-    if (!watch) watch.emplace(lock);
-    return watch->served || ++step == steps;
+    if (!detector) detector.emplace(lock);
+    return detector->served || ++step == steps;
   });
   return step;
 }

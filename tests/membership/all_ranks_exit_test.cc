@@ -62,7 +62,7 @@ std::vector<std::string> storm(uint64_t seed) {
   return trial.world.violations;
 }
 
-TEST(Founding, NeedsNoSurvivorHoweverTheExitsAndAdmissionsFall) {
+TEST(AllRanksExit, NeedsNoSurvivorHoweverTheExitsAndAdmissionsFall) {
   for (uint64_t seed = 0; seed < 400; ++seed) EXPECT_THAT(storm(seed), testing::IsEmpty()) << "seed " << seed;
 }
 

@@ -36,7 +36,7 @@ struct Crowded : Trial {
       for (const Process* other : others) world.backed_off.insert(std::minmax(one->rank, other->rank));
   }
   void stall_everything() { back_off(all_but(on_hosts({host}))); }
-  // No beat gets there, and no data, which would be a sign of life too.
+  // No heartbeat gets there, and no data, which would be a sign of life too.
   void silence_towards_far_host() {
     world.loses_heartbeats = [this](HostIndex from, HostIndex to) { return from == host && to == far().endpoint.host; };
     back_off(on_hosts({far().endpoint.host}));

@@ -6,12 +6,12 @@
 namespace halyard::sim {
 namespace {
 
-class LostWitness : public testing::Test {
+class LostObserver : public testing::Test {
  protected:
   static constexpr HostIndex kHosts = 34;  // a large network
 
   // Rank 0 is so late that its neighbour is patient with it for the next 5 s.
-  LostWitness() {
+  LostObserver() {
     for (Process& process : world_.processes)
       if (process.rank != 0) world_.start(process);
     world_.run_for(2s);
@@ -42,9 +42,9 @@ class LostWitness : public testing::Test {
   World world_{even_placement(kHosts, 2), 2s, dice_};
 };
 
-TEST_F(LostWitness, DelaysNoAnswerForARankThatStartedLate) { stop_and_expect_an_answer(world_.processes[0], 0); }
+TEST_F(LostObserver, DelaysNoAnswerForARankThatStartedLate) { stop_and_expect_an_answer(world_.processes[0], 0); }
 
-TEST_F(LostWitness, DelaysNoAnswerForAReplacementThatHasOnlyJustBeenAdmitted) {
+TEST_F(LostObserver, DelaysNoAnswerForAReplacementThatHasOnlyJustBeenAdmitted) {
   world_.run_for(10s);
   crash(world_.processes[0]);
   Process& replacement = replace(0);
@@ -52,7 +52,7 @@ TEST_F(LostWitness, DelaysNoAnswerForAReplacementThatHasOnlyJustBeenAdmitted) {
   stop_and_expect_an_answer(replacement, 1);
 }
 
-TEST_F(LostWitness, DelaysNoAnswerThoughTheWitnessCameAfterTheStop) {
+TEST_F(LostObserver, DelaysNoAnswerThoughTheWitnessCameAfterTheStop) {
   world_.run_for(10s);
   world_.after(800ms, [this] { crash(world_.processes[1]); });
   world_.after(1200ms, [this] { replace(1); });

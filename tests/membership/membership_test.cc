@@ -45,7 +45,7 @@ TEST(Membership, ProgramsThatExitOnAFailureAllBlameTheFirstThoughDatagramsAreLos
   for (uint64_t seed = 0; seed < 300; ++seed) {
     Staged job({0, 0, 0, 0}, 2s, seed);
     job.world.conditions = {.loss = 0.02, .delay = {}, .jitter = {}};
-    job.world.pause(job[3], 10ms);  // which leaves one witness
+    job.world.pause(job[3], 10ms);  // which leaves one observer
     job.world.kill(job[2]);
     for (Duration passed{}; passed < 20ms; passed += 100us) {
       job.world.run_for(100us);

@@ -1,6 +1,6 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
-//        membership_sim scale          what watching costs, and how long answers take, up to 4,096 ranks on 1,000 hosts
+//        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks on 1,000 hosts
 //        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
 //        membership_sim losses [SEED]  how long spares take, and who else is lost, when up to a tenth of 1,000 hosts go
 #include <cmath>
@@ -48,7 +48,7 @@ struct Cost {
   int hops;
 };
 
-// Watches an untroubled job, then cuts off a tenth of its hosts, with 1% loss and seconds to reach any new host.
+// Measures a healthy job, then cuts off a tenth of its hosts, with 1% loss and seconds to reach any new host.
 std::optional<Cost> measure(Rank ranks, int hosts) {
   std::vector<HostIndex> placement(ranks);
   for (Rank rank = 0; rank < ranks; ++rank) placement[rank] = int64_t{rank} * hosts / ranks;
