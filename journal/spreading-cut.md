@@ -49,9 +49,12 @@ These are 500 ranks on 125 hosts, of which 12 are cut off, adjacent in twelve ru
 | Pairs that led to an eviction count for 7.5 s more | 29 | 5 |
 
 The last rule does nothing here, or a little harm. It is for a slower cut, in which one host loses a peer every few seconds. An eviction ends its pair's reports, so each new pair looked alone,
-and each lost its healthy end. `SlowlySpreadingCut` in the tests shows that: three healthy hosts went, and now one does.
+and each lost its healthy end. `SlowlySpreadingCut` in the tests shows that: before, all three healthy hosts went, and now only the first does.
 
-BIG
+On 1,000 hosts, with one seed, a cut of 20 scattered hosts lost no healthy rank before or after. A cut of 100 adjacent hosts lost 48 under the first rule, 23 with the second, and 25 with all four.
+So at that size the gain is all from the second rule, and the loss is halved but not cured.
+
+At first every such pair was remembered, and gossiped. In the cut of 100 hosts that made the simulation much slower, and real heartbeats would have grown as much. Sixteen are now kept.
 
 ## What is not cured
 

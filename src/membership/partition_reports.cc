@@ -26,7 +26,7 @@ uint32_t PartitionReports::evictions_on(const Parties& parties) const {
 }
 
 void PartitionReports::settle(const Parties& parties, const Report& report) {
-  if (parties.lower == parties.higher || settled_.size() >= thresholds::kMostReports) return;
+  if (parties.lower == parties.higher || settled_.size() >= thresholds::kMostSettledPairs) return;
   Report& known = settled_.try_emplace(parties, report).first->second;
   known.made = std::max(known.made, report.made);
 }

@@ -48,6 +48,8 @@ constexpr int kMostLogDatagramsAtOnce = 4;
 constexpr int kGossipBurst = 10;
 // Partition reports kept: ten datagrams. A tenth of 1,000 hosts that stop receiving cause about 600.
 constexpr size_t kMostReports = 1024;
+// Pairs remembered after their eviction. They matter only in a slow cut, which breaks few, and they too are gossiped.
+constexpr size_t kMostSettledPairs = 16;
 // Further room for reports within a host, since a host with none is taken to confirm that its ranks are alive.
 constexpr size_t kMoreReportsWithinHosts = 512;
 

@@ -109,7 +109,7 @@ class DetectorJob {
 
   std::future<Incarnation> start(Process& process, Duration patience = kTestPatience) {
     process.detector = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
-                                                      std::move(process.socket), process.counters, process.told);
+                                                         std::move(process.socket), process.counters, process.told);
     return std::async(std::launch::async, [&process, patience] { return process.detector->join(now() + patience); });
   }
 

@@ -95,7 +95,7 @@ TEST(FailureDetector, AnImpairmentDelaysAVerdictOnItsWayToAnotherHost) {
 TEST(FailureDetector, AWitnessThatExitsOnHearingAVerdictHasPassedItOnDespiteAnImpairment) {
   DetectorJob job(4, 2, {kSilenceIsFine, "HALYARD_IMPAIR=delay=200ms"});
   const Child child(job, 0);
-  const Child note_alive(job, 1, Child::Manner::kExitsOnAVerdict);
+  const Child observer(job, 1, Child::Manner::kExitsOnAVerdict);
   auto third = job.start(job[2]), fourth = job.start(job[3]);
   third.get(), fourth.get();
   child.signal(SIGKILL);

@@ -1,7 +1,7 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
-//        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks on 1,000 hosts
-//        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
+//        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks on 1,000
+//        hosts membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
 //        membership_sim losses [SEED]  how long spares take, and who else is lost, when up to a tenth of 1,000 hosts go
 #include <cmath>
 #include <string>
