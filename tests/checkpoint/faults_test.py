@@ -60,7 +60,9 @@ class Workload(Job):
         assert condition(), f"the job ended before {what}: {str(self)[-3000:]}"
 
     def await_save_after(self, step):
-        self.until(lambda: self.newest_saved() > step, f"a save after step {step}")
+        """Waits for every rank's report, since then all that they printed earlier has arrived too."""
+        self.until(lambda: len({rank for rank, rest in self.events("saved") if int(rest.split()[0]) > step}) == self.ranks,
+                   f"a save after step {step}")
 
     def kill_and_await_restore(self, *ranks):
         """Returns the newest step that had been reported as saved."""
@@ -151,7 +153,9 @@ class Losses(Test):
 
     def test_a_failure_during_set_up_or_before_the_first_checkpoint_goes_back_to_the_initial_state(self):
         for death in "0,0,setup,0,0", "2,0,setup,1,0", "1,0,loop,0,0", "0,0,loop,0,300", "3,0,step,7,0":
-            job = self.start(4, restarts=1, every=50, steps=60, step_us=200, die=death).finish()
+            job = self.start(4, restarts=1, every=10**9, step_us=200, stop=self.stop, die=death)
+            job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("restored")), "the replacement's restore")
+            self.finish(job)
             self.assertEqual(job.latest_restores(), {(0, "start")}, death)
 
     def test_a_replacement_that_keeps_other_memory_is_refused_everywhere(self):

@@ -42,7 +42,9 @@ program checkpoint_test
   if (total /= steps*(steps - 1)/2) print *, 'WRONG: the total is', total
   if (any(nint(u(1:n)) /= [(modulo(int(block%first(1)) + i - 2 - steps, cells), i=1, n)])) print *, 'WRONG: ', u
   call halyard_checkpoint_destroy(checkpoint)
+  call halyard_grid_destroy(grid)
   call halyard_finalize()
+  deallocate (u)
 
 contains
 
