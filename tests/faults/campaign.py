@@ -36,6 +36,7 @@ PARTS = {
     "spares": [
         *[(1, "spares --rounds 3")] * 4,
         *[(1, "spares --rounds 3 --groups 2")] * 2,
+        *[(1, "spares --rounds 3 --every 2 --rate 10")] * 2,  # most of the state is then unchanged at each save
         (1, "spares --rounds 3 --loss 0.01"),
         (1, "spares --rounds 3 --impair history=0.01"),
         (1, "spares --rounds 3 --hosts 5 --ranks 5 --state 4MiB"),

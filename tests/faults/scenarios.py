@@ -137,13 +137,13 @@ def hosts(setting, kinds=",".join(host_faults.KINDS), rounds=1, hosts=8, ranks=1
 
 @scenario()
 def spares(setting, kinds=",".join(spare_faults.KINDS), rounds=1, hosts=7, spares=3, ranks=14, groups=1, rate=40,
-           state="2MiB", megabits=400, compress="on", loss=0.0, impair=""):
+           state="2MiB", every=40, megabits=400, compress="on", loss=0.0, impair=""):
     """Hosts are lost, paused, cut off and drained while the stencil load runs, and spares take their ranks."""
     network = Network(hosts + spares)
     for machine in network:  # so that a save, a restore and a rebuild each last long enough to be hit
         machine.throttle(f"{megabits}mbit")
         machine.add_firewall(loss)
-    options = {"groups": groups, "rate": rate, "strip-bytes": "16K", "state-bytes": state, "checkpoint-every": rate}
+    options = {"groups": groups, "rate": rate, "strip-bytes": "16K", "state-bytes": state, "checkpoint-every": every}
     # A move that no fault explains would be a false failure, and on a shared machine any host can seem slow.
     settings = {"HALYARD_COMPRESS": compress, "HALYARD_MOVE_SLOW_HOSTS": "off", "HALYARD_IMPAIR": impair}
     job = MovingJob(setting, network, hosts, ranks, options, settings).start_all()
