@@ -91,12 +91,16 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [schedulers-and-packages](schedulers-and-packages.md) | How does a job find itself under Slurm, and how were the packages tried? |
 | [other-launchers](other-launchers.md) | How does a job start under MPI or Slurm? |
 | [status-page](status-page.md) | How do the tools see into a stopped process? |
+| [debugging](debugging.md) | How does a rank keep its output, its core dump, and its place through Ctrl-Z? |
 | [late-rank](late-rank.md) | How does `halyard why` find the late rank? |
 
 | Testing | |
 |---|---|
 | [breaking-the-data-path](breaking-the-data-path.md) | The link simulator, and which planted bugs the tests notice |
 | [fault-checking](fault-checking.md) | `halyard check`: faults on real processes |
+| [checking-checkpoints](checking-checkpoints.md) | How does `halyard check` judge compression, checkpoints and spares, and which bugs does it notice? |
+| [campaign-record](campaign-record.md) | The counts of the fault campaigns |
+| [build-time](build-time.md) | Where did 16 CPU-minutes of compiling go? |
 | [outside-audit](outside-audit.md) | An audit that does not know the code |
 | [attacking-the-code](attacking-the-code.md) | What a hostile reading found |
 | [thread-sanitizer](thread-sanitizer.md) | What it is told, and why |

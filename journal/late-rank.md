@@ -56,3 +56,5 @@ These were weighed on paper, against the cases that are now in `tests/inspect`. 
 
 A rank counts as waiting if any of its threads waits, so a "deadlock" may be one that another thread will break. A word
 whose writers vary, such as a lock's, can be laid at the door of an earlier writer that happens to be running.
+
+Since this was written, a *footprint* has become `RecentWrite`, a *milestone* `ProgressCounter`, and a guess *by habit* one from past writes.

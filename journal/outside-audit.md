@@ -191,3 +191,7 @@ had failed, the run would have printed a traceback and could still have passed. 
 The four parts on sixteen machines then passed, each run once, and the witnesses found just the faults of the plans. Their packets held 60,000 bytes this time,
 so that puts could go as two halves. No counter says how many did. The slowest failed quiet with large puts took 0.36 s, after 0.68 s at 337f265 and 0.41 s at
 d119bba. The packets changed along with the code, so the difference cannot be credited to either.
+
+Since this was written, a *scene* has become a scripted case, a *puppet* the scripted client, a *chapter* a phase, a *desk* a peer area, a *letter* a message, the *drummer*
+the background writer, the *sentries* the waiting threads, a *bequest* the abandoned puts, the *errands* the rare calls, a *habit* a variant, a *nap* a passive spell, a *ghost*
+a zombie host, and a *witness* the network monitor.

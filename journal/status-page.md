@@ -66,3 +66,5 @@ they start, since looking it up afterwards would miss one that crashes at once. 
 a file, because a job promises to leave nothing behind.
 
 The tests parse the traces as JSON and check their events. Perfetto itself was not at hand, so none has been opened in it.
+
+Since this was written, a *vigil* has become `WaitRecorder`, a *footprint* `RecentWrite`, a *milestone* `ProgressCounter`, an *arrear* `OverdueAck`, and a *pulse* `LivenessStamp`.

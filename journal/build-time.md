@@ -1,0 +1,36 @@
+# Where the build's time went
+
+**The problem.** `make demo` took 16 to 23 CPU-minutes, which is about ten minutes on a laptop's two cores, and the command was 131 MB. The aim was
+under 8 CPU-minutes, while the code grew by about half.
+
+Each figure is user plus system time for a fresh build with GCC 12, with a wrapper timing each compiler run. Each is one run, on a machine that was busy with
+other builds. The same file's time varied by up to a third between runs, so small differences mean nothing.
+
+| Step | CPU-seconds |
+|---|--:|
+| At c4cb0f9, by Ninja's log | 940 |
+| fmt as a library, `-g1`, JSON behind one small header, CLI11 only in `tools/cli` (919b512) | 526 |
+| Precompiled standard headers; the library's code generated once; less optimisation for the launcher and the command line (09e1a12) | 360 |
+| The same, once the codec, the grid, checkpoints and spares had been added (71a0fa7) | 544 |
+| The launcher and the command line compiled in batches, and only the demo's programs built. This figure includes running the demo (cba90d3). | 444 |
+
+The command is now 6.8 MB.
+
+## The choices
+
+- **JSON.** nlohmann-json took about 4 s in each of 14 files. The reports only build values, so `tools/common/json.h` hides the library behind a pointer, and
+  keeps its brace syntax. Only the reading of `halyard check`'s records still uses it directly. The layer check keeps both it and CLI11 where they are.
+- **Code generation.** The library's objects held both link-time and plain code, so each function was optimised twice. Only the tests need the plain code.
+  That and the precompiled headers took the library's objects from 191 s to 103 s.
+- **Precompiled headers** hide missing includes, and clang-tidy cannot read GCC's. So `make tidy` configures a tree without them, which checks the includes too.
+  They are off under a compiler cache, which cannot store such compilations.
+- **Batches** (a unity build) gain most where files share large templates. Compiled as one file, `tools/inspect` took 10 s for 18, and `tools/check` 30 s for 40, which was
+  not worth it. The launcher had taken 102 s and the command line 48 s. We did not try the library: private names would then have to differ across each layer.
+  The batches are on in every build, so that a clash of names shows at once, and not only in a user's.
+
+## Wrong guesses
+
+- That one precompiled header could serve `-O1` and `-O2` targets. GCC accepts it, and then crashes in an optimisation pass. A source with options of its own is
+  now left out of its target's header automatically.
+- That a header costs nothing to precompile. Each takes 4 to 8 s, so small targets share one.
+- CMake lists the precompiled header among an object library's objects, and the linker then chokes on it. It is filtered out.

@@ -1,0 +1,58 @@
+# The fault campaigns
+
+What `tests/faults/campaign.py` found. [docs/testing.md](../docs/testing.md) describes the scenarios.
+
+@NEW@
+## With the load of puts
+
+It ran at commit `646d0bd`, with seeds from 1600, on 28 cores. There was no violation and no false failure. "Running
+again" includes the time for which the fault itself, or a rank that computes, held the recovery up.
+
+| Fault | Count | Slowest answer, s | Running again by, s |
+|---|--:|--:|--:|
+| brief-cut | 39 |  |  |
+| cut-between-two | 39 | 2.48 | 3.593 |
+| cut-in-recovery | 39 | 2.501 | 4.301 |
+| cut-pair-all | 25 | 2.592 |  |
+| cut-pair-data | 25 | 2.913 |  |
+| cut-pair-large | 25 | 2.685 |  |
+| deaf-host | 39 | 2.534 | 4.43 |
+| even-split | 26 | 2.515 |  |
+| half-deaf-host | 39 | 2.407 | 3.87 |
+| held-frames | 39 | 2.421 | 8.168 |
+| host-0-gone | 39 | 2.396 | 4.609 |
+| host-gone | 40 | 2.38 | 4.754 |
+| host-pause-1.5s | 24 |  |  |
+| host-pause-2.2s | 18 | 2.308 | 2.985 |
+| host-pause-4s | 21 | 2.36 | 4.675 |
+| kill | 158 | 0.165 | 3.82 |
+| kill-in-recovery | 49 | 0.157 | 2.665 |
+| kill-storm | 39 | 0.499 | 2.366 |
+| mute-host | 39 | 2.333 | 4.583 |
+| overlapping-cut | 39 | 2.516 | 4.339 |
+| pause-1.5s | 74 |  |  |
+| pause-10s | 49 | 2.452 | 3.074 |
+| pause-2.2s | 48 | 2.235 | 2.69 |
+| pause-full-window | 51 | 2.386 | 3.142 |
+| pause-in-recovery | 49 | 2.437 | 3.609 |
+| pause-mid-copy | 50 | 2.379 | 2.879 |
+| quick-restart | 49 | 0.124 | 3.405 |
+| replaced-and-woken | 39 | 2.407 | 3.98 |
+| silent-cut | 117 | 2.538 | 7.491 |
+| all | 1,327 | | |
+
+Most of these jobs had 8 to 16 ranks on 1 to 8 hosts.
+
+Below, the three runs with no faults but loss, the link simulator and all fuzzers but that of datagrams are from `64f3c86`, which differs only in membership.
+
+| Also | Result |
+|---|---|
+| 216 hosts of one rank each; most cuts and losses took 21 hosts | 16 of the faults above |
+| No false verdict, with 64 ranks on 8 hosts | 725 s: computing 125, loss 120; dead paths, a saturated link, a full queue and busy cores 90 each; pauses of ranks and of hosts 60 each |
+| 64 ranks under `drop=0.001,dup=0.001,jitter=2ms,reset=0.0001` | 102,935,513 puts, 1,512,770 of them 64 KiB strips |
+| The same at 10% drop, for 30 s | 5,190,413 puts |
+| 64 ranks on 8 hosts, 1% real loss, for 30 s | 2,634,208 puts, through 20,822 reset connections |
+| A black-holed path, three times | The slowest steps took 20 ms each. |
+| The link simulator | 100,000 seeds; as many in which quiets fail; and as many in which puts are halved too |
+| libFuzzer on frames, handshakes, datagrams and the rendezvous | 10 minutes each |
+| The stranger, with 4,000 silent connections at each TCP port of host 0 | The job ran on, and replaced a host meanwhile. |

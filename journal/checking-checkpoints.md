@@ -1,0 +1,45 @@
+# Judging compression, checkpoints and spares
+
+**The problem.** `halyard check` knew only puts. The promises Exact, Saved and Apart, and the rules for spares and drains, were tested only by those who wrote the features.
+The judge was to be written from the contract and the public headers, and to read nothing but records.
+
+## The choices
+
+- **A second load, not more kinds of traffic in the first.** The load of puts recovers by hand, and its seeds and timings are those of existing fault tests, which must not change.
+- **State that any process can verify.** A real stencil's state can be checked only by running it again without faults, and then a difference says nothing about which restore was wrong.
+  Here the state is a function of the rank, the step, and a digest of the epoch in which each step was computed. So every restore is checked at once, byte for byte. The digest makes a step differ
+  from its own repetition, which is how a dead incarnation's late shard would show.
+- **Losses are counted from who is missing, not from the list of faults.** At each epoch the members gather their incarnations and hosts. A checkpoint must survive if the processes that
+  held it and are no longer there lie on no more hosts than its level names. This needs no clocks, and one host's records suffice. It is lenient in one way: a rebuild counts only once it has been reported.
+- **Faults name machines.** Once spares exist, "host 3" is a different machine at different times. Naming the index would let a fault on the old machine excuse a false failure on the new one.
+- **The phase that a fault hit is worked out from the records,** not taken from the fault's name. That was needed: of 39 faults that aimed at a rebuild, at most 19 hit one, because the library
+  waits up to 0.5 s for the rebuild inside the restore. One run now has 16 MiB of state on a slow link, to stretch it.
+- **Power loss** is ext4's shutdown call on a loop device, without a flush of the journal. Killing the job alone leaves the page cache, and would pass with no `fsync` at all.
+
+## Which bugs it notices
+
+`check.PlantedBugs` keeps the first group in the test suite, by preloading a library. Unit tests on altered records cover two launchers with one index, two processes with one incarnation,
+members with different steps, and a group that does not recover or finish. The second group was planted by hand in the library, once.
+
+| Planted bug | Reported as |
+|---|---|
+| Signalling NaNs are made quiet; subnormals are flushed; negative zero loses its sign | Exact, each |
+| One byte of an array is not kept; a step is reported saved too soon | Saved, each |
+| A group stands still after a verdict in another | Apart |
+| A kill is recorded as a drain | Drain |
+| The parity shard is zeros | Saved, when two hosts were lost |
+| A member reports a checkpoint saved without waiting for the others | Saved, in eight losses during a save |
+| A file is not synced; a directory is not synced | `power-loss` fails, each |
+
+## What it found
+
+No wrong byte, lost checkpoint, repeated step or late answer. [The counts](campaign-record.md).
+
+One fault in the launcher, in 4 of the first campaign's 10 runs with spares. Two machines that had held one index in turn came back at the same moment, one of them serving the rendezvous.
+Its new hub had not yet heard that the job was running, took them for a mistaken duplicate, and ended one for good. That refusal is now final only after 10 s. The same seeds then passed.
+
+## Wrong guesses
+
+- The first run reported thousands of wrong bytes. The load varies the rounding mode between ranks, and the epoch's name was a time multiplied by a million, which then differed by one.
+- The first state changed wholly between any two saves, so it did not exercise saves that send only what has changed. Two runs now save at every second step.
+- Not covered: moves off a slow host, which these runs switch off; directories local to each host; real machines; and compression between different kinds of processor.
