@@ -14,7 +14,7 @@ FULL_LINK = {"rate": "30mbit", "packets": 100, "burst": "32k", "latency": "50ms"
 class AuditJob(Job):
     """Its first two hosts both serve the rendezvous, and one more machine is kept in `spare`."""
 
-    def __init__(self, options, restarts=10000, wrapper=(), launched=True):
+    def __init__(self, options, restarts=10000, wrapper=(), launched=True, launcher_options=()):
         folder = pathlib.Path(options.records)
         folder.mkdir(parents=True, exist_ok=True)
         if any(folder.iterdir()):
@@ -25,13 +25,14 @@ class AuditJob(Job):
         super().__init__(options.hosts, options.hosts * options.ranks_per_host, machines, folder, options.halyard)
         self.options, self.restarts, self.size = options, restarts, self.ranks
         self.program = [*wrapper, options.client, folder, options.teams, options.seed, "inf", *options.variants]
+        self.launcher_options = launcher_options
         self.tail = records.Tail(folder)
         self.rendezvous = ",".join(f"{machine.address}:7000" for machine in machines[:2])
         for host in range(options.hosts if launched else 0):
             self.launch(host)
 
     def launch(self, host):
-        return super().launch(host, "run", "--restarts", self.restarts, program=self.program)
+        return super().launch(host, "run", "--restarts", self.restarts, *self.launcher_options, program=self.program)
 
     def ranks_on(self, *hosts):
         return [rank for rank in range(self.size) if rank // self.options.ranks_per_host in hosts]

@@ -35,7 +35,7 @@ def no_restarts(job):
 
 
 def lost_for_good(job):
-    """Nobody starts the rendezvous's host again."""
+    """Nobody starts the rendezvous's host again, and the survivors may not take its ranks."""
     with faults.noted(job.folder, "lost host", job.ranks_on(0), "all"):
         send_signal(job.everything_on(0), signal.SIGKILL)
 
@@ -61,7 +61,9 @@ def main():
     folder, passed = pathlib.Path(options.records), []
     for ending in (halves, no_restarts, lost_for_good):
         options.records, options.teams = folder / ending.__name__, 1
-        passed.append(attempt(AuditJob(options, restarts=0 if ending is no_restarts else 100), ending))
+        job = AuditJob(options, restarts=0 if ending is no_restarts else 100,
+                       launcher_options=["--max-guests", 0] * (ending is lost_for_good))
+        passed.append(attempt(job, ending))
     return 0 if all(passed) else 1
 
 

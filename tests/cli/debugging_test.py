@@ -51,7 +51,7 @@ class Suspending(StepperTest):
         for _ in range(2):
             for job, pids in jobs:
                 job.process.send_signal(signal.SIGTSTP)
-                until(lambda: all(map(is_stopped, [job.process.pid, *pids.values()])), "the job to stop")
+                until(lambda: all(map(is_stopped, [job.process.pid, *pids.values()])), lambda: f"the job to stop: {job}")
             time.sleep(4)  # twice the failure timeout
             for job, pids in jobs:
                 job.process.send_signal(signal.SIGCONT)

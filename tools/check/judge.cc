@@ -4,16 +4,16 @@
 
 namespace halyard::check {
 
-Judgement judge(const Records& records, const JudgeOptions& terms) {
+Judgement judge(const Records& records, const JudgeOptions& options) {
   Judgement judgement;
-  if (records.logs.empty() && !terms.may_be_empty)
+  if (records.logs.empty() && !options.may_be_empty)
     judgement.violations.push_back({"Records", "no process left a record"});
   judge_data(records, judgement);
-  judge_checkpoints(records, terms, judgement);
-  if (terms.faults_known) {
+  judge_checkpoints(records, options, judgement);
+  if (options.faults_known) {
     judge_apart(records, judgement);
-    judge_answers(records, terms, judgement);
-    judge_failures(records, terms, judgement);
+    judge_answers(records, options, judgement);
+    judge_failures(records, options, judgement);
   }
   return judgement;
 }

@@ -52,14 +52,14 @@ struct JudgeOptions {
 };
 
 // The records may be those of some hosts only, and may lack their traffic.
-Judgement judge(const Records& records, const JudgeOptions& terms);
+Judgement judge(const Records& records, const JudgeOptions& options);
 
 // Its parts, each in a file of that name.
 void judge_data(const Records& records, Judgement& judgement);
 void judge_checkpoints(const Records& records, const JudgeOptions& options, Judgement& judgement);
 void judge_apart(const Records& records, Judgement& judgement);
-void judge_answers(const Records& records, const JudgeOptions& terms, Judgement& judgement);
-void judge_failures(const Records& records, const JudgeOptions& terms, Judgement& judgement);
+void judge_answers(const Records& records, const JudgeOptions& options, Judgement& judgement);
+void judge_failures(const Records& records, const JudgeOptions& options, Judgement& judgement);
 
 std::string describe(const Process& process);
 

@@ -24,8 +24,8 @@ bool enters_recovery(const Event& event) { return event.kind == Kind::kRecoverin
 
 class AnswerJudge {
  public:
-  AnswerJudge(const Records& records, const JudgeOptions& terms, const Fault& fault, Judgement& judgement)
-      : records_(records), fault_(fault), start_(fault.at - terms.skew), judgement_(judgement), answer_{fault} {}
+  AnswerJudge(const Records& records, const JudgeOptions& options, const Fault& fault, Judgement& judgement)
+      : records_(records), fault_(fault), start_(fault.at - options.skew), judgement_(judgement), answer_{fault} {}
 
   Answer judge();
 
@@ -187,9 +187,9 @@ void AnswerJudge::time_recovery(const ProcessLog& log, UnixTime told) {
 
 }  // namespace
 
-void judge_answers(const Records& records, const JudgeOptions& terms, Judgement& judgement) {
+void judge_answers(const Records& records, const JudgeOptions& options, Judgement& judgement) {
   for (const Fault& fault : records.faults) {
-    judgement.answers.push_back(AnswerJudge(records, terms, fault, judgement).judge());
+    judgement.answers.push_back(AnswerJudge(records, options, fault, judgement).judge());
     judgement.answers.back().phase = phase_at(records, fault);
   }
 }

@@ -21,7 +21,7 @@ bool spans_job(const Event& told) {
 
 class FailureJudge {
  public:
-  FailureJudge(const Records& records, const JudgeOptions& terms, Judgement& judgement);
+  FailureJudge(const Records& records, const JudgeOptions& options, Judgement& judgement);
 
   void judge_reports(const ProcessLog& log);
   void judge_claims();
@@ -41,15 +41,15 @@ class FailureJudge {
   bool group_was_hurt(const Range& group, UnixTime from, UnixTime to) const;
 
   const Records& records_;
-  const JudgeOptions& terms_;
+  const JudgeOptions& options_;
   Judgement& judgement_;
   std::multimap<int, const ProcessLog*> logs_;  // by rank
   std::map<Process, Claim> claims_;
   UnixTime abandoned_ = std::numeric_limits<UnixTime>::max();  // when a survivor first gave up, dooming the job
 };
 
-FailureJudge::FailureJudge(const Records& records, const JudgeOptions& terms, Judgement& judgement)
-    : records_(records), terms_(terms), judgement_(judgement) {
+FailureJudge::FailureJudge(const Records& records, const JudgeOptions& options, Judgement& judgement)
+    : records_(records), options_(options), judgement_(judgement) {
   for (const ProcessLog& log : records.logs) {
     logs_.emplace(log.process.rank, &log);
     const Event* ended = log.first(Kind::kEnded);
@@ -66,7 +66,7 @@ void FailureJudge::claim(const Process& process, UnixTime time, std::string sour
 bool FailureJudge::explained(const Process& process, UnixTime started, UnixTime time) const {
   return std::ranges::any_of(records_.faults, [&](const Fault& fault) {
     const bool in_time = time <= fault.until + kAnswerSeconds || (fails_all(fault) && started < fault.at);
-    return may_fail(fault) && hits(fault, process, started) && time >= fault.at - terms_.skew && in_time;
+    return may_fail(fault) && hits(fault, process, started) && time >= fault.at - options_.skew && in_time;
   });
 }
 
@@ -86,7 +86,7 @@ bool FailureJudge::has_left(const Process& process, UnixTime time) const {
     const ProcessLog& log = *item.second;
     const Event* ended = log.first(Kind::kEnded);
     const bool may_be_it = log.process == process || log.process.incarnation < 0;
-    return may_be_it && ended && ended->time <= time + terms_.skew;
+    return may_be_it && ended && ended->time <= time + options_.skew;
   });
 }
 
@@ -120,7 +120,7 @@ void FailureJudge::judge_reports(const ProcessLog& log) {
       claim(log.process, event->time, source);
     } else if (event->cause == kRecoveringCause) {
       const bool has_a_cause =
-          spans_job(*event) || group_was_hurt(joined->group, epoch_start - terms_.skew, event->time + kAnswerSeconds);
+          spans_job(*event) || group_was_hurt(joined->group, epoch_start - options_.skew, event->time + kAnswerSeconds);
       if (!has_a_cause) judgement_.false_failures.push_back(fmt::format("at {:.3f} {}", event->time, source));
     } else {
       claim(event->process, event->time, source);
@@ -163,8 +163,8 @@ void judge_identities(const Records& records, Judgement& judgement) {
 
 }  // namespace
 
-void judge_failures(const Records& records, const JudgeOptions& terms, Judgement& judgement) {
-  FailureJudge judge(records, terms, judgement);
+void judge_failures(const Records& records, const JudgeOptions& options, Judgement& judgement) {
+  FailureJudge judge(records, options, judgement);
   for (const ProcessLog& log : records.logs) {
     judge.judge_reports(log);
     judge.judge_end(log);

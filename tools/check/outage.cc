@@ -37,7 +37,7 @@ std::vector<Outage> find_outages(const Records& records) {
   for (const ProcessLog& log : records.logs) add_outages(log, each);
   std::ranges::sort(each, {}, &Outage::first_told);
 
-  // Processes that never resume have outages of no length, so a short gap does not part two.
+  // Processes that never resume have outages of no length, so a short gap does not separate two.
   constexpr double kGap = 0.3;
   std::vector<Outage> merged;
   for (const Outage& outage : each) {

@@ -95,9 +95,9 @@ std::string outage_line(const Outage& outage) {
 
 }  // namespace
 
-std::string report_as_text(const Records& records, const JudgeOptions& terms, const Judgement& judgement) {
+std::string report_as_text(const Records& records, const JudgeOptions& options, const Judgement& judgement) {
   std::string text = fault_table(judgement);
-  if (!terms.faults_known) {
+  if (!options.faults_known) {
     for (const Outage& outage : find_outages(records)) text += outage_line(outage);
     text += "Answers and false failures are not judged without the faults; see --judge.\n";
   }
@@ -112,7 +112,7 @@ std::string report_as_text(const Records& records, const JudgeOptions& terms, co
                             judgement.false_failures.size());
 }
 
-std::string report_as_json(const Records& records, const JudgeOptions& terms, const Judgement& judgement) {
+std::string report_as_json(const Records& records, const JudgeOptions& options, const Judgement& judgement) {
   std::map<std::string, uint64_t> counters;
   for (const ProcessLog& log : records.logs)
     for (const auto& [name, value] : log.events.back().counters) counters[name] += value;
@@ -122,7 +122,7 @@ std::string report_as_json(const Records& records, const JudgeOptions& terms, co
               {"violations", judgement.violations.size()},
               {"false_failures", judgement.false_failures.size()},
               {"slowest_answer_s", to_millisecond(slowest_answer(judgement))},
-              {"failures_judged", terms.faults_known},
+              {"failures_judged", options.faults_known},
               {"bytes", judgement.bytes},
               {"strips", judgement.strips},
               {"matched_batches", judgement.matched_batches},
@@ -136,9 +136,9 @@ std::string report_as_json(const Records& records, const JudgeOptions& terms, co
               {"complaints", complaints(judgement)}};
   Json details = Json::array();
   for (const Answer& answer : judgement.answers) details.push_back(json_of(answer));
-  if (!terms.faults_known)
+  if (!options.faults_known)
     for (const Outage& outage : find_outages(records)) details.push_back(json_of(outage));
-  report.set(terms.faults_known ? "answers" : "outages", details);
+  report.set(options.faults_known ? "answers" : "outages", details);
   return report.dump() + '\n';
 }
 

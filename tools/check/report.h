@@ -7,7 +7,7 @@
 
 namespace halyard::check {
 
-std::string report_as_text(const Records& records, const JudgeOptions& terms, const Judgement& judgement);
-std::string report_as_json(const Records& records, const JudgeOptions& terms, const Judgement& judgement);
+std::string report_as_text(const Records& records, const JudgeOptions& options, const Judgement& judgement);
+std::string report_as_json(const Records& records, const JudgeOptions& options, const Judgement& judgement);
 
 }  // namespace halyard::check

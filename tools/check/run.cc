@@ -26,9 +26,9 @@ struct Outcome {
 
 Outcome judge_and_report(const Options& options, const std::vector<fs::path>& places) {
   const Records records = load_records(places);
-  const Judgement judgement = judge(records, options.terms);
+  const Judgement judgement = judge(records, options.judging);
   return {judgement.violations.empty() && judgement.false_failures.empty(),
-          (options.json ? report_as_json : report_as_text)(records, options.terms, judgement)};
+          (options.json ? report_as_json : report_as_text)(records, options.judging, judgement)};
 }
 
 // Records of an earlier run would be judged with this one's.
@@ -79,9 +79,9 @@ int run(Options options) {
     return run_worker(parse_workload(options.worker), static_cast<int>(parse_integer(rank ? rank : "", 0, INT_MAX)));
   }
   const Workload& given = options.workload;
-  if (!std::isfinite(given.seconds + given.rate + given.round + options.terms.skew))
+  if (!std::isfinite(given.seconds + given.rate + given.round + options.judging.skew))
     fail(HALYARD_INVALID_ARGUMENT, "--seconds, --rate, --round and --skew must be finite");
-  options.terms.faults_known = std::ranges::count(options.faults, "outside") == 0;
+  options.judging.faults_known = std::ranges::count(options.faults, "outside") == 0;
   if (!options.records_to_judge.empty()) {
     const Outcome outcome = judge_and_report(options, options.records_to_judge);
     fmt::print("{}", outcome.report);
@@ -103,10 +103,10 @@ int run(Options options) {
     throw;
   }
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
-  options.terms.may_be_empty = options.job.hosts > 1;
+  options.judging.may_be_empty = options.job.hosts > 1;
   const Outcome outcome = judge_and_report(options, {workload.records});
   const bool right = outcome.right && status == 0;
-  if (keep || !right || !options.terms.faults_known)
+  if (keep || !right || !options.judging.faults_known)
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
   else
     fs::remove_all(workload.records);

@@ -27,7 +27,7 @@ Sender::Sender(Epoch& epoch, size_t channel, SenderResources& resources)
       random_{epoch.workload.seed, epoch.id, static_cast<uint64_t>(receiver_), channel} {}
 
 void Sender::send_batch() {
-  quiet(receiver_);  // takes back the buffers that the last batch lent
+  quiet(receiver_);  // takes back the source buffers of the last batch
   const Batch batch(epoch_.workload.seed, {epoch_.id, epoch_.channels.self(), receiver_, sent_},
                     epoch_.workload.batch_bytes);
   batch.fill(resources_.source.get());
@@ -89,7 +89,7 @@ void Sender::send_relayed(const Batch& batch, uint64_t* signals) {
   signal({signals, batch.signalled});
 }
 
-// Signals and both forms of atomic meet on the pool, from several senders and over every kind of path.
+// Signals and both forms of atomic all update the pool, from several senders and over every kind of path.
 void Sender::add_to_pool(uint64_t amount) {
   uint64_t* pool = &epoch_.channels.shared().pools[epoch_.round % 2];
   switch (random_.below(3)) {
