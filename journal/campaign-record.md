@@ -2,7 +2,60 @@
 
 What `tests/faults/campaign.py` found. [docs/testing.md](../docs/testing.md) describes the scenarios.
 
-@NEW@
+## With the stencil load, spares and checkpoints
+
+`campaign.py --parts spares --cores 14 --seed 300`, on the code at `cba90d3`, beside other work that kept the machine's load near 80. All 18 runs passed, with no
+violation and no false failure. Most jobs had 14 ranks on 7 hosts, and 3 spares, all namespaces of one machine. Two earlier campaigns had seeds from 100: the first
+[found a fault in the launcher](checking-checkpoints.md#what-it-found), and the second passed, with 787 faults.
+
+"Running again" includes any second fault, and for `host-lost` the 10 s for which a job with no spare waits for one. A `hand-over` is counted for each rank that moves,
+and `spares-lost` hits no rank. Without those two, there were 823 faults.
+
+| Fault | Count | Slowest answer, s | Running again by, s |
+|---|--:|--:|--:|
+| drain | 33 |  |  |
+| hand-over | 63 |  |  |
+| host-0-lost | 33 | 2.336 | 3.073 |
+| host-lost | 222 | 2.413 | 14.611 |
+| host-lost-for-long | 1 | 2.202 | 20.112 |
+| host-paused-for-long | 1 | 2.121 | 20.81 |
+| kill | 49 | 0.039 | 3.79 |
+| kill-in-recovery | 7 | 0.0 | 2.574 |
+| kill-in-restore | 7 |  | 0.203 |
+| kill-in-save | 7 | 0.026 | 0.143 |
+| long-cut-pair | 1 | 2.406 | 23.38 |
+| long-unrelated-pair | 1 |  |  |
+| lost-before-the-verdict | 33 | 2.316 | 3.125 |
+| lost-in-drain | 33 | 2.39 | 2.962 |
+| lost-in-rebuild | 45 | 2.429 | 9.519 |
+| lost-in-restore | 45 | 2.251 | 9.428 |
+| lost-in-save | 33 | 2.387 | 2.917 |
+| lost-in-takeover | 33 |  | 2.951 |
+| pause-1.5s | 7 |  |  |
+| pause-2.2s | 7 | 2.217 | 2.365 |
+| pause-in-recovery | 7 | 0.0 | 3.58 |
+| pause-in-save | 7 | 2.254 | 2.813 |
+| paused-and-replaced | 33 | 2.34 | 2.893 |
+| power-loss | 40 |  |  |
+| preemption | 66 |  |  |
+| quick-restart | 6 | 0.016 | 3.341 |
+| spare-on-each-side | 33 | 2.562 | 3.126 |
+| spares-lost | 33 |  |  |
+| two-hosts-lost | 33 | 2.341 | 3.101 |
+| all | 919 | | |
+
+| With checkpoints | Count |
+|---|--:|
+| faults in rebuild | 19 |
+| faults in restore | 75 |
+| faults in save | 551 |
+| faults in steps | 170 |
+| faults in takeover | 56 |
+| steps | 852,724 |
+| restores that had to succeed | 674 |
+| clean drains | 124 |
+| apart checks | 231 |
+
 ## With the load of puts
 
 It ran at commit `646d0bd`, with seeds from 1600, on 28 cores. There was no violation and no false failure. "Running

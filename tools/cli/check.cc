@@ -93,7 +93,8 @@ void halyard::add_check_command(CLI::App& app, int& exit_status) {
   command.add_option("--judge", options->records_to_judge, "Run nothing, and judge these records and *.faults files")
       ->type_name("PATH")
       ->check(CLI::ExistingPath.description(""));
-  command.add_option("--skew", options->judging.skew, "How many seconds the hosts' clocks may differ by")->type_name("S");
+  command.add_option("--skew", options->judging.skew, "How many seconds the hosts' clocks may differ by")
+      ->type_name("S");
   command.add_option("--machine", options->workload.machine, "What *.faults files call this machine [its host name]")
       ->type_name("NAME");
   add_load_options(command, *options);
