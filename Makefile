@@ -6,7 +6,7 @@ CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 SOURCES = $(shell git ls-files '*.c' '*.cc' '*.h')
 
-.PHONY: all setup demo test test-quick install docs deb release format check-format tidy clean
+.PHONY: all setup demo test-programs test test-quick install docs deb release format check-format tidy clean
 
 all: setup
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=OFF $(CMAKE_FLAGS) >/dev/null
@@ -23,14 +23,18 @@ demo: setup
 	@echo
 	@$(BUILD)/bin/halyard bench halo -n 8 --seconds 3
 
-test:
+test-programs:
 	@scripts/install-packages build test
 	@cmake -S . -B $(BUILD) -G Ninja -DHALYARD_TESTS=ON $(CMAKE_FLAGS) >/dev/null
 	@cmake --build $(BUILD) -j $(JOBS)
+
+test: test-programs
 	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
 
-test-quick:
-	@$(MAKE) --no-print-directory test CTEST_FLAGS="--tests-regex '^($$(grep -v '^#' tests/quick-tier.txt | paste -sd '|'))\$$\$$' $(CTEST_FLAGS)"
+# grep chooses the tests, because CTest's own regular expressions may have only nine pairs of parentheses.
+test-quick: test-programs
+	@names=$$(ctest --test-dir $(BUILD) -N | sed -n 's/^ *Test *#[0-9]*: //p' | grep -Exf tests/quick-tier.txt | paste -sd '|'); \
+	  ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error -R "^($$names)\$$" $(CTEST_FLAGS)
 
 install: all
 	@mkdir -p $(DESTDIR)$(PREFIX) 2>/dev/null && test -w $(DESTDIR)$(PREFIX) || \
