@@ -1,5 +1,7 @@
 # What a step costs when the cache has gone cold
 
+The copy that depended on a pause has since been [removed](network-modes.md).
+
 *A rhythm is how often a program sends. The cold copy is now called a non-temporal copy, the depot the staging buffer, and the lease the hand-off delay.*
 
 Paced at 200 steps a second over TCP, a step cost 505 µs of CPU against the floor's 341. With 216 ranks on 27 cores, Halyard made 0.72x the floor's steps.

@@ -1,5 +1,7 @@
 # Two halves cost less than one strip
 
+A filled gap now [draws no acknowledgement](network-modes.md) at all.
+
 *Calm weather* here means that no loss has been seen lately, and the *floor* is the bare-socket baseline.
 
 ## The problem

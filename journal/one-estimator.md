@@ -50,7 +50,17 @@ timeout that minimises the sum: RFC 9002's, scaled by the inverse square root of
 | Probes for each strip | 0.69 | 0.27 | 0.14 | 0.08 | 0.09 | 0.03 |
 
 The best scale at 1% made the timeout 2.5 times RFC 9002's at 0.1%. The paced job above then had 88 late steps, the old code 3, and a scale of 1.0 had 1. That job has a
-deadline, which the sum ignores. So the best scale hardly depends on the loss rate, and the law gave way to a table of three rows (`79cbd0c`).
+deadline, which the sum ignores. So the best scale hardly depends on the loss rate, and the law gave way to a fixed number of deviations.
+
+| Deviations above the smoothed round trip, at 1% loss | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| MTU 60,000, 32 KiB strips | 170 | 180 | **186** | |
+| MTU 60,000, 64 KiB strips | | 102 | | 108 |
+| MTU 1,500, 64 KiB strips; the old code made 58 | **67** | | 45 | |
+| MTU 1,500, 32 KiB strips | **95** | | 86 | |
+
+With small packets, a fifth to a third of the strips meet a loss, so the estimate is full of retransmission delays, and a probe is one packet beside 46. So the three deviations fall to one
+as that share rises to a fifth (`89ee711`). That rule gives the best column of each row, but was not itself run on sixteen machines.
 
 Two smaller choices:
 
@@ -76,9 +86,49 @@ Hence the threshold of 0.4% for heavy loss. At an MTU of 60,000 the two were equ
 For users who may not have BBR we tried sending half of each strip on each path, which doubles the window. On one machine, with a round trip of 2 ms, that took Reno from 50 and 55 to 58 and 56,
 and BBR from 59 and 72 to 62 and 62, for twice the probes. It was not kept.
 
+## Results
+
+64 KiB strips, with every byte written and checked. The bare sockets stamp their strips, and have the best of the settings that we ran. The p99 is in brackets, in ms.
+The rows for 1,500 and 9,000, and the one without the short timeout, were run as an ordinary user, but for the first figure of the last row.
+
+| MTU | Loss | Bare sockets | Halyard | Ratio | Target |
+|---|---|---|---|---|---|
+| 60,000 | none | 199 (23); 137 (26) | 188 (25); 122 (30) | 0.94; 0.89 | |
+| 60,000 | 1% | 169 (25); 117 (34) | 153 (29); 102 to 108 (34 to 38) | 0.91; 0.87 to 0.92 | 1: **missed**. The p99 is within 1.2. |
+| 60,000 | 1%, no short timeout | 117 (34) | 105 (35) | 0.90 | 0.9 |
+| 60,000 | none, 500 Mbit/s | 59 (29) | 59 (30), with 0.0007 probes for each strip | 1.0 | under 0.05 probes |
+| 9,000 | none | 131 (35) | 104 (50) | 0.79 | 1: **missed** |
+| 9,000 | 0.1% | 132 (34) | 107 (39) | 0.81 | 1: **missed** |
+| 9,000 | 1% | 84 (87) | 91 (37); with neither BBR nor the short timeout, 87 (49) | 1.08 | 1 |
+| 1,500 | none | 97 (30) | 97 (31) | 1.0 | 1.0 |
+| 1,500 | 0.1% | 62 (40) | 76 (34) | 1.23 | 1.07 |
+| 1,500 | 1% | 62 (83); 44 (75) | 66 (57); 67 (51) with one deviation | 1.06; 1.5 | 1.2: too noisy to say |
+
+With 32 KiB strips, which is what compression leaves, 1% loss gave 1.6 times the bare sockets' rate at an MTU of 60,000, 1.9 times at 9,000, and 1.7 to 2.2 times at 1,500.
+
+**The misses are mostly there without loss.** At 60,000 we built and measured strips both whole and halved, and each is about 0.9. At 9,000 one clean run with only 11 probes was as slow as the others,
+so it is not loss recovery. A rank there spends 560 µs of CPU on a step against 365, part of it on writing and checking every byte. We did not trace the rest, and tried no second design for that MTU.
+
+**Loss that comes and goes.** With 32 KiB strips the job made about 185 steps a second. When 1% loss began, it was at its steady 165 within a second or so, with one half-second at 120, and it was back within a second of the loss's end.
+The clean spell before was 13 s. After five clean minutes on one machine with an emulated delay, there was no slow start either; that machine was busy, and the old code showed none there. Tuned sockets are gone after 7 to 9 s.
+
+**On one machine,** as medians of four runs taken in turn with the code before this round, which lacks every other change of the round too:
+
+| | Bare sockets | Before | After |
+|---|---|---|---|
+| 27 ranks | 2,218 | 3,226 | 3,121 |
+| 216 ranks; Open MPI's ob1 made 134 | 198 | 204 | 206 |
+| 1% loss | 699 | 2,058 | 1,924 |
+| 1% loss, MTU 1,500 | 358 | 454 | 440 |
+| A quiet in each step | | 2,291 | 2,160 |
+| CPU µs a step, paced | 345 | 402 | 391 |
+| Late steps of 600, paced, with compute and 0.1% dropped | | 0, 0, 0, 0 | 2, 0, 5, 0 |
+
+So 3 to 6% was lost in four of these. We did not find out whether to this change or to another.
+
 ## Wrong guesses
 
 - That the probe timeout should follow the square root of the loss rate.
-- That halving a strip should stop under loss, since it makes every loss a tail loss. With the new timers, halved strips made 153 and whole ones 145.
+- That halving a strip should stop under loss, since it makes every loss a tail loss. With the new timers the two are equal: 153 against 145, and 102 against 108.
 - That the short retransmit timeout matters most. Without it the exchange lost 0 to 13%; without hedging it lost 22% between machines and 59% on loopback.
 - That one lifetime total of duplicates could be subtracted from one of retransmissions. A network that duplicates packets would then hide its losses, so a duplicate now cancels only a recent retransmission.

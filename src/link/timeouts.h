@@ -1,5 +1,4 @@
-// The table of a link's timeouts. Each follows from the round-trip estimate and the loss estimate, and from nothing
-// else.
+// The table of a link's timeouts. Each follows from the round-trip estimate and the loss estimate.
 #pragma once
 
 #include <cmath>
