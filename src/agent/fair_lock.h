@@ -4,9 +4,8 @@
 #include <mutex>
 #include <thread>
 
-#include "agent/thresholds.h"
 #include "base/function_ref.h"
-#include "memory/words.h"
+#include "base/time.h"
 
 namespace halyard {
 
@@ -15,7 +14,10 @@ namespace halyard {
 class FairLock {
  public:
   void lock() {
-    if (!mutex_.try_lock()) lock_contended();
+    if (mutex_.try_lock()) return;
+    ++asked_;
+    mutex_.lock();
+    ++granted_;
   }
   void unlock() { mutex_.unlock(); }
 
@@ -37,16 +39,6 @@ class FairLock {
   }
 
  private:
-  // The holder is usually finishing a poll, which takes less time than sleeping and being woken would.
-  [[gnu::noinline]] void lock_contended() {
-    ++asked_;
-    const Time sleep_at = now() + thresholds::kLockSpin;
-    bool locked = false;
-    while (!(locked = mutex_.try_lock()) && now() < sleep_at) relax();
-    if (!locked) mutex_.lock();
-    ++granted_;
-  }
-
   std::mutex mutex_;
   std::atomic<uint64_t> asked_{0};
   std::atomic<uint64_t> granted_{0};

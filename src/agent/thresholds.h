@@ -54,8 +54,6 @@ constexpr Duration kPromptReturn = 100us;
 
 // Waiting
 
-// A thread spins for the lock this long before it sleeps. That covers the system calls with which a poll ends.
-constexpr Duration kLockSpin = 10us;
 // A waiting thread runs the event loop for this long after the last frame. After that it looks only at its word.
 constexpr Duration kTrafficMemory = 50ms;
 // How long it spins for a direct store: a few round trips between cores. Spinning for 100 us gained nothing.
