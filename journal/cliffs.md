@@ -44,7 +44,9 @@ After a send, what arrives is left for the sender's next call, for 1 ms or more.
 | **An atomic read of one's own memory, or an empty quiet, polls the network** | Also chosen. It took those two from 46 and 98 µs, on a busy machine, to 10 and 19. |
 
 With plain loads the time is 44 µs (32 to 52) against 8.5. What is left is the wake-up of the background thread on an idle core, and trying the 1 ms delay again every 50 ms.
-Letting that thread spin was not built: where it shares a core with the polling thread, each would keep the other out for a time slice.
+We guessed that the polling thread then also slept on the lock, which the background thread still held. Spinning for the lock (`6b77d01`) made no difference: 50 µs (33 to 58) against 47 (28 to 68),
+in nine runs each of a shorter program, whose waits took 11 and 9. So the aim of 5x is just missed, after two designs.
+Letting the background thread spin was not built: where it shares a core with the polling thread, each would keep the other out for a time slice.
 
 A rank in a barrier slept between a peer's gets. It now stays awake for 30 µs after each reply that it sends.
 
