@@ -49,8 +49,8 @@ HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 
 /* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait.
  *
- * A program may instead ask only once, as with MPI's persistent requests, and keep the pointer. The library then
- * copies the strip at each start. Asking at several steps and then not at another makes that step's start an error. */
+ * A program may instead ask once, as with MPI's persistent requests, and keep the pointer. The library then copies the
+ * strip at each start. Once it has asked at eight steps in a row it must go on asking, or the start is an error. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 /* Returns when every neighbour's strip of this step has arrived. It returns HALYARD_MISMATCH if a neighbour has
@@ -59,8 +59,9 @@ HALYARD_API halyard_status halyard_halo_wait(halyard_halo halo);
 /* If every neighbour's strip has arrived, it completes the step as a wait does, and sets `done` to 1. Otherwise it sets
  * `done` to 0. It does not block. From a 1 until the next start, a test or a wait returns at once. */
 HALYARD_API halyard_status halyard_halo_test(halyard_halo halo, int* done);
-/* The strip that the latest wait received along `edge`. It may be read until the next start. If a program asks only
- * once, each later wait copies its strip to the same place. */
+/* The strip that the latest wait received along `edge`. It may be read until the next start. A program may ask once and
+ * keep the pointer, and each later wait then copies its strip there. Once it has asked at eight steps in a row it must
+ * ask before every read: the library cannot detect a read through an older pointer. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */

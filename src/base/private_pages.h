@@ -19,6 +19,8 @@ class PrivatePages {
   std::byte* data() const { return pages_.get(); }
   size_t size() const { return pages_ ? pages_.get_deleter().bytes : 0; }
   ByteSpan span() const { return {data(), size()}; }
+  // Gives the pages back to the kernel. They stay mapped, and read as zeros.
+  void discard() const { madvise(data(), size(), MADV_DONTNEED); }
 
  private:
   struct Unmap {

@@ -49,7 +49,7 @@ void Halo::start() {
       if (edges_[edge].kept_outbox.is_stale())
         refuse(fmt::format(
             "halyard_halo_outbox was not called for edge {} at this step; its buffers alternate, so call it at every "
-            "step, or only once",
+            "step, or keep the first pointer",
             edge));
   start([&](size_t edge) { edges_[edge].kept_outbox.copy_to(outbox(edge, 0).data()); });
 }

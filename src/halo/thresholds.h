@@ -6,6 +6,12 @@
 
 namespace halyard::thresholds {
 
+// The halo object
+
+// A program must ask for an outbox or an inbox at this many steps in a row before it is given the alternating buffers.
+// That covers a few exchanges of warm-up before it keeps a pointer, and costs the others this many copies.
+constexpr int kRequestsBeforeOwnBuffers = 8;
+
 // The grid object
 
 // Sums of cell counts over all the faces of a decomposition must fit in 64 bits.

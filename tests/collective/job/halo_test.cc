@@ -123,9 +123,29 @@ TEST(Halo, SendsWhatIsWrittenThroughPointersThatWereAskedForOnce) {
   EXPECT_OK(halyard_halo_destroy(exchange.halo()));
 }
 
+TEST(Halo, KeepsPointersRightForAProgramThatAsksDuringAWarmUpAndNowAndThenAfterIt) {
+  const Exchange exchange(HALYARD_WORLD, ring(8, 0));
+  void *out = nullptr, *ignored_out = nullptr;
+  const void *in = nullptr, *ignored_in = nullptr;
+  for (int step = 1; step <= 40; ++step) {
+    const bool asks = step <= 3 || step % 3 == 0;
+    if (asks) {
+      ASSERT_OK(halyard_halo_outbox(exchange.halo(), 0, step <= 3 ? &out : &ignored_out));
+    }
+    *static_cast<uint64_t*>(out) = ring_value(step, my_rank());
+    ASSERT_OK(halyard_halo_start(exchange.halo()));
+    ASSERT_OK(halyard_halo_wait(exchange.halo()));
+    if (asks) {
+      ASSERT_OK(halyard_halo_inbox(exchange.halo(), 1, step <= 3 ? &in : &ignored_in));
+    }
+    EXPECT_EQ(*static_cast<const uint64_t*>(in), ring_value(step, my_rank() - 1));
+  }
+  EXPECT_OK(halyard_halo_destroy(exchange.halo()));
+}
+
 TEST(Halo, RefusesToStartWhenAProgramStopsAskingForItsOutbox) {
   Exchange exchange(HALYARD_WORLD, ring(8, 8));
-  for (int step = 0; step < 3; ++step) ASSERT_OK(exchange.step(step));
+  for (int step = 0; step < 8; ++step) ASSERT_OK(exchange.step(step));
   EXPECT_STATUS(halyard_halo_start(exchange.halo()), HALYARD_INVALID_ARGUMENT);
   EXPECT_THAT(last_message(), HasSubstr("at every step"));
   EXPECT_OK(exchange.step(3));
