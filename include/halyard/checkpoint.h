@@ -112,7 +112,7 @@ typedef enum halyard_origin {
   HALYARD_ORIGIN_START = 0, /* nothing had been saved yet */
   HALYARD_ORIGIN_MEMORY,
   HALYARD_ORIGIN_DIRECTORY,
-  HALYARD_ORIGIN_LOST /* a checkpoint had been saved, but too much of it was lost */
+  HALYARD_ORIGIN_LOST /* too much of a checkpoint was lost, or every member that knew of one */
 } halyard_origin;
 
 /* Set `size` before the call. */

@@ -18,7 +18,9 @@ Checkpoint::Checkpoint(Group& group, Options options)
       context_(group.agent().completion().create_context()),
       store_(std::move(options), group.arena()),
       schedule_(store_.options.time_between_failures),
-      recovery_round_(group.state().round()) {}
+      recovery_round_(group.state().round()) {
+  store_.history.knows_past = !group.is_unjoined();
+}
 
 Checkpoint::~Checkpoint() {
   stop();
@@ -130,7 +132,8 @@ void Checkpoint::finish() {
     finish_poll();
     finish_save();
   });
-  report_disk_error(disk_error_);
+  // A program that has gone on after one such error has chosen to do without the directory.
+  if (reported_disk_error_.word == 0) report_disk_error(disk_error_);
 }
 
 void Checkpoint::abandon() {

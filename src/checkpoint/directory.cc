@@ -148,15 +148,16 @@ void Directory::remove(FunctionRef<bool(GenerationId)> is_obsolete) const try {
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next checkpoint tries again
 }
 
+// The marker is a symbolic link, which needs no data block and so can be made on a full disk.
 void Directory::leave_marker(uint32_t token) const {
-  const Fd file(open((folder_ / "marker").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0666));
-  if (file && ::write(file.get(), &token, sizeof token) != sizeof token) remove_marker();
+  remove_marker();
+  std::error_code ignored;
+  fs::create_symlink(std::to_string(token), folder_ / "marker", ignored);
 }
 
 bool Directory::sees_marker(uint32_t token) const {
-  const Fd file(open((folder_of(0) / "marker").c_str(), O_RDONLY | O_CLOEXEC));
-  uint32_t found = 0;
-  return file && read(file.get(), &found, sizeof found) == sizeof found && found == token;
+  std::error_code ignored;
+  return fs::read_symlink(folder_of(0) / "marker", ignored) == std::to_string(token);
 }
 
 void Directory::remove_marker() const { unlink((folder_ / "marker").c_str()); }

@@ -15,7 +15,15 @@ Placement::Placement(std::span<const uint64_t> machines, const Redundancy& wante
 
   const auto leaves = [&](Member member) { return !leaving.empty() && leaving[member]; };
   const auto stays = [&](const auto& domain) { return !std::ranges::all_of(domain.second, leaves); };
-  const bool avoid_leavers = std::ranges::count_if(by_domain, stays) >= 2;
+  const auto staying = std::ranges::count_if(by_domain, stays);
+  const bool avoid_leavers = staying >= 2;
+  // With one domain left, the leavers count as a second, since they go together. Each side then holds whole copies.
+  bool shares_machine = one_machine;
+  if (staying == 1 && by_domain.size() > 1) {
+    shares_machine |= std::ranges::any_of(std::ranges::find_if(by_domain, stays)->second, leaves);
+    by_domain.clear();
+    for (Member member = 0; member < members; ++member) by_domain[leaves(member)].push_back(member);
+  }
   for (auto& [machine, in_domain] : by_domain) {
     for (size_t index = 0; index < in_domain.size(); ++index) positions_[in_domain[index]] = {domains_.size(), index};
     if (avoid_leavers) std::erase_if(in_domain, leaves);
@@ -25,7 +33,7 @@ Placement::Placement(std::span<const uint64_t> machines, const Redundancy& wante
   // The owner's snapshot is one way to restore a state, so the shards need survive only one loss fewer.
   const int others = static_cast<int>(domains_.size()) - 1;
   const int losses = std::min(wanted.hosts_lost, others);
-  tolerance_ = {one_machine ? 0 : losses, losses};
+  tolerance_ = {shares_machine ? 0 : losses, losses};
   if (losses == 0) return;
   code_.parity = losses - 1;
   if (wanted.kind == HALYARD_REDUNDANCY_ERASURE_CODE) code_.data = std::min(kMaxDataShards, others - code_.parity);

@@ -18,6 +18,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
   // A failure that has not broken the group is that of a rank outside it, and would only be met again.
   const bool is_curable = outcome == HALYARD_PEER_FAILED && checkpoint_.is_interrupted();
   if (was_in_body && outcome != HALYARD_OK && !is_curable) {
+    checkpoint_.group().state().note_mismatch();  // or the others would take its finalizing for the end of the work
     checkpoint_.abandon();
     return std::nullopt;
   }
@@ -31,6 +32,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
     outcome = HALYARD_OK;
     return step;
   } catch (...) {
+    checkpoint_.group().state().note_mismatch();
     checkpoint_.stop();
     throw;
   }

@@ -108,6 +108,8 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   // Members that placed shards differently would wait for each other for ever.
   if (!summary.machines.holds()) agreement_.maximum_of_each(machines);
   store_.history = summary.history;
+  // If every member is a replacement, nobody can say that nothing had been saved, so it must be assumed lost.
+  if (!std::exchange(store_.history.knows_past, 1)) store_.history.has_saved = 1;
   session_.open(summary.token, std::move(machines));
   return summary;
 }

@@ -14,7 +14,7 @@
 namespace halyard {
 namespace {
 
-// A member that finalizes because of a mismatch has not finished the work, and the others must not think that it has.
+// A member that finalizes because of a mismatch, or an error in its checkpoint loop, has not finished the work, and the others must not think that it has.
 // So its refusal has a topic of its own.
 uint64_t topic_of_refusals(const GroupState& state, bool after_mismatch) {
   return mix(state.id(), CollectiveCall::kFinalize, after_mismatch);
@@ -154,8 +154,8 @@ void Recovery::check_attempt() const {
     if (!refusal || refusal->author != incarnations_.identity(refusal->author.rank)) continue;
     if (!after_mismatch) fail_finalized(refusal->author);
     throw MismatchElsewhere(HALYARD_MISMATCH,
-                            fmt::format("the group cannot recover: rank {} found that the members' set-ups differ, "
-                                        "and has called halyard_finalize",
+                            fmt::format("the group cannot recover: rank {} met an error, or found that the members' "
+                                        "set-ups differ, and has called halyard_finalize",
                                         refusal->author.rank));
   }
   if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(state_.id());

@@ -2,6 +2,7 @@
 
 CHECKPOINT_FAULTS sets the number of faults in each RandomKills test, and CHECKPOINT_SEED their seed.
 """
+import contextlib
 import os
 import random
 import re
@@ -143,6 +144,16 @@ class Losses(Test):
         job.await_save_after(0)
         job.kill(1, 2, 4)
         self.assertEqual({error.split("]")[0] for error in job.fail()}, {"[no checkpoint"})
+
+    def test_and_so_are_the_replacements_of_a_group_that_has_lost_every_member(self):
+        job = self.start(3, restarts=3, every=20, step_us=500, stop=self.stop)
+        job.await_save_after(0)
+        job.kill(0, 1, 2)
+        self.stop.touch()
+        self.assertEqual({error.split("]")[0] for error in job.fail()}, {"[no checkpoint"})
+
+    def test_no_loop_ends_well_if_one_members_body_does_not(self):
+        self.start(3, every=20, steps=5, own_error_at_rank=1).fail()
 
     def test_the_loop_can_start_again_instead(self):
         job = self.start(6, restarts=3, every=20, step_us=500, stop=self.stop, start_again=1)
@@ -336,6 +347,22 @@ class FullDisk(Test):
         (self.disk / "filler").unlink()
         self.assertEqual(self.start(3, every=10, steps=25, directory=self.disk).finish().latest_restores(),
                          {(20, "directory")})
+
+    def test_a_program_that_ignores_the_error_finishes_well(self):
+        job = self.start(3, every=1, stop=self.stop, directory=self.disk, ignore_full_disk=1)
+        job.until(lambda: len({rank for rank, _ in job.events("ignored")}) == 3, "the error at every rank")
+        self.finish(job)
+
+    def test_a_shared_directory_is_not_taken_for_a_local_one(self):
+        with contextlib.suppress(OSError), open(self.disk / "rest", "wb", buffering=0) as rest:
+            while True:
+                rest.write(bytes(4096))
+        job = self.start(3, every=10, step_us=500, stop=self.stop, directory=self.disk, ignore_full_disk=1)
+        job.until(lambda: job.events("ignored"), "the error")
+        (self.disk / "filler").unlink()
+        job.until(lambda: any(rest.endswith(" 1") for _, rest in job.events("saved")), "a save to the directory")
+        self.finish(job)
+        self.assertLess(max(path.stat().st_size for path in self.disk.glob("*/*.ckpt")), 110_000)
 
     def test_a_program_may_go_on_with_memory_alone_and_the_directory_catches_up(self):
         job = self.start(3, restarts=1, every=10, step_us=500, stop=self.stop, directory=self.disk, ignore_full_disk=1)

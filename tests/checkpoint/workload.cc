@@ -16,6 +16,7 @@
 #include <sstream>
 #include <string>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #define TRY(call) \
@@ -118,7 +119,7 @@ class Workload {
       TRY(halyard_allreduce(HALYARD_WORLD, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX));
       if (stops) break;
     }
-    return HALYARD_OK;
+    return std::cmp_equal(number("own_error_at_rank", ranks), rank) ? HALYARD_INVALID_ARGUMENT : HALYARD_OK;
   }
 
   halyard_status checkpoint() {

@@ -136,6 +136,15 @@ TEST(Placement, AGroupOnOneHostSurvivesRanksButNoHost) {
   EXPECT_TRUE(Placement(machines_with({1}), {}).holders_of(0).empty());
 }
 
+TEST(Placement, OneHostThatStaysHoldsAllThatTheDrainedOnesHad) {
+  const std::vector<uint64_t> machines = machines_with({2, 2, 2, 2});
+  std::vector<bool> leaving;
+  for (const uint64_t machine : machines) leaving.push_back(machine != 2);
+  const Placement placement(machines, {}, leaving);
+  EXPECT_TRUE(survives(placement, machines, {0, 1, 3}));
+  EXPECT_TRUE(survives(placement, machines, {2}));
+}
+
 TEST(Placement, HostsThatAreBeingDrainedHoldNothing) {
   const std::vector<uint64_t> machines = machines_with({2, 2, 2, 2, 2, 2, 2});
   std::vector<bool> leaving;
