@@ -42,3 +42,30 @@ there is a real measurement.
 
 **The time between failures** starts as the program's assumption. Our first version counted that as one observed failure. With a loss each minute and ten minutes assumed, it
 would still have believed in 195 s after three losses. The assumption now counts as a quarter of one, which gives 100 s.
+
+## Under failures
+
+`halyard-seismic` on sixteen machines of two cores and two spares, with the code of commit `96cbb78`, and with slow hosts not moved. A host was lost by cutting it off silently. Each
+column is one run. The small state ran for eight minutes, not ten, through eight losses that included host 0 and two adjacent hosts at once, and ended with the checksum of a calm run on
+one machine. The large state ran for a minute, and was ended before its checksum.
+
+| | Target | 64 ranks, 64 x 64 x 64 cells | 32 ranks, 64 MiB |
+|---|--:|--:|--:|
+| From a host's silent loss until rank 0 steps again | 5 s | 2.7 to 3.0 s | 4.4 s |
+| Useful steps with a loss each minute | 85% | **66% to 79%** | not measured |
+| Checkpoints' cost at the interval for a loss each ten minutes, calculated from the cost of one | 3% | 1.3% | **3.4%** |
+| Steps computed twice in a drain | 0 | 0, in an earlier run | 0 |
+
+**The 85% is missed.** The run made 117.4 useful steps a second. Short calm runs made 179.0 before it and 149.1 after it, so the machines' drift is as large as what was to be
+measured. Within the run, 11% more steps were computed than were needed, 4.8% of the time was spent standing still, and 2.8% on checkpoints by the library's own measure, which would make
+83%. Between failures it stepped at 177 a second before the first spare took over and at about 140 afterwards. We did not find out whether the spares were slower, the machines had slowed, or
+the later wavefield compresses less.
+
+With a checkpoint that costs 0.19 s and takes 1.4 s, Young's formula allows about 85% at best. Doing better needs fewer bytes, or a save that ends sooner. With the large state the first loss cost 30 s of
+work, since the interval was still the one for a loss each ten minutes.
+
+## At size
+
+`bench/recovery.py` kills one launcher's ranks, on a machine of 32 cores, three times. With 256 ranks all had restored and rebuilt after 0.25 to 0.31 s, and with 1,024 after 0.87 to 1.07 s, using 13 and 21 ms
+of processor time for each rank. **With 4,096 ranks it gave no result in 100 s,** with every core busy. Background threads then polled for their messages every 4 ms, which would be a million
+wake-ups a second. They now sleep until a message arrives. We have not run it again, so that this was the cause is a guess.

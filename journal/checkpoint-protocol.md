@@ -73,6 +73,16 @@ We planted six bugs, and ran `tests/checkpoint/faults_test.py`.
 
 With `CHECKPOINT_FAULTS=200 CHECKPOINT_SEED=11`, the three `RandomKills` tests made 600 kills of ranks and hosts, with no violation.
 
+## What an independent check found
+
+- A group whose members were all replaced said that nothing had been saved, and ran from step 0. Its memory of having saved had died with it.
+- A member whose body failed went on to finalize, and the others took that for the end of the work.
+- Draining three hosts of four left the survivor with one shard of the two that were needed.
+- On a full disk the marker could not be written, so a shared directory was taken for a local one, and its files tripled.
+- A program that ignored a full disk, as it may, still got that error from the loop's last call.
+
+Each now has a test that failed before.
+
 ## What it does not do
 
 - Only a group's own members hold its shards, because a holder in another group would make one group's failures the concern of two. So a group

@@ -22,7 +22,7 @@ struct Options {
 // What the group has done so far. A restore merges the members' by taking the maximum of each field, which is how a
 // replacement learns it.
 struct History {
-  uint64_t knows_past = 0;  // some member has had the object since before its first save
+  uint64_t knows_past = 0;                    // some member has had the object since before its first save
   uint64_t has_restored = 0;                  // in this job
   uint64_t has_saved = 0;                     // in this job, or in one whose files it found
   uint64_t sequence = 0;                      // the highest that has been used

@@ -14,8 +14,8 @@
 namespace halyard {
 namespace {
 
-// A member that finalizes because of a mismatch, or an error in its checkpoint loop, has not finished the work, and the others must not think that it has.
-// So its refusal has a topic of its own.
+// A member that finalizes because of a mismatch, or an error in its checkpoint loop, has not finished the work, and the
+// others must not think that it has. So its refusal has a topic of its own.
 uint64_t topic_of_refusals(const GroupState& state, bool after_mismatch) {
   return mix(state.id(), CollectiveCall::kFinalize, after_mismatch);
 }
