@@ -12,9 +12,11 @@ other builds. The same file's time varied by up to a third between runs, so smal
 | fmt as a library, `-g1`, JSON behind one small header, CLI11 only in `tools/cli` (919b512) | 526 |
 | Precompiled standard headers; the library's code generated once; less optimisation for the launcher and the command line (09e1a12) | 360 |
 | The same, once the codec, the grid, checkpoints and spares had been added (71a0fa7) | 544 |
-| The launcher and the command line compiled in batches, and only the demo's programs built. This figure includes running the demo (cba90d3). | 444 |
+| The launcher and the command line compiled in batches, and only the demo's programs built. This figure includes running the demo, as do the next two (cba90d3). | 444 |
+| The same at cbd8f70 | 476 |
+| The rest of `tools/` in batches too | 459 |
 
-The command is now 6.8 MB.
+The command is now 6.8 MB. The margin under 480 s is thin, and the library's 141 files, at 171 s, are the largest part left.
 
 ## The choices
 
@@ -24,8 +26,8 @@ The command is now 6.8 MB.
   That and the precompiled headers took the library's objects from 191 s to 103 s.
 - **Precompiled headers** hide missing includes, and clang-tidy cannot read GCC's. So `make tidy` configures a tree without them, which checks the includes too.
   They are off under a compiler cache, which cannot store such compilations.
-- **Batches** (a unity build) gain most where files share large templates. Compiled as one file, `tools/inspect` took 10 s for 18, and `tools/check` 30 s for 40, which was
-  not worth it. The launcher had taken 102 s and the command line 48 s. We did not try the library: private names would then have to differ across each layer.
+- **Batches** (a unity build) gain most where files share large templates. Compiled as one file, `tools/inspect` took 10 s and not 18, and `tools/check` 30 s and not 40.
+  The launcher had taken 102 s and the command line 48 s. We did not try the library: private names would then have to differ across each layer.
   The batches are on in every build, so that a clash of names shows at once, and not only in a user's.
 
 ## Wrong guesses

@@ -33,9 +33,10 @@ set_target_properties(halyard_command PROPERTIES OUTPUT_NAME halyard)
 target_link_libraries(halyard_command PRIVATE halyard_bench halyard_check CLI11::CLI11)
 halyard_precompile_headers(halyard_command CLI/CLI.hpp fmt/format.h)
 
-# The files of these two share large templates, CLI11's and the launchers' messages, so compiling them in batches takes
-# a third of the time. Their private names must therefore differ from file to file.
-set_target_properties(halyard_launcher halyard_command PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 16)
+# A folder's files share large templates, such as CLI11's and the launchers' messages, so they are compiled in batches.
+# Their private names must therefore differ from file to file.
+set_target_properties(halyard_inspect halyard_launcher halyard_bench halyard_check halyard_command
+                      PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 16)
 
 # These spend their time in system calls, and compile much faster with less optimisation. The ranks of `bench` and
 # `check` fill and verify every byte that they send, so those keep the build's own level.
