@@ -1,3 +1,7 @@
+#include <unistd.h>
+
+#include <filesystem>
+
 #include "collective/fault/scenario.h"
 
 namespace halyard::test {
@@ -85,8 +89,18 @@ TEST(Recover, TellsAReplacementThatLeftSomethingOut) {
   EXPECT_OK(halyard_finalize());
 }
 
-TEST(Unreplaced, NoReplacementComes) {
+// The job may replace ranks, so the survivors must wait. But rank 3's replacement never joins.
+void join_unless_replacing_rank_3() {
+  const auto marker = std::filesystem::temp_directory_path() / ("halyard-unreplaced-" + std::to_string(getppid()));
+  if (my_rank() == 3 && !std::filesystem::create_directory(marker)) {
+    std::filesystem::remove(marker);
+    pause();
+  }
   join();
+}
+
+TEST(Unreplaced, NoReplacementComes) {
+  join_unless_replacing_rank_3();
   // Finalizing waits for this group, so that no survivor's exit is a second failure while another still recovers.
   if (my_rank() != 3) make_group({0, 1, 2});
   lose(3, HALYARD_WORLD);
@@ -108,7 +122,7 @@ TEST(Unreplaced, RecoverSaysAtOnceThatNoReplacementCanCome) {
 
 // With a timeout of 5 s, rank 0 gives up and exits after 5, which fails the others' calls when they have 1 s left.
 TEST(Unreplaced, CallingRecoverAgainDoesNotPutOffTheDeadline) {
-  join();
+  join_unless_replacing_rank_3();
   lose(3, HALYARD_WORLD);
   if (my_rank() != 0) std::this_thread::sleep_for(1s);
   const auto began = std::chrono::steady_clock::now();
