@@ -6,7 +6,7 @@ What `tests/faults/campaign.py` found. [docs/testing.md](../docs/testing.md) des
 
 `campaign.py --parts spares --cores 14 --seed 300`, on the code at `cba90d3`, beside other work that kept the machine's load near 80. All 18 runs passed, with no
 violation and no false failure. Most jobs had 14 ranks on 7 hosts, and 3 spares, all namespaces of one machine. Two earlier campaigns had seeds from 100: the first
-[found a fault in the launcher](checking-checkpoints.md#what-it-found), and the second passed, with 787 faults.
+[found a fault in the launcher](checking-checkpoints.md#what-it-found), and the second passed, with 787 faults. A later one at `f058e7e`, with seeds from 500, passed too, with 917.
 
 "Running again" includes any second fault, and for `host-lost` the 10 s for which a job with no spare waits for one. A `hand-over` is counted for each rank that moves,
 and `spares-lost` hits no rank. Without those two, there were 823 faults.
