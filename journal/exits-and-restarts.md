@@ -28,6 +28,15 @@ fault and the job ends. Otherwise the host is, and only the groups that need the
 
 The cost is that a replacement which always crashes before `halyard_init` ends the job after 60 s, where it took a moment.
 
+## One group's crash loop ended the others
+
+An independent check killed one rank three times under `--restarts 2`, and the launchers ended the healthy groups too.
+
+| | |
+|---|---|
+| Always give the rank up | A job of one group would lose the rank's exit status, and ranks that are outside the library would never be ended. |
+| **Give it up if a rank of this launcher has made a group smaller than the job** | Chosen. Each process reports that once. The launchers do not share it, so a host with no such rank still ends the job. |
+
 ## Open MPI
 
 Its programs found no PMIx server, and each ran as a job of one. Serving PMIx would mean depending on its server library.

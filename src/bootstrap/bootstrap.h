@@ -102,6 +102,8 @@ class Bootstrap {
   virtual bool given_up(Rank /*rank*/) const { return false; }
   // This process has been told that a rank that it needs will never come. Its exit then ends no other group.
   virtual void report_stranded() {}
+  // This process is making a group that is smaller than the job, so the job may have work that outlives a lost rank.
+  virtual void report_subgroup() {}
 };
 
 }  // namespace halyard

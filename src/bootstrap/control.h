@@ -31,6 +31,7 @@ struct Report {
     kReadyToMove,
     kAwaitingReplacement,
     kStranded,
+    kInSubgroup,
   };
 
   Kind kind{};

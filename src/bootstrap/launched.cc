@@ -149,6 +149,7 @@ class Launched final : public Bootstrap {
   void report_awaiting_replacement() override { try_report({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
   void report_stranded() override { report_reliably({.kind = Report::Kind::kStranded}); }
+  void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
 
  private:
   // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.

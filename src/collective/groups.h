@@ -1,6 +1,7 @@
 // All of this process's groups, and the states of those that it has destroyed.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -48,6 +49,7 @@ class Groups {
   GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
 
   Agent& agent_;
+  std::atomic<bool> reported_subgroup_ = false;
   Arena arena_;
   mutable std::mutex mutex_;                  // never held while waiting
   std::map<uint64_t, Members> member_lists_;  // by digest

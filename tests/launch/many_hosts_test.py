@@ -405,6 +405,29 @@ class Replacing(LaunchTest):
         self.finishes()
         self.assertEqual([launcher.err for launcher in self.launchers], [""] * 4)
 
+    def run_out_of_restarts_in_one_group(self, hosts):
+        """Rank 1 is killed twice, and there is one restart. Ranks 4 to 7 are another group, and step on."""
+        each = 8 // hosts
+        launchers = self.hosts(hosts, 8, MEMBER, "groups", self.stop_file, options=["--restarts", 1], GRACE="0")
+        for launcher in launchers:
+            launcher.wait_for("is stepping", each)
+        home = launchers[1 // each]
+        home.signal_rank(1, signal.SIGKILL)
+        home.wait_for("rank 1 is stepping", 2)
+        home.signal_rank(1, signal.SIGKILL)
+        for rank in 0, 2, 3:
+            launchers[rank // each].wait_for(f"rank {rank}: .*no replacement came")
+        self.stop_file.touch()
+        self.expect(launchers, 1, f"lost rank 1, of host {1 // each}: rank 1 was killed by SIGKILL, and no restarts are left")
+        for rank in range(4, 8):
+            self.assertIn(f"rank {rank} has finished", launchers[rank // each].out)
+
+    def test_a_group_that_runs_out_of_restarts_does_not_end_one_on_another_host(self):
+        self.run_out_of_restarts_in_one_group(hosts=2)
+
+    def test_a_host_whose_only_rank_runs_out_of_restarts_does_not_end_another_group(self):
+        self.run_out_of_restarts_in_one_group(hosts=8)
+
     def test_the_job_gives_up_on_a_replacement_that_never_comes(self):
         self.running(STARTUP_TIMEOUT="8s")
         self.launchers.pop(0).process.kill()

@@ -27,7 +27,9 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       placement_(loop_, self_, rendezvous_, *this, [this] { on_placement_changed(); }),
       ranks_(loop_, {spawner_, orphan_killer_, input_, output_, pmi_, hooks}, settings.failure_timeout, supervisor_),
       shutdown_(loop_, self_, ranks_, output_, rendezvous_, [this](const Ending& ending) { on_shutdown(ending); }),
-      restarts_(loop_, self_, {ranks_, output_, admissions_, placement_, shutdown_}),
+      restarts_(loop_, self_,
+                {ranks_, output_, admissions_, placement_, shutdown_,
+                 [this](Rank rank, std::string reason) { vacancies_.note_out_of_restarts(rank, std::move(reason)); }}),
       vacancies_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
       takeover_(
           loop_, self_,
@@ -42,7 +44,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
 int Launcher::run() {
   run_until_the_end();
   while (now() < shutdown_.better_account_due()) loop_.run_once(shutdown_.better_account_due());
-  const std::string loss = rendezvous_.loss().empty() ? vacancies_.describe_loss() : rendezvous_.loss();
+  std::string loss = rendezvous_.loss().empty() ? vacancies_.describe_loss() : rendezvous_.loss();
+  if (loss.empty()) loss = vacancies_.describe_unexplained_loss();
   placement_.retire();
   rendezvous_.leave();
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);

@@ -90,9 +90,11 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
   } else {
     const std::string first =
         first_failure_ == what || first_failure_.empty() ? "" : "; the first failure here was that " + first_failure_;
-    return parts_.shutdown.end({.rank = rank,
-                                .exit_status = failure.exit_status,
-                                .text = what + ", and no restarts are left" + failure.location + first},
+    const std::string text = what + ", and no restarts are left" + failure.location + first;
+    // A host that is cut off as a whole cannot speak for the job, which may yet find its ranks another place.
+    const bool isolated = failure.cut_off && !parts_.admissions.any_member();
+    if (has_subgroups_ && parts_.admissions.in_job(rank) && !isolated) return parts_.give_up(rank, text);
+    return parts_.shutdown.end({.rank = rank, .exit_status = failure.exit_status, .text = text},
                                failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
   }
   parts_.ranks.start(rank);

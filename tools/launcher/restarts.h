@@ -30,6 +30,7 @@ class Restarts {
     Admissions& admissions;
     PlacementService& placement;
     Shutdown& shutdown;
+    std::function<void(Rank, std::string reason)> give_up;
   };
 
   Restarts(Loop& loop, const Self& self, const Parts& parts) : self_(self), parts_(parts), timer_(loop) {}
@@ -37,6 +38,9 @@ class Restarts {
   void replace(Rank rank, Failure failure);
   // Some rank of the job is waiting for a replacement.
   void note_awaited();
+  // A rank here is in a group that is smaller than the job. Running out of restarts then gives up the failed rank, and
+  // does not end the job, since other groups may not need that rank.
+  void note_subgroup() { has_subgroups_ = true; }
   void note_joined(Rank rank) { histories_.erase(rank); }
   // The rank is no longer this host's to replace.
   void forget(Rank rank);
@@ -71,6 +75,7 @@ class Restarts {
   std::string first_failure_;
   unsigned used_ = 0;
   bool confirming_ = false;
+  bool has_subgroups_ = false;
   Timer timer_;
 };
 

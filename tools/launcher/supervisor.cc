@@ -77,6 +77,8 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return;
     case Report::Kind::kAwaitingReplacement:
       return parts_.vacancies.note_awaiting();
+    case Report::Kind::kInSubgroup:
+      return parts_.restarts.note_subgroup();
     case Report::Kind::kCheckpointing:
     case Report::Kind::kNotCheckpointing:
     case Report::Kind::kReadyToMove:

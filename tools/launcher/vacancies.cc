@@ -81,6 +81,15 @@ void Vacancies::expire(Rank rank) {
   give_up(rank);
 }
 
+void Vacancies::note_out_of_restarts(Rank rank, std::string reason) {
+  parts_.output.say(reason + "; the ranks that do not need it carry on");
+  parts_.restarts.forget(rank);
+  parts_.rendezvous.announce_given_up(rank);
+  if (lost_.empty()) first_loss_ = std::move(reason);
+  lost_.insert(rank);
+  give_up(rank);
+}
+
 void Vacancies::note_stranded(Rank rank) {
   give_up(rank);
   parts_.rendezvous.announce_given_up(rank);
@@ -111,6 +120,15 @@ std::string Vacancies::describe_loss() const {
   return fmt::format("lost {}, of {}: {}; groups that did not need {} ran to their end",
                      name_some("rank", ranks, ranks.size()), name_some("host", hosts, hosts.size()), first_loss_,
                      ranks.size() == 1 ? "it" : "them");
+}
+
+std::string Vacancies::describe_unexplained_loss() const {
+  const RankTable* table = parts_.admissions.rank_table();
+  if (!table || parts_.admissions.empty() || parts_.admissions.over()) return {};
+  std::vector<uint32_t> ranks;
+  for (const Rank rank : given_up_)
+    if (table->vacant(rank)) ranks.push_back(rank);
+  return ranks.empty() ? "" : "the job gave up " + name_some("rank", ranks, ranks.size());
 }
 
 std::vector<placement::FailedHost> Vacancies::failed_hosts(const placement::Placement& placement) const {

@@ -28,6 +28,8 @@ class Vacancies {
   void note_awaiting();
   // `rank`, of this host, has exited because a rank that it needs was given up.
   void note_stranded(Rank rank);
+  // `rank`, of this host, has failed and no restart is left for it. It is given up at once.
+  void note_out_of_restarts(Rank rank, std::string reason);
   void note_given_up_elsewhere(std::span<const Rank> ranks);
   // This launcher has lost its index.
   void forget();
@@ -35,6 +37,8 @@ class Vacancies {
   bool any_given_up() const { return !given_up_.empty(); }
   // The job's last line if any rank was given up, and otherwise empty.
   std::string describe_loss() const;
+  // The same, for when the launcher that gave a rank up was lost before it could say why.
+  std::string describe_unexplained_loss() const;
   std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) const;
 
  private:
@@ -46,7 +50,7 @@ class Vacancies {
   const Self& self_;
   Parts parts_;
   std::set<Rank> given_up_;
-  std::set<Rank> lost_;  // those of them whose deadline passed here; the rest exited for want of them
+  std::set<Rank> lost_;  // those of them that were given up here; the rest exited for want of them
   std::string first_loss_;
   bool awaiting_ = false;
   Time next_reminder_{};

@@ -1,7 +1,3 @@
-#include <unistd.h>
-
-#include <filesystem>
-
 #include "collective/fault/scenario.h"
 
 namespace halyard::test {
@@ -89,23 +85,15 @@ TEST(Recover, TellsAReplacementThatLeftSomethingOut) {
   EXPECT_OK(halyard_finalize());
 }
 
-// The job may replace ranks, so the survivors must wait. But rank 3's replacement never joins.
-void join_unless_replacing_rank_3() {
-  const auto marker = std::filesystem::temp_directory_path() / ("halyard-unreplaced-" + std::to_string(getppid()));
-  if (my_rank() == 3 && !std::filesystem::create_directory(marker)) {
-    std::filesystem::remove(marker);
-    pause();
-  }
-  join();
-}
-
 TEST(Unreplaced, NoReplacementComes) {
-  join_unless_replacing_rank_3();
+  join();
   // Finalizing waits for this group, so that no survivor's exit is a second failure while another still recovers.
   if (my_rank() != 3) make_group({0, 1, 2});
   lose(3, HALYARD_WORLD);
+  const auto began = std::chrono::steady_clock::now();
   EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_TIMED_OUT);
   EXPECT_THAT(last_message(), HasSubstr("rank 3"));
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 5s);
   expect_blame(halyard_finalize(), 3);
 }
 
@@ -122,14 +110,16 @@ TEST(Unreplaced, RecoverSaysAtOnceThatNoReplacementCanCome) {
 
 // With a timeout of 5 s, rank 0 gives up and exits after 5, which fails the others' calls when they have 1 s left.
 TEST(Unreplaced, CallingRecoverAgainDoesNotPutOffTheDeadline) {
-  join_unless_replacing_rank_3();
+  join();
   lose(3, HALYARD_WORLD);
   if (my_rank() != 0) std::this_thread::sleep_for(1s);
   const auto began = std::chrono::steady_clock::now();
   EXPECT_STATUS(recover(HALYARD_WORLD), HALYARD_TIMED_OUT);
   EXPECT_THAT(last_message(), HasSubstr("rank 3"));
   EXPECT_LT(std::chrono::steady_clock::now() - began, 8s);
-  expect_blame(halyard_finalize(), 3);
+  EXPECT_GE(std::chrono::steady_clock::now() - began, 5s);
+  // Finalizing would wait for the replacement all over again, and rank 0 must exit while the others still recover.
+  if (my_rank() != 0) expect_blame(halyard_finalize(), 3);
 }
 
 }  // namespace
