@@ -93,3 +93,37 @@ strip, so it takes no memory. The design before this is commit 6785bad.
 
 We expected 15%, and got 6%. The p99 is of time inside the library, which now includes the next step's predictions and the turns given to other ranks.
 
+**Wider ghosts, exchanged every second step,** lost: `halyard-seismic --exchange-every 2` made 104 steps a second against 145. They bring twelve more neighbours and redundant
+work, and strips that are two steps apart predict less well. One connection for each pair of hosts was not built.
+
+### What is the machines' own
+
+| Steps a second, three runs | Halyard | Bare sockets |
+|---|---|---|
+| Strips of 64 bytes | 415 (409 to 428) | 490 (486 to 537) |
+| 64 KiB raw | 147 (136 to 153) | 149 (144 to 152) |
+| 64 KiB raw, with 1.5 ms of compute | 99 (92 to 100) | 98 (98 to 100) |
+| The same, with a wavefield compressed | 117 (115 to 117) | |
+
+Of the 2.4 ms that a step takes with no bytes, 2.0 are the machines' and 0.4 are ours. Compute and exchange add up for bare sockets too. Four ranks' compute takes 3 ms of each of the two cores, which also carry the packets.
+
+## Results
+
+Sixteen two-core virtual machines, 64 ranks, commit e3a9633, default settings, `--data wave` with every byte checked. The floor checks one word in each 4 KiB, and has its best congestion control, and a 5 ms
+retransmit timeout except on the first row. Runs took turns in shuffled order, three each, or four on the first row. Processors and speeds vary between machines. The runs are in `bench/results/compression.jsonl`.
+
+| Steps a second | Halyard | Floor | Ratio | Target |
+|---|---|---|--:|---|
+| MTU 60,000 | 207 (203 to 212) | 149 (144 to 152) | 1.39 | 1.4, **just missed**; 200 steps/s, met |
+| Links capped at 500 Mbit/s | 146 (144 to 151) | 59 | 2.5 | 1.7 |
+| 1% loss | 150 (148 to 153) | 130 (128 to 142) | 1.15 | 1.3, **missed** |
+| MTU 1,500 | 128 (128 to 131) | 82 (79 to 82) | 1.56 | 1.3 |
+| MTU 1,500 and 1% loss; the machines slowed down during the series | 57 (53 to 90) | 45 (39 to 52) | 1.3 | |
+| `halyard-seismic` on blocks of 64x64x64, against its twin on tuned MPICH, with the same checksum | 145 (140 to 146) | 67 (67 to 70) | 2.2 | 1.5 |
+
+- The solver made 114 with compression off, so most of its lead over MPICH is not compression's.
+- On the slower machines of the table above, compression set to `on` gave 1.6 times the floor.
+- **Why 1.39 and 1.15.** Raw strips of the compressed size make about 280 steps a second, and about 265 under loss (at 32 KiB, on other machines). The codec takes 0.7 ms on each rank, and two ranks share a core. Under loss, strips
+  that do not compress make only 0.91 of the floor, and the codec's elapsed time rises to 0.86 ms. We did not trace that. The trials cost about 2% of these 1,500-step runs.
+- Paced at 200 steps a second the job keeps the mean rate, but with nothing to spare: in the median run 1,166 of 1,500 steps started late.
+- `halyard run -n 8 -- halyard-seismic --size 128x128x128 --steps 3000` over TCP put 2.4 times fewer bytes on the interface, with the same checksum. That was with a history of eight, and the checkpoints, which are not compressed, included.

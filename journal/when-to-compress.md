@@ -26,3 +26,22 @@ Only the last was built; the others fail on the reasoning given. Ranks merge wha
   In `tests/halo/policy_test.cc`, with each step's time varying by 50%, 40 runs spend over 94% of their steps on the better way.
 - **Noise is the sender's own affair.** A section that shrinks by under a tenth is sent raw for 64 strips, then 256, up to 4,096.
 
+## What it costs
+
+27 ranks on one quiet 32-core machine. "Hosts" are nine launchers that talk over loopback, where the processors are the limit. Steps a second, as medians with the range.
+
+| Random data, 4,000 steps or more, six runs in turn | c4cb0f9 | d506740 | |
+|---|---|---|--:|
+| Shared memory | 5,850 (5,430 to 5,980) | 5,800 (4,930 to 6,640) | -1% |
+| TCP on one host | 2,750 (2,530 to 2,800) | 2,610 (2,550 to 2,770) | -5% |
+| The same, on edges with no type | 2,720 (2,570 to 2,800) | 2,730 (2,600 to 2,780) | 0% |
+| Hosts | 2,520 (2,240 to 2,790) | 2,380 (2,270 to 2,570) | -6% |
+| The same, on edges with no type | 2,420 (2,260 to 2,560) | 2,500 (2,370 to 2,840) | +4% |
+
+| Hosts, e3a9633, three runs | `off` | `auto` | `on` |
+|---|---|---|---|
+| `--data wave`, 4,000 steps | 2,370 (2,300 to 2,420) | 2,290 (2,110 to 2,390) | 631 (624 to 673) |
+| `halyard-seismic`, 2,000 steps | 549 (492 to 598) | 507 (364 to 546) | 234 (226 to 243) |
+
+The aim was 3%. The medians miss it by up to 5 points, and most ranges overlap. `auto` chooses rightly, but where a compressed step costs three raw ones, its first two trials cost about a hundred steps' time. That is fixed, so
+it fades in a real run. We kept the second trial because a wrong `off` costs a third of the speed on the main job. Nothing is compressed on one host, so the 5% there is either noise or the strips' 64-byte header. We did not find out which.

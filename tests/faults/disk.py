@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from harness import SKIPPED
+from harness import SKIPPED, until
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING_THE_JOURNAL = 2
@@ -34,5 +34,6 @@ class Disk:
         os.close(root)
 
     def restart(self):
-        subprocess.run(["umount", self.path], check=True)
+        # A killed process leaves its namespaces before the kernel closes its files, so the disk may still be busy.
+        until(lambda: subprocess.run(["umount", self.path]).returncode == 0, "the killed job's files to be closed")
         self._mount().check_returncode()
