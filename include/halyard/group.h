@@ -76,7 +76,7 @@ HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mi
  * on to halyard_finalize. With any other cause it is a mistake: the members' allocations or halo objects differ. */
 HALYARD_API halyard_status halyard_recover(halyard_group group);
 
-/* Whether the job has given up on this process, or this process on the job. One that is out can only exit. */
+/* Whether this process has been evicted from the job, or has excluded itself. Such a process can only exit. */
 HALYARD_API halyard_status halyard_is_out(int* out);
 
 HALYARD_END

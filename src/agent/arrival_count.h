@@ -1,4 +1,4 @@
-// Counts arrivals, and lets a thread sleep until the next without running the event loop.
+// Counts the messages that reach the mailbox, so that a thread can sleep until the next without running the event loop.
 #pragma once
 
 #include <condition_variable>

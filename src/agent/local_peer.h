@@ -56,8 +56,9 @@ class LocalPeer {
   void release_in_background() {
     releasing_ = true;
     const auto work = [this] {
-      // A thread that left the guard after the release would leave the copy, and an owner that was only paused would
-      // find the real guard occupied for ever.
+      // The release swaps the mapping of the writer guards for a private copy. A thread still inside the guard would
+      // then record its exit in that copy, and a peer that was only paused would see the shared guard occupied for
+      // ever.
       while (writer_guard_.occupied()) std::this_thread::sleep_for(thresholds::kGuardPollPeriod);
       mapped_->release(guard_index_);
       releasing_ = false;

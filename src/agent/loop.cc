@@ -129,8 +129,8 @@ Loop::Leader::~Leader() {
   loop_.handoff_delay_.on_wait_ended(present);
   const Time alarm = loop_.alarm_at_;
   const Time end = present + loop_.handoff_delay_.length(present);
-  // If the program stayed away for the whole delay last time, it probably will again. An alarm that is nearly right is
-  // left alone, since setting it costs a system call.
+  // If the program stayed out of the library for the whole hand-off delay last time, it probably will again. A timer
+  // that is nearly right is left alone, since setting it costs a system call.
   if (present + loop_.absence_ >= end)
     loop_.hand_over();
   else if (alarm > end || alarm < end - thresholds::kShortHandoff / 2)

@@ -80,7 +80,7 @@ struct SettingInfo {
   std::string_view name;
   std::string_view fallback;
   std::string_view help;
-  void (*parse)(Settings&, std::string_view);  // null for a variable that another room reads
+  void (*parse)(Settings&, std::string_view);  // null for a variable that another layer reads
 };
 
 std::span<const SettingInfo> setting_table();

@@ -22,7 +22,7 @@ struct Job {
   Rank rank = 0;
   Secret secret;
   // One endpoint for each rank, with `host` filled in, valid while the Bootstrap lives. A replacement's may be out of
-  // date: they are only where it starts to look for the living.
+  // date: it uses them only as the first addresses at which to look for live processes.
   std::span<const Endpoint> endpoints;
   // The job was already running. Membership then settles this process's incarnation.
   bool replacement = false;
@@ -76,7 +76,7 @@ class Bootstrap {
   // Whether a rank that fails may be replaced. Known once the endpoints have been swapped.
   virtual bool replaces_ranks() const { return false; }
 
-  // News for the launcher. These may be called from any thread, and never throw.
+  // Reports to the launcher. These may be called from any thread, and never throw.
   virtual void report_joined(Rank /*rank*/, const Endpoint& /*endpoint*/) {}  // itself, or a replacement
   virtual void report_page(const Fd& /*status_page*/) {}
   virtual void report_verdict(const Verdict& /*verdict*/) {}

@@ -40,7 +40,7 @@ class Restore {
   struct Summary {
     History history;
     Timings timings;
-    uint64_t complement_of_oldest = 0;  // of the proposals; 0 if there is none
+    uint64_t complement_of_oldest = 0;  // ~id of a proposal, so that the maximum is the oldest; 0 for none
     uint64_t token = 0;
     Unanimous options;
     Unanimous machines;
@@ -63,7 +63,7 @@ class Restore {
   Session& session_;
   Group& group_;
   Agreement agreement_;
-  std::map<Member, Folder> folders_;  // this member's own, and its share of the orphans on this machine
+  std::map<Member, Folder> folders_;  // this member's own, and those from Directory::orphans
 };
 
 Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
@@ -124,7 +124,7 @@ void Restore::fail_different_options(uint64_t greatest) {
        store_.options.description);
 }
 
-// The other generation is dropped before the next collective call, so none is left when any member saves again.
+// Any generation but `id` is dropped before the next collective call, so no member still has one at the next save.
 bool Restore::restore_from_memory(GenerationId id) {
   if (const auto pending = std::exchange(store_.pending, nullptr); pending && pending->label.id == id)
     store_.stable = pending;

@@ -19,14 +19,14 @@ struct Options {
   bool start_again_if_lost = false;
 };
 
-// What the group has done so far. A restore merges the members' by taking the maximum of each field, which is how a
-// replacement learns it.
+// What the group has done so far. A restore merges the members' histories by taking the maximum of each field, which
+// is how a replacement learns it.
 struct History {
   uint64_t knows_past = 0;                    // some member has had the object since before its first save
   uint64_t has_restored = 0;                  // in this job
   uint64_t has_saved = 0;                     // in this job, or in one whose files it found
-  uint64_t sequence = 0;                      // the highest that has been used
-  GenerationId in_directory = kNoGeneration;  // the newest that is known to be whole there
+  uint64_t sequence = 0;                      // the highest sequence number of any checkpoint so far
+  GenerationId in_directory = kNoGeneration;  // the newest checkpoint known to be complete on disk
 };
 
 struct Store {
@@ -34,8 +34,8 @@ struct Store {
 
   const Options options;
   KeptMemory memory;
-  BufferPool private_pool;
-  BufferPool landing_pool;
+  BufferPool private_pool;             // buffers that only this process writes to
+  BufferPool landing_pool;             // buffers into which peers put their shards
   std::optional<Directory> directory;  // from the first restore, when the memory's layout is final
   bool directory_is_shared = false;
 

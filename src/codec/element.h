@@ -1,4 +1,4 @@
-// What a strip holds, as far as compression needs to know.
+// The type of the values in a strip (the data sent to one halo neighbour), as far as compression needs to know.
 #pragma once
 
 #include <cstddef>

@@ -16,7 +16,8 @@ constexpr size_t kMaxSamples = 128;
 // far less correlated than the values themselves. With all the weights at 1 it would extrapolate a polynomial.
 class Fit {
  public:
-  // Lets the prediction use `order` strips, which is 1 or one more than before. It starts as the prediction before.
+  // Lets the prediction use the last `order` strips. An order of 1 starts afresh. Any other must be one more than
+  // before, and keeps the present weights.
   void set_order(size_t order);
   // Improves the weights, so that the residuals need few bits. They stay as they are if the samples say too little.
   void refine(std::span<const Sample> samples);
@@ -31,8 +32,8 @@ class Fit {
  private:
   size_t order_ = 0;
   Weights weights_{};
-  Equations earlier_{};         // of the earlier fits
-  double earlier_typical_ = 1;  // residual, before the latest of them
+  Equations earlier_{};         // the normal equations of earlier fits, which still count at a lower weight
+  double earlier_typical_ = 1;  // the typical residual just before the latest of those fits
 };
 
 }  // namespace halyard::codec

@@ -21,7 +21,7 @@ struct CollectiveCall {
     kAllreduceWith,  // count, element bytes
     kAlloc,          // bytes, alignment, heap size
     kFree,           // offset
-    kRegister,       // bytes, skew
+    kRegister,       // bytes, address modulo 8
     kHaloCreate,
     kHaloDestroy,        // the object's position among the group's attachments
     kInit,               // whether set-up goes ahead despite a failure

@@ -14,7 +14,7 @@ class CreationBarrier {
  public:
   CreationBarrier(Agent& agent, uint64_t group_name, Time deadline);
 
-  // Part of the control exchange's subject.
+  // Goes into the tag of the control exchange's messages, so that those of an earlier attempt are ignored.
   uint64_t attempt() const { return attempt_; }
   // Part of the control exchange's abort check. It throws HALYARD_TIMED_OUT once another member has timed out.
   void check() const;

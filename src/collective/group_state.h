@@ -68,7 +68,7 @@ class GroupState {
   // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are
   // sequentially consistent: a Group::UseGuard counts itself and then checks, and a recovery suspends and then reads
   // the count, so at least one of the two sees the other.
-  mutable std::atomic<uint64_t> verified_at_{kNotVerified};  // the agent's news when all was last well
+  mutable std::atomic<uint64_t> verified_at_{kNotVerified};
   std::atomic<uint64_t> suspensions_{0};
   std::atomic<bool> has_mismatch_{false};
 

@@ -56,16 +56,17 @@ class FailureDetector {
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
   // Every peer that has owed an acknowledgement for longer than `thresholds::ping_after`. Each list replaces the last.
-  // The detector finds out whether data can reach them, and a cut counts even if heartbeats get through.
+  // The detector finds out whether data can reach them, and treats a peer that it cannot reach as partitioned even if
+  // heartbeats get through.
   void report_backlogs(std::vector<Backlog> backlogs);
-  // The data path has found a congested link, which the job should assume until that time.
+  // The data path has found a congested link. The whole job is to assume congestion until `until`.
   void found_congestion(Time until);
   void broadcast_epoch(const EpochBroadcast& broadcast);
   // This process cannot go on, though it may take long to exit. The job is told that it has exited.
   void resign();
 
-  // This process has completed its writes and entered the final barrier. If a cut between two hosts holds that barrier
-  // up, the detector passes it by gossip, and the listener hears a LEFT verdict.
+  // This process has completed its writes and entered the final barrier. If a partition between two hosts blocks that
+  // barrier, the ranks gossip their arrivals instead, and the listener then receives a LEFT verdict.
   void enter_finalize();
   // Tells the job that this process has passed the final barrier, and waits briefly for its observers to acknowledge.
   void leave();

@@ -1,7 +1,7 @@
 // Runs the stall detector on the failure detector's thread, and tells membership what it finds.
 //
 // A verdict on a cut of data needs a count of lost probes. The agent's thread competes with the program for a core and
-// for its lock, and on a crowded machine could not send that many in 3 s.
+// for its lock, and on an overloaded machine could not send that many in 3 s.
 #pragma once
 
 #include <set>

@@ -1,6 +1,6 @@
 // The grid is cut into parallel columns, a serpentine path visits them layer by layer, and each host takes the next
 // stretch of it. Four members on a host and columns of 2 x 2 give blocks of 2 x 2 x 1, and hosts of any other size get
-// something nearly as compact. The columns' direction and section are found by trying the likely ones.
+// something nearly as compact. The columns' direction and cross-section are found by trying the likely ones.
 #include "halo/placement.h"
 
 #include <algorithm>
@@ -15,7 +15,7 @@ namespace {
 
 struct Columns {
   int axis;                    // that they run along
-  std::array<int, 2> section;  // on the next two axes
+  std::array<int, 2> section;  // the cross-section's lengths, on the next two axes
 };
 
 // The index of the `step`th of `count` places, counted from the far end if `backwards`.

@@ -1,4 +1,5 @@
-// What comes before the sections of a strip, on an edge that has several sections or a type.
+// The header of a strip, which is the message sent across one halo edge. It is left out if the edge has just one
+// section, of opaque bytes.
 #pragma once
 
 #include <cstdint>

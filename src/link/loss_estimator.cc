@@ -17,7 +17,8 @@ void LossEstimator::raise_to_report(Level level, Time now) {
   update();
 }
 
-// The short timeouts of a lossy network sometimes find a healthy path late, and that must not keep them short.
+// This counts only while no loss is estimated. Loss shortens the timeouts, which then sometimes take a healthy path for
+// dead, and counting that as more loss would keep them short for ever.
 void LossEstimator::on_dead_path(Time now) {
   advance(now);
   if (any()) return;

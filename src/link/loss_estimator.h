@@ -8,7 +8,7 @@
 namespace halyard {
 
 // The estimate is the greater of what this process has measured and half of what its peers report. Every frame carries
-// such a report, so one process's first loss warns its neighbours, and the warning fades with each hop. Both parts
+// such a report, so one process's first loss warns its peers, and the warning fades with each hop. Both parts
 // decay exponentially.
 class LossEstimator {
  public:

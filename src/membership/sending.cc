@@ -72,7 +72,8 @@ void Membership::send_makeup_probes(Time now) {
   }
 }
 
-// A peer with another view would ignore the bitmap. It gets the updates first, and its answer shows its new view.
+// Whether the FenceBarrier's bitmap has bits that have not been sent to this peer. A peer with another view would
+// ignore the bitmap, so it gets the updates first, and its answer shows its new view.
 bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
   return barrier_.active(now) && peer.gossips(now) && peer.digest == view_.digest() &&
          peer.barrier_bits_sent < barrier_.arrived();

@@ -9,9 +9,9 @@ namespace halyard {
 
 // Each is a whole number of pages.
 struct SegmentSizes {
-  uint64_t shared_data = 0;
-  uint64_t arena = 0;
-  uint64_t heap = 0;
+  uint64_t shared_data = 0;  // memory that the program already had, such as its global variables
+  uint64_t arena = 0;        // the library's own remotely writable memory
+  uint64_t heap = 0;         // the symmetric heap
 
   uint64_t total() const { return shared_data + arena + heap; }
 

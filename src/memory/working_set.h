@@ -20,7 +20,8 @@ class WorkingSet {
   // `share` is this process's part of the cache.
   explicit WorkingSet(size_t share) : stores_(share), frames_(share / thresholds::kFramesCacheDivisor) {}
 
-  // Both count a put, and say whether it should use non-temporal stores.
+  // Both count a put, and say whether it should use non-temporal stores. The first is for a put that is stored directly
+  // into a local peer's memory, and the second for one that is sent as frames.
   bool store_outgrows_cache(const std::byte* to, size_t bytes) {
     if (bytes < thresholds::kLeastNontemporalBytes) return false;
     const bool again = latest_.load(kRelaxed) == to;
@@ -63,8 +64,8 @@ class WorkingSet {
 
   ByteCount stores_;
   ByteCount frames_;
-  std::atomic<const std::byte*> latest_{
-      nullptr};  // the last put's target, which counts once however often it is written
+  // The last put's target, which counts once however often it is written.
+  std::atomic<const std::byte*> latest_{nullptr};
 };
 
 }  // namespace halyard

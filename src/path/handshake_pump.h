@@ -14,8 +14,8 @@ class HandshakePump {
   explicit HandshakePump(const Handshake& handshake)
       : handshake_(handshake), must_open_(handshake.state() == Handshake::State::kWantsChallenge) {}
 
-  // Moves what bytes it can, and reads none beyond the handshake's own. A caller's socket may still be connecting. An
-  // acceptor gives no proof for a hello that `is_for_us` rejects.
+  // Sends and receives what it can without blocking, and reads nothing beyond the handshake. At the connecting end, the
+  // socket need not be connected yet. The accepting end gives no proof for a hello that `is_for_us` rejects.
   Result pump(const Fd& socket, FunctionRef<bool(const Hello&)> is_for_us);
 
   // Whether to wait for the socket to become writable. Otherwise, wait for it to become readable.
@@ -30,7 +30,7 @@ class HandshakePump {
   Result failure_of(ssize_t count);
 
   Handshake handshake_;
-  bool must_open_;
+  bool must_open_;  // this is the connecting end, and it has yet to send its first message
   int error_ = 0;
 };
 

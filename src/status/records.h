@@ -15,9 +15,9 @@ namespace halyard {
 
 // What a process is doing when it waits, or did at an event.
 enum class Activity : uint32_t {
-  // Waits that a peer's program ends.
-  kWait,  // for the program's own words
-  kPoll,  // tests of them that keep failing
+  // Waits that end only when a peer's program makes some call.
+  kWait,  // for a signal or another word that the program names
+  kPoll,  // repeated tests of such words, which keep failing
   kHalo,
   kBarrier,
   kCollective,
@@ -26,7 +26,7 @@ enum class Activity : uint32_t {
   kRecovery,
   kFinalize,
   kReplacement,
-  // Waits that a peer's agent ends, whatever its program is doing.
+  // Waits that need only the peer's agent to respond, whatever its program is doing.
   kQuiet,
   kWindow,
   kReply,
@@ -68,7 +68,8 @@ struct RecentWrite {
   uint32_t count = 0;  // 0 for an unused entry
 };
 
-// A wait that has lasted long enough to be worth showing.
+// A wait that has lasted long enough to be worth showing. A program that repeats a test, or a wait that timed out, is
+// shown as making several tries at one wait.
 struct WaitRecord {
   static constexpr size_t kMaxRanks = 32;
 

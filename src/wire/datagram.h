@@ -45,7 +45,7 @@ struct PartitionReport {
   Rank target = kNoRank;
   Age made = 0;
   uint8_t incarnation = 0;  // the low byte of the target's, so that its replacement does not inherit the report
-  uint8_t settled = 0;      // 1 if this is only the memory of a broken pair that has led to an eviction
+  uint8_t settled = 0;      // 1 if the report has already led to an eviction, and is kept only as history
   uint8_t unused = 0;
 };
 

@@ -1,4 +1,4 @@
-// What a group was doing when a fault hit it. A campaign counts these, to show which moments it has covered.
+// What a group was doing when a fault hit it. A series of fault runs counts these, to show which it has covered.
 #pragma once
 
 #include <string_view>

@@ -1,4 +1,5 @@
-// A page that a worker shares with its host's injector: who it is, what it is doing, and what it is asked to do next.
+// A page that a worker shares with its host's fault injector: who it is, what it is doing, and what it is asked to do
+// next.
 #pragma once
 
 #include <atomic>
@@ -16,6 +17,7 @@ namespace halyard::check {
   X(allgather) X(barrier) X(halo) X(checkpoint) X(recover) X(part) X(finalize)
 // clang-format on
 
+// `part` stands for the calls that a worker makes after its load has ended and before it finalizes.
 enum class ApiCall {
 #define HALYARD_NAME(name) name,
   HALYARD_CHECKED_CALLS(HALYARD_NAME)

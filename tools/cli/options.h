@@ -13,7 +13,8 @@ constexpr const char* kManyHosts = "On several hosts (start the command once on 
 // Adds -n, --hosts and the rest, for a subcommand that launches a job. -n is required unless `options` has a default.
 void add_job_options(CLI::App& command, JobOptions& options);
 
-// For JobOptions::work: the subcommand and the options that it was given, but for those that may differ between hosts.
+// For JobOptions::work: the subcommand and the options that it was given, except those that may differ between hosts.
+// `each_hosts_own` names such options of this subcommand.
 std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own);
 
 // An option that one of the library's own parsers reads.

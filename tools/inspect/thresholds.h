@@ -14,11 +14,12 @@ constexpr Duration kStuckAfter = 100ms;
 constexpr Duration kFrozenAfter = 1s;
 // A rank is said not to have communicated only after this long, since an operation's time can be a heartbeat early.
 constexpr Duration kClearlyIdle = 500ms;
-// In writes. In lock-step, one neighbour can have signalled this step and the next while another has signalled neither.
+// By how many writes the counts of healthy neighbours may differ. In lock-step, one neighbour can have signalled this
+// step and the next while another has signalled neither.
 constexpr uint32_t kLockStepSpread = 2;
-// In ranks. With more than this running, saying that one of them is late would be of no use.
+// With more ranks than this running, saying that one of them is late would be of no use.
 constexpr size_t kFewSuspects = 8;
-// In events, over the whole job. A viewer can still open a trace of this size.
+// The most events in a trace of the whole job. A viewer can still open a trace of this size.
 constexpr size_t kEventsInTrace = 1 << 20;
 
 // How many tools a launcher serves at once. Beyond that it drops the oldest that has not proved the secret.

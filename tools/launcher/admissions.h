@@ -23,7 +23,8 @@ class Admissions {
   bool owns(Rank rank) const { return places_.contains(rank); }
   bool empty() const { return places_.empty(); }
   std::vector<Rank> ranks() const;
-  // This launcher has taken an index in a job that is running, or has lost its index and with it its news of the job.
+  // This launcher has taken an index in a job that is running, or has lost its index and with it its knowledge of the
+  // job.
   void enter(const rendezvous::RunningJob& job);
   void forget_job();
   // What another launcher needs in order to do so, as far as it is known here.
@@ -37,7 +38,7 @@ class Admissions {
   void refuse_as_overdue(Rank rank);
   bool anyone_waits() const { return !waiting_.empty(); }
 
-  // Returns whether that was news.
+  // Returns whether the join was not yet known.
   bool note_joined(Rank rank, const Endpoint& endpoint);
   void note_verdict(const Verdict& verdict);
   // Rank 0's replacement. If every rank has exited, the replacements here may have no other way to find it.

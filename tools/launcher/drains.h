@@ -1,5 +1,8 @@
-// Moves running ranks off this host: all of them when the host is drained, or its guests when their home has a holder
-// again. A move asks the ranks for a checkpoint, stops them once it is saved, and then asks for a new placement.
+// Moves running ranks off this host. A move asks the ranks for a checkpoint, stops them once it is saved, and then asks
+// for a new placement.
+//
+// All the ranks move when the host is drained. Guests, which are ranks taken over from a lost host, move back when some
+// launcher holds that host's index again.
 #pragma once
 
 #include "launcher/drain_mailbox.h"
@@ -28,10 +31,10 @@ class Drains {
   void request(HostIndex host, DrainReason reason);
   // This launcher has been told to go. Returns false if the job cannot move its ranks, so that they must simply end.
   bool leave_on(int signal);
-  // The ranks here cannot stay in the job, so if a spare is free it should have the index.
+  // The ranks here cannot stay in the job, so this drains the host if a spare is free to take over its index.
   void give_way();
-  // Two things that lead to `give_way` if they go on: a rank here was evicted for a fault of the network, or a
-  // replacement has begun to ask to join.
+  // `note_cut_off`: a rank here was evicted as unreachable. `note_joining`: a replacement here has begun to ask to
+  // join. Either leads to `give_way` if the host seems to stay cut off from the job.
   void note_cut_off();
   void note_joining();
   void note_joined() { joining_timer_.cancel(); }
@@ -71,17 +74,17 @@ class Drains {
   const Self& self_;
   Parts parts_;
   HostIndex host_ = kNoHost;
-  placement::Version tenure_ = placement::kNoVersion;
+  placement::Version tenure_ = placement::kNoVersion;  // the version in which this launcher got its host index
   std::optional<Move> move_;
   std::optional<DrainReason> reason_;  // why the whole host is to be drained
   int signal_ = 0;
   Time signal_deadline_ = kNever;
-  bool asking_ = false;  // whether there is anywhere to go
+  bool asking_ = false;  // awaiting the answer to whether the ranks have anywhere to go
   Time cut_off_at_{};
 
   DrainMailbox mailbox_;
-  std::map<HostIndex, placement::Version>
-      commands_;  // hosts that `halyard drain` is waiting for, and their holders' versions
+  // The hosts that `halyard drain` is waiting for, and their holders' versions.
+  std::map<HostIndex, placement::Version> commands_;
   Timer timer_;
   Timer killer_;
   Timer eviction_timer_;

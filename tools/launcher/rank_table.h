@@ -31,7 +31,7 @@ class RankTable {
   bool vacant(Rank rank) const { return vacancies_.contains(rank); }
   const std::map<Rank, Vacancy>& vacancies() const { return vacancies_; }
 
-  // Returns whether that was news.
+  // Returns whether the join was not yet known.
   bool note_joined(Rank rank, const Endpoint& endpoint);
   void note_failed(const Verdict& verdict, Time time);
   // A replacement that has not yet joined takes its dead predecessor's place in the table, so that later ones find it.

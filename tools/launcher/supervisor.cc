@@ -177,7 +177,8 @@ void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
       Tell::kNobody);
 }
 
-// Once the ranks watch each other, it is their word that counts: a launcher may be stopped while its ranks run on.
+// Once the ranks' failure detectors run, they decide whether a host is lost, since a launcher may be stopped while its
+// ranks run on.
 void Supervisor::on_hosts_lost() {
   const bool watched = parts_.admissions.rank_table() != nullptr;
   if (parts_.shutdown.ending() || !parts_.takeover.is_founder() || (watched && parts_.admissions.replaces_ranks()))
