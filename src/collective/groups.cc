@@ -20,7 +20,8 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent) {
   const Members& members = intern(Members(agent_, std::move(ranks)));
-  if (members.size() < world_->members().size() && !reported_subgroup_.exchange(true))
+  // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
+  if (!parent && members.size() < world_->members().size() && !reported_subgroup_.exchange(true))
     agent_.bootstrap().report_subgroup();
   return make(members, mix(members.digest(), tag, parent ? parent->id() : 0), incarnations_for(members), parent);
 }

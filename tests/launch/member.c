@@ -5,6 +5,7 @@
  *   groups FILE       the same, but in groups of four ranks, each of which recovers by itself
  *   fragile           steps until a call fails, and exits with status 9
  *   stubborn          steps until a call fails, and then never exits
+ *   nested            the same, having made a group of its own within the world; a replacement is killed
  *   abort N           the last rank aborts the job with status N, and the others never exit
  *   quit FILE         steps until FILE exists; then the last rank aborts with status 42, and the others step on
  *   desert            the last rank exits with status 0 and without finalizing
@@ -106,6 +107,12 @@ int main(int argc, char** argv) {
     step_until_failure();
     return 9;
   } else if (strcmp(mode, "stubborn") == 0) {
+    step_until_failure();
+    for (;;) pause();
+  } else if (strcmp(mode, "nested") == 0) {
+    halyard_group nested;
+    require(halyard_group_create_within(HALYARD_WORLD, &rank, 1, 0, &nested));
+    if (incarnation > 0) raise(SIGKILL);
     step_until_failure();
     for (;;) pause();
   } else if (strcmp(mode, "abort") == 0) {

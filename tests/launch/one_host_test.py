@@ -323,6 +323,12 @@ class Restarting(LaunchTest):
         job.signal_rank(1, signal.SIGKILL)
         self.expect(job, 137, "rank 1 was killed by SIGKILL, and no replacement joined.*last attempt exited with status 5")
 
+    def test_groups_within_the_world_do_not_keep_a_job_alive_that_is_out_of_restarts(self):
+        job = self.run_job(3, MEMBER, "nested", options=["--restarts", 1], GRACE="0")
+        job.wait_for("is stepping", 3)
+        job.signal_rank(1, signal.SIGKILL)
+        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no restarts are left")
+
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])
         self.expect(job, 7)
