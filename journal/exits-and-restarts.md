@@ -35,7 +35,11 @@ An independent check killed one rank three times under `--restarts 2`, and the l
 | | |
 |---|---|
 | Always give the rank up | A job of one group would lose the rank's exit status, and ranks that are outside the library would never be ended. |
-| **Give it up if a rank of this launcher has made a group smaller than the job** | Chosen. Each process reports that once. The launchers do not share it, so a host with no such rank still ends the job. |
+| **Give it up if a rank of this launcher has made a group smaller than the job** | Chosen. Each process reports that once. A host with no such rank still ends the job. |
+
+A second reader found two jobs that then never ended while their survivors were outside the library. One had only groups within the world, which
+cannot outlive it, so those no longer count. The other was one group whose replacement hung, and whose rank was merely given up at the start-up
+timeout. The launchers now tell each other whether any rank has made a smaller group, and if none has, that deadline ends the job.
 
 ## Open MPI
 

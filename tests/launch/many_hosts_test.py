@@ -428,6 +428,29 @@ class Replacing(LaunchTest):
     def test_a_host_whose_only_rank_runs_out_of_restarts_does_not_end_another_group(self):
         self.run_out_of_restarts_in_one_group(hosts=8)
 
+    def test_a_hung_replacement_on_a_host_with_no_subgroup_does_not_end_a_group_elsewhere(self):
+        hang = self.folder / "hang"
+        keywords = {"options": ["--restarts", 1, "--mixed"], "STARTUP_TIMEOUT": "8s", "GRACE": "0"}
+        grouped = self.host(0, 2, 8, MEMBER, "groups", self.stop_file, **keywords)
+        other = self.host(1, 2, 8, "sh", "-c", f"[ -e {hang} ] && exec sleep 600; exec {MEMBER} steps {self.stop_file}",
+                          **keywords)
+        grouped.wait_for("is stepping", 4)
+        other.wait_for("incarnation 0", 4)
+        hang.touch()
+        other.signal_rank(5, signal.SIGKILL)
+        other.wait_for("the ranks that do not need it carry on")
+        self.stop_file.touch()
+        self.expect([grouped, other], 1, "lost rank 5, of host 1")
+        self.assertEqual(grouped.out.count("has finished"), 4, grouped)
+
+    def test_a_job_of_one_group_that_loses_a_host_for_good_ends_though_its_ranks_are_busy(self):
+        launchers = self.hosts(3, 3, MEMBER, "stubborn", options=["--restarts", 1, "--max-guests", 0],
+                               STARTUP_TIMEOUT="8s", GRACE="0")
+        for launcher in launchers:
+            launcher.wait_for("is stepping")
+        launchers.pop().process.kill()
+        self.expect(launchers, 1, "rank 2 failed, and no replacement joined within 8s")
+
     def test_the_job_gives_up_on_a_replacement_that_never_comes(self):
         self.running(STARTUP_TIMEOUT="8s")
         self.launchers.pop(0).process.kill()

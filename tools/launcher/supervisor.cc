@@ -78,6 +78,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kAwaitingReplacement:
       return parts_.vacancies.note_awaiting();
     case Report::Kind::kInSubgroup:
+      parts_.rendezvous.announce_subgroup();
       return parts_.restarts.note_subgroup();
     case Report::Kind::kCheckpointing:
     case Report::Kind::kNotCheckpointing:

@@ -65,6 +65,8 @@ void Vacancies::expire(Rank rank) {
                   history ? history->first.account : "failed", in_seconds(self_.settings.startup_timeout));
   if (history && history->attempts > 0) text += "; the last attempt " + history->last.account;
 
+  // In a job of one group nothing can carry on, and ranks that are outside the library would never be ended.
+  const bool one_group = !parts_.rendezvous.job_has_subgroups();
   if (parts_.admissions.owns(rank)) {
     // A program that keeps failing before it calls halyard_init would do so on any host.
     if (history && !history->last.reached_init)
@@ -74,7 +76,15 @@ void Vacancies::expire(Rank rank) {
     parts_.restarts.forget(rank);
     parts_.ranks.cancel_start(rank);
     if (RankProcess* process = parts_.ranks.find(rank)) process->dismiss();
-    parts_.rendezvous.announce_given_up(rank);
+    if (one_group)
+      parts_.shutdown.end({.rank = rank, .exit_status = history ? history->first.exit_status : 1, .text = text},
+                          Tell::kEveryHost);
+    else
+      parts_.rendezvous.announce_given_up(rank);
+  } else if (one_group) {
+    // This host may be the one that is cut off, so it ends only itself. The rank's own launcher may have the status.
+    parts_.shutdown.expect_exit_status();
+    parts_.shutdown.end({.firsthand = false, .rank = rank, .text = text}, Tell::kNobody);
   }
   if (lost_.empty()) first_loss_ = std::move(text);
   lost_.insert(rank);

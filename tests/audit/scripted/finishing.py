@@ -89,8 +89,7 @@ def replacement_that_never_joins(case, call):
     case.set_script(3, "hold")
     at, _ = case.inject("kill", 3)
     case.returns(case.but(3), call, PEER_FAILED if call == "finalize" else TIMED_OUT, at, DEADLINE, DEADLINE + 1)
-    case.reach("hold", case.but(3))
-    case.ends(NOT_OK, since=case.release(case.but(3)), within=ANSWER)  # until then they may carry on, as Apart promises
+    case.ends(NOT_OK)
 
 
 @scripted_case("Finalize")

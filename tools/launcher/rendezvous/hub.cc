@@ -186,6 +186,7 @@ void Hub::catch_up(ConnectionId id) {
   if (const auto& ending = session_.outcome.first()) send(id, End{*ending});
   if (!session_.lost.empty()) send(id, Lost{session_.lost});
   if (!session_.given_up.empty()) send(id, GivenUp{{session_.given_up.begin(), session_.given_up.end()}});
+  if (session_.has_subgroups) send(id, HasSubgroups{});
   if (session_.finished) send(id, session_.done);
 }
 
@@ -293,6 +294,10 @@ void Hub::on(ConnectionId /*id*/, GivenUp& given_up) {
   for (const Rank rank : given_up.ranks)
     if (rank >= 0 && rank < self_.options.ranks && session_.given_up.insert(rank).second)
       session_.newly_given_up.push_back(rank);
+}
+
+void Hub::on(ConnectionId /*id*/, HasSubgroups& news) {
+  if (!std::exchange(session_.has_subgroups, true)) broadcast(news);
 }
 
 HubStatus Hub::status() const {

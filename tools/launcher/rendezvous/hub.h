@@ -66,6 +66,7 @@ class Hub {
     std::vector<HostIndex> lost;
     std::set<Rank> given_up;
     std::vector<Rank> newly_given_up;
+    bool has_subgroups = false;
     Done done;
     bool finished = false;
   };
@@ -96,6 +97,7 @@ class Hub {
   void on(ConnectionId id, Heard& heard);
   void on(ConnectionId id, Done& done);
   void on(ConnectionId id, GivenUp& given_up);
+  void on(ConnectionId id, HasSubgroups& news);
   void on(ConnectionId /*id*/, auto& /*only_from_a_hub*/) {}
 
   HubStatus status() const;

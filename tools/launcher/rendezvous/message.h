@@ -122,6 +122,11 @@ struct GivenUp {
   HALYARD_FIELDS(ranks)
 };
 
+// Both ways: some rank has made a group that can outlive the world. The hub passes on only the first.
+struct HasSubgroups {
+  HALYARD_FIELDS()
+};
+
 // From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone or kAnyHolder.
 struct Routed {
   Token to = 0;
@@ -133,7 +138,7 @@ struct Routed {
 };
 
 using Message = std::variant<Join, Ping, HubStatus, Refusal, Begin, Gather, Absence, Relay, End, Lost, Done, Founder,
-                             Heard, GivenUp, Routed>;
+                             Heard, GivenUp, Routed, HasSubgroups>;
 
 constexpr size_t kLongestMessage = 256 * kMiB;
 

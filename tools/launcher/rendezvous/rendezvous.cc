@@ -64,6 +64,7 @@ void Rendezvous::on_connected(HubClient& client) {
     if (each.absence) client.send(*each.absence);
   }
   if (!given_up_.ranks.empty()) client.send(given_up_);
+  if (job_has_subgroups_) client.send(HasSubgroups{});
   if (done_) client.send(*done_);
 }
 
@@ -88,6 +89,8 @@ void Rendezvous::on_message(HubClient& client, Message& message) {
     listener_.on_founder(*founder);
   } else if (const GivenUp* given_up = std::get_if<GivenUp>(&message)) {
     listener_.on_given_up(given_up->ranks);
+  } else if (std::holds_alternative<HasSubgroups>(message)) {
+    job_has_subgroups_ = true;
   } else if (const Done* done = std::get_if<Done>(&message)) {
     if (loss_.empty()) loss_ = done->loss;
   } else if (const End* end = std::get_if<End>(&message)) {
@@ -285,6 +288,10 @@ void Rendezvous::note_verdict(JobId job, const Verdict& verdict, Identity witnes
 void Rendezvous::announce_given_up(Rank rank) {
   given_up_.ranks.push_back(rank);
   send(GivenUp{{rank}});
+}
+
+void Rendezvous::announce_subgroup() {
+  if (!std::exchange(job_has_subgroups_, true)) send(HasSubgroups{});
 }
 
 bool Rendezvous::all_heard() const { return all_heard_ || std::ranges::none_of(clients_, &HubClient::connected); }

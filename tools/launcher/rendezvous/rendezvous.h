@@ -75,6 +75,9 @@ class Rendezvous final : HubClient::Owner {
   void announce(const Founder& founder) { send(founder); }
   void announce(const Ending& ending) { send(End{ending}); }
   void announce_given_up(Rank rank);
+  void announce_subgroup();
+  // Some rank of the job, on any host, has made a group that can outlive the world.
+  bool job_has_subgroups() const { return job_has_subgroups_; }
   // Every host that can be reached knows that the job is ending.
   bool all_heard() const;
   // This launcher is ending, and must not turn up at the next job to use the address.
@@ -125,6 +128,7 @@ class Rendezvous final : HubClient::Owner {
   GivenUp given_up_;
   std::optional<Done> done_;
   std::string loss_;
+  bool job_has_subgroups_ = false;
   bool all_heard_ = false;
   bool reconnecting_ = true;
   bool advertised_ = false;
