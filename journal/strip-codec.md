@@ -126,4 +126,4 @@ retransmit timeout except on the first row. Runs took turns in shuffled order, t
 - **Why 1.39 and 1.15.** Raw strips of the compressed size make about 280 steps a second, and about 265 under loss (at 32 KiB, on other machines). The codec takes 0.7 ms on each rank, and two ranks share a core. Under loss, strips
   that do not compress make only 0.91 of the floor, and the codec's elapsed time rises to 0.86 ms. We did not trace that. The trials cost about 2% of these 1,500-step runs.
 - Paced at 200 steps a second the job keeps the mean rate, but with nothing to spare: in the median run 1,166 of 1,500 steps started late.
-- `halyard run -n 8 -- halyard-seismic --size 128x128x128 --steps 3000` over TCP put 2.4 times fewer bytes on the interface, with the same checksum. That was with a history of eight, and the checkpoints, which are not compressed, included.
+- `halyard run -n 8 -- halyard-seismic --size 128x128x128 --steps 3000` over TCP put 3.0 times fewer bytes on the interface with `on` than with `off`, with the same checksum. The target was 1.7. It is one run, and counts the steps before the wave has spread.
