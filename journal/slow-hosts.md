@@ -37,3 +37,8 @@ would cause on a typical host. The calculation is a chain of dependent multiplic
 | 32 ranks, so that two hosts have three and the rest two | | | | Nothing was moved in 45 s. |
 
 On a shared machine whose other work took about 40% of every core, one run with the busy loops moved nothing in 38 s. Every host was slow there, and the loaded one was probably not slow enough beside them.
+
+## A rank that is stopped while it waits
+
+`spares.SlowHosts` failed under ThreadSanitizer, twice in two runs. A rank that is stopped inside a wait counts that time as waiting, so its host looked no busier than the rest, although all were waiting for it. A host
+now counts as busy for at least as long as its ranks are stopped. The test then passed three times in three.

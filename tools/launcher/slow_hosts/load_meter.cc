@@ -114,6 +114,8 @@ std::optional<HostLoad> LoadMeter::take() {
       .cores = static_cast<uint32_t>(CPU_COUNT(&cores_))};
   for (size_t rank = 0; rank < pages_.size(); ++rank)
     load.busy = std::max(load.busy, 1 - share(end.waited[rank] - start.waited[rank]));
+  // A rank that is stopped inside a wait counts that time as waiting, though its neighbours are waiting for it.
+  load.busy = std::max(load.busy, load.stopped);
   for (const auto& [thread, totals] : end.threads) {
     const ThreadTotals before = start.threads.contains(thread) ? start.threads.at(thread) : ThreadTotals();
     const float cpu = share(totals.cpu - before.cpu);
