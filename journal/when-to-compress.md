@@ -45,3 +45,8 @@ Only the last was built; the others fail on the reasoning given. Ranks merge wha
 
 The aim was 3%. The medians miss it by up to 5 points, and most ranges overlap. `auto` chooses rightly, but where a compressed step costs three raw ones, its first two trials cost about a hundred steps' time. That is fixed, so
 it fades in a real run. We kept the second trial because a wrong `off` costs a third of the speed on the main job. Nothing is compressed on one host, so the 5% there is either noise or the strips' 64-byte header. We did not find out which.
+
+## Starting with compression off
+
+Commit df4d99a starts raw, so a job that is limited by its processors pays for one trial and not two. On sixteen machines at 1% loss it made 146 (127 to 151) steps a second, against 150 (148 to 151).
+On one machine the comparison was spoilt by other tenants: three runs of eight timed out, and the rest varied fourfold. In the three that finished, its `auto` was no slower than its `off`. It is worth repeating.
