@@ -49,4 +49,5 @@ it fades in a real run. We kept the second trial because a wrong `off` costs a t
 ## Starting with compression off
 
 Commit df4d99a starts raw, so a job that is limited by its processors pays for one trial and not two. On sixteen machines at 1% loss it made 146 (127 to 151) steps a second, against 150 (148 to 151).
-On one machine the comparison was spoilt by other tenants: three runs of eight timed out, and the rest varied fourfold. In the three that finished, its `auto` was no slower than its `off`. It is worth repeating.
+On one machine, in three runs each, random data made 2,380 (2,280 to 2,450) against 2,370 (2,230 to 2,630), and the solver 439 (399 to 484) against 478 (422 to 570). The solver with `off` ranged from 338 to 616 in the
+same series, and an earlier series was spoilt by other tenants. So neither start showed a gain, and we kept the one that suits the main job.
