@@ -39,6 +39,14 @@ void store_aligned_words(std::byte*& to, ByteView& from) {
     asm volatile("rep movsq" : "+D"(to), "+S"(source), "+c"(words) : : "memory");
     from = from.last(from.size() % 8);
   }
+#elif defined(__x86_64__) && defined(__SANITIZE_THREAD__)
+  // The sanitizer keeps a vector clock for each word that is stored with a release, which makes a checkpoint's puts
+  // very slow. On x86 a relaxed store is the same instruction, so only the last page of a long range is given those.
+  for (; from.size() > 4 * kKiB; to += 8, from = from.subspan(8)) {
+    uint64_t value;
+    std::memcpy(&value, from.data(), sizeof value);
+    __atomic_store_n(reinterpret_cast<uint64_t*>(to), value, __ATOMIC_RELAXED);
+  }
 #endif
   while (from.size() >= 8) step<uint64_t>(to, from);
 }
