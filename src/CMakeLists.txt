@@ -15,7 +15,7 @@ halyard_precompile_headers(halyard_objects fmt/core.h)
 file(GLOB codec_sources codec/*.cc)
 set_source_files_properties(${codec_sources} PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS
                             "-O2;-fno-fast-math;-ffp-contract=off;-fno-lto")
-target_link_libraries(halyard_objects PUBLIC PkgConfig::highway)
+target_include_directories(halyard_objects SYSTEM PRIVATE ${highway_INCLUDE_DIRS}) # only its headers are used
 
 if(HALYARD_WITH_LIBURING AND uring_FOUND)
   target_link_libraries(halyard_objects PUBLIC PkgConfig::uring)

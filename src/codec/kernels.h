@@ -3,6 +3,7 @@
 
 #include <array>
 #include <type_traits>
+#include <vector>
 
 #include "codec/format.h"
 
@@ -45,9 +46,14 @@ struct Kernels {
 };
 
 const Kernels& portable_kernels();
-// The best set for this processor.
+
+struct InstructionSet {
+  const char* name;
+  const Kernels* kernels;
+};
+// The vector kernels that this processor can run, the best first. There is always at least one set.
+std::vector<InstructionSet> instruction_sets();
+// The best of those.
 const Kernels& vector_kernels();
-// The name of its instruction set.
-const char* vector_target();
 
 }  // namespace halyard::codec

@@ -1,11 +1,21 @@
-// The kernels in Highway's vector operations. Highway compiles this file once for each instruction set, and chooses
-// among them at run time. portable_kernels.cc says in plain C++ what each one does.
+// The kernels in Highway's vector operations. Highway compiles this file once for each instruction set.
+// portable_kernels.cc says in plain C++ what each one does.
+//
+// Only Highway's headers are used, and the instruction set is chosen at the end of this file. Loading its library would
+// cost every process a timing loop of 3 ms.
 #include <cstring>
 
 #include "codec/kernels.h"
 
+#if !defined(__x86_64__) && !defined(__i386__)
+#define HWY_COMPILE_ONLY_STATIC  // elsewhere the compiler's own target is used, which on Arm has NEON
+#endif
 // The kernels need vectors whose size is known at compile time, so Arm processors with SVE use NEON.
 #define HWY_DISABLED_TARGETS (HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV | HWY_SSSE3)
+// The kernels use none of these extensions, so the choice need not look for them.
+#define HWY_DISABLE_PCLMUL_AES
+#define HWY_DISABLE_F16C
+#define HWY_IS_DEBUG_BUILD 0  // its assertions call the library
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "codec/vector_kernels.cc"
 #include <hwy/foreach_target.h>  // before highway.h
@@ -238,19 +248,38 @@ const Kernels* kernels() {
 
 #endif
 
-const char* target() { return hwy::TargetName(HWY_TARGET); }
-
 }  // namespace halyard::codec::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
 namespace halyard::codec {
 
-HWY_EXPORT(kernels);
-HWY_EXPORT(target);
+std::vector<InstructionSet> instruction_sets() {
+  std::vector<InstructionSet> sets;
+  // `kernels` is null for a set that was not compiled, and must not be called unless the processor has the set.
+  const auto add = [&](int64_t target, const Kernels* (*kernels)(), bool supported) {
+    if (kernels && supported) sets.push_back({hwy::TargetName(target), kernels()});
+  };
+#if HWY_ARCH_X86
+  // These also check that the operating system saves the wider registers.
+  __builtin_cpu_init();
+  const bool sse4 = __builtin_cpu_supports("sse4.2");
+  const bool avx2 = sse4 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") &&
+                    __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2");
+  const bool avx512 = avx2 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512vl") &&
+                      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw");
+  add(HWY_AVX3, HWY_CHOOSE_AVX3(kernels), avx512);
+  add(HWY_AVX2, HWY_CHOOSE_AVX2(kernels), avx2);
+  add(HWY_SSE4, HWY_CHOOSE_SSE4(kernels), sse4);
+#endif
+  add(HWY_STATIC_TARGET, &HWY_STATIC_DISPATCH(kernels), true);  // what the compiler's own target has
+  return sets;
+}
 
-const Kernels& vector_kernels() { return *HWY_DYNAMIC_DISPATCH(kernels)(); }
-const char* vector_target() { return HWY_DYNAMIC_DISPATCH(target)(); }
+const Kernels& vector_kernels() {
+  static const Kernels& best = *instruction_sets().front().kernels;
+  return best;
+}
 
 }  // namespace halyard::codec
 #endif

@@ -1,5 +1,4 @@
 #include <gtest/gtest.h>
-#include <hwy/targets.h>
 
 #include <cfenv>
 
@@ -72,12 +71,11 @@ TEST_P(Codec, RegainsItsRatioSoonAfterAJumpInTheData) {
 
 TEST_P(Codec, EveryInstructionSetGivesTheBytesOfThePortableCode) {
   const StreamShape shape = shape_of(GetParam(), 700);
-  for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
-    hwy::SetSupportedTargetsForTest(target);
-    SCOPED_TRACE(vector_target());
+  for (const auto& [name, kernels] : instruction_sets()) {
+    SCOPED_TRACE(name);
     for (const Kind kind : kKinds) {
-      End<Encoder> portable(shape, portable_kernels()), vector(shape);
-      End<Decoder> portable_decoder(shape, portable_kernels()), vector_decoder(shape);
+      End<Encoder> portable(shape, portable_kernels()), vector(shape, *kernels);
+      End<Decoder> portable_decoder(shape, portable_kernels()), vector_decoder(shape, *kernels);
       for (int step = 0; step < kSteps; ++step) {
         const Bytes strip = make_strip(shape, kind, step), message = encode(portable, strip);
         ASSERT_TRUE(encode(vector, strip) == message) << "kind " << int(kind) << ", step " << step;
@@ -85,7 +83,6 @@ TEST_P(Codec, EveryInstructionSetGivesTheBytesOfThePortableCode) {
       }
     }
   }
-  hwy::SetSupportedTargetsForTest(0);
 }
 
 TEST_P(Codec, IgnoresAndKeepsTheProgramsFloatingPointSettings) {

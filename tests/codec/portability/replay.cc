@@ -63,6 +63,7 @@ int main(int argc, char** argv) {
       }
     }
   }
-  std::printf("%s: %zu bytes as %zu\n", vector ? vector_target() : "portable", raw_bytes, message_bytes);
+  std::printf("%s: %zu bytes as %zu\n", vector ? instruction_sets().front().name : "portable", raw_bytes,
+              message_bytes);
   return rest.empty() && message_bytes < raw_bytes * 3 / 4 ? 0 : 1;  // stored strips would prove nothing
 }
