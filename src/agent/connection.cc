@@ -70,7 +70,7 @@ void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
     connect_at_ = now;
   }
   failed_connects_ = 0;
-  opening_ = false;
+  opening_ = wants_untuned_path_ = false;
   // Both ends compute the same order: the lower rank's paths first, and among those the earliest.
   const uint32_t order = uint32_t{hello.from.rank > hello.to.rank} << 16 | hello.ordinal;
   const uint64_t salt =
@@ -100,11 +100,27 @@ void Connection::review_paths(Time now) {
     if (spare || link_.paths().suspect_since(path) < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
   }
 
-  if (shared_.link_shared.loss.heavy()) return paths_.tune_for_loss();
-  // The loss has ended. Tuned paths are replaced one at a time, and only while this link has no trouble of its own.
-  if (paths_.count() < wanted_paths_ || stuck_since() < now - kMaxAckDelay) return;
-  for (const PathId path : paths_.open())
-    if (paths_.tuned_for_loss(path)) return paths_.close(path, link_);
+  wants_untuned_path_ = false;
+  if (shared_.link_shared.loss.heavy())
+    paths_.tune_for_loss();
+  else if (stuck_since() >= now - kMaxAckDelay)
+    replace_tuned_paths();
+}
+
+// Paths that were tuned for loss are closed only after a new one has opened, since a network that carries old
+// connections may not admit new ones. Neither end closes the newest path, so they cannot close all between them.
+void Connection::replace_tuned_paths() {
+  PathMask tuned;
+  bool replaced = false;
+  for (const PathId path : paths_.open()) {
+    if (paths_.tuned_for_loss(path))
+      tuned.add(path);
+    else
+      replaced |= !link_.paths().is_suspect(path);
+  }
+  wants_untuned_path_ = tuned.count() != 0 && !replaced;
+  if (replaced)
+    for (const PathId path : tuned) paths_.close(path, link_);
 }
 
 void Connection::service(Time now) {
@@ -149,8 +165,9 @@ bool Connection::wants_path(Time now) const {
   if (connecting_ >= thresholds::kMaxConnecting) return false;
   if (paths_.count() == 0) return opening_ || link_.in_flight();
   if (link_.in_flight() && link_.recovery().needs_new_path()) return true;
-  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_ &&
-         now - last_used() < thresholds::kPathIdleTimeout;
+  if (now - last_used() >= thresholds::kPathIdleTimeout) return false;
+  if (wants_untuned_path_ && connecting_ == 0) return true;
+  return shared_.self < rank_ && paths_.count() + connecting_ < wanted_paths_;
 }
 
 void Connection::start_connect(Time now) {

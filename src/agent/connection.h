@@ -100,6 +100,7 @@ class Connection final : private Poller::Handler, private Target {
 
   OperationId give_to_link(StreamId stream, const Operation& operation, Time now);
   void flush_combined(Time now);
+  void replace_tuned_paths();
   bool wants_path(Time now) const;
   void start_connect(Time now);
 
@@ -119,6 +120,7 @@ class Connection final : private Poller::Handler, private Target {
   bool opening_ = false;
   bool throttled_ = false;
   bool wants_path_ = false;
+  bool wants_untuned_path_ = false;  // loss has ended, and every usable path is still tuned for it
   size_t connecting_ = 0;
   uint16_t connects_ = 0;
   int failed_connects_ = 0;  // since the last that succeeded

@@ -552,6 +552,34 @@ def loss_comes_and_goes(setting, hosts=3):
 
 
 @scenario()
+def no_new_connections_after_loss(setting, paths=2, hosts=3):
+    """Heavy loss ends, but from then on a firewall passes only the connections that carry strips. Those sockets were
+    tuned for the loss and cannot be replaced, so the job must go on with them."""
+    network = Network(hosts, whole_packets=True)
+    job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_TCP_PATHS": str(paths)})
+    for host in range(hosts):
+        job.launch(host, "bench", "halo", "--json", "--grid", f"{hosts}x1x1", "--rate", 100, "--steps", 1700)
+    until(lambda: max(network[0].connections().values(), default=0) > 1_000_000, "strips to flow", START_SECONDS, interval=0.1)
+    network.lose(2)
+    time.sleep(2)
+    network.heal()
+    network.drop("tcp flags syn")
+    before = network[0].connections()
+
+    def busy():
+        return {each for each, sent in network[0].connections().items() if sent - before.get(each, 0) > 10_000_000}
+
+    until(lambda: len({far for _, _, far, _ in busy()}) == hosts - 1, "strips to flow to each peer", 30, interval=0.1)
+    for connection in network[0].connections().keys() - busy():
+        if str(RENDEZVOUS_PORT) not in connection:
+            network.black_hole(connection)
+    job.await_exit(120)
+    report = report_of(job.launchers[0].out)
+    expect(report["wrong"] == 0 and not report["failures"], f"bytes were wrong, or a rank was given up: {report}")
+    return report
+
+
+@scenario()
 def halved_strips(setting, hosts=4):
     """Where packets are large, and a queue makes host 0 far, both paths to a peer carry strips, and outlive resets."""
     network = Network(hosts, mtu=60000)
