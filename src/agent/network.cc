@@ -82,7 +82,7 @@ void Network::add_to_batch(Rank rank, StreamId stream, const Operation& operatio
 void Network::submit(Time now) {
   dirty_.clear();
   for (Connection* each : batched_) each->list_dirty(dirty_);
-  setup_.counters.salvo_sends.add(send_batch_.submit(dirty_));
+  setup_.counters.batched_sends.add(send_batch_.submit(dirty_));
   for (Connection* each : batched_) {
     each->flush(now);
     used(*each);
@@ -194,9 +194,9 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
                         connect_timing_out || connection.timing_out()});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
-  if (now - entry.engaged_at >= thresholds::kEngagePeriod) {
-    setup_.detector.engage(connection.peer(), false, entry.first_contact_deadline);
-    entry.engaged_at = now;
+  if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {
+    setup_.detector.monitor_data_peer(connection.peer(), false, entry.first_contact_deadline);
+    entry.monitoring_renewed_at = now;
   }
 }
 

@@ -81,7 +81,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
     bool active = false;
     bool queued = false;  // for service at the end of this poll
     Time first_contact_deadline{};
-    Time engaged_at{};
+    Time monitoring_renewed_at{};
     bool connect_timing_out = false;
   };
 

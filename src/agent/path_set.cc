@@ -63,7 +63,7 @@ void PathSet::read(PathId id, Link& link, Time now) {
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   for (int reads = 0; reads < thresholds::kMaxReadsPerPoll; ++reads) {
     const ByteSpan place = link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
-                               ? (++path_shared_.direct_reads, link.placement(id, path.readable()))
+                               ? (++path_shared_.direct_reads, link.direct_target(id, path.readable()))
                                : ByteSpan();
     const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : thresholds::kReadAfterDirectBytes);
     const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);

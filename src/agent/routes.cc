@@ -56,7 +56,7 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
   for (const Rank rank : ranks) {
     if (rank == core_.self.rank) continue;
     missing.push_back({rank, view_.peer_status(rank).incarnation});
-    if (!segments_only) core_.detector->engage(missing.back(), true, deadline);
+    if (!segments_only) core_.detector->monitor_data_peer(missing.back(), true, deadline);
   }
   const auto needs_segment = [&](Identity peer) { return segments_only || routes_[peer.rank].direct; };
   const auto all_reached = [&](Progress::Locked& locked) {

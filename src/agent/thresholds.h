@@ -86,7 +86,7 @@ constexpr Duration kLongestAttachRetry = 100ms;
 // How often active connections are examined and reported to the failure detector: a twentieth of its usual timeout.
 constexpr Duration kReviewPeriod = 100ms;
 // How often the failure detector is reminded of a peer that this process is talking to.
-constexpr Duration kEngagePeriod = 1s;
+constexpr Duration kMonitoringRenewal = 1s;
 // A spare path is closed after this long unused, and a suspect one after this long without an answer.
 constexpr Duration kPathIdleTimeout = 2s;
 // A connection is reviewed for this long after its last use, which must be long enough to close its spare paths.

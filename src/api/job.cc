@@ -54,6 +54,8 @@ halyard_status halyard_counter(const char* name, uint64_t* value) {
       if (counter.name == wanted) return void(required(value, "value") = (counters.*counter.field).get());
       names.push_back(counter.name);
     }
+    for (const CounterInfo& counter : kFormerCounterNames)
+      if (counter.name == wanted) return void(required(value, "value") = (counters.*counter.field).get());
     fail(HALYARD_INVALID_ARGUMENT, "there is no counter '{}'{}", wanted, suggestion(wanted, names));
   });
 }

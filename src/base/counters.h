@@ -19,10 +19,10 @@ namespace halyard {
   X(retransmitted_bytes, "payload bytes in those")                                      \
   X(hedges, "retransmits of fragments that were only late")                             \
   X(duplicates, "copies of fragments that had already arrived")                         \
-  X(parked, "fragments that waited here for earlier ones")                              \
+  X(held_fragments, "fragments that waited here for earlier ones")                      \
   X(probes, "probes sent after a fragment")                                             \
   X(acks, "acknowledgements that travelled alone")                                      \
-  X(salvo_sends, "sends that shared a system call with others")                         \
+  X(batched_sends, "sends that shared a system call with others")                       \
   X(compressible_bytes, "bytes of strips along edges that may be compressed")           \
   X(compressed_bytes, "bytes that were sent for those")                                 \
   X(codec_ns, "time spent compressing and expanding strips")                            \
@@ -63,5 +63,9 @@ struct CounterInfo {
 #define HALYARD_ROW(name, help) CounterInfo{#name, help, &Counters::name},
 inline constexpr std::array kCounterTable{HALYARD_COUNTERS(HALYARD_ROW)};
 #undef HALYARD_ROW
+
+// Names from earlier releases. halyard_counter still accepts them, and JSON output still has them.
+inline constexpr std::array kFormerCounterNames{CounterInfo{"parked", {}, &Counters::held_fragments},
+                                                CounterInfo{"salvo_sends", {}, &Counters::batched_sends}};
 
 }  // namespace halyard

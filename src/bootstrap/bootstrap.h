@@ -101,7 +101,7 @@ class Bootstrap {
   // Whether the launchers have stopped trying to replace `rank`.
   virtual bool given_up(Rank /*rank*/) const { return false; }
   // This process has been told that a rank that it needs will never come. Its exit then ends no other group.
-  virtual void report_stranded() {}
+  virtual void report_dependency_lost() {}
   // This process is making a group that is smaller than the job, so the job may have work that outlives a lost rank.
   virtual void report_subgroup() {}
 };

@@ -30,7 +30,7 @@ struct Report {
     kNotCheckpointing,
     kReadyToMove,
     kAwaitingReplacement,
-    kStranded,
+    kDependencyLost,
     kInSubgroup,
   };
 

@@ -20,7 +20,7 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kLauncherPatience = 1s;       // for one that is busy or stopped
+constexpr Duration kLauncherTimeout = 1s;        // for one that is busy or stopped
 constexpr Duration kForAnAbortToSpread = 500ms;  // half of what the launcher then leaves this process
 
 // The inherited descriptor stays open, so that a start-up that failed can be tried again.
@@ -148,7 +148,7 @@ class Launched final : public Bootstrap {
 
   void report_awaiting_replacement() override { try_report({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
-  void report_stranded() override { report_reliably({.kind = Report::Kind::kStranded}); }
+  void report_dependency_lost() override { report_reliably({.kind = Report::Kind::kDependencyLost}); }
   void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
 
  private:
@@ -162,14 +162,14 @@ class Launched final : public Bootstrap {
 
   void report_reliably(const Report& report, const Fd* attachment = nullptr) {
     if (attachment && send_packet(control_, bytes_of(report), attachment)) return;
-    const Time deadline = now() + kLauncherPatience;
+    const Time deadline = now() + kLauncherTimeout;
     while (!try_report(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
   }
 
   Welcome await_welcome(Time deadline) {
     if (!await_socket(control_.get(), POLLIN, deadline)) {
       report_reliably({.kind = Report::Kind::kOverdue});
-      if (!await_socket(control_.get(), POLLIN, now() + kLauncherPatience))
+      if (!await_socket(control_.get(), POLLIN, now() + kLauncherTimeout))
         fail(HALYARD_TIMED_OUT, "the launcher did not answer within HALYARD_STARTUP_TIMEOUT");
     }
     Welcome welcome;
@@ -183,7 +183,7 @@ class Launched final : public Bootstrap {
     table_ = Mapping(table, Mapping::Access::kRead);
     table = {};
     Fd flags;
-    if (!await_socket(control_.get(), POLLIN, std::max(deadline, now() + kLauncherPatience)) ||
+    if (!await_socket(control_.get(), POLLIN, std::max(deadline, now() + kLauncherTimeout)) ||
         !receive_packet(control_, writable_bytes_of(welcome), flags) || !flags)
       fail(HALYARD_LAUNCH_FAILED, "the launcher has gone, or belongs to another version of Halyard");
     flags_ = Mapping(flags, Mapping::Access::kRead);

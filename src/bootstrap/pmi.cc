@@ -66,14 +66,14 @@ class Pmi final : public Allgather {
 
   PmiLine ask(const std::string& request, std::string_view expected, Time deadline) {
     if (!tell(request)) fail(HALYARD_LAUNCH_FAILED, "PMI_FD does not lead to a launcher; a wrapper may have closed it");
-    PmiLine answer = hear(deadline);
+    PmiLine answer = receive_line(deadline);
     const std::string_view result = answer.field("rc");
     if (answer.field("cmd") != expected || !(result.empty() || result == "0"))
       fail(HALYARD_LAUNCH_FAILED, "the launcher answered '{}' with '{}'", request, answer.text());
     return answer;
   }
 
-  PmiLine hear(Time deadline) {
+  PmiLine receive_line(Time deadline) {
     while (true) {
       if (std::optional<PmiLine> line = PmiLine::take(received_)) return *line;
       if (!await_socket(socket_.get(), POLLIN, deadline)) fail_overdue();

@@ -25,7 +25,7 @@ Checkpoint::Checkpoint(Group& group, Options options)
 Checkpoint::~Checkpoint() {
   stop();
   interrupted_saves_.clear();
-  if (is_interrupted()) store_.landing_pool.quarantine_at_end();
+  if (is_interrupted()) store_.receive_pool.quarantine_at_end();
   capture_error([&] { group_.agent().completion().destroy_context(context_, group_.abort_check()); });
 }
 
@@ -79,7 +79,7 @@ std::optional<uint64_t> Checkpoint::restore() {
     snapshot_time_ = {};
     in_session([&] {
       start_save({store_.stable->label, store_.stable->snapshot, {}});
-      save_->hurry_for(kRebuildHeadStart);
+      save_->wait_for(kRebuildHeadStart);
     });
   }
   return is_restored ? std::optional(latest_step_) : std::nullopt;

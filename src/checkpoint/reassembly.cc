@@ -125,7 +125,7 @@ std::vector<Shard> Reassembly::fetch() {
   try {
     const Group::UseGuard use(session_.group());
     Messenger messenger(session_, true);
-    std::vector<Shard> shards = exchange_shards(messenger, outgoing, senders, store_.landing_pool);
+    std::vector<Shard> shards = exchange_shards(messenger, outgoing, senders, store_.receive_pool);
     shards.insert(shards.end(), found_here.begin(), found_here.end());
     return shards;
   } catch (const std::exception&) {

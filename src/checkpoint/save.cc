@@ -51,19 +51,19 @@ void Save::run(Messenger& messenger) {
 void Save::spread(Messenger& messenger) {
   Group& group = messenger.session().group();
   const Member self = group.members().self();
-  const Placement placement(messenger.session().machines(), store_.options.redundancy, leaving_);
-  outcome_.tolerance = placement.tolerance();
+  const ShardMap shard_map(messenger.session().machines(), store_.options.redundancy, leaving_);
+  outcome_.tolerance = shard_map.tolerance();
 
   Label label = generation_->label;
   label.checksum = digest(generation_->state());
-  label.code = placement.code();
+  label.code = shard_map.code();
   const ByteView snapshot = generation_->snapshot.bytes();
   const size_t parity_bytes = label.code.is_copies() ? 0 : label.code.parity * label.shard_bytes();
   const SharedBuffer parities = parity_bytes > 0 ? store_.private_pool.take(parity_bytes) : SharedBuffer();
   label.code.encode(snapshot, label.shard_bytes(), parities.bytes());
 
   std::vector<OutgoingShard> outgoing;
-  for (const Member holder : placement.holders_of(self)) {
+  for (const Member holder : shard_map.holders_of(self)) {
     const auto index = static_cast<int32_t>(outgoing.size());
     OutgoingShard& shard = outgoing.emplace_back(OutgoingShard{
         holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
@@ -72,7 +72,7 @@ void Save::spread(Messenger& messenger) {
     if (shard.changes.empty() || shard.changes.front().bytes < label.shard_bytes()) shard.base = previous_->label;
   }
   const Group::UseGuard use(group);
-  generation_->held = exchange_shards(messenger, outgoing, placement.owners_held_by(self), store_.landing_pool,
+  generation_->held = exchange_shards(messenger, outgoing, shard_map.owners_held_by(self), store_.receive_pool,
                                       previous_ ? previous_->held : std::span<const Shard>());
   generation_->label = label;
   generation_->is_complete = true;

@@ -29,13 +29,13 @@ class Save {
     Duration processor_time{};
   };
 
-  // Starts to save `store.pending`. `leaving` is as for Placement.
+  // Starts to save `store.pending`. `leaving` is as for ShardMap.
   Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving);
 
   bool is_done() const { return task_.is_done(); }
   // Returns when the checkpoint has been saved.
   Outcome wait();
-  void hurry_for(Duration time) { task_.hurry_for(time); }
+  void wait_for(Duration time) { task_.wait_for(time); }
 
  private:
   void run(Messenger& messenger);

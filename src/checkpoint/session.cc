@@ -163,7 +163,7 @@ void BackgroundTask::wait() {
   done_.get();
 }
 
-void BackgroundTask::hurry_for(Duration time) {
+void BackgroundTask::wait_for(Duration time) {
   messenger_.set_urgent(true);
   for (const Time end = now() + time; now() < end && !session_->is_broken();)
     if (done_.wait_for(kFailureCheckPeriod) == std::future_status::ready) break;

@@ -115,7 +115,7 @@ class BackgroundTask {
   // Throws what the body threw. It also throws as soon as the session breaks, though the thread may still be running.
   void wait();
   // Waits as `wait` does, but only for so long, and never throws.
-  void hurry_for(Duration time);
+  void wait_for(Duration time);
 
  private:
   const std::shared_ptr<Session> session_;

@@ -25,7 +25,7 @@ bool is_base_of(const Offer& offer, const ShardLabel& held) {
          encoding(held) == encoding(offer.shard);
 }
 
-Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing, std::span<const Shard> held) {
+Shard accept_offer(Messenger& messenger, Member sender, BufferPool& receive_pool, std::span<const Shard> held) {
   Offer offer;
   messenger.receive(sender, Topic::kOffer, writable_bytes_of(offer));
   Shard shard{offer.shard, {}};
@@ -33,7 +33,7 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing, std
   const Group& group = messenger.session().group();
   if (!code.is_valid() || shard.label.index < 0 || shard.label.index >= code.shards())
     fail(HALYARD_INTERNAL_ERROR, "rank {} offered a malformed checkpoint shard", group.members().rank_of(sender));
-  shard.data = landing.take(shard.label.state.shard_bytes());
+  shard.data = receive_pool.take(shard.label.state.shard_bytes());
   const auto base = std::ranges::find_if(held, [&](const Shard& each) { return is_base_of(offer, each.label); });
   if (base != held.end()) std::memcpy(shard.data.bytes().data(), base->data.bytes().data(), shard.data.bytes().size());
   const Answer answer{group.arena().address_of(shard.data.bytes().data()), base != held.end()};
@@ -45,7 +45,8 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& landing, std
 
 // Each phase waits only for messages that its peers send in an earlier phase, so no cycle of members can deadlock.
 std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
-                                   std::span<const Member> senders, BufferPool& landing, std::span<const Shard> held) {
+                                   std::span<const Member> senders, BufferPool& receive_pool,
+                                   std::span<const Shard> held) {
   std::vector<Member> partners(senders.begin(), senders.end());
   for (const OutgoingShard& shard : outgoing) partners.push_back(shard.to);
   messenger.session().check();
@@ -54,7 +55,7 @@ std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const Outgoin
   for (const OutgoingShard& shard : outgoing)
     messenger.send(shard.to, Topic::kOffer, bytes_of(Offer{shard.label, shard.base}));
   std::vector<Shard> incoming;
-  for (const Member sender : senders) incoming.push_back(accept_offer(messenger, sender, landing, held));
+  for (const Member sender : senders) incoming.push_back(accept_offer(messenger, sender, receive_pool, held));
   for (const OutgoingShard& shard : outgoing) {
     HALYARD_ASSERT(shard.bytes.size() == shard.label.state.shard_bytes());
     Answer answer;

@@ -19,10 +19,10 @@ struct OutgoingShard {
   std::vector<ByteRange> changes{};
 };
 
-// Sends `outgoing`, and returns one shard from each of `senders`, in buffers from `landing`, an arena's pool. `held`
-// are the shards that may serve as bases. The caller holds a Group::UseGuard.
+// Sends `outgoing`, and returns one shard from each of `senders`, in buffers from `receive_pool`, an arena's pool.
+// `held` are the shards that may serve as bases. The caller holds a Group::UseGuard.
 std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
-                                   std::span<const Member> senders, BufferPool& landing,
+                                   std::span<const Member> senders, BufferPool& receive_pool,
                                    std::span<const Shard> held = {});
 
 }  // namespace halyard::checkpoint

@@ -3,7 +3,7 @@
 
 #include "checkpoint/directory.h"
 #include "checkpoint/kept_memory.h"
-#include "checkpoint/placement.h"
+#include "checkpoint/shard_map.h"
 
 namespace halyard::checkpoint {
 
@@ -30,12 +30,12 @@ struct History {
 };
 
 struct Store {
-  Store(Options given, Arena& arena) : options(std::move(given)), landing_pool(&arena) {}
+  Store(Options given, Arena& arena) : options(std::move(given)), receive_pool(&arena) {}
 
   const Options options;
   KeptMemory memory;
   BufferPool private_pool;             // buffers that only this process writes to
-  BufferPool landing_pool;             // buffers into which peers put their shards
+  BufferPool receive_pool;             // buffers into which peers put their shards
   std::optional<Directory> directory;  // from the first restore, when the memory's layout is final
   bool directory_is_shared = false;
 

@@ -74,7 +74,7 @@ void Heap::add_region(ByteSpan memory) {
     if (overlap(memory, regions.region(index)))
       fail(HALYARD_INVALID_ARGUMENT, "part of the {} bytes at {} is symmetric already", memory.size(),
            fmt::ptr(memory.data()));
-  const CollectiveCall call{CollectiveCall::kRegister, {memory.size(), Regions::skew(memory)}};
+  const CollectiveCall call{CollectiveCall::kRegister, {memory.size(), Regions::misalignment(memory)}};
   agree(call);
   world_.agent().add_region(memory);
   agree(call);  // no rank may write to the region before every rank has added it
@@ -87,7 +87,7 @@ uint64_t Heap::layout() const {
   const Regions& regions = world_.agent().regions();
   for (uint32_t index = 0; index < regions.count(); ++index)
     if (index != Address::kArena)  // its size need not be the same at every rank
-      layout = mix(layout, regions.region(index).size(), Regions::skew(regions.region(index)));
+      layout = mix(layout, regions.region(index).size(), Regions::misalignment(regions.region(index)));
   return layout;
 }
 

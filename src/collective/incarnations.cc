@@ -69,7 +69,7 @@ Incarnations Incarnations::await(Agent& agent, const Members& members, AbortChec
     std::optional<Verdict> verdict = given_up_failure(agent, members);
     if (!verdict) verdict = unreplaced_failure(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;
-    agent.bootstrap().report_stranded();
+    agent.bootstrap().report_dependency_lost();
     fail(HALYARD_TIMED_OUT, "rank {} {}, and no replacement came within {} s; see --restarts and {}",
          verdict->process.rank, describe(verdict->cause), in_seconds(timeout), "HALYARD_STARTUP_TIMEOUT");
   }

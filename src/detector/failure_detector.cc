@@ -20,12 +20,12 @@ namespace {
 
 // What other threads have told the detector since its thread last looked. Repeats are merged, so it stays small.
 struct Inbox {
-  struct Engagement {
+  struct DataPeer {
     bool lasting = false;
     Time grace_until = kLongAgo;
   };
 
-  std::map<Identity, Engagement> engaged;
+  std::map<Identity, DataPeer> data_peers;
   std::map<Identity, Time> heard;
   std::optional<std::vector<Backlog>> backlogs;
   std::optional<Time> congested_until;
@@ -63,7 +63,7 @@ class FailureDetector::Running {
   }
 
   Incarnation join(Time deadline) {
-    thread_ = start_thread("halyard-watch", [this] { run(); });
+    thread_ = start_thread("halyard-detect", [this] { run(); });
     std::unique_lock lock(mutex_);
     if (!changed_.wait_until(lock, deadline, [&] { return incarnation_ || failure_; }))
       fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
@@ -142,7 +142,8 @@ class FailureDetector::Running {
     });
 
     const Time time = now();
-    for (const auto& [peer, how] : inbox.engaged) membership.engage(peer, how.lasting, how.grace_until, time);
+    for (const auto& [peer, how] : inbox.data_peers)
+      membership.monitor_data_peer(peer, how.lasting, how.grace_until, time);
     if (inbox.backlogs) stalls_.set_backlogs(std::move(*inbox.backlogs), time);
     stalls_.poll(membership);
     if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
@@ -221,10 +222,10 @@ FailureDetector::~FailureDetector() = default;
 
 Incarnation FailureDetector::join(Time deadline) { return running_->join(deadline); }
 
-void FailureDetector::engage(Identity peer, bool lasting, Time grace_until) {
+void FailureDetector::monitor_data_peer(Identity peer, bool lasting, Time grace_until) {
   running_->post([&](Inbox& inbox) {
-    Inbox::Engagement& engagement = inbox.engaged[peer];
-    engagement = {engagement.lasting || lasting, std::max(engagement.grace_until, grace_until)};
+    Inbox::DataPeer& request = inbox.data_peers[peer];
+    request = {request.lasting || lasting, std::max(request.grace_until, grace_until)};
   });
 }
 

@@ -59,8 +59,8 @@ void LivenessMonitor::take(Membership& membership) {
   std::erase_if(liveness_, [&](const auto& entry) { return std::ranges::count(processes, entry.first) == 0; });
   for (const Identity process : processes) {
     const uint32_t pid = membership.view().endpoint(process.rank).pid;
-    const LivenessStamp& pulse = liveness_.try_emplace(process, pid, job_, process.rank).first->second;
-    membership.handle_liveness_stamp(process, pulse.last_ran(), before);
+    const LivenessStamp& stamp = liveness_.try_emplace(process, pid, job_, process.rank).first->second;
+    membership.handle_liveness_stamp(process, stamp.last_ran(), before);
   }
 }
 

@@ -39,7 +39,7 @@ class Link final : private Receiver::Replies {
   // Direct placement saves a copy. If much payload is to come, the caller may ask where the next `available` bytes
   // belong, read them there, and report how many it read.
   size_t payload_to_come(PathId path) const;
-  ByteSpan placement(PathId path, size_t available);
+  ByteSpan direct_target(PathId path, size_t available);
   void on_placed(PathId path, size_t count);
 
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.

@@ -17,10 +17,10 @@ size_t Link::payload_to_come(PathId path) const {
   return parser.header_bytes == sizeof(Header) ? parser.header.length - parser.payload_bytes : 0;
 }
 
-ByteSpan Link::placement(PathId path, size_t available) {
+ByteSpan Link::direct_target(PathId path, size_t available) {
   const FrameParser& parser = parsers_[path];
   if (payload_to_come(path) == 0 || !parser.header.is_fragment()) return {};
-  return receiver_.placement(parser.header.sequence, parser.payload_bytes, available);
+  return receiver_.direct_target(parser.header.sequence, parser.payload_bytes, available);
 }
 
 void Link::on_placed(PathId path, size_t count) {

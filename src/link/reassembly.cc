@@ -31,7 +31,7 @@ void Reassembly::take(size_t offset, ByteView piece, Target& target) {
   received_ += piece.size();
 }
 
-ByteSpan Reassembly::placement(size_t offset, size_t available) {
+ByteSpan Reassembly::direct_target(size_t offset, size_t available) {
   const size_t end = whole_part(received_ + available);
   if (offset != received_ || end <= received_) return {};
   const size_t written = whole_part(received_);

@@ -32,7 +32,7 @@ class Reassembly {
 
   // Direct placement: where the socket may write a copy's next bytes, of which `available` are sure to come. It is
   // empty if that copy is behind another. The caller must read at once, and then call `placed`.
-  ByteSpan placement(size_t offset, size_t available);
+  ByteSpan direct_target(size_t offset, size_t available);
   void placed(size_t count);
 
  private:

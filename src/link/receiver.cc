@@ -43,9 +43,9 @@ void Receiver::take(Sequence sequence, size_t offset, ByteView piece) {
   if (reassembly->complete()) complete(*reassembly);
 }
 
-ByteSpan Receiver::placement(Sequence sequence, size_t offset, size_t available) {
+ByteSpan Receiver::direct_target(Sequence sequence, size_t offset, size_t available) {
   Reassembly* reassembly = find(sequence);
-  return reassembly ? reassembly->placement(offset, available) : ByteSpan();
+  return reassembly ? reassembly->direct_target(offset, available) : ByteSpan();
 }
 
 void Receiver::placed(Sequence sequence, size_t count) {
@@ -117,7 +117,7 @@ void Receiver::complete(Reassembly& reassembly) {
     apply(header, whole.buffered());
   } else {
     held_behind_fence_.emplace(header.sequence - header.behind - first_, std::move(whole));
-    shared_.counters.parked.add();
+    shared_.counters.held_fragments.add();
   }
   record(header);
 }

@@ -31,11 +31,11 @@ class Receiver {
   void receive(const Header& header, ByteView payload);
 
   // These take in a fragment that is read in pieces. Each call looks the reassembly up again, since a copy on another
-  // path may have completed it meanwhile. `placement` says where the socket may write the next bytes directly, and
+  // path may have completed it meanwhile. `direct_target` says where the socket may write the next bytes directly, and
   // `placed` reports how many it wrote.
   void begin(const Header& header);
   void take(Sequence sequence, size_t offset, ByteView piece);
-  ByteSpan placement(Sequence sequence, size_t offset, size_t available);
+  ByteSpan direct_target(Sequence sequence, size_t offset, size_t available);
   void placed(Sequence sequence, size_t count);
 
   // The request has been cancelled. If its reply is partly read, the rest must not be written to its destination.

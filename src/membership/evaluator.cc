@@ -133,8 +133,8 @@ bool Evaluator::partition_is_confirmed(const PeerState& peer, Time now) const {
   const bool long_stalled = stalled_since(peer, now) <= peer.stall_reported - timing_.stalled_after;
   if (!vector_.congested(now)) return long_quiet || long_stalled;
 
-  const Time pressed_from = std::max(quiet + timing_.partition_after, peer.suspicion->reappeared);
-  return (long_quiet && last_alive(peer) >= pressed_from + timing_.congested_probing) ||
+  const Time probed_from = std::max(quiet + timing_.partition_after, peer.suspicion->reappeared);
+  return (long_quiet && last_alive(peer) >= probed_from + timing_.congested_probing) ||
          (long_stalled && last_alive(peer) >= peer.suspicion->run.until);
 }
 

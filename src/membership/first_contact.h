@@ -15,7 +15,7 @@ class FirstContact {
     deadline_ = std::max(deadline_, deadline);
   }
 
-  void hear(Time when, const Timing& timing) {
+  void note_heard(Time when, const Timing& timing) {
     if (timing.large_network && when - waiting_since_ > timing.slow_contact) settles_at_ = when + timing.settling;
     waiting_since_ = std::max(waiting_since_, when);
     if (when >= settles_at_) deadline_ = kLongAgo;

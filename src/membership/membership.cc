@@ -64,8 +64,8 @@ void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
   if (when <= now - timing_.silent_after) view_.add(Verdict{process, HALYARD_CAUSE_SILENT});
 }
 
-void Membership::engage(Identity process, bool lasting, Time grace_until, Time now) {
-  if (is_member()) peers_.engage(process, lasting, grace_until, now);
+void Membership::monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now) {
+  if (is_member()) peers_.monitor_data_peer(process, lasting, grace_until, now);
 }
 
 void Membership::leave(Time now) {

@@ -67,7 +67,7 @@ class Membership {
   void handle_liveness_stamp(Identity process, Time when, Time now);
 
   // See the functions of the same names in detector/failure_detector.h.
-  void engage(Identity process, bool lasting, Time grace_until, Time now);
+  void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
   void heard(Identity process, Time when) { peers_.heard(process, when); }
   void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
   void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }

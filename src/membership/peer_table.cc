@@ -75,17 +75,17 @@ void PeerTable::add_gossip_partners(Time now) {
     enlist(static_cast<Rank>(mix(own_rank_, attempt, now.time_since_epoch().count()) % view_.size()));
 }
 
-// One engaged peer is enough for each remote host. Local peers need none, since no network lies between them.
-bool PeerTable::room_to_engage(Rank rank, Time now) const {
+// One data peer is enough for each remote host. Local peers need none, since no network lies between them.
+bool PeerTable::can_monitor_data_peer(Rank rank, Time now) const {
   const HostIndex host = view_.host_of(rank);
   if (host == view_.host_of(own_rank_)) return false;
-  int engaged = 0;
+  int data_hosts = 0;
   for (const auto& [other, peer] : peers_) {
-    if (now >= peer.engaged_until) continue;
+    if (now >= peer.exchanges_data_until) continue;
     if (view_.host_of(other) == host) return other == rank;
-    ++engaged;
+    ++data_hosts;
   }
-  return engaged < thresholds::kMostEngagedHosts;
+  return data_hosts < thresholds::kMostMonitoredDataHosts;
 }
 
 // Whether another peer on the same machine used to be heard, and is now suspected.
@@ -97,7 +97,7 @@ bool PeerTable::has_lost_route_to(Rank rank, Time now) const {
   });
 }
 
-void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time now) {
+void PeerTable::monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now) {
   if (!is_peer(process)) return;
   const Rank rank = process.rank;
   const bool route_is_cut = has_lost_route_to(rank, now);
@@ -107,7 +107,7 @@ void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time no
   const Time until = lasting ? kNever : now + timing_.linger;
   Time& needed_until = needed_until_[process];
   needed_until = std::max(needed_until, until);
-  if (!room_to_engage(rank, now)) return;
+  if (!can_monitor_data_peer(rank, now)) return;
 
   PeerState& peer = to(rank, now);
   peer.route_is_cut = peer.route_is_cut || route_is_cut;
@@ -116,7 +116,7 @@ void PeerTable::engage(Identity process, bool lasting, Time grace_until, Time no
     peer.counts_from = std::max(peer.counts_from, grace_until);
     peer.first_contact.await(grace_until, now);
   }
-  peer.engaged_until = std::max(peer.engaged_until, until);
+  peer.exchanges_data_until = std::max(peer.exchanges_data_until, until);
 }
 
 bool PeerTable::needs_host(HostIndex host, Time now) const {
@@ -130,10 +130,10 @@ void PeerTable::heard(Identity process, Time when) {
   if (!is_peer(process)) return;
   frame_seen_[process.rank] = true;
   if (const auto found = first_frames_.find(process.rank); found != first_frames_.end())
-    found->second.hear(when, timing_);
+    found->second.note_heard(when, timing_);
   PeerState* peer = find(process);
   if (!peer) return;
-  peer->hear(when, timing_);
+  peer->note_heard(when, timing_);
   if (when > peer->stall.since) peer->stall = {};
 }
 

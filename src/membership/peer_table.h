@@ -34,15 +34,15 @@ struct PeerState {
   // The reasons to keep this entry, which is dropped when none is left. `fixed` means a neighbour in the observer
   // graph.
   bool fixed = false;
-  Time observed_until = kLongAgo;      // it was such a neighbour lately, and its silence still counts
-  Time gossip_until = kLongAgo;        // this process wants heartbeats to flow both ways
-  Time peer_gossips_until = kLongAgo;  // the peer wants that
-  Time engaged_until = kLongAgo;       // this process exchanges data with it
+  Time observed_until = kLongAgo;        // it was such a neighbour lately, and its silence still counts
+  Time gossip_until = kLongAgo;          // this process wants heartbeats to flow both ways
+  Time peer_gossips_until = kLongAgo;    // the peer wants that
+  Time exchanges_data_until = kLongAgo;  // this process exchanges data with it
 
   Time heard_at = kLongAgo;
   Time counts_from = kLongAgo;  // silence before this time is not held against the peer
   FirstContact first_contact;   // nobody is evicted for silence before its deadline
-  bool route_is_cut = false;    // it was engaged across a standing cut, so it gets no grace for a first contact
+  bool route_is_cut = false;    // data was sent to it across a standing cut, so it gets no grace for a first contact
   Stall stall;
   Time stall_reported = kLongAgo;
   int unanswered = 0;  // requests for a reply since the peer was last heard
@@ -63,15 +63,15 @@ struct PeerState {
   bool gossips(Time now) const { return wants_gossip(now) || now < peer_gossips_until; }
   // Whether this process is responsible for the verdict if the peer goes silent.
   bool observes(Time now) const { return fixed || now < observed_until; }
-  bool monitored(Time now) const { return observes(now) || now < engaged_until || suspicion; }
+  bool monitored(Time now) const { return observes(now) || now < exchanges_data_until || suspicion; }
   Time quiet_since() const { return std::max(heard_at, counts_from); }
   Time evictably_quiet_since() const { return std::max(quiet_since(), first_contact.deadline()); }
   bool partitioned() const { return suspicion && suspicion->partitioned != kNever; }
 
-  void hear(Time when, const Timing& timing) {
+  void note_heard(Time when, const Timing& timing) {
     heard_at = std::max(heard_at, when);
     counts_from = std::min(counts_from, heard_at);
-    first_contact.hear(when, timing);
+    first_contact.note_heard(when, timing);
     unanswered = 0;
   }
 };
@@ -93,11 +93,12 @@ class PeerTable {
   void follow_graph(Time now, Time grace_until);
   // Drops the entries that have no reason left, and those of failed peers. Returns the failed peers.
   std::vector<Identity> prune(Time now);
-  // Starts to gossip with a few more hosts, engaged ones first. For when the observers no longer lead to a majority.
+  // Starts to gossip with a few more hosts, data peers' hosts first. For when the observers no longer lead to a
+  // majority.
   void add_gossip_partners(Time now);
 
   // See the functions of the same names in detector/failure_detector.h.
-  void engage(Identity process, bool lasting, Time grace_until, Time now);
+  void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
   void heard(Identity process, Time when);
   void stalled(Identity process, Stall stall, Time now);
   // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
@@ -115,16 +116,16 @@ class PeerTable {
  private:
   bool is_peer(Identity process) const { return process.rank != own_rank_ && view_.living(process); }
   bool has_lost_route_to(Rank rank, Time now) const;
-  bool room_to_engage(Rank rank, Time now) const;
+  bool can_monitor_data_peer(Rank rank, Time now) const;
 
   const Timing& timing_;
   const View& view_;
   Rank own_rank_;
   std::map<Rank, PeerState> peers_;
   std::vector<bool> frame_seen_;                         // by rank: data has come from its present holder
-  std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by engaged peer
+  std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by data peer
   std::map<HostIndex, Rank> kept_warm_;
-  std::map<Identity, Time> needed_until_;  // of every peer that was engaged, whether or not it has an entry
+  std::map<Identity, Time> needed_until_;  // of every data peer, whether or not it has an entry
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;
 };

@@ -46,7 +46,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   vector_.note_alive(from.rank, header.stamp);
   vector_.note_congestion(header.congested_until);
 
-  PeerState* peer = datagram.has(Datagram::kKeepInTouch) ? &peers_.to(from.rank, now) : peers_.find(from);
+  PeerState* peer = datagram.has(Datagram::kWantsGossip) ? &peers_.to(from.rank, now) : peers_.find(from);
   if (!peer) {
     if (datagram.has(Datagram::kAnswerMe)) send_probe(from, 0, now);
     return;
@@ -55,12 +55,12 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   if (header.stamp > peer->stamp) {  // neither a duplicate nor a replay
     peer->stamp = header.stamp;
     peer->read_at = now;
-    peer->hear(std::max(clock_.local(header.stamp), advanced_at_), timing_);
+    peer->note_heard(std::max(clock_.local(header.stamp), advanced_at_), timing_);
     if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
       send_probe(from, 0, now);
     else if (datagram.has(Datagram::kAnswerMe))
       peer->owed_answer = true;
-    if (datagram.has(Datagram::kKeepInTouch)) peer->peer_gossips_until = now + timing_.timeout;
+    if (datagram.has(Datagram::kWantsGossip)) peer->peer_gossips_until = now + timing_.timeout;
   }
   if (header.kind == Kind::kHeartbeat) handle_heartbeat(datagram, *peer, newest, now);
 }

@@ -127,7 +127,7 @@ std::vector<Datagram> Membership::draft_alert_data(Time now) {
 
 void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data,
                                 Time now) {
-  if (peer.wants_gossip(now)) flags |= Datagram::kKeepInTouch;
+  if (peer.wants_gossip(now)) flags |= Datagram::kWantsGossip;
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
     datagram.header.log_acked = peer.log_sync.received();

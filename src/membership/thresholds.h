@@ -29,7 +29,7 @@ constexpr int kFormedDepth = 6;
 // The peer table. These keep a process's cost independent of the job's size.
 
 // Hosts that are monitored because of traffic. Any others are left to their own observers and to the stall detector.
-constexpr int kMostEngagedHosts = 16;
+constexpr int kMostMonitoredDataHosts = 16;
 // Entries. Beyond this a new stall is ignored, since the stalls already listed will lead to verdicts.
 constexpr size_t kMostPeers = 96;
 // Extra gossip partners of a process whose observers no longer lead to a majority.

@@ -30,7 +30,7 @@ class Regions {
   std::optional<Address> find(const void* memory, size_t bytes) const {
     for (uint32_t index = 0, end = count(); index < end; ++index) {
       const uint64_t offset = reinterpret_cast<uintptr_t>(memory) - reinterpret_cast<uintptr_t>(regions_[index].data());
-      if (fits(regions_[index], offset, bytes)) return Address(index, offset + skew(regions_[index]));
+      if (fits(regions_[index], offset, bytes)) return Address(index, offset + misalignment(regions_[index]));
     }
     return std::nullopt;
   }
@@ -51,13 +51,13 @@ class Regions {
   std::byte* locate(Address address, uint64_t bytes) const {
     if (address.region() >= count()) return nullptr;
     const ByteSpan region = regions_[address.region()];
-    const uint64_t offset = address.offset() - skew(region);
+    const uint64_t offset = address.offset() - misalignment(region);
     return fits(region, offset, bytes) ? region.data() + offset : nullptr;
   }
 
   // Offsets count from the aligned word in which a region starts, so that a sender can tell from an offset alone
   // whether the target is aligned. This is the distance from that word to the region.
-  static uint64_t skew(ByteView region) { return reinterpret_cast<uintptr_t>(region.data()) % 8; }
+  static uint64_t misalignment(ByteView region) { return reinterpret_cast<uintptr_t>(region.data()) % 8; }
 
   static bool fits(ByteSpan region, uint64_t offset, uint64_t bytes) {
     return offset <= region.size() && bytes <= region.size() - offset;

@@ -70,7 +70,7 @@ void Segment::on_registered(uint32_t index, ByteView memory) const {
   const ByteSpan pages = shared_data_.pages();
   const uint64_t at = reinterpret_cast<uintptr_t>(memory.data()) - reinterpret_cast<uintptr_t>(pages.data());
   if (memory.empty() || !Regions::fits(pages, at, memory.size()) || control().shared_data_region != 0) return;
-  control().shared_data_offset = at - Regions::skew(memory);
+  control().shared_data_offset = at - Regions::misalignment(memory);
   control().shared_data_region = index;
 }
 

@@ -10,11 +10,11 @@ namespace halyard {
 
 // A new connection always has room for the few bytes of a handshake, so a send is whole or has failed.
 HandshakePump::Result HandshakePump::pump(const Fd& socket, FunctionRef<bool(const Hello&)> is_for_us) {
-  if (must_open_) {
+  if (first_message_pending_) {
     const ByteView opening = handshake_.opening();
     const ssize_t sent = send(socket.get(), opening.data(), opening.size(), MSG_NOSIGNAL);
     if (sent != std::ssize(opening)) return failure_of(sent);
-    must_open_ = false;
+    first_message_pending_ = false;
     return Result::kPending;
   }
   for (ByteSpan space; !(space = handshake_.space()).empty();) {

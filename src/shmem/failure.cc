@@ -59,7 +59,7 @@ void handle_error() {
 
 void forget_failure() { failed_pe = -1; }
 
-bool is_to_carry_on() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
+bool should_set_up_despite_failure() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
 
 }  // namespace halyard::shmem
 

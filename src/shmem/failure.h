@@ -20,6 +20,6 @@ inline bool ok(halyard_status status) {
 }
 
 void forget_failure();
-bool is_to_carry_on();
+bool should_set_up_despite_failure();
 
 }  // namespace halyard::shmem

@@ -12,14 +12,15 @@ namespace {
 void report_skipped_barrier(const Pe& pe) {
   int met = 0;
   uint64_t seen = 0;
-  if (pe.carries_on && !pe.rejoining) ok(halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &seen));
+  if (pe.sets_up_despite_failure && !pe.rejoining)
+    ok(halyard_test(&pe.anchor->global_exit, HALYARD_EQ, 0, nullptr, &met, &seen));
 }
 
 void* allocate(size_t bytes, size_t alignment) {
   Pe& pe = initialized_pe();
   if (bytes == 0) return nullptr;
   // With the quiet, the allocation's own agreement is the barrier that the specification asks for.
-  if (!pe.rejoining && !ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT)) && !pe.carries_on) return nullptr;
+  if (!pe.rejoining && !ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT)) && !pe.sets_up_despite_failure) return nullptr;
 
   void* memory = nullptr;
   const halyard_status status = halyard_alloc(bytes, alignment, &memory);

@@ -25,7 +25,7 @@ bool report(halyard_status status) {
 }
 
 bool join_job(const Image& image) {
-  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = this_pe().carries_on};
+  halyard_init_options options{.size = sizeof options, .set_up_despite_failure = this_pe().sets_up_despite_failure};
   if (const char* text = variable("SYMMETRIC_SIZE")) {
     const std::optional<size_t> bytes = parse_symmetric_size(text);
     if (!bytes) {
@@ -60,9 +60,9 @@ void flush_output_by_lines() {
 
 bool start(Pe& pe) {
   const Image image = Image::of_executable();
-  pe.is_guest = halyard_rank(&pe.rank) == HALYARD_OK;
-  pe.carries_on = is_to_carry_on();
-  if (!pe.is_guest && !join_job(image)) return false;
+  pe.program_owns_job = halyard_rank(&pe.rank) == HALYARD_OK;
+  pe.sets_up_despite_failure = should_set_up_despite_failure();
+  if (!pe.program_owns_job && !join_job(image)) return false;
 
   pe.process = getpid();
   uint32_t incarnation = 0;
@@ -76,7 +76,7 @@ bool start(Pe& pe) {
   if (!register_variables(pe, image) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
   pe.anchor = static_cast<Anchor*>(anchor);
 
-  if (!pe.is_guest) leave_job_at_exit();
+  if (!pe.program_owns_job) leave_job_at_exit();
   flush_output_by_lines();
   if (pe.rank == 0) print_requested_information();
   if (variable("DEBUG")) {
@@ -154,7 +154,7 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
   if (last) {
     pe.teams.clear();
     free_all_allocations();
-    if (pe.is_guest) halyard_free(std::exchange(pe.anchor, nullptr));
+    if (pe.program_owns_job) halyard_free(std::exchange(pe.anchor, nullptr));
   }
   --pe.initializations;
 }

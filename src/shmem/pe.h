@@ -24,10 +24,10 @@ struct Pe {
   int rank = -1;
   int size = -1;
   int incarnation = 0;
-  std::atomic<int> initializations{0};  // those that no shmem_finalize has matched yet
-  bool is_guest = false;                // the program called halyard_init itself, and will call halyard_finalize
-  bool finalizes_implicitly = false;    // it called start_pes
-  bool carries_on = false;              // its set-up calls go ahead despite a failure
+  std::atomic<int> initializations{0};   // those that no shmem_finalize has matched yet
+  bool program_owns_job = false;         // the program called halyard_init itself, and will call halyard_finalize
+  bool finalizes_implicitly = false;     // it called start_pes
+  bool sets_up_despite_failure = false;  // its set-up calls go ahead despite a failure
 
   // A replacement that has not recovered yet must not wait for anybody.
   bool rejoining = false;

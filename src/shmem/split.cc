@@ -51,7 +51,7 @@ int split(Team& parent, std::span<const Child> children) {
   }
   if (int32_t anywhere = 0; !pe.rejoining) {
     const bool agreed = ok(halyard_allreduce(parent.group(), &failed, &anywhere, 1, HALYARD_INT32, HALYARD_MAX));
-    failed |= agreed ? anywhere : !pe.carries_on;
+    failed |= agreed ? anywhere : !pe.sets_up_despite_failure;
   }
   for (const Child& child : children) {
     if (!failed || *child.handle == SHMEM_TEAM_INVALID) continue;

@@ -62,7 +62,7 @@ struct Datagram {
   };
   enum Flag : uint8_t {
     kAnswerMe = 1,     // the sender wants a sign of life at once
-    kKeepInTouch = 2,  // the sender wants to gossip, so the receiver should send it heartbeats too
+    kWantsGossip = 2,  // the sender wants to gossip, so the receiver should send it heartbeats too
     kNoQuorum = 4,     // the sender has excluded itself because it cannot reach a majority
   };
 

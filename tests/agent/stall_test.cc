@@ -179,7 +179,7 @@ TEST(Stall, OfAllButOneRankOfALargeHostIsAnsweredInThreeSeconds) {
 
 // Rank 2 runs its loop while it waits for rank 0, and a signal keeps that thread away for longer than the 3 s.
 TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
-  for (const auto placement : {on_one_host, on_a_host_each}) {
+  for (const auto hosts : {on_one_host, on_a_host_each}) {
     ForkedJob job(3, kLoopback);
     const auto body = [&](int rank) {
       std::signal(SIGUSR1, [](int) { sleep(4); });
@@ -197,13 +197,13 @@ TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
       halyard_group group = nullptr;
       ASSERT_OK(halyard_group_create(pair, 2, 0, &group));
     };
-    job.run(body, placement);
+    job.run(body, hosts);
   }
 }
 
 // Its machine answers every ping, so only the start-up timeout ends the excuse.
 TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
-  for (const auto placement : {on_one_host, on_a_host_each}) {
+  for (const auto hosts : {on_one_host, on_a_host_each}) {
     ForkedJob job(3, std::string(kLoopback) + "HALYARD_STARTUP_TIMEOUT=10s");
     const auto body = [&](int rank) {
       std::signal(SIGUSR1, [](int) { sleep(30); });
@@ -218,7 +218,7 @@ TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
       ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
       EXPECT_LT(Clock::now() - began, 13s);
     };
-    job.start(body, placement);
+    job.start(body, hosts);
     EXPECT_EQ(job.await_exit(1), 0);
   }
 }

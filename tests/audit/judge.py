@@ -34,7 +34,7 @@ class Judge:
     def verdict(self):
         for check in (self.data, self.answers, self.slow_puts, self.doomed, self.false_failures, self.stickiness,
                       self.fencing, self.progress, self.groups, self.partings, self.failed_quiets, self.forks,
-                      self.set_ups, self.links_were_full, self.recoveries, self.salvos):
+                      self.set_ups, self.links_were_full, self.recoveries, self.send_batches):
             check()
         return {"ranks": sum(map(len, self.teams)), "processes": len(self.processes),
                 "faults": collections.Counter(fault["kind"] for fault in self.faults), "seen": self.seen,
@@ -289,15 +289,15 @@ class Judge:
                 ends = [min(fault["until"], at) for fault in self.hitting(team, 0, at, self.faults)]
                 self.measure("recovery", at - max(ends, default=at))
 
-    def salvos(self):
+    def send_batches(self):
         """No promise, but it shows which way the strips went."""
         for process in self.members:
             recovered = (process.first("recovered") or {"at": math.inf})["at"]
-            counts = [(phase["at"], phase.get("salvo_sends", 0)) for phase in process.all("phase")]
+            counts = [(phase["at"], phase.get("batched_sends", 0)) for phase in process.all("phase")]
             sends = max([0] + [count for _, count in counts])
-            self.seen["sends in salvos"] += sends
+            self.seen["sends in batches"] += sends
             before = max([0] + [count for at, count in counts if at < recovered])
-            self.seen["sends in salvos after a recovery"] += sends - before
+            self.seen["sends in batches after a recovery"] += sends - before
 
 
 def report(folders, skew=0.0):

@@ -68,12 +68,12 @@ class ScriptedClient {
     const int rank = static_cast<int>(first);
     uint64_t* signal = reinterpret_cast<uint64_t*>(board_);
     const halyard_condition signalled{signal, 0, HALYARD_NE, HALYARD_WORD_U64};
-    halyard_wait_options patience{};
-    patience.size = sizeof patience;
-    patience.timeout_ns = static_cast<uint64_t>(first * 1e9);
-    if (verb == "wait") return halyard_wait(signal, HALYARD_NE, 0, &patience, &value_);
-    if (verb == "wait_any") return halyard_wait_any(&signalled, 1, &patience, &value_);
-    if (verb == "wait_all") return halyard_wait_all(&signalled, 1, &patience);
+    halyard_wait_options options{};
+    options.size = sizeof options;
+    options.timeout_ns = static_cast<uint64_t>(first * 1e9);
+    if (verb == "wait") return halyard_wait(signal, HALYARD_NE, 0, &options, &value_);
+    if (verb == "wait_any") return halyard_wait_any(&signalled, 1, &options, &value_);
+    if (verb == "wait_all") return halyard_wait_all(&signalled, 1, &options);
     if (verb == "barrier") return halyard_barrier(HALYARD_WORLD);
     if (verb == "get") return halyard_get(context_, &value_, signal, 8, rank);
     if (verb == "send") return send(rank, static_cast<size_t>(second * kMiB));

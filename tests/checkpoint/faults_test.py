@@ -31,7 +31,7 @@ class Workload(Job):
             values = {name: value(host) if callable(value) else value for name, value in arguments.items()}
             words = [f"{name}={each}" for name, value in values.items()
                      for each in (value if isinstance(value, list) else [value])]
-            self.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *[*self.placement(host), "--mixed"] * (hosts > 1),
+            self.start(host, None, ["run", "-n", ranks, "--restarts", restarts, *[*self.host_arguments(host), "--mixed"] * (hosts > 1),
                                     "--", test_program("checkpoint_workload"), *words])
 
     def events(self, kind):

@@ -15,7 +15,7 @@
 
 namespace halyard {
 
-constexpr Duration kTestPatience = 30s;
+constexpr Duration kTestTimeout = 30s;
 
 class Told : public FailureDetector::Listener {
  public:
@@ -35,7 +35,7 @@ class Told : public FailureDetector::Listener {
   template <typename Condition>
   Record once(Condition condition) {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, kTestPatience, [&] { return condition(record_); });
+    changed_.wait_for(lock, kTestTimeout, [&] { return condition(record_); });
     return record_;
   }
   std::vector<Verdict> verdicts(size_t count) {
@@ -107,10 +107,10 @@ class DetectorJob {
     return std::make_unique<Process>(endpoint, std::move(bound.socket), Job{kId, rank, secret, endpoints});
   }
 
-  std::future<Incarnation> start(Process& process, Duration patience = kTestPatience) {
+  std::future<Incarnation> start(Process& process, Duration timeout = kTestTimeout) {
     process.detector = std::make_unique<FailureDetector>(settings, process.job, process.endpoint,
                                                          std::move(process.socket), process.counters, process.told);
-    return std::async(std::launch::async, [&process, patience] { return process.detector->join(now() + patience); });
+    return std::async(std::launch::async, [&process, timeout] { return process.detector->join(now() + timeout); });
   }
 
   void start_all(Rank except = kNoRank) {

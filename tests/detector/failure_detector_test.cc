@@ -38,7 +38,7 @@ class Child {
     job.start(job[rank]).wait();
     if (manner == Manner::kExitsOnAVerdict) job[rank].told.verdicts(1), _exit(1);
     const auto reason = job[rank].told.once([](const Told::Record& record) { return record.out.has_value(); }).out;
-    if (write(write_end.get(), &*reason, sizeof(Verdict)) > 0) std::this_thread::sleep_for(kTestPatience);
+    if (write(write_end.get(), &*reason, sizeof(Verdict)) > 0) std::this_thread::sleep_for(kTestTimeout);
     _exit(1);
   }
   ~Child() {
@@ -161,7 +161,7 @@ TEST(FailureDetector, AStallEvictsOneEndThoughHeartbeatsPass) {
   DetectorJob job(3, 1);
   job.start_all();
   const Time since = now();
-  while (job[0].told.record().verdicts.empty() && now() < since + kTestPatience) {
+  while (job[0].told.record().verdicts.empty() && now() < since + kTestTimeout) {
     job[1].detector->report_backlogs({{{2, 0}, job.endpoints[2], since}});  // no stream port, so every ping is refused
     std::this_thread::sleep_for(100ms);
   }
@@ -256,7 +256,7 @@ TEST(DatagramSocket, RefusesADatagramWithAnyByteChanged) {
   }
   pass_on(wire);
   int accepted = 0;
-  for (const Time limit = now() + kTestPatience; accepted == 0 && now() < limit;)
+  for (const Time limit = now() + kTestTimeout; accepted == 0 && now() < limit;)
     receiver.receive([&](ByteView, const Endpoint&) { ++accepted; });
   EXPECT_EQ(accepted, 1);
 }

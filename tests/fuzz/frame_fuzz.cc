@@ -81,9 +81,9 @@ class Victim final : private Transport, private Target {
     hear(path, frame);
   }
 
-  void hear_payload(PathId path, size_t count, bool placement) {
+  void hear_payload(PathId path, size_t count, bool direct) {
     count = std::min(count, link_.payload_to_come(path));
-    const ByteSpan place = placement ? link_.placement(path, count) : ByteSpan();
+    const ByteSpan place = direct ? link_.direct_target(path, count) : ByteSpan();
     if (place.empty()) return hear(path, ByteView(filler).first(count));
     HALYARD_ASSERT(place.size() <= count);
     std::ranges::fill(place, filler[0]);

@@ -68,7 +68,7 @@ class Job:
         if self._port:
             self._port.close()
 
-    def placement(self, host):
+    def host_arguments(self, host):
         """The options that say which host of which job a launcher is."""
         return ["--hosts", self.hosts, "--host-index", host, "--rendezvous", self.rendezvous]
 
@@ -82,7 +82,7 @@ class Job:
 
     def launch(self, host, *command, program=()):
         """Starts `halyard COMMAND... -- PROGRAM...` as that host, for the first time or as a replacement."""
-        arguments = [*command, "-n", self.ranks, *self.placement(host), *(["--", *program] if program else [])]
+        arguments = [*command, "-n", self.ranks, *self.host_arguments(host), *(["--", *program] if program else [])]
         return self.start(host, self.machines and self.machines[host], arguments)
 
     def launch_all(self, *command, program=()):
@@ -143,7 +143,7 @@ class LoopbackJob(Job):
     def __init__(self, verb, arguments, hosts=1, **environment):
         super().__init__(hosts, environment=environment)
         for host in range(hosts):
-            self.start(host, None, [*verb, *(self.placement(host) if hosts > 1 else []), *arguments])
+            self.start(host, None, [*verb, *(self.host_arguments(host) if hosts > 1 else []), *arguments])
 
     # Host 0's lines come last, since rank 0 prints a job's result.
     lines = property(lambda self: [line for each in reversed(self._started) for line in each.out.splitlines()])

@@ -12,14 +12,14 @@ import termios
 import time
 import unittest
 
-from launch.launching import HALYARD, PATIENCE, PROGRAMS, LaunchTest, until
+from launch.launching import HALYARD, HANG_SECONDS, PROGRAMS, LaunchTest, until
 
 SUBJECT = str(PROGRAMS / "inspect_subject")
 NEIGHBOURS_OF_17 = [8, 11, 14, 15, 16, 26]
 
 
 def tool(*arguments, **environment):
-    return subprocess.run([HALYARD, *map(str, arguments)], capture_output=True, text=True, timeout=PATIENCE,
+    return subprocess.run([HALYARD, *map(str, arguments)], capture_output=True, text=True, timeout=HANG_SECONDS,
                           env=os.environ | environment)
 
 
@@ -169,11 +169,11 @@ class ManyHosts(InspectTest):
         with open(f"/proc/{hosts[1].pids_of(17)[0]}/environ") as environment:
             port = int(re.search(r"HALYARD_STATUS_PORT=(\d+)", environment.read())[1])
         hello = b"HLYD\2\4\0\0".ljust(48, b"\0")
-        with socket.create_connection(("127.0.0.1", port), PATIENCE) as impostor, impostor.makefile("rb") as answer:
+        with socket.create_connection(("127.0.0.1", port), HANG_SECONDS) as impostor, impostor.makefile("rb") as answer:
             impostor.sendall(hello + bytes(16))
             self.assertEqual(answer.read(), bytes(32))  # a refusal, and nothing that depends on the secret
         for _ in range(100):
-            self.enterContext(socket.create_connection(("127.0.0.1", port), PATIENCE)).sendall(hello[:20])
+            self.enterContext(socket.create_connection(("127.0.0.1", port), HANG_SECONDS)).sendall(hello[:20])
         self.why(hosts[0], f"rank 17 {IDLE}; {WHOLE_CUBE}")
 
     def test_no_port_is_taken_that_a_rank_needs(self):

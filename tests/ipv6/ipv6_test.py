@@ -11,7 +11,7 @@ import unittest
 from pathlib import Path
 
 HOSTS = 3
-PATIENCE = 120  # seconds; only a hang takes this long
+HANG_SECONDS = 120  # seconds; only a hang takes this long
 HALYARD, SEISMIC = (str(Path(os.environ["BINARIES"]) / name) for name in ("halyard", "halyard-seismic"))
 MEMBER = Path(os.environ["BINARIES"]).parent / "tests/bin/launch_member"
 SHOT = SEISMIC, "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 20
@@ -60,13 +60,13 @@ class Launcher:
         return os.pread(self._output.fileno(), 1 << 24, 0).decode()
 
     def wait_for(self, text, times=1):
-        deadline = time.monotonic() + PATIENCE
+        deadline = time.monotonic() + HANG_SECONDS
         while str(self).count(text) < times:
             assert time.monotonic() < deadline and self.process.poll() is None, str(self)
             time.sleep(0.01)
 
     def finish(self, status=0):
-        assert self.process.wait(PATIENCE) == status, str(self)
+        assert self.process.wait(HANG_SECONDS) == status, str(self)
         return str(self)
 
     def close(self):

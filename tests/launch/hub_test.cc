@@ -117,7 +117,7 @@ TEST_F(HubTest, TheLauncherWithTheLaterPlacementKeepsTheSlotWhicheverCallsFirst)
   EXPECT_THAT(heard<End>(0), IsEmpty());
 }
 
-TEST_F(HubTest, AHostWhoseIndexIsVacantCannotEndTheJobAndIsNotWaitedFor) {
+TEST_F(HubTest, AHostWhoseIndexHasNoHolderCannotEndTheJobAndIsNotWaitedFor) {
   begin();
   const placement::Placement placement(options_, 6, {.holders = {{100}, {101}, {}}});
   self_.placement = &placement;

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 import harness
-from harness import HANG_SECONDS as PATIENCE, until
+from harness import HANG_SECONDS, until
 from harness.job import reserve_port
 
 HALYARD = harness.program("halyard")

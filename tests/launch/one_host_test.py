@@ -10,7 +10,7 @@ import time
 import unittest
 from pathlib import Path
 
-from launching import HALYARD, MEMBER, PATIENCE, LaunchTest, until
+from launching import HALYARD, MEMBER, HANG_SECONDS, LaunchTest, until
 
 
 class Running(LaunchTest):
@@ -52,7 +52,7 @@ class Running(LaunchTest):
         os.write(ours, b"ping\n")
         seen = b""
         while b"pong" not in seen:
-            self.assertTrue(select.select([ours], [], [], PATIENCE)[0], job)
+            self.assertTrue(select.select([ours], [], [], HANG_SECONDS)[0], job)
             seen += os.read(ours, 100)
         os.write(ours, b"\x03")
         self.expect(job, 130, "SIGINT")

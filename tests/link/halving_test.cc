@@ -68,7 +68,7 @@ TEST_F(Halving, DrawsNoAcknowledgementsInAnExchangeThoughTheHalvesCross) {
   exchange();
   const uint64_t acks = receiver.acks.get();
   exchange();
-  EXPECT_EQ(receiver.parked.get(), 100U);
+  EXPECT_EQ(receiver.held_fragments.get(), 100U);
   EXPECT_EQ(receiver.acks.get(), acks);
 }
 

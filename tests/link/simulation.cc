@@ -15,7 +15,7 @@ class Simulation {
     world_.quiets_fail = variation.quiets_fail;
     for (const int side : {0, 1}) world_.side(side).link().set_packet_bytes(variation.packet_bytes);
     world_.longest_read = dice_.one_of<size_t>({7, 100, 3000, 70'000, SIZE_MAX});
-    world_.placement_chance = dice_.one_of({0.0, 0.5, 1.0});
+    world_.direct_chance = dice_.one_of({0.0, 0.5, 1.0});
     for (size_t paths = dice_.below(4); paths > 0; --paths) open_path();
   }
 
@@ -49,7 +49,7 @@ class Simulation {
     totals.retransmits += counters.retransmits.get();
     totals.hedges += counters.hedges.get();
     totals.duplicates += counters.duplicates.get();
-    totals.parked += counters.parked.get();
+    totals.held_fragments += counters.held_fragments.get();
   }
 
   template <typename Visit>

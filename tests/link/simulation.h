@@ -11,7 +11,7 @@ struct Totals {
   uint64_t retransmits = 0;
   uint64_t hedges = 0;
   uint64_t duplicates = 0;
-  uint64_t parked = 0;
+  uint64_t held_fragments = 0;
 };
 
 struct Variation {

@@ -33,9 +33,9 @@ void run_seeds(Variation variation) {
   }
   std::cout << failures << " of " << last - first + 1 << " seeds failed; " << totals.fragments << " fragments, "
             << totals.retransmits << " retransmits, " << totals.hedges << " hedges, " << totals.duplicates
-            << " duplicates, " << totals.parked << " parked\n";
+            << " duplicates, " << totals.held_fragments << " held\n";
   if (chosen) return;
-  for (const uint64_t count : {totals.retransmits, totals.hedges, totals.duplicates, totals.parked})
+  for (const uint64_t count : {totals.retransmits, totals.hedges, totals.duplicates, totals.held_fragments})
     EXPECT_GT(count, 0U);
 }
 
@@ -53,8 +53,8 @@ TEST(Simulation, ReplaysFromItsSeed) {
     Totals again;
     simulate(seed, once);
     simulate(seed, again);
-    EXPECT_EQ(std::tie(once.fragments, once.retransmits, once.duplicates, once.parked),
-              std::tie(again.fragments, again.retransmits, again.duplicates, again.parked));
+    EXPECT_EQ(std::tie(once.fragments, once.retransmits, once.duplicates, once.held_fragments),
+              std::tie(again.fragments, again.retransmits, again.duplicates, again.held_fragments));
   }
 }
 

@@ -146,7 +146,7 @@ TEST_F(Trap, FragmentsHeldBehindAFenceLeaveRoomForTheOneThatTheyWaitFor) {
     while (!sender.link().send_queue().has_queue()) sender.issue(kStream, epoch, {.bytes = bytes, .width = 8});
     ASSERT_TRUE(quiet(sender));
   }
-  EXPECT_GT(receiver.counters().parked.get(), kWindowFragments);
+  EXPECT_GT(receiver.counters().held_fragments.get(), kWindowFragments);
 }
 
 class TrapAtTheWrap : public Trap {
@@ -164,12 +164,12 @@ TEST_F(TrapAtTheWrap, FencesAndDuplicatesAreStillToldApartWhenSequenceNumbersWra
 
 TEST_F(Trap, AWordIsWrittenWholeWhereverAReadSplitsIt) {
   const PathId path = world.open({}, 0);
-  for (const bool placement : {false, true}) {
+  for (const bool direct : {false, true}) {
     for (size_t misalignment = 0; misalignment < 8; ++misalignment) {
       for (size_t step = 1; step < 12; ++step) {
         sender.issue(kStream, 0, {.bytes = 45, .misalignment = misalignment});
         world.now += 1ms;
-        while (world.pipe(path, 0).unread() != 0) receiver.read(path, step, placement);
+        while (world.pipe(path, 0).unread() != 0) receiver.read(path, step, direct);
         ASSERT_TRUE(quiet(sender));
       }
     }

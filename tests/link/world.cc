@@ -62,11 +62,11 @@ bool Process::detached(StreamId stream, OperationId end, SourceCopies& copies) {
   return true;
 }
 
-void Process::read(PathId path, size_t most, bool placement) {
+void Process::read(PathId path, size_t most, bool direct) {
   const Bytes arrived = world_.pipe(path, 1 - side_).read(most, world_.now);
   ByteView rest = arrived;
   try {
-    if (const ByteSpan place = placement ? link_.placement(path, rest.size()) : ByteSpan(); !place.empty()) {
+    if (const ByteSpan place = direct ? link_.direct_target(path, rest.size()) : ByteSpan(); !place.empty()) {
       if (place.size() > std::min(rest.size(), link_.payload_to_come(path))) throw Violation("a landing is too long");
       world_.checker.store(place.data(), rest.first(place.size()));
       link_.on_placed(path, place.size());
@@ -155,7 +155,7 @@ void World::step(int index) {
       const bool was_blocked = inward.blocked();
       // However short the reads are, a long backlog must not take for ever.
       const size_t most = dice.chance(0.9) ? std::min(longest_read, inward.unread()) : inward.unread() / 4 + 1;
-      side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(placement_chance));
+      side(index).read(path, dice.chance(0.5) ? most : dice.between(1, most), dice.chance(direct_chance));
       woken_[1 - index] |= was_blocked && !inward.blocked();
     }
   }

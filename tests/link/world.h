@@ -33,8 +33,8 @@ class Process final : private Transport, private Target {
   OperationId begin_quiet(StreamId stream);
   bool idle(StreamId stream) { return incomplete_[stream].empty(); }
 
-  // Reads up to `most` bytes that have arrived; if `placement`, straight to their place where the link offers one.
-  void read(PathId path, size_t most, bool placement);
+  // Reads up to `most` bytes that have arrived; if `direct`, straight to their place where the link offers one.
+  void read(PathId path, size_t most, bool direct);
   void service();
 
  private:
@@ -66,7 +66,7 @@ class World {
   ContractChecker checker;
   Time now{1h};
   size_t longest_read = SIZE_MAX;
-  double placement_chance = 0;
+  double direct_chance = 0;
   bool quiets_fail = false;  // some quiets fail, as if a third process had died
 
   Process& side(int index) { return sides_[index]; }

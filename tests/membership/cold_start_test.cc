@@ -25,7 +25,7 @@ class ColdStart : public testing::Test {
   // A cut evicts one of two hosts only if they exchange data. This says that they will, without sending any, so that
   // the verdict rests on heartbeats alone.
   void declare_traffic_with(Rank rank) {
-    world_.processes[0].membership->engage({rank, 0}, true, world_.now(), world_.now());
+    world_.processes[0].membership->monitor_data_peer({rank, 0}, true, world_.now(), world_.now());
   }
 
   Rank stranger() const {

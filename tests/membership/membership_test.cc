@@ -159,7 +159,8 @@ TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
 TEST(Membership, TalkingToEveryoneCostsNoMoreThanTalkingToAFew) {
   const auto datagrams = [](Rank peers) {
     Staged job(even_placement(200, 1));
-    for (Rank peer = 1; peer <= peers; ++peer) job[0].membership->engage({peer, 0}, true, kLongAgo, job.world.now());
+    for (Rank peer = 1; peer <= peers; ++peer)
+      job[0].membership->monitor_data_peer({peer, 0}, true, kLongAgo, job.world.now());
     job.world.traffic = {};
     job.world.run_for(5s);
     return job.world.traffic.datagrams;
@@ -170,7 +171,7 @@ TEST(Membership, TalkingToEveryoneCostsNoMoreThanTalkingToAFew) {
 TEST(Membership, AStallIsExcusedUntilTheSetUpDeadlineIfNoFrameHasEverCome) {
   Staged job({0, 1, 2});
   const Time since = job.world.now();
-  job[0].membership->engage({1, 0}, true, since + 10s, since);
+  job[0].membership->monitor_data_peer({1, 0}, true, since + 10s, since);
   while (job[2].verdicts.empty() && job.world.now() < since + 20s) {
     job[0].membership->stalled({1, 0}, {.since = since}, job.world.now());
     job.world.run_for(100ms);

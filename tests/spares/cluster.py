@@ -27,7 +27,7 @@ class Cluster(Job):
         self._counted_from = {}  # by launcher: where in its output
 
     def start_host(self, machine, stdin=subprocess.DEVNULL):
-        arguments = [*self.options, "-n", self.ranks, *self.placement(machine)]
+        arguments = [*self.options, "-n", self.ranks, *self.host_arguments(machine)]
         self._popen_arguments["stdin"] = stdin
         launcher = self.start(machine, self.network[machine], [*arguments, "--", *self.program])
         self._founders = [*self._founders, launcher][:self.hosts]

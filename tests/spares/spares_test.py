@@ -92,7 +92,7 @@ class Takeover(ClusterTest):
         self.assertEqual([each.wait() for each in (returned, idle, job.launchers[5])], [130] * 3, job)
 
 
-class GivingWay(ClusterTest):
+class YieldingToSpare(ClusterTest):
     def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
         job = self.cluster(running=False)
         job.program = ["sh", "-c", '[ -z "$BROKEN" ] && exec "$@"', "wrapper", *job.program]

@@ -18,7 +18,7 @@ constexpr Duration kLongestRound = 3s;  // with the losses that the tests use
 World::Machine::Machine(World& world, Token token)
     : world(world),
       token(token),
-      node(world.options_, token, world.conditions_.chaotic ? Patience{0s, 0s} : Patience{2s, 10s}, *this) {}
+      node(world.options_, token, world.conditions_.chaotic ? Timeouts{0s, 0s} : Timeouts{2s, 10s}, *this) {}
 
 std::vector<FailedHost> World::Machine::failed_hosts(const Placement& placement) {
   std::vector<FailedHost> hosts;

@@ -18,7 +18,7 @@ class World {
   struct Conditions {
     double loss = 0;
     Duration longest_delay = 2ms;
-    // The launchers accuse hosts at random and have no patience, so that coordinators duel with different plans.
+    // The launchers accuse hosts at random and never wait, so that coordinators duel with different plans.
     bool chaotic = false;
   };
 
@@ -27,7 +27,7 @@ class World {
 
     std::vector<FailedHost> failed_hosts(const Placement& placement) override;
     bool has_members() override;
-    bool any_rank_vacant() override { return !world.failed_.empty(); }
+    bool any_rank_missing() override { return !world.failed_.empty(); }
     Capacity capacity() override { return {.free_bytes = free_bytes, .largest_rank_bytes = 100, .most_guests = 1000}; }
     bool active() const { return up && !paused; }
 

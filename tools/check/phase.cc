@@ -35,11 +35,11 @@ std::string_view phase_at(const Records& records, const Fault& fault) {
   });
   const auto keeps_checkpoints = [](const ProcessLog& log) { return log.first(Kind::kRestoring) != nullptr; };
   if (victim == records.logs.end()) {  // it hit only processes that had not joined, or a spare that was waiting
-    const bool hit_a_claimant = std::ranges::any_of(records.logs, [&](const ProcessLog& log) {
+    const bool hit_a_joiner = std::ranges::any_of(records.logs, [&](const ProcessLog& log) {
       const Event* joined = log.first(Kind::kJoined);
       return log.events.front().time < fault.at && (!joined || joined->time > fault.at) && hits(fault, log);
     });
-    return hit_a_claimant && std::ranges::any_of(records.logs, keeps_checkpoints) ? kNames[kTakeover] : "";
+    return hit_a_joiner && std::ranges::any_of(records.logs, keeps_checkpoints) ? kNames[kTakeover] : "";
   }
 
   // The group is in the earliest phase that any member is in.

@@ -18,11 +18,13 @@ namespace {
 // These show whether a test's impairments took effect, and whether strips were compressed.
 std::vector<std::pair<std::string, uint64_t>> read_counters() {
   std::vector<std::pair<std::string, uint64_t>> counters;
-  for (const CounterInfo& counter : kCounterTable) {
+  const auto read = [&](const CounterInfo& counter) {
     const std::string name(counter.name);
     if (uint64_t value = 0; counter.field != &Counters::clock_ns && halyard_counter(name.c_str(), &value) == HALYARD_OK)
       counters.emplace_back(name, value);
-  }
+  };
+  std::ranges::for_each(kCounterTable, read);
+  std::ranges::for_each(kFormerCounterNames, read);
   return counters;
 }
 

@@ -40,12 +40,12 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   });
 }
 
-std::string describe_work(const CLI::App& command, std::vector<std::string> each_hosts_own) {
-  each_hosts_own.insert(each_hosts_own.end(),
-                        {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind"});
+std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options) {
+  per_host_options.insert(per_host_options.end(),
+                          {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind"});
   std::string work = command.get_name();
   for (const CLI::Option* option : command.get_options())
-    if (std::ranges::count(each_hosts_own, option->get_name()) == 0)
+    if (std::ranges::count(per_host_options, option->get_name()) == 0)
       work += fmt::format("\n{}", fmt::join(option->results(), "\t"));
   return work;
 }

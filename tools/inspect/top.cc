@@ -168,6 +168,7 @@ Json Top::row_in_json(const Row& row) const {
   Json counters = Json::object();
   for (size_t index = 0; index < kCounterTable.size(); ++index)
     counters.set(kCounterTable[index].name, rank.counters[index]);
+  for (const CounterInfo& counter : kFormerCounterNames) counters.set(counter.name, rank.count(counter.field));
   json.set("counters", counters);
   return json;
 }

@@ -179,7 +179,7 @@ bool Admissions::joined(Rank rank) const {
 
 bool Admissions::any_member() const {
   return std::ranges::any_of(places_, [&](const auto& place) {
-    return joined(place.first) && rank_table_ && !rank_table_->vacant(place.first);
+    return joined(place.first) && rank_table_ && !rank_table_->is_missing(place.first);
   });
 }
 
@@ -224,7 +224,7 @@ void Admissions::announce_exit_of(Rank rank) {
   RankTable& table = *rank_table_;
   const Identity process{rank, table.endpoints()[rank].incarnation};
   table.note_failed({process, HALYARD_CAUSE_EXITED}, now());
-  announce_exit(secret_, table.job(), table.endpoints(), process, [&](Rank other) { return table.vacant(other); });
+  announce_exit(secret_, table.job(), table.endpoints(), process, [&](Rank other) { return table.is_missing(other); });
 }
 
 }  // namespace halyard::launcher

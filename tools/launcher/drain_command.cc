@@ -19,7 +19,7 @@ using launcher::MailboxHeader;
 using launcher::rendezvous::DrainState;
 
 constexpr int kPollMilliseconds = 20;
-constexpr Duration kAnswerPatience = 15s;  // a lost host's index changes hands well within this
+constexpr Duration kDrainAnswerTimeout = 15s;  // a lost host's index changes hands well within this
 
 struct Mailbox {
   pid_t pid = 0;
@@ -78,7 +78,7 @@ std::string_view refusal_for(DrainState state) {
       return "no spare is free, and the other hosts have no room for its ranks; start one with halyard run --spare";
     case DrainState::kNoRestarts:
       return "ranks can move only in a job on several hosts that was started with --restarts";
-    case DrainState::kVacant:
+    case DrainState::kNoHolder:
       return "no machine holds that index now";
     case DrainState::kNotRunning:
       return "its ranks have not all called halyard_init yet, or the job is ending";
@@ -121,7 +121,7 @@ void drain(const DrainOptions& options) {
           !refusal.empty() && !anyone_says(DrainState::kAccepted))
         fail(HALYARD_LAUNCH_FAILED, "cannot drain host {}: {}", host, refusal);
     if (exits.empty()) fail(HALYARD_LAUNCH_FAILED, "the job ended on this machine before host {} was drained", host);
-    if (!accepted && now() - asked_at > kAnswerPatience)
+    if (!accepted && now() - asked_at > kDrainAnswerTimeout)
       fail(HALYARD_TIMED_OUT, "host {} has not answered; it will still be drained if it does", host);
   }
 }

@@ -43,7 +43,7 @@ void Drains::request(HostIndex host, DrainReason reason) {
 }
 
 void Drains::on_request(Token from, const DrainRequest& request) {
-  if (request.since != tenure_ || request.reason >= DrainReason::kSignal) return;
+  if (request.since != held_since_ || request.reason >= DrainReason::kSignal) return;
   const auto reply = [this, from, host = host_](DrainState state) {
     parts_.rendezvous.send_to(from, DrainReply{host, state});
   };
@@ -72,14 +72,14 @@ bool Drains::leave_on(int signal) {
   if (!can_move()) return false;
   reason_ = DrainReason::kSignal;
   signal_ = signal;
-  signal_deadline_ = now() + (signal == SIGTERM ? kPreemptionPatience : 0s);
+  signal_deadline_ = now() + (signal == SIGTERM ? kPreemptionTimeout : 0s);
   parts_.output.say(fmt::format("draining host {}, on {}", host_, signal_name(signal)));
   review();
   return true;
 }
 
-void Drains::give_way() {
-  if (can_move() && !reason_) on_request(self_.token, {DrainReason::kUnreliable, tenure_});
+void Drains::yield_to_spare() {
+  if (can_move() && !reason_) on_request(self_.token, {DrainReason::kUnreliable, held_since_});
 }
 
 // If the cut between two hosts lasts, a replacement here will get no further than its predecessor. So the host gives
@@ -87,20 +87,20 @@ void Drains::give_way() {
 // step, it waits to be evicted a second time.
 void Drains::note_cut_off() {
   const Duration since_last = now() - std::exchange(cut_off_at_, now());
-  if (since_last > kSameEviction && since_last < kEvictionWindow) return give_way();
+  if (since_last > kSameEviction && since_last < kEvictionWindow) return yield_to_spare();
   eviction_timer_.set(kTimeToReportError, [this] {
     const auto has_lost_its_work = [&](const auto& entry) {
       return !entry.second.fault.empty() || entry.second.last_idle_at() > cut_off_at_ - kSameEviction;
     };
-    if (std::ranges::all_of(parts_.ranks.processes(), has_lost_its_work)) give_way();
+    if (std::ranges::all_of(parts_.ranks.processes(), has_lost_its_work)) yield_to_spare();
   });
 }
 
 void Drains::note_joining() {
   const bool small = self_.options.hosts <= kMostHostsOnSmallNetwork;
-  joining_timer_.set(small ? kJoiningPatience : kJoiningPatienceOnLargeNetwork, [this] {
+  joining_timer_.set(small ? kJoiningTimeout : kJoiningTimeoutOnLargeNetwork, [this] {
     if (!can_move() || parts_.admissions.any_member() || parts_.ranks.empty()) return;
-    give_way();
+    yield_to_spare();
     note_joining();
   });
 }
@@ -108,9 +108,10 @@ void Drains::note_joining() {
 void Drains::on_placement_changed() {
   const placement::Placement& placement = *self_.placement;
   follow_commands();
-  const placement::Version tenure = self_.host == kNoHost ? placement::kNoVersion : placement.holder(self_.host).since;
+  const placement::Version held_since =
+      self_.host == kNoHost ? placement::kNoVersion : placement.holder(self_.host).since;
   const HostIndex before = std::exchange(host_, self_.host);
-  if (std::exchange(tenure_, tenure) != tenure && before != kNoHost) on_index_lost(before);
+  if (std::exchange(held_since_, held_since) != held_since && before != kNoHost) on_index_lost(before);
 
   // Guests that were stopped have gone home, or their home has failed again and they must run here after all.
   if (move_ && move_->stopped && !move_->whole_host) {
@@ -158,7 +159,7 @@ void Drains::review() {
   const bool overdue = move_ && move_->stopped && now() >= move_->deadline;
   if (reason_ == DrainReason::kSignal && (overdue || parts_.admissions.over()) && !parts_.shutdown.ending()) {
     if (overdue || now() >= signal_deadline_) return parts_.shutdown.end_by_signal(signal_, Tell::kNobody);
-    timer_.set(kVacancyReview, [this] { review(); });
+    timer_.set(kMissingRankReview, [this] { review(); });
   }
   if (!can_move()) return end_move();
   if (!move_) begin_next_move();
@@ -169,14 +170,14 @@ void Drains::review() {
   if (move.stopping && !move.stopped &&
       std::ranges::none_of(move.ranks, [&](Rank rank) { return parts_.ranks.find(rank); })) {
     move.stopped = true;
-    move.deadline = now() + kLeavingPatience;
+    move.deadline = now() + kLeavingTimeout;
     killer_.cancel();
     if (move.whole_host)
       parts_.placement.leave(reason_ == DrainReason::kSlow || reason_ == DrainReason::kUnreliable);
     else
       return on_placement_changed();
   }
-  timer_.set(kVacancyReview, [this] { review(); });
+  timer_.set(kMissingRankReview, [this] { review(); });
 }
 
 // A process that has never saved a checkpoint has nothing to wait for. One that has stopped saving them is finishing
@@ -188,7 +189,7 @@ bool Drains::is_ready(Move& move) {
     const RankProcess* process = parts_.ranks.find(rank);
     if (process && process->has_checkpointed()) ++(process->ready_to_move() ? ready : not_ready);
   }
-  if (ready > 0) move.deadline = std::min(move.deadline, now() + kReadyPatience);
+  if (ready > 0) move.deadline = std::min(move.deadline, now() + kReadyTimeout);
   move.saved = ready > 0 && not_ready == 0;
   return not_ready == 0 || now() >= std::min(move.deadline, signal_deadline_) || reason_ == DrainReason::kUnreliable;
 }
@@ -236,7 +237,7 @@ void Drains::on_command(HostIndex host) {
   if (self_.options.hosts == 1 || (self_.host != kNoHost && !parts_.admissions.replaces_ranks()))
     return mailbox_.set_state(host, DrainState::kNoRestarts);
   if (!self_.placement) return mailbox_.set_state(host, DrainState::kNotRunning);
-  if (!self_.placement->held(host)) return mailbox_.set_state(host, DrainState::kVacant);
+  if (!self_.placement->held(host)) return mailbox_.set_state(host, DrainState::kNoHolder);
   commands_.try_emplace(host, self_.placement->holder(host).since);
   follow_commands();
 }

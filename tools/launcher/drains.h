@@ -32,9 +32,9 @@ class Drains {
   // This launcher has been told to go. Returns false if the job cannot move its ranks, so that they must simply end.
   bool leave_on(int signal);
   // The ranks here cannot stay in the job, so this drains the host if a spare is free to take over its index.
-  void give_way();
+  void yield_to_spare();
   // `note_cut_off`: a rank here was evicted as unreachable. `note_joining`: a replacement here has begun to ask to
-  // join. Either leads to `give_way` if the host seems to stay cut off from the job.
+  // join. Either leads to `yield_to_spare` if the host seems to stay cut off from the job.
   void note_cut_off();
   void note_joining();
   void note_joined() { joining_timer_.cancel(); }
@@ -74,7 +74,7 @@ class Drains {
   const Self& self_;
   Parts parts_;
   HostIndex host_ = kNoHost;
-  placement::Version tenure_ = placement::kNoVersion;  // the version in which this launcher got its host index
+  placement::Version held_since_ = placement::kNoVersion;  // the version in which this launcher got its host index
   std::optional<Move> move_;
   std::optional<DrainReason> reason_;  // why the whole host is to be drained
   int signal_ = 0;

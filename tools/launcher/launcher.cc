@@ -27,25 +27,26 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       placement_(loop_, self_, rendezvous_, *this, [this] { on_placement_changed(); }),
       ranks_(loop_, {spawner_, orphan_killer_, input_, output_, pmi_, hooks}, settings.failure_timeout, supervisor_),
       shutdown_(loop_, self_, ranks_, output_, rendezvous_, [this](const Ending& ending) { on_shutdown(ending); }),
-      restarts_(loop_, self_,
-                {ranks_, output_, admissions_, placement_, shutdown_,
-                 [this](Rank rank, std::string reason) { vacancies_.note_out_of_restarts(rank, std::move(reason)); }}),
-      vacancies_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
-      takeover_(
+      restarts_(
           loop_, self_,
-          {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_, vacancies_}),
+          {ranks_, output_, admissions_, placement_, shutdown_,
+           [this](Rank rank, std::string reason) { missing_ranks_.note_out_of_restarts(rank, std::move(reason)); }}),
+      missing_ranks_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
+      takeover_(loop_, self_,
+                {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_,
+                 missing_ranks_}),
       drains_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_}),
       slow_hosts_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, drains_}),
-      supervisor_(self_, {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, vacancies_,
-                          takeover_, drains_, trace_}) {
+      supervisor_(self_, {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_,
+                          missing_ranks_, takeover_, drains_, trace_}) {
   rendezvous_.subscribe<rendezvous::Awaited>([this](Token, rendezvous::Awaited&) { restarts_.note_awaited(); });
 }
 
 int Launcher::run() {
   run_until_the_end();
   while (now() < shutdown_.better_account_due()) loop_.run_once(shutdown_.better_account_due());
-  std::string loss = rendezvous_.loss().empty() ? vacancies_.describe_loss() : rendezvous_.loss();
-  if (loss.empty()) loss = vacancies_.describe_unexplained_loss();
+  std::string loss = rendezvous_.loss().empty() ? missing_ranks_.describe_loss() : rendezvous_.loss();
+  if (loss.empty()) loss = missing_ranks_.describe_unexplained_loss();
   placement_.retire();
   rendezvous_.leave();
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
@@ -63,7 +64,7 @@ void Launcher::run_until_the_end() {
       while (!shutdown_.ending() && !output_.flushed()) loop_.run_once(now() + 1ms);
       if (const int error = output_.error(); error != 0 && error != EPIPE)
         shutdown_.end({.text = "some output was lost: " + std::generic_category().message(error)}, Tell::kEveryHost);
-      if (!shutdown_.ending()) rendezvous_.report_done(vacancies_.describe_loss());
+      if (!shutdown_.ending()) rendezvous_.report_done(missing_ranks_.describe_loss());
       if (admissions_.over()) placement_.retire();
       reported_done = true;
     }
@@ -86,7 +87,7 @@ void Launcher::on_gathered(Topic topic, ByteView bytes) {
   if (topic == Topic::kLaunchers) return takeover_.on_launchers_gathered(bytes);
   if (topic == Topic::kPmi) return pmi_.release(bytes);
   admissions_.admit(bytes);
-  vacancies_.review();
+  missing_ranks_.review();
   placement_.allow_backup_hubs();
 }
 

@@ -7,7 +7,7 @@
 //   Admissions        lets them into the job
 //   Supervisor        decides what their reports and exits mean
 //   Restarts          replaces those that fail
-//   Vacancies         gives up on ranks that are never replaced
+//   MissingRanks      gives up on ranks that are never replaced
 //   Drains            moves running ranks away
 //   slow_hosts        finds a host that holds the job back, and has it drained
 //   Shutdown          ends the job early
@@ -45,7 +45,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   void on_founder(const rendezvous::Founder& founder) override {
     admissions_.note_founder(founder.job, founder.endpoint);
   }
-  void on_given_up(std::span<const Rank> ranks) override { vacancies_.note_given_up_elsewhere(ranks); }
+  void on_given_up(std::span<const Rank> ranks) override { missing_ranks_.note_given_up_elsewhere(ranks); }
   void on_ending(const Ending& ending) override { shutdown_.follow(ending); }
   void on_all_heard() override { supervisor_.on_all_heard(); }
   void on_hosts_lost() override { supervisor_.on_hosts_lost(); }
@@ -58,10 +58,10 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
 
   // placement::Node::Host
   std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) override {
-    return vacancies_.failed_hosts(placement);
+    return missing_ranks_.failed_hosts(placement);
   }
   bool has_members() override { return admissions_.any_member(); }
-  bool any_rank_vacant() override { return admissions_.rank_table() && !admissions_.rank_table()->vacancies().empty(); }
+  bool any_rank_missing() override { return admissions_.rank_table() && !admissions_.rank_table()->missing().empty(); }
   placement::Capacity capacity() override { return drains_.leaving() ? placement::Capacity{} : takeover_.capacity(); }
 
   Self self_;
@@ -79,7 +79,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   LocalRanks ranks_;
   Shutdown shutdown_;
   Restarts restarts_;
-  Vacancies vacancies_;
+  MissingRanks missing_ranks_;
   Takeover takeover_;
   Drains drains_;
   slow_hosts::Service slow_hosts_;

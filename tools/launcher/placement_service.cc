@@ -5,11 +5,11 @@
 namespace halyard::launcher {
 namespace {
 
-constexpr Duration kLeastPatienceWithHolder = 2s;  // a pause of 1.5 s is not a failure
+constexpr Duration kShortestHolderTimeout = 2s;  // a pause of 1.5 s is not a failure
 
 // Survivors must take a lost host's ranks well before the job gives those ranks up.
-placement::Patience patience_for(const Settings& settings) {
-  return {.with_holder = std::max(settings.failure_timeout, kLeastPatienceWithHolder),
+placement::Timeouts timeouts_for(const Settings& settings) {
+  return {.for_holder = std::max(settings.failure_timeout, kShortestHolderTimeout),
           .for_spare = std::min(kWaitForSpare, settings.startup_timeout / 2)};
 }
 
@@ -20,7 +20,7 @@ PlacementService::PlacementService(Loop& loop, Self& self, rendezvous::Rendezvou
     : self_(self),
       rendezvous_(rendezvous),
       on_change_(std::move(on_change)),
-      node_(self.options, self.token, patience_for(self.settings), host),
+      node_(self.options, self.token, timeouts_for(self.settings), host),
       timer_(loop) {
   rendezvous.subscribe<placement::Envelope>([this](Token from, placement::Envelope& envelope) {
     node_.handle(from, envelope, now());
@@ -87,9 +87,9 @@ void PlacementService::step() {
     rendezvous_.send_to(outgoing.to, std::move(outgoing.envelope));
   if (node_.busy(now())) timer_.set(kPlacementTick, [this] { step(); });
   // After a cut, TCP may wait many seconds before it tries an old connection again.
-  if (const Time since = node_.unanswered_since(); since != kNever && now() - since > 1s && now() >= next_hurry_) {
-    next_hurry_ = now() + kStandbyInterval;
-    rendezvous_.hurry();
+  if (const Time since = node_.unanswered_since(); since != kNever && now() - since > 1s && now() >= next_escalation_) {
+    next_escalation_ = now() + kStandbyInterval;
+    rendezvous_.shorten_timeouts();
   }
 
   const placement::Placement* placement = self_.placement = node_.placement();

@@ -44,7 +44,7 @@ class PlacementService {
   placement::Version version_ = placement::kNoVersion;
   std::map<uint32_t, std::function<void(bool)>> questions_;
   bool backup_hubs_allowed_ = false;
-  Time next_hurry_{};
+  Time next_escalation_{};
   Timer timer_;
 };
 

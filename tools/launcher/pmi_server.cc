@@ -30,15 +30,15 @@ PmiServer::PmiServer(Loop& loop, const JobOptions& options, Listener& listener)
 void PmiServer::open(Rank rank, Fd socket) {
   Client& client = clients_[rank];
   client.socket = std::move(socket);
-  client.interest.emplace(loop_, client.socket.get(), [this, rank] { hear(rank); });
+  client.interest.emplace(loop_, client.socket.get(), [this, rank] { read_requests(rank); });
 }
 
 PmiServer::Use PmiServer::close(Rank rank) {
-  hear(rank);
+  read_requests(rank);
   return clients_.extract(rank).mapped().use;
 }
 
-void PmiServer::hear(Rank rank) {
+void PmiServer::read_requests(Rank rank) {
   Client& client = clients_.at(rank);
   if (!client.interest) return;
   char buffer[PmiLine::kLongest];

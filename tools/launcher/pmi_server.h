@@ -44,7 +44,7 @@ class PmiServer {
     Use use = Use::kNone;
   };
 
-  void hear(Rank rank);
+  void read_requests(Rank rank);
   std::string answer(Rank rank, const PmiLine& request);
   std::string get(std::string_view key) const;
   void enter_barrier(Rank rank);

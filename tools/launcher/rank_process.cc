@@ -15,10 +15,10 @@ namespace halyard::launcher {
 
 RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener)
     : loop_(loop), rank_(rank), pid_(pid), listener_(listener), control_(std::move(control)) {
-  reports_.emplace(loop_, control_.get(), [this] { hear(); });
+  reports_.emplace(loop_, control_.get(), [this] { read_reports(); });
 }
 
-void RankProcess::hear() {
+void RankProcess::read_reports() {
   while (reports_) {
     Report report;
     Fd attachment;
@@ -49,7 +49,7 @@ void RankProcess::note(const Report& report) {
   if (report.kind == Kind::kAwaitingReplacement) last_idle_at_ = now();
   has_checkpointed_ |= report.kind == Kind::kCheckpointing;
   ready_to_move_ |= report.kind == Kind::kReadyToMove;
-  stranded_ |= report.kind == Kind::kStranded;
+  dependency_lost_ |= report.kind == Kind::kDependencyLost;
 }
 
 // A member that the launcher has killed did not fail by itself.
@@ -69,7 +69,7 @@ void RankProcess::adopt(const Fd& member) {
 void RankProcess::member_exited() {
   member_exit_.reset();
   member_ = {};
-  hear();
+  read_reports();
   if (member_) return;  // the wrapper has started another
   conclude_wrapped_member();
   listener_.on_member_exit(*this);
@@ -85,7 +85,7 @@ void RankProcess::time_stop(Duration limit) {
 
 void RankProcess::exited(int wait_status) {
   stop_.cancel();
-  hear();
+  read_reports();
   signal(SIGKILL);  // whatever it left behind
   wait_status_ = wait_status;
   if (!member_) member_exited();

@@ -58,7 +58,7 @@ class RankProcess {
   bool ready_to_move() const { return ready_to_move_; }
   // When it started, or last began to wait for a replacement. A process has no work in progress at such a time.
   Time last_idle_at() const { return last_idle_at_; }
-  bool stranded() const { return stranded_; }
+  bool dependency_lost() const { return dependency_lost_; }
   // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
   struct MemberFailure {
     std::optional<int> exit_status;  // empty if it never called exit, as when a signal killed it
@@ -79,7 +79,7 @@ class RankProcess {
     std::optional<int> exit_status;
   };
 
-  void hear();
+  void read_reports();
   void note(const Report& report);
   void conclude_wrapped_member();
   void adopt(const Fd& member);
@@ -105,7 +105,7 @@ class RankProcess {
   bool reached_init_ = false;
   bool has_checkpointed_ = false;
   bool ready_to_move_ = false;
-  bool stranded_ = false;
+  bool dependency_lost_ = false;
   std::optional<int> wait_status_;
 };
 

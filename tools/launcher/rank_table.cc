@@ -23,7 +23,7 @@ bool RankTable::note_joined(Rank rank, const Endpoint& endpoint) {
     return false;
   known = endpoint;
   first_living_[rank] = std::max(first_living_[rank], endpoint.incarnation);
-  if (!failed({rank, endpoint.incarnation})) vacancies_.erase(rank);
+  if (!failed({rank, endpoint.incarnation})) missing_.erase(rank);
   joiners_.erase(rank);
   table_ = {};
   return true;
@@ -33,7 +33,7 @@ void RankTable::note_failed(const Verdict& verdict, Time time) {
   const auto [rank, incarnation] = verdict.process;
   if (failed(verdict.process)) return;
   first_living_[rank] = incarnation + 1;
-  vacancies_.try_emplace(rank, Vacancy{time, verdict.cause}).first->second.cause = verdict.cause;
+  missing_.try_emplace(rank, Absence{time, verdict.cause}).first->second.cause = verdict.cause;
 }
 
 void RankTable::note_joiner(Rank rank, const Endpoint& endpoint) {

@@ -16,7 +16,7 @@ namespace halyard::launcher {
 class RankTable {
  public:
   // A rank that has failed, and for which no replacement has joined.
-  struct Vacancy {
+  struct Absence {
     Time since;
     halyard_cause cause;
   };
@@ -28,8 +28,8 @@ class RankTable {
   JobId job() const { return job_; }
   std::span<const Endpoint> endpoints() const { return endpoints_; }
   bool failed(Identity process) const { return process.incarnation < first_living_[process.rank]; }
-  bool vacant(Rank rank) const { return vacancies_.contains(rank); }
-  const std::map<Rank, Vacancy>& vacancies() const { return vacancies_; }
+  bool is_missing(Rank rank) const { return missing_.contains(rank); }
+  const std::map<Rank, Absence>& missing() const { return missing_; }
 
   // Returns whether the join was not yet known.
   bool note_joined(Rank rank, const Endpoint& endpoint);
@@ -45,7 +45,7 @@ class RankTable {
   JobId job_;
   std::vector<Endpoint> endpoints_;
   std::vector<Incarnation> first_living_;
-  std::map<Rank, Vacancy> vacancies_;
+  std::map<Rank, Absence> missing_;
   std::map<Rank, Endpoint> joiners_;
   Fd table_;
 };

@@ -58,7 +58,7 @@ void Restarts::review() {
   for (auto entry = pending_.begin(); entry != pending_.end() && !parts_.shutdown.ending();) {
     const auto [rank, each] = *entry;
     const bool due = !each.failure.only_if_awaited && now() >= each.due;
-    if (due && (each.confirmed || (now() - each.due >= kConfirmationPatience && parts_.admissions.any_member()))) {
+    if (due && (each.confirmed || (now() - each.due >= kConfirmationTimeout && parts_.admissions.any_member()))) {
       entry = pending_.erase(entry);
       start_or_end(rank, each.failure);
       continue;

@@ -2,7 +2,7 @@
 //
 // A rank that had joined the job is replaced at once, and uses one of the restarts. An attempt that exits before it
 // joins uses none, since the fault is then usually the host's or the network's, and will pass. Such attempts are spaced
-// further and further apart, until the rank has been missing for the start-up timeout (see vacancies.h).
+// further and further apart, until the rank has been missing for the start-up timeout (see missing_ranks.h).
 #pragma once
 
 #include "launcher/admissions.h"

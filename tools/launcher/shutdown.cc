@@ -7,12 +7,12 @@
 namespace halyard::launcher {
 
 Shutdown::Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& output, rendezvous::Rendezvous& rendezvous,
-                   std::function<void(const Ending&)> on_news)
+                   std::function<void(const Ending&)> on_ending)
     : self_(self),
       ranks_(ranks),
       output_(output),
       rendezvous_(rendezvous),
-      on_news_(std::move(on_news)),
+      on_ending_(std::move(on_ending)),
       explainer_(loop),
       killer_(loop) {}
 
@@ -24,7 +24,7 @@ void Shutdown::end(const Ending& ending, Tell tell) {
   if (ending.kind == Ending::Kind::kFailure) kill_after(self_.settings.grace);
   if (ending.kind == Ending::Kind::kInterrupt) kill_after(kAfterInterrupt);
   if (ending.kind == Ending::Kind::kAbort) kill_after(kAfterAbort);
-  on_news_(ending);
+  on_ending_(ending);
 }
 
 Ending Shutdown::ending_for(int signal) const {

@@ -12,9 +12,9 @@ enum class Tell { kEveryHost, kNobody };
 
 class Shutdown {
  public:
-  // `on_news` is called whenever `end` has changed anything.
+  // `on_ending` is called whenever `end` has changed anything.
   Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& output, rendezvous::Rendezvous& rendezvous,
-           std::function<void(const Ending&)> on_news);
+           std::function<void(const Ending&)> on_ending);
 
   void end(const Ending& ending, Tell tell);
   // This launcher has been sent a signal that ends it. A second one kills the ranks at once.
@@ -38,7 +38,7 @@ class Shutdown {
   LocalRanks& ranks_;
   Output& output_;
   rendezvous::Rendezvous& rendezvous_;
-  std::function<void(const Ending&)> on_news_;
+  std::function<void(const Ending&)> on_ending_;
   Outcome outcome_;
   Time signalled_at_ = kNever;
   Time exit_status_due_{};

@@ -76,7 +76,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       if (parts_.rendezvous.all_heard()) on_all_heard();
       return;
     case Report::Kind::kAwaitingReplacement:
-      return parts_.vacancies.note_awaiting();
+      return parts_.missing_ranks.note_awaiting();
     case Report::Kind::kInSubgroup:
       parts_.rendezvous.announce_subgroup();
       return parts_.restarts.note_subgroup();
@@ -86,7 +86,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return parts_.drains.review();
     case Report::Kind::kStarting:
     case Report::Kind::kExiting:
-    case Report::Kind::kStranded:
+    case Report::Kind::kDependencyLost:
       return;  // the process itself keeps these
   }
 }
@@ -108,7 +108,7 @@ void Supervisor::on_joined(Rank rank, const Endpoint& endpoint) {
     parts_.drains.note_joined();
   }
   parts_.takeover.fence_if_deposed(rank);
-  parts_.vacancies.review();
+  parts_.missing_ranks.review();
 }
 
 void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
@@ -128,7 +128,7 @@ void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
   }
   if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(second_hand(verdict, table), Tell::kNobody);
   on_hosts_lost();
-  parts_.vacancies.review();
+  parts_.missing_ranks.review();
   parts_.placement.review();
 }
 
@@ -157,7 +157,7 @@ void Supervisor::on_long_stop(RankProcess& process) {
   const Rank rank = process.rank();
   if (!table || !admissions.in_job(rank)) return;
   const bool joined = admissions.joined(rank);
-  if (admissions.replaces_ranks() ? joined || table->vacant(rank) : joined && self_.options.hosts > 1)
+  if (admissions.replaces_ranks() ? joined || table->is_missing(rank) : joined && self_.options.hosts > 1)
     on_evicted(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
 }
 
@@ -185,17 +185,17 @@ void Supervisor::on_hosts_lost() {
   if (parts_.shutdown.ending() || !parts_.takeover.is_founder() || (watched && parts_.admissions.replaces_ranks()))
     return;
   std::vector<HostIndex> lost = parts_.rendezvous.hosts_lost();
-  std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_vacancy(host); });
+  std::erase_if(lost, [&](HostIndex host) { return watched && !someone_cut_off_ && !has_missing_rank(host); });
   if (lost.empty()) return;
   parts_.shutdown.end(
       {.rank = self_.options.block_of(lost.front()).first, .text = "lost " + name_some("host", lost, lost.size())},
       Tell::kNobody);
 }
 
-bool Supervisor::has_vacancy(HostIndex host) const {
+bool Supervisor::has_missing_rank(HostIndex host) const {
   const RankTable* table = parts_.admissions.rank_table();
   return table &&
-         std::ranges::any_of(table->vacancies(), [&](const auto& each) { return self_.host_of(each.first) == host; });
+         std::ranges::any_of(table->missing(), [&](const auto& each) { return self_.host_of(each.first) == host; });
 }
 
 void Supervisor::on_member_exit(RankProcess& process) {
@@ -206,7 +206,7 @@ void Supervisor::on_member_exit(RankProcess& process) {
   // A wrapper must not hold up the replacement. After an exit with status 0 it may have work of its own left.
   if (parts_.admissions.replaces_ranks() && parts_.admissions.in_job(rank) && process.member_failure())
     process.kill_soon();
-  parts_.vacancies.review();
+  parts_.missing_ranks.review();
   parts_.placement.review();
 }
 
@@ -232,8 +232,9 @@ void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use p
 
   Failure failure = explain_exit(process, wait_status, pmi);
   const bool needed = admissions.replaces_ranks() && admissions.in_job(rank);
-  if (process.stranded() && needed && !failure.evicted && WIFEXITED(wait_status) && parts_.vacancies.any_given_up())
-    return parts_.vacancies.note_stranded(rank);
+  if (process.dependency_lost() && needed && !failure.evicted && WIFEXITED(wait_status) &&
+      parts_.missing_ranks.any_given_up())
+    return parts_.missing_ranks.note_dependency_lost(rank);
   if (failure.account.empty() && !needed) {
     parts_.rendezvous.excuse(rank);
     return review_waits();
@@ -254,7 +255,7 @@ void Supervisor::on_failure(RankProcess& process, const Failure& failure, bool r
   if (replaceable) {
     parts_.restarts.replace(rank, failure);
     const Restarts::History* history = parts_.restarts.history_of(rank);
-    if (history && history->attempts >= kAttemptsBeforeGivingWay) parts_.drains.give_way();
+    if (history && history->attempts >= kAttemptsBeforeYielding) parts_.drains.yield_to_spare();
     return;
   }
   const Tell tell = failure.cut_off ? Tell::kNobody : Tell::kEveryHost;

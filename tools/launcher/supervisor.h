@@ -4,8 +4,8 @@
 
 #include "launcher/drains.h"
 #include "launcher/failure_trace.h"
+#include "launcher/missing_ranks.h"
 #include "launcher/takeover.h"
-#include "launcher/vacancies.h"
 
 namespace halyard::launcher {
 
@@ -20,7 +20,7 @@ class Supervisor final : public LocalRanks::Listener {
     PlacementService& placement;
     Shutdown& shutdown;
     Restarts& restarts;
-    Vacancies& vacancies;
+    MissingRanks& missing_ranks;
     Takeover& takeover;
     Drains& drains;
     FailureTrace& trace;
@@ -49,7 +49,7 @@ class Supervisor final : public LocalRanks::Listener {
   void on_eviction(Rank witness, const Eviction& eviction);
   void on_evicted(RankProcess& process, const Verdict& reason);
   void on_failure(RankProcess& process, const Failure& failure, bool replaceable);
-  bool has_vacancy(HostIndex host) const;
+  bool has_missing_rank(HostIndex host) const;
   bool is_rank(Rank rank) const { return RankRange{0, self_.options.ranks}.holds(rank); }
 
   const Self& self_;

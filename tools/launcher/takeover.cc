@@ -46,8 +46,9 @@ void Takeover::begin(const IpAddress& address, bool founder) {
   } else if (self_.options.spare) {
     parts_.output.say("this machine waits as a spare");
   } else {
-    parts_.output.say(fmt::format("the job is already running; until host {} is vacant, this machine waits as a spare",
-                                  self_.options.host_index));
+    parts_.output.say(
+        fmt::format("the job is already running; until host {} fails or is drained, this machine waits as a spare",
+                    self_.options.host_index));
     // If the launcher that started with this index never fails, then this one was started by mistake.
     duplicate_deadline_.set(settings.startup_timeout, [this] {
       const HostIndex wanted = self_.options.host_index;
@@ -74,11 +75,11 @@ void Takeover::on_launchers_gathered(ByteView bytes) {
 void Takeover::on_placement_changed() {
   const placement::Placement& placement = *self_.placement;
   const std::optional<HostIndex> index = placement.index_of(self_.token);
-  const placement::Version tenure = index ? placement.holder(*index).since : placement::kNoVersion;
-  if (tenure != tenure_ && tenure_ != placement::kNoVersion) lose_index();
-  if (tenure != tenure_ && index) {
+  const placement::Version held_since = index ? placement.holder(*index).since : placement::kNoVersion;
+  if (held_since != held_since_ && held_since_ != placement::kNoVersion) lose_index();
+  if (held_since != held_since_ && index) {
     parts_.output.say(fmt::format("joining the running job in place of host {}", *index));
-    take_index(*index, tenure);
+    take_index(*index, held_since);
     parts_.rendezvous.rejoin();
   }
   note_former_owners();
@@ -87,7 +88,7 @@ void Takeover::on_placement_changed() {
 
 void Takeover::take_index(HostIndex host, placement::Version since) {
   self_.host = host;
-  tenure_ = since;
+  held_since_ = since;
   duplicate_deadline_.cancel();
   parts_.spawner.bind_cores(self_.options.block_of(host));
   serve_status();
@@ -96,11 +97,11 @@ void Takeover::take_index(HostIndex host, placement::Version since) {
 void Takeover::lose_index() {
   for (const Rank rank : parts_.admissions.ranks()) drop(rank);
   parts_.admissions.forget_job();
-  parts_.vacancies.forget();
+  parts_.missing_ranks.forget();
   status_server_.reset();
   asker_.cancel();
   self_.host = kNoHost;
-  tenure_ = placement::kNoVersion;
+  held_since_ = placement::kNoVersion;
   parts_.rendezvous.rejoin();
 }
 
@@ -116,7 +117,7 @@ void Takeover::follow_placement() {
     parts_.admissions.add(rank);
     parts_.ranks.start(rank);
   }
-  parts_.vacancies.review();
+  parts_.missing_ranks.review();
 }
 
 void Takeover::drop(Rank rank) {
@@ -159,7 +160,7 @@ void Takeover::note_former_owners() {
 // healing and the spare's own replacement. A few launchers are enough to see to it.
 void Takeover::fence_if_deposed(Rank rank) {
   const RankTable* table = parts_.admissions.rank_table();
-  if (table && parts_.placement.is_coordinator() && !table->vacant(rank) &&
+  if (table && parts_.placement.is_coordinator() && !table->is_missing(rank) &&
       former_owners_.contains({rank, table->endpoints()[rank].launcher_id}))
     parts_.admissions.announce_exit_of(rank);
 }

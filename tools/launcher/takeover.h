@@ -3,7 +3,7 @@
 #pragma once
 
 #include "inspect/server.h"
-#include "launcher/vacancies.h"
+#include "launcher/missing_ranks.h"
 
 namespace halyard::launcher {
 
@@ -19,7 +19,7 @@ class Takeover {
     PlacementService& placement;
     Shutdown& shutdown;
     Restarts& restarts;
-    Vacancies& vacancies;
+    MissingRanks& missing_ranks;
   };
 
   Takeover(Loop& loop, Self& self, const Parts& parts);
@@ -33,7 +33,7 @@ class Takeover {
   void fence_if_deposed(Rank rank);
 
   // This launcher started with the job, and still holds the index that it had then.
-  bool is_founder() const { return tenure_ == placement::kFirstVersion; }
+  bool is_founder() const { return held_since_ == placement::kFirstVersion; }
   placement::Capacity capacity() const;
 
  private:
@@ -49,7 +49,7 @@ class Takeover {
   Self& self_;
   Parts parts_;
   IpAddress address_;
-  placement::Version tenure_ = placement::kNoVersion;  // the version in which this launcher got its index
+  placement::Version held_since_ = placement::kNoVersion;  // the version in which this launcher got its index
   std::optional<inspect::Server> status_server_;
   std::vector<uint32_t> owners_;  // for each rank, the id of the launcher that is to run it
   std::set<std::pair<Rank, uint32_t>> former_owners_;

@@ -31,18 +31,18 @@ constexpr size_t kRanksPerCoreDumpCheck = 128;
 constexpr Duration kFirstRestartDelay = 100ms;
 constexpr Duration kLongestRestartDelay = 1s;
 // For the other launchers to confirm that this one still holds its index, if some rank here shows that it does.
-constexpr Duration kConfirmationPatience = 2s;
+constexpr Duration kConfirmationTimeout = 2s;
 // Between looks at the ranks that have failed and not been replaced.
-constexpr Duration kVacancyReview = 250ms;
+constexpr Duration kMissingRankReview = 250ms;
 // A host offers its index to a spare when so many attempts in a row have failed before joining; or when no rank here
 // has managed to join for so long; or when its ranks are cut off on two occasions within the window.
-constexpr unsigned kAttemptsBeforeGivingWay = 4;
-constexpr Duration kJoiningPatience = 5s;
+constexpr unsigned kAttemptsBeforeYielding = 4;
+constexpr Duration kJoiningTimeout = 5s;
 constexpr Duration kEvictionWindow = 60s;
 // In a job of more hosts than this, the first packet to a new peer can take seconds. The wait to join is then longer,
-// and connections to hubs are not started afresh in a hurry.
+// and connections to hubs are not started afresh early.
 constexpr size_t kMostHostsOnSmallNetwork = 32;
-constexpr Duration kJoiningPatienceOnLargeNetwork = 25s;
+constexpr Duration kJoiningTimeoutOnLargeNetwork = 25s;
 // Evictions this close together are one occasion.
 constexpr Duration kSameEviction = 1s;
 
@@ -82,11 +82,11 @@ constexpr Duration kGuestRetry = 2s;
 // The rest is left for the page cache, and for ranks that grow.
 constexpr uint64_t kPercentOfFreeMemoryForGuests = 80;
 // For a checkpoint after SIGTERM. The shortest notice that a cloud gives is 30 s.
-constexpr Duration kPreemptionPatience = 25s;
+constexpr Duration kPreemptionTimeout = 25s;
 // For the other ranks of a move once the first is ready, since that one's group stands still meanwhile.
-constexpr Duration kReadyPatience = 10s;
+constexpr Duration kReadyTimeout = 10s;
 // For the others to agree that a signalled host has left. After that they find out from its silence.
-constexpr Duration kLeavingPatience = 3s;
+constexpr Duration kLeavingTimeout = 3s;
 // Rank 0's input file is copied to every host if the copies come to no more than this together.
 constexpr size_t kMostInputCopied = 64 * kMiB;
 

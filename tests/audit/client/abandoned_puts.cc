@@ -48,7 +48,7 @@ AbandonedPuts::AbandonedPuts(const Team& team, const Recorder& recorder, uint64_
                 destroy);
   digest_ = digest(words_.data(), words_.size_bytes());
   if (mix(key) % 2 == 0) mprotect(words_.data(), words_.size_bytes(), PROT_NONE);
-  if (variants.rare_calls && status != HALYARD_OK && !destroy) await_landing(context, targets, stamp);
+  if (variants.rare_calls && status != HALYARD_OK && !destroy) await_arrival(context, targets, stamp);
 }
 
 AbandonedPuts::~AbandonedPuts() { munmap(words_.data(), words_.size_bytes()); }
@@ -77,7 +77,7 @@ bool AbandonedPuts::send(halyard_context context, int member, uint64_t stamp) co
 
 // Waits for each living target without a recovery, and looks on another context, so that only the quiet orders the
 // look.
-void AbandonedPuts::await_landing(halyard_context context, const std::vector<int>& targets, uint64_t stamp) const {
+void AbandonedPuts::await_arrival(halyard_context context, const std::vector<int>& targets, uint64_t stamp) const {
   const halyard_context other = context == team_.side ? HALYARD_DEFAULT_CONTEXT : team_.side;
   int landed = 0, missing = 0;
   for (const int rank : targets) {

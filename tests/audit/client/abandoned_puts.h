@@ -28,7 +28,7 @@ class AbandonedPuts {
   static constexpr size_t kSourceWords = sizeof(PeerArea::abandoned_data) / 8, kDecoyWords = 512, kReplyWords = 4096;
 
   bool send(halyard_context context, int member, uint64_t stamp) const;
-  void await_landing(halyard_context context, const std::vector<int>& targets, uint64_t stamp) const;
+  void await_arrival(halyard_context context, const std::vector<int>& targets, uint64_t stamp) const;
   int fetch_from_each(halyard_context context) const;
   std::span<uint64_t> reply(int member) const;
 

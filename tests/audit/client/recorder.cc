@@ -65,11 +65,11 @@ void Recorder::close_phase(uint64_t epoch, uint64_t phase) {
     const auto [sent, got, checks] = accounts_[i];
     accounts += std::string(i == 0 ? "\"" : ",\"") + kNames[i] + "\":" + listed(std::array{sent, got, checks});
   }
-  uint64_t salvo_sends = 0;
-  halyard_counter("salvo_sends", &salvo_sends);
+  uint64_t batched_sends = 0;
+  halyard_counter("batched_sends", &batched_sends);
   note("phase",
-       R"("epoch":%)" PRIu64 R"(,"number":%)" PRIu64 R"(,"puts":%)" PRIu64 R"(,"salvo_sends":%s,"accounts":{%s})",
-       epoch, phase, puts_, std::to_string(salvo_sends).c_str(), accounts.c_str());
+       R"("epoch":%)" PRIu64 R"(,"number":%)" PRIu64 R"(,"puts":%)" PRIu64 R"(,"batched_sends":%s,"accounts":{%s})",
+       epoch, phase, puts_, std::to_string(batched_sends).c_str(), accounts.c_str());
   drop_phase();
   puts_ = 0;
 }

@@ -5,7 +5,7 @@
 namespace audit {
 namespace {
 
-constexpr std::chrono::seconds kPatience{5};
+constexpr std::chrono::seconds kTimeout{5};
 
 }  // namespace
 
@@ -60,7 +60,7 @@ void WaitingThreads::expect_failed(bool member_failed) {
 
 void WaitingThreads::expect_back(Scope scope, Promise promise, const char* what) {
   // Two waits, because a pause of this process may use up one.
-  const auto back = [&] { return reports_[scope].wait_for(kPatience) == std::future_status::ready; };
+  const auto back = [&] { return reports_[scope].wait_for(kTimeout) == std::future_status::ready; };
   if (back() || back()) return;
   recorder_.expect(promise, scope, Count, what);
   _exit(1);

@@ -39,8 +39,8 @@ class ScriptedJob(AuditJob):
         super().__init__(options, restarts, wrapper, launched=False)
         self.rendezvous, self.ended = self.rendezvous.split(",")[0], {}
 
-    def placement(self, host):
-        return super().placement(host) if self.options.hosts > 1 else []
+    def host_arguments(self, host):
+        return super().host_arguments(host) if self.options.hosts > 1 else []
 
     def launch(self, host):
         threading.Thread(target=self.watch, args=[super().launch(host).process], daemon=True).start()

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "checkpoint/changes.h"
-#include "checkpoint/placement.h"
+#include "checkpoint/shard_map.h"
 
 namespace halyard::checkpoint {
 namespace {
@@ -76,80 +76,80 @@ std::vector<uint64_t> machines_with(std::vector<int> sizes) {
   return machines;
 }
 
-bool survives(const Placement& placement, std::span<const uint64_t> machines, const std::set<uint64_t>& lost) {
+bool survives(const ShardMap& shard_map, std::span<const uint64_t> machines, const std::set<uint64_t>& lost) {
   for (Member owner = 0; owner < std::ssize(machines); ++owner) {
     const auto is_left = [&](Member member) { return !lost.contains(machines[member]); };
-    if (!is_left(owner) && std::ranges::count_if(placement.holders_of(owner), is_left) < placement.code().data)
+    if (!is_left(owner) && std::ranges::count_if(shard_map.holders_of(owner), is_left) < shard_map.code().data)
       return false;
   }
   return true;
 }
 
-TEST(Placement, SurvivesEveryLossOfAsManyHostsAsItSays) {
+TEST(ShardMap, SurvivesEveryLossOfAsManyHostsAsItSays) {
   for (const auto& sizes : std::vector<std::vector<int>>{
            {1, 1}, {2, 2, 2}, {1, 5, 2, 1}, {4, 4, 4, 4, 4}, {1, 1, 1, 1, 1, 1}, {3, 1, 2, 7, 1, 1, 2, 2, 4}}) {
     const std::vector<uint64_t> machines = machines_with(sizes);
     for (const auto kind : {HALYARD_REDUNDANCY_COPIES, HALYARD_REDUNDANCY_ERASURE_CODE}) {
       for (int wanted = 1; wanted <= kMaxHostsLost; ++wanted) {
-        const Placement placement(machines, {kind, wanted});
-        ASSERT_EQ(placement.tolerance().hosts, std::min<int>(wanted, sizes.size() - 1));
+        const ShardMap shard_map(machines, {kind, wanted});
+        ASSERT_EQ(shard_map.tolerance().hosts, std::min<int>(wanted, sizes.size() - 1));
         for (unsigned choice = 0; choice < 1U << sizes.size(); ++choice) {
           std::set<uint64_t> lost;
           for (size_t host = 0; host < sizes.size(); ++host)
             if (choice >> host & 1) lost.insert(host);
-          if (std::ssize(lost) > placement.tolerance().hosts) continue;
-          ASSERT_TRUE(survives(placement, machines, lost)) << sizes.size() << " hosts, losing " << choice;
+          if (std::ssize(lost) > shard_map.tolerance().hosts) continue;
+          ASSERT_TRUE(survives(shard_map, machines, lost)) << sizes.size() << " hosts, losing " << choice;
         }
       }
     }
   }
 }
 
-TEST(Placement, ASingleCopySurvivesTwoAdjacentHostsButNotEveryTwo) {
+TEST(ShardMap, ASingleCopySurvivesTwoAdjacentHostsButNotEveryTwo) {
   for (uint64_t hosts = 4; hosts <= 17; ++hosts) {
     const std::vector<uint64_t> machines = machines_with(std::vector<int>(hosts, 2));
-    const Placement placement(machines, {HALYARD_REDUNDANCY_COPIES, 1});
+    const ShardMap shard_map(machines, {HALYARD_REDUNDANCY_COPIES, 1});
     for (uint64_t host = 0; host < hosts; ++host)
-      EXPECT_TRUE(survives(placement, machines, {host, (host + 1) % hosts}));
-    EXPECT_FALSE(survives(placement, machines, {0, hosts / 2}));
+      EXPECT_TRUE(survives(shard_map, machines, {host, (host + 1) % hosts}));
+    EXPECT_FALSE(survives(shard_map, machines, {0, hosts / 2}));
   }
 }
 
-TEST(Placement, OnAThousandHostsALongRunOfAdjacentOnesMayBeLostAndEachMemberHoldsAsManyShards) {
+TEST(ShardMap, OnAThousandHostsALongRunOfAdjacentOnesMayBeLostAndEachMemberHoldsAsManyShards) {
   const std::vector<uint64_t> machines = machines_with(std::vector<int>(1024, 4));
-  const Placement placement(machines, {});
+  const ShardMap shard_map(machines, {});
   std::set<uint64_t> lost;
   for (uint64_t host = 900; host < 1200; ++host) lost.insert(host % 1024);
-  EXPECT_TRUE(survives(placement, machines, lost));
+  EXPECT_TRUE(survives(shard_map, machines, lost));
   for (const Member holder : {0, 1023, 4095}) {
-    const std::vector<Member> owners = placement.owners_held_by(holder);
-    EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), placement.code().shards());
-    for (const Member owner : owners) EXPECT_THAT(placement.holders_of(owner), testing::Contains(holder));
+    const std::vector<Member> owners = shard_map.owners_held_by(holder);
+    EXPECT_EQ(std::set(owners.begin(), owners.end()).size(), shard_map.code().shards());
+    for (const Member owner : owners) EXPECT_THAT(shard_map.holders_of(owner), testing::Contains(holder));
   }
 }
 
-TEST(Placement, AGroupOnOneHostSurvivesRanksButNoHost) {
-  const Placement placement(machines_with({5}), {});
-  EXPECT_EQ(placement.tolerance().hosts, 0);
-  EXPECT_EQ(placement.tolerance().ranks, 2);
-  EXPECT_TRUE(survives(placement, std::vector<uint64_t>{0, 1, 2, 3, 4}, {1, 2}));
-  EXPECT_TRUE(Placement(machines_with({1}), {}).holders_of(0).empty());
+TEST(ShardMap, AGroupOnOneHostSurvivesRanksButNoHost) {
+  const ShardMap shard_map(machines_with({5}), {});
+  EXPECT_EQ(shard_map.tolerance().hosts, 0);
+  EXPECT_EQ(shard_map.tolerance().ranks, 2);
+  EXPECT_TRUE(survives(shard_map, std::vector<uint64_t>{0, 1, 2, 3, 4}, {1, 2}));
+  EXPECT_TRUE(ShardMap(machines_with({1}), {}).holders_of(0).empty());
 }
 
-TEST(Placement, OneHostThatStaysHoldsAllThatTheDrainedOnesHad) {
+TEST(ShardMap, OneHostThatStaysHoldsAllThatTheDrainedOnesHad) {
   const std::vector<uint64_t> machines = machines_with({2, 2, 2, 2});
   std::vector<bool> leaving;
   for (const uint64_t machine : machines) leaving.push_back(machine != 2);
-  const Placement placement(machines, {}, leaving);
-  EXPECT_TRUE(survives(placement, machines, {0, 1, 3}));
-  EXPECT_TRUE(survives(placement, machines, {2}));
+  const ShardMap shard_map(machines, {}, leaving);
+  EXPECT_TRUE(survives(shard_map, machines, {0, 1, 3}));
+  EXPECT_TRUE(survives(shard_map, machines, {2}));
 }
 
-TEST(Placement, HostsThatAreBeingDrainedHoldNothing) {
+TEST(ShardMap, HostsThatAreBeingDrainedHoldNothing) {
   const std::vector<uint64_t> machines = machines_with({2, 2, 2, 2, 2, 2, 2});
   std::vector<bool> leaving;
   for (const uint64_t machine : machines) leaving.push_back(machine % 2 == 0);
-  EXPECT_TRUE(survives(Placement(machines, {}, leaving), machines, {0, 2, 4, 6, 3}));
+  EXPECT_TRUE(survives(ShardMap(machines, {}, leaving), machines, {0, 2, 4, 6, 3}));
 }
 
 }  // namespace

@@ -272,7 +272,7 @@ void World::report_flows() {
     const Time since = std::max(flow.flowed_at, flow.answered_at);
     for (const auto& [end, peer] : {std::pair(&one, &other), std::pair(&other, &one)}) {
       if (!runs(*end)) continue;
-      if (!flow.engaged) end->membership->engage(peer->identity(), true, now_ + kStartupTimeout, now_);
+      if (!flow.monitored) end->membership->monitor_data_peer(peer->identity(), true, now_ + kStartupTimeout, now_);
       if (flows) end->membership->heard(peer->identity(), now_);
       // A stall is reported after half the timeout. As long again at the full rate of pings proves it.
       const Time half_ago = now_ - failure_timeout_ / 2;
@@ -281,7 +281,7 @@ void World::report_flows() {
         end->membership->stalled(peer->identity(), {since, proven ? half_ago : kNever}, now_);
       if (finds_congestion(end->machine())) end->membership->found_congestion(now_ + 5 * failure_timeout_);
     }
-    flow.engaged = true;
+    flow.monitored = true;
   }
 }
 

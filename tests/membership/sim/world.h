@@ -135,7 +135,7 @@ class World {
     Process* other;
     Time flowed_at;
     Time answered_at = kLongAgo;  // a ping
-    bool engaged = false;
+    bool monitored = false;
   };
   struct Event {
     Process* process;  // gets `packet`, or runs if that is empty

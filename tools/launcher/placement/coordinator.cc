@@ -67,7 +67,7 @@ bool Coordinator::has_work(const Placement& placement, std::span<const FailedHos
   for (HostIndex host = 0; any_spare && host < placement.host_count(); ++host)
     if (!placement.held(host) && !is_given_up(failed, host)) return true;
   return now - guests_tried_at_ >= kGuestRetry && std::ranges::any_of(waiting_since_, [&](const auto& entry) {
-           return now - entry.second >= patience_.for_spare && !is_given_up(failed, entry.first);
+           return now - entry.second >= timeouts_.for_spare && !is_given_up(failed, entry.first);
          });
 }
 
@@ -173,12 +173,12 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
     if (!placement.held(host) || round.promises.contains(host)) continue;
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
     const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
-    if ((machine_gone || now - since >= patience_.with_holder) &&
+    if ((machine_gone || now - since >= timeouts_.for_holder) &&
         placement.is_majority(votes_for_failure[host], abstentions))
       survey.lost.insert(host);
   }
   for (const auto& [host, since] : waiting_since_)
-    if (now - since >= patience_.for_spare) survey.overdue.insert(host);
+    if (now - since >= timeouts_.for_spare) survey.overdue.insert(host);
   if (!survey.overdue.empty()) guests_tried_at_ = now;
   std::erase_if(spares_, [&](const auto& spare) { return now - spare.second.heard_at >= kPeerSilence; });
   for (const auto& [token, spare] : spares_)

@@ -16,15 +16,15 @@ struct FailedHost {
 };
 
 // The intervals that depend on the job's settings.
-struct Patience {
-  Duration with_holder;  // for which a launcher may fail to answer, when nothing else shows that its machine is gone
-  Duration for_spare;    // for which a lost host's ranks wait, before survivors take them
+struct Timeouts {
+  Duration for_holder;  // for which a launcher may fail to answer, when nothing else shows that its machine is gone
+  Duration for_spare;   // for which a lost host's ranks wait, before survivors take them
 };
 
 class Coordinator {
  public:
-  Coordinator(Token self, Patience patience, std::vector<Outgoing>& outgoing)
-      : self_(self), patience_(patience), outgoing_(outgoing) {}
+  Coordinator(Token self, Timeouts timeouts, std::vector<Outgoing>& outgoing)
+      : self_(self), timeouts_(timeouts), outgoing_(outgoing) {}
 
   // The placement has a new version, so any round for the old one is over.
   void restart(const Placement& placement, Time now);
@@ -67,7 +67,7 @@ class Coordinator {
   void end_round(Duration pause, Time now);
 
   Token self_;
-  Patience patience_;
+  Timeouts timeouts_;
   std::vector<Outgoing>& outgoing_;
   std::optional<Round> round_;
   uint64_t highest_number_ = 0;  // of any ballot that has beaten one of ours
@@ -78,7 +78,7 @@ class Coordinator {
   std::map<Token, Spare> spares_;
   std::map<HostIndex, Time> unanswered_since_;  // for failed hosts, counted only while a majority does answer
   std::set<HostIndex> outlived_ranks_;          // failed hosts whose launchers have been heard from since
-  std::map<HostIndex, Time> waiting_since_;     // for vacant indices that still have ranks
+  std::map<HostIndex, Time> waiting_since_;     // for indices that have ranks but no holder
 };
 
 }  // namespace halyard::launcher::placement

@@ -18,8 +18,8 @@ HostIndex stride_for(HostIndex hosts) {
 
 }  // namespace
 
-Node::Node(const JobOptions& options, Token self, Patience patience, Host& host)
-    : options_(options), self_(self), host_(host), coordinator_(self, patience, outgoing_) {}
+Node::Node(const JobOptions& options, Token self, Timeouts timeouts, Host& host)
+    : options_(options), self_(self), host_(host), coordinator_(self, timeouts, outgoing_) {}
 
 void Node::found(std::vector<Holder> holders, Time now) {
   if (!placement_) adopt(Placement(options_, kFirstVersion, {.holders = std::move(holders)}), now);
@@ -114,7 +114,7 @@ void Node::advance(Time now) {
     if (index() && !retired_) coordinator_.advance(placement, failed, position, acceptor_.promised(), now);
     // A launcher that missed a Commit may be the one that has to start a rank, or to release it.
     if (index() && position == 0 && now >= next_reminder_at_ && placement.version() > kFirstVersion &&
-        (host_.any_rank_vacant() || placement.any_can_go_home())) {
+        (host_.any_rank_missing() || placement.any_can_go_home())) {
       next_reminder_at_ = now + kVersionReminder;
       send(kEveryone, Status{});
     }
@@ -184,7 +184,7 @@ bool Node::busy(Time now) const {
   if (!placement_ || !index() || retired_) return false;
   if (coordinator_.in_demand(now) || acceptor_.has_accepted()) return true;
   return std::ranges::count(coordinators_, index()) > 0 &&
-         (coordinator_.has_ranks_to_place() || host_.any_rank_vacant() || placement_->any_can_go_home());
+         (coordinator_.has_ranks_to_place() || host_.any_rank_missing() || placement_->any_can_go_home());
 }
 
 }  // namespace halyard::launcher::placement

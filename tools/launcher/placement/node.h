@@ -18,14 +18,14 @@ class Node {
    public:
     virtual std::vector<FailedHost> failed_hosts(const Placement& placement) = 0;  // in the order of the hosts
     virtual bool has_members() = 0;
-    virtual bool any_rank_vacant() = 0;
+    virtual bool any_rank_missing() = 0;
     virtual Capacity capacity() = 0;
 
    protected:
     ~Host() = default;
   };
 
-  Node(const JobOptions& options, Token self, Patience patience, Host& host);
+  Node(const JobOptions& options, Token self, Timeouts timeouts, Host& host);
 
   // Every launcher that starts with the job is given the same holders.
   void found(std::vector<Holder> holders, Time now);

@@ -27,7 +27,7 @@ constexpr Version kNoVersion = 0;
 constexpr Version kFirstVersion = 1;
 
 struct Holder {
-  Token token = 0;                // zero if the index is vacant
+  Token token = 0;                // zero if the index has no holder
   Version since = kFirstVersion;  // the version in which the index last changed hands
   uint32_t hub_port = 0;          // where this launcher can serve a backup hub; zero if it cannot
   IpAddress hub_address{};

@@ -38,13 +38,13 @@ class Planner {
     return host < placement_.host_count() && !will_be_held(host) && !survey_.given_up.contains(host);
   }
 
-  // A spare takes the index that it prefers if that is vacant. Otherwise an index whose ranks are not running comes
+  // A spare takes the index that it prefers if that has no holder. Otherwise an index whose ranks are not running comes
   // before one whose ranks are guests elsewhere. A spare of last resort is used only when no other is left.
   void assign_spares() {
-    std::vector<HostIndex> vacant;
+    std::vector<HostIndex> unheld;
     for (HostIndex host = 0; host < placement_.host_count(); ++host)
-      if (wants_holder(host)) vacant.push_back(host);
-    std::stable_partition(vacant.begin(), vacant.end(),
+      if (wants_holder(host)) unheld.push_back(host);
+    std::stable_partition(unheld.begin(), unheld.end(),
                           [&](HostIndex host) { return !placement_.ranks_on(host).empty(); });
 
     for (const bool last_resort : {false, true}) {
@@ -56,7 +56,7 @@ class Planner {
         else
           unassigned.push_back(&spare);
       }
-      for (const HostIndex host : vacant) {
+      for (const HostIndex host : unheld) {
         if (unassigned.empty()) break;
         if (!wants_holder(host)) continue;
         auto spare = std::ranges::find(unassigned, host, &Standby::preferred);

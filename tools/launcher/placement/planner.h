@@ -13,8 +13,8 @@ struct Survey {
   std::map<HostIndex, HostReport> reports;  // from the holders that answered
   std::vector<Standby> spares;              // that answered
   std::set<HostIndex> lost;                 // held, but the holder is gone and so are all its ranks
-  std::set<HostIndex> overdue;              // vacant for so long that its ranks should wait no more for a spare
-  std::set<HostIndex> given_up;             // the job has stopped waiting for its ranks
+  std::set<HostIndex> overdue;   // without a holder for so long that its ranks should wait no more for a spare
+  std::set<HostIndex> given_up;  // the job has stopped waiting for its ranks
 };
 
 // Empty if there is nothing to do.

@@ -18,13 +18,13 @@ constexpr Duration kTick = 1s;
 constexpr int kTicksToConnect = 8;   // on a large virtual network the first packet can take seconds
 constexpr int kTicksOfSilence = 20;  // longer than the longest gap between pings
 constexpr int kTicksInDoubt = 3;
-constexpr int kTicksInHurry = 1;
+constexpr int kTicksWhenUrgent = 1;
 
 // Between attempts to connect.
 constexpr Duration kShortestBackoff = 20ms;
 constexpr Duration kLongestBackoff = 1s;
 constexpr Duration kTimeToReconnect = 1500ms;  // before a hub whose connection broke counts as gone
-constexpr Duration kWrongSecretPatience = 5s;  // an earlier job may still be leaving the port
+constexpr Duration kWrongSecretTimeout = 5s;   // an earlier job may still be leaving the port
 constexpr Duration kHeadStart = 1s;            // for host 0 to serve the address, where launchers share a machine
 
 }  // namespace
@@ -101,7 +101,7 @@ void HubClient::pump() {
 
 void HubClient::note(Message& message) {
   doubted_for_.reset();
-  hurried_ = false;
+  urgent_ = false;
   if (const HubStatus* hub_status = std::get_if<HubStatus>(&message)) {
     if (hub_status_ && hub_status_->hub != hub_status->hub) detach();
     if (hub_status_ && hub_status_->hub == hub_status->hub && !attached_) lost_hub_.reset();
@@ -122,9 +122,9 @@ void HubClient::note(Message& message) {
 // Silence is counted in ticks and not by the clock, so that a launcher that was stopped does not blame the hub.
 void HubClient::tick() {
   const int silence = connection_->count_silence();
-  const int to_connect = hurried_ ? kTicksInHurry : kTicksToConnect;
+  const int to_connect = urgent_ ? kTicksWhenUrgent : kTicksToConnect;
   if (silence > (connected() ? kTicksOfSilence : to_connect) ||
-      (doubted_for_ && ++*doubted_for_ > (hurried_ ? kTicksInHurry : kTicksInDoubt)))
+      (doubted_for_ && ++*doubted_for_ > (urgent_ ? kTicksWhenUrgent : kTicksInDoubt)))
     return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", hub_address_.text()));
   const bool awaiting_hosts = hub_status_ && hub_status_->session == 0;
   // However much the hub says, it must hear something in return.
@@ -135,7 +135,7 @@ void HubClient::tick() {
 void HubClient::give_up(std::string trouble) {
   connection_.reset();
   doubted_for_.reset();
-  hurried_ = false;
+  urgent_ = false;
   trouble_ = std::move(trouble);
   if (attached_ && !detachment_.pending()) detachment_.set(kTimeToReconnect, [this] { detach(); });
   backoff_ = std::clamp(backoff_ * 3 / 2, kShortestBackoff, kLongestBackoff);
@@ -159,8 +159,8 @@ void HubClient::send(const Encoded& bytes) {
   if (connected()) connection_->send(bytes);
 }
 
-void HubClient::hurry() {
-  hurried_ = self_.options.hosts <= kMostHostsOnSmallNetwork;
+void HubClient::shorten_timeouts() {
+  urgent_ = self_.options.hosts <= kMostHostsOnSmallNetwork;
   doubt();
 }
 
@@ -186,7 +186,7 @@ std::vector<HostIndex> HubClient::hosts_lost() const {
 }
 
 bool HubClient::wrong_secret() const {
-  return wrong_secret_since_ && now() - *wrong_secret_since_ > kWrongSecretPatience;
+  return wrong_secret_since_ && now() - *wrong_secret_since_ > kWrongSecretTimeout;
 }
 
 }  // namespace halyard::launcher::rendezvous

@@ -34,7 +34,7 @@ class HubClient {
   // There is reason to think that the hub's host has failed, so it gets only a few seconds to answer.
   void doubt();
   // As `doubt`, and an attempt to connect is started afresh sooner than TCP would try again.
-  void hurry();
+  void shorten_timeouts();
   void stop_reconnecting() { reconnecting_ = false; }
   const HubAddress& address() const { return hub_address_; }
   // Stops for good, and closes the connection once everything is sent.
@@ -80,7 +80,7 @@ class HubClient {
   Duration backoff_{};
   unsigned ticks_ = 0;
   bool reconnecting_ = true;
-  bool hurried_ = false;
+  bool urgent_ = false;
   std::optional<int> doubted_for_;  // ticks
   std::optional<Time> wrong_secret_since_;
   std::string trouble_;

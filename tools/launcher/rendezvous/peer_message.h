@@ -42,7 +42,7 @@ struct DrainRequest {
   HALYARD_FIELDS(reason, since)
 };
 
-enum class DrainState : uint8_t { kNone, kAsked, kAccepted, kMoved, kNoRoom, kNoRestarts, kVacant, kNotRunning };
+enum class DrainState : uint8_t { kNone, kAsked, kAccepted, kMoved, kNoRoom, kNoRestarts, kNoHolder, kNotRunning };
 
 struct DrainReply {
   HostIndex host = 0;

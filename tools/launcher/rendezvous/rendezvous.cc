@@ -215,8 +215,8 @@ void Rendezvous::drop_unwanted_backup_hubs() {
   }
 }
 
-void Rendezvous::hurry() {
-  for (HubClient& client : clients_) client.hurry();
+void Rendezvous::shorten_timeouts() {
+  for (HubClient& client : clients_) client.shorten_timeouts();
 }
 
 void Rendezvous::contribute(Topic topic, Bytes part) {

@@ -65,7 +65,7 @@ class Rendezvous final : HubClient::Owner {
   uint16_t serve_backup_hub(const IpAddress& address);
   void use_backup_hubs(std::span<const placement::Holder> holders);
   // Something urgent has gone unanswered, so no connection gets longer than a few seconds to show that it works.
-  void hurry();
+  void shorten_timeouts();
 
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;

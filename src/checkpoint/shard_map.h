@@ -24,11 +24,11 @@ struct Tolerance {
   int ranks = 0;
 };
 
-class Placement {
+class ShardMap {
  public:
   // `machines` has each member's machine, as numbers whose order is that of the hosts. `leaving` is empty, or marks the
   // members that are about to be drained. They hold nothing, provided that the rest can still survive a loss.
-  Placement(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving = {});
+  ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving = {});
 
   const ErasureCode& code() const { return code_; }
   Tolerance tolerance() const { return tolerance_; }

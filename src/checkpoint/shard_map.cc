@@ -1,11 +1,11 @@
-#include "checkpoint/placement.h"
+#include "checkpoint/shard_map.h"
 
 #include <algorithm>
 #include <map>
 
 namespace halyard::checkpoint {
 
-Placement::Placement(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving)
+ShardMap::ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving)
     : positions_(machines.size()) {
   const auto members = static_cast<Member>(machines.size());
   const bool one_machine = std::ranges::count(machines, machines[0]) == members;
@@ -40,19 +40,19 @@ Placement::Placement(std::span<const uint64_t> machines, const Redundancy& wante
   shards_ = code_.shards();
 }
 
-Member Placement::holder_of(Member owner, int shard) const {
+Member ShardMap::holder_of(Member owner, int shard) const {
   const size_t distance = (shard + 1) * domains_.size() / (shards_ + 1);
   const std::vector<Member>& domain = domains_[(positions_[owner].domain + distance) % domains_.size()];
   return domain[positions_[owner].index % domain.size()];
 }
 
-std::vector<Member> Placement::holders_of(Member owner) const {
+std::vector<Member> ShardMap::holders_of(Member owner) const {
   std::vector<Member> holders(shards_);
   for (int shard = 0; shard < shards_; ++shard) holders[shard] = holder_of(owner, shard);
   return holders;
 }
 
-std::vector<Member> Placement::owners_held_by(Member holder) const {
+std::vector<Member> ShardMap::owners_held_by(Member holder) const {
   std::vector<Member> owners;
   for (int shard = 0; shard < shards_; ++shard)
     for (Member owner = 0; owner < std::ssize(positions_); ++owner)

@@ -9,7 +9,7 @@
 
 namespace halyard::launcher {
 
-class Vacancies {
+class MissingRanks {
  public:
   struct Parts {
     LocalRanks& ranks;
@@ -20,14 +20,14 @@ class Vacancies {
     rendezvous::Rendezvous& rendezvous;
   };
 
-  Vacancies(Loop& loop, const Self& self, const Parts& parts) : self_(self), parts_(parts), timer_(loop) {}
+  MissingRanks(Loop& loop, const Self& self, const Parts& parts) : self_(self), parts_(parts), timer_(loop) {}
 
   // The rank table may have changed.
   void review();
   // A rank here waits for a replacement.
   void note_awaiting();
   // `rank`, of this host, has exited because a rank that it needs was given up.
-  void note_stranded(Rank rank);
+  void note_dependency_lost(Rank rank);
   // `rank`, of this host, has failed and no restart is left for it. It is given up at once.
   void note_out_of_restarts(Rank rank, std::string reason);
   void note_given_up_elsewhere(std::span<const Rank> ranks);

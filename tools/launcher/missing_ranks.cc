@@ -1,39 +1,39 @@
-#include "launcher/vacancies.h"
+#include "launcher/missing_ranks.h"
 
 #include "launcher/wording.h"
 
 namespace halyard::launcher {
 
-void Vacancies::review() {
+void MissingRanks::review() {
   const RankTable* table = parts_.admissions.rank_table();
   if (!table || !parts_.admissions.replaces_ranks()) return;
   // A replacement that was already on its way can join after all.
   std::erase_if(given_up_, [&](Rank rank) {
-    if (table->vacant(rank) || lost_.erase(rank) == 0) return false;
+    if (table->is_missing(rank) || lost_.erase(rank) == 0) return false;
     parts_.admissions.flags().clear(rank, kGivenUp);
     return true;
   });
-  if (table->vacancies().empty())
+  if (table->missing().empty())
     awaiting_ = false;
   else if (!timer_.pending())
-    timer_.set(kVacancyReview, [this] { tick(); });
+    timer_.set(kMissingRankReview, [this] { tick(); });
 }
 
-void Vacancies::note_awaiting() {
+void MissingRanks::note_awaiting() {
   if (!std::exchange(awaiting_, true)) next_reminder_ = now() + kVersionReminder;
   parts_.restarts.note_awaited();
-  if (!timer_.pending()) timer_.set(kVacancyReview, [this] { tick(); });
+  if (!timer_.pending()) timer_.set(kMissingRankReview, [this] { tick(); });
 }
 
 // Only its own launcher knows whether a rank that exited has failed, or has simply finished without finalizing. So
 // elsewhere its deadline counts only if that launcher is gone, or a rank here is waiting for it.
-void Vacancies::tick() {
+void MissingRanks::tick() {
   const RankTable* table = parts_.admissions.rank_table();
   if (!table || parts_.admissions.over() || parts_.shutdown.ending()) return;
   std::vector<Rank> expired;
-  for (const auto& [rank, vacancy] : table->vacancies()) {
+  for (const auto& [rank, absence] : table->missing()) {
     // A little early, so that a rank whose own wait has timed out finds the launcher already knowing why it exits.
-    if (now() + 2 * kVacancyReview - vacancy.since < self_.settings.startup_timeout || given_up_.contains(rank))
+    if (now() + 2 * kMissingRankReview - absence.since < self_.settings.startup_timeout || given_up_.contains(rank))
       continue;
     const bool host_gone = self_.placement && !self_.placement->held(self_.host_of(rank));
     if (parts_.admissions.owns(rank) ? !parts_.restarts.exited_with_0(rank) : host_gone || awaiting_)
@@ -47,18 +47,18 @@ void Vacancies::tick() {
 }
 
 // A replacement for a rank that exited normally comes within the first interval, so this is seldom sent.
-void Vacancies::remind_launchers(const RankTable& table) {
+void MissingRanks::remind_launchers(const RankTable& table) {
   next_reminder_ = now() + kVersionReminder;
   if (!self_.placement) return;
   std::set<HostIndex> hosts;
-  for (const auto& [rank, vacancy] : table.vacancies())
-    if (vacancy.cause == HALYARD_CAUSE_EXITED && !given_up_.contains(rank)) hosts.insert(self_.host_of(rank));
+  for (const auto& [rank, absence] : table.missing())
+    if (absence.cause == HALYARD_CAUSE_EXITED && !given_up_.contains(rank)) hosts.insert(self_.host_of(rank));
   for (const HostIndex host : hosts)
     if (host != self_.host && self_.placement->held(host))
       parts_.rendezvous.send_to(self_.placement->holder(host).token, rendezvous::Awaited{});
 }
 
-void Vacancies::expire(Rank rank) {
+void MissingRanks::expire(Rank rank) {
   const Restarts::History* history = parts_.restarts.history_of(rank);
   std::string text =
       fmt::format("rank {} {}, and no replacement joined within {:g}s (HALYARD_STARTUP_TIMEOUT)", rank,
@@ -91,7 +91,7 @@ void Vacancies::expire(Rank rank) {
   give_up(rank);
 }
 
-void Vacancies::note_out_of_restarts(Rank rank, std::string reason) {
+void MissingRanks::note_out_of_restarts(Rank rank, std::string reason) {
   parts_.output.say(reason + "; the ranks that do not need it carry on");
   parts_.restarts.forget(rank);
   parts_.rendezvous.announce_given_up(rank);
@@ -100,28 +100,28 @@ void Vacancies::note_out_of_restarts(Rank rank, std::string reason) {
   give_up(rank);
 }
 
-void Vacancies::note_stranded(Rank rank) {
+void MissingRanks::note_dependency_lost(Rank rank) {
   give_up(rank);
   parts_.rendezvous.announce_given_up(rank);
 }
 
-void Vacancies::note_given_up_elsewhere(std::span<const Rank> ranks) {
+void MissingRanks::note_given_up_elsewhere(std::span<const Rank> ranks) {
   for (const Rank rank : ranks)
     if (RankRange{0, self_.options.ranks}.holds(rank)) give_up(rank);
 }
 
-void Vacancies::give_up(Rank rank) {
+void MissingRanks::give_up(Rank rank) {
   given_up_.insert(rank);
   parts_.admissions.flags().set(rank, kGivenUp);
 }
 
-void Vacancies::forget() {
+void MissingRanks::forget() {
   for (const Rank rank : std::exchange(given_up_, {})) parts_.admissions.flags().clear(rank, kGivenUp);
   lost_.clear();
   awaiting_ = false;
 }
 
-std::string Vacancies::describe_loss() const {
+std::string MissingRanks::describe_loss() const {
   if (lost_.empty()) return {};
   const std::vector<uint32_t> ranks(lost_.begin(), lost_.end());
   std::set<uint32_t> host_set;
@@ -132,37 +132,37 @@ std::string Vacancies::describe_loss() const {
                      ranks.size() == 1 ? "it" : "them");
 }
 
-std::string Vacancies::describe_unexplained_loss() const {
+std::string MissingRanks::describe_unexplained_loss() const {
   const RankTable* table = parts_.admissions.rank_table();
   if (!table || parts_.admissions.empty() || parts_.admissions.over()) return {};
   std::vector<uint32_t> ranks;
   for (const Rank rank : given_up_)
-    if (table->vacant(rank)) ranks.push_back(rank);
+    if (table->is_missing(rank)) ranks.push_back(rank);
   return ranks.empty() ? "" : "the job gave up " + name_some("rank", ranks, ranks.size());
 }
 
-std::vector<placement::FailedHost> Vacancies::failed_hosts(const placement::Placement& placement) const {
+std::vector<placement::FailedHost> MissingRanks::failed_hosts(const placement::Placement& placement) const {
   const RankTable* table = parts_.admissions.rank_table();
   if (!table) return {};
   struct Count {
-    size_t vacant = 0;
+    size_t missing = 0;
     size_t given_up = 0;
     bool went_silent = false;
   };
   std::map<HostIndex, Count> counts;
-  for (const auto& [rank, vacancy] : table->vacancies()) {
+  for (const auto& [rank, absence] : table->missing()) {
     const HostIndex host = placement.host_of(rank);
     Count& count = counts[host];
-    ++count.vacant;
+    ++count.missing;
     count.given_up += given_up_.contains(rank);
     // Silence from before the index last changed hands says nothing about its new holder.
-    count.went_silent |= vacancy.cause != HALYARD_CAUSE_EXITED &&
+    count.went_silent |= absence.cause != HALYARD_CAUSE_EXITED &&
                          table->endpoints()[rank].launcher_id == launcher_id_of(placement.holder(host).token);
   }
   std::vector<placement::FailedHost> failed;
   for (const auto& [host, count] : counts)
-    if (count.vacant == placement.ranks_on(host).size())
-      failed.push_back({host, count.went_silent, count.given_up == count.vacant});
+    if (count.missing == placement.ranks_on(host).size())
+      failed.push_back({host, count.went_silent, count.given_up == count.missing});
   return failed;
 }
 
