@@ -1,0 +1,7 @@
+"""The fault tests, in one module for each kind of fault.
+
+Each scenario takes the Setting and options of its own, and returns a report or raises Failed.
+"""
+
+from scenarios import attacks, false_alarms, independent_groups, lost_hosts, partitions, paths, processes
+from scenarios.common import SCENARIOS

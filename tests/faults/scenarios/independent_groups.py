@@ -1,0 +1,76 @@
+"""One part of the job stays broken, and the groups that do not need it must go on."""
+
+import os
+import signal
+import time
+
+from check_job import NetworkJob
+from harness import Network, expect, send_signal
+from moving_job import MovingJob
+from scenarios.common import START_SECONDS, scenario
+
+
+@scenario()
+def groups_apart(setting, harm="lost", kills=2):
+    """The last of four groups stays broken: a host of it is `lost`, `paused`, or `cut` from its other host. Or two groups'
+    hosts are `unrelated` and cut. The first group must recover from kills meanwhile, and the first three must finish."""
+    network = Network(9)
+    options = {"groups": 4, "rate": 40, "strip-bytes": "16K", "checkpoint-every": 20, "max-guests": 0}
+    job = MovingJob(setting, network, 8, 16, options, {"HALYARD_MOVE_SLOW_HOSTS": "off"})
+    for host in range(8):
+        job.boot(host, host)
+    job.await_running()
+    for rank in range(job.ranks):
+        job.await_event("saved", 0, lambda process: process.rank == rank)
+
+    at, other = time.time(), 1 if harm == "unrelated" else 6
+    if harm == "lost":
+        job.power_off([7])
+    elif harm == "paused":
+        job.signal(signal.SIGSTOP, [7])
+    else:
+        network.drop(network.between([network[7]], [network[other]]), network.between([network[other]], [network[7]]))
+    for _ in range(kills):
+        time.sleep(setting.rng.uniform(3.5, 5))  # so that the judge has a whole window of steps between the kills
+        victim = job.members()[setting.rng.randrange(4)]
+        killed = time.time()
+        send_signal(job.launchers[victim.machine].pids_of(victim.rank), signal.SIGKILL)
+        job.record_fault("kill", "kill", killed, process=victim.identity())
+        job.await_event("resumed", killed, lambda process: process.rank == victim.rank)
+    job.stop()
+    for rank in range(12):
+        job.await_event("completed", at, lambda process: process.rank == rank)
+
+    if harm == "lost":
+        job.record_fault("host-lost-for-long", "kill", at, machines=[7])
+        job.boot(8)
+    elif harm == "paused":
+        job.signal(signal.SIGCONT, [7])
+        job.record_fault("host-paused-for-long", "pause", at, machines=[7])
+    else:
+        network.heal()
+        job.record_fault(f"long-{harm}-pair", "cut", at, hosts=[7], others=[other])
+    report = job.finish()
+    expect(report["apart_checks"] >= kills + 3, f"the judge had too little to judge: {report}")
+    return report
+
+
+@scenario()
+def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
+    """Two hosts stay cut from each other. A group elsewhere loses a rank and must step again, and all must finish."""
+    network = Network(hosts)
+    job = NetworkJob(setting, network, hosts, ranks)
+    client = setting.halyard.parents[1] / "tests/bin/faults_shots"
+    job.launch_all("run", "--restarts", 20, program=[client, groups, job.folder / "stop"])
+    pids = dict(job.await_matches(r"rank (\d+) incarnation 0 steps as (\d+)", ranks, START_SECONDS))
+    network.drop(network.between([network[one]], [network[other]]), network.between([network[other]], [network[one]]))
+    time.sleep(4)  # past the verdicts that the cut could bring
+    killed = time.monotonic()
+    os.kill(int(pids["1"]), signal.SIGKILL)
+    job.await_matches(r"rank 1 incarnation 1 steps", 1, 30)
+    seconds = time.monotonic() - killed
+    expect(seconds < 5, f"the group stepped again after {seconds:.1f} s")
+    (job.folder / "stop").touch()
+    job.await_matches(r"rank \d+ finalized", ranks, 30)
+    job.await_exit(30)
+    return {"seconds_to_step_again": seconds, "ranks_replaced": job.output().count("replacing it")}

@@ -1,0 +1,102 @@
+"""The network is cut, wholly or in part. Every rank that is affected must have its answer in time."""
+
+import contextlib
+import re
+import time
+
+import host_faults
+from check_job import CheckJob, NetworkJob
+from harness import Network, expect, until
+from scenarios.common import FULL_QUEUE, PACED, START_SECONDS, saturated, scenario
+
+
+@scenario()
+def even_split(setting, rounds=1, hosts=8, ranks=16):
+    """Neither half has a majority, so every rank must be told, and every host must end with an error."""
+    network = Network(hosts)
+    answers = []
+    for _ in range(rounds):
+        job = CheckJob(setting, network, hosts, ranks, {**PACED, "groups": 1, "restarts": 0}).start_all()
+        time.sleep(setting.rng.uniform(0.3, 0.8))
+        host_faults.even_split(job, setting.rng)
+        report = job.finish(success=False)
+        expect(report["answers"][0]["answered"] == ranks, f"not every rank was told: {report['answers']}")
+        answers.append(report)
+    return {"puts": sum(report["puts"] for report in answers), "answers": [report["answers"][0] for report in answers]}
+
+
+def _start_ping_pong(setting, network, host, other):
+    """Starts ping_pong.c with four ranks on each host, and returns a reader of the times at which they said a word."""
+    job = NetworkJob(setting, network, len(network), 4 * len(network))
+    for each in range(job.hosts):
+        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other])
+    return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
+
+
+@scenario()
+def cut_pair(setting, cut="all", full=1, rounds=1):
+    """One of 8 hosts, whose link is full, is cut from one other: for `all` packets, for `data`, or for `large` ones."""
+    match = {"all": "", "data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
+    network = Network(8)
+    host = setting.rng.randrange(len(network))
+    other = host ^ 2  # the streams that fill the link run to host ^ 1
+    answers = []
+    with saturated(network, host, **FULL_QUEUE) if full else contextlib.nullcontext():
+        for _ in range(rounds):
+            job, await_all = _start_ping_pong(setting, network, host, other)
+            await_all("started")
+            time.sleep(setting.rng.uniform(2, 3))
+            at = time.time()
+            network.drop(*(f"{network.between([network[one]], [network[two]])} {match}" for one, two in ((host, other), (other, host))))
+            delays = [told - at for told in await_all("told")]
+            expect(0 < min(delays) and max(delays) <= 3, f"the answers took {min(delays):.3f} to {max(delays):.3f} s")
+            network.heal()
+            job.await_exit(30, success=False)
+            named = re.findall(r"between rank \d+ on host (\d+) and rank \d+ on host (\d+)", job.output())
+            expect({frozenset(map(int, pair)) for pair in named} == {frozenset((host, other))},
+                   f"the launchers do not name just the two hosts:\n{job.output()[-2000:]}")
+            answers.append({"fault": f"cut-pair-{cut}", "answered": len(delays), "slowest_s": round(max(delays), 3),
+                            "running_again_s": None})
+    return {"answers": answers}
+
+
+@scenario()
+def unheard_verdict(setting):
+    """A host evicts another just after it has gone mute, so the job never hears. That must not count after the heal."""
+    accuser, accused = 1, 4
+    network = Network(5)
+    job = NetworkJob(setting, network, 5, 5, {"HALYARD_FAILURE_TIMEOUT": "4s"})
+    client = setting.halyard.parents[1] / "tests/bin/faults_first_contact"
+    # The two connect, since a cut between hosts that exchange no data evicts nobody. A replacement only sleeps.
+    script = f"mkdir {job.folder}/ran-$HALYARD_RANK && exec {client} 8 0 {accuser} {accused}; exec sleep 60"
+    for host in range(job.hosts):
+        job.launch(host, "run", "--restarts", 1, program=["sh", "-c", script])
+    job.await_matches(r"started (\d+)", job.ranks, START_SECONDS)
+    network.drop(network.between([network[accused]], [network[accuser]]) + " meta l4proto udp")
+    time.sleep(3.6)
+    network.drop(network.between([network[accuser]], None))
+    time.sleep(6)
+    network.heal()
+    time.sleep(8)  # for TCP, which has backed off
+    expect(f"so rank {accused} is evicted" in job.launchers[accuser].out, f"no verdict:\n{job.output()}")
+    expect(re.findall(r"mkdir: .*/ran-(\d+)", job.output()) == [str(accuser)], job.output())  # who started again
+    return {}
+
+
+@scenario()
+def deaf_after_a_fault(setting, gap=1.0, hosts=6, ranks=12):
+    """A host is lost, and another stops receiving before the verdict. The 3 s count from the first fault."""
+    lost, deaf = 1, 2
+    network = Network(hosts)
+    job = NetworkJob(setting, network, hosts, ranks)
+    job.launch_all("run", program=[setting.halyard.parents[1] / "tests/bin/faults_shots", 1, job.folder / "stop"])
+    job.await_matches(r"incarnation 0 steps", ranks, START_SECONDS)
+    network.isolate([network[lost]])
+    began = time.monotonic()
+    time.sleep(gap)
+    network.drop(network.between(None, [network[deaf]]))
+    until(lambda: len(re.findall(r"(?m)^rank \d+: ", job.launchers[deaf].out)) == ranks // hosts,
+          lambda: f"the deaf host's answers: {job}", 10, interval=0.01)
+    seconds = time.monotonic() - began
+    expect(seconds < 3, f"the deaf host was answered {seconds:.2f} s after the first fault")
+    return {"answer_seconds": seconds}
