@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
+#include "bootstrap/milestone.h"
 #include "halyard/job.h"
 #include "path/secret.h"
 
@@ -83,6 +84,7 @@ class Bootstrap {
   virtual void report_eviction(const Eviction& /*eviction*/) {}
   virtual void report_evicted(const Verdict& /*reason*/) {}
   virtual void report_finalized() {}
+  virtual void report_milestone(Milestone /*milestone*/, uint64_t /*step*/) {}
   virtual void abort(int /*exit_status*/) {}
 
   // Moving ranks to another machine without losing a step. These too may be called from any thread, and never throw.

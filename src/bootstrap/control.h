@@ -8,6 +8,7 @@
 #include "base/endpoint.h"
 #include "base/error.h"
 #include "base/handles.h"
+#include "bootstrap/milestone.h"
 
 namespace halyard {
 
@@ -32,6 +33,7 @@ struct Report {
     kAwaitingReplacement,
     kDependencyLost,
     kInSubgroup,
+    kMilestone,
   };
 
   Kind kind{};
@@ -41,6 +43,8 @@ struct Report {
   Eviction eviction;
   int32_t exit_status = 0;
   uint32_t failure_timeout_ms = 0;  // with kEndpoint, since every rank must have the same
+  Milestone milestone{};
+  uint64_t step = 0;  // with kMilestone
 };
 static_assert(std::has_unique_object_representations_v<Report>, "padding would be sent uninitialized");
 

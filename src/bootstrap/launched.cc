@@ -120,6 +120,9 @@ class Launched final : public Bootstrap {
   void report_eviction(const Eviction& eviction) override {
     try_report({.kind = Report::Kind::kEviction, .eviction = eviction});
   }
+  void report_milestone(Milestone milestone, uint64_t step) override {
+    try_report({.kind = Report::Kind::kMilestone, .milestone = milestone, .step = step});
+  }
 
   void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
   void report_evicted(const Verdict& reason) override {

@@ -42,6 +42,8 @@ void Checkpoint::keep_initial_state() {
 std::optional<uint64_t> Checkpoint::restore() {
   group_.check();
   has_begun_ = true;
+  if (const std::optional<uint64_t> step = std::exchange(present_step_, std::nullopt))
+    report(Milestone::kInterrupted, *step);
   if (const Options& options = store_.options; !store_.directory && !options.directory.empty())
     store_.directory.emplace(options.directory, options.name,
                              Provenance{options.program, options.description, store_.memory.layout(),
@@ -82,6 +84,7 @@ std::optional<uint64_t> Checkpoint::restore() {
       save_->wait_for(kRebuildHeadStart);
     });
   }
+  if (is_restored) report(Milestone::kRestored, latest_step_);
   return is_restored ? std::optional(latest_step_) : std::nullopt;
 }
 
@@ -99,6 +102,8 @@ void Checkpoint::step(uint64_t step) {
   DiskError agreed_error;
   in_session([&] {
     const bool polls = schedule_.on_step();
+    present_step_ = step;
+    if (schedule_.steps() == 2) report(Milestone::kStepping, step);
     if (save_ && save_->is_done()) finish_save();
     const uint64_t interval = store_.options.interval_steps;
     bool is_due = interval != 0 && step % interval == 0 && step != latest_step_;
@@ -238,6 +243,7 @@ void Checkpoint::finish_save() {
   info_.hosts_lost = outcome.tolerance.hosts;
   info_.ranks_lost = outcome.tolerance.ranks;
   info_.in_directory = in_directory;
+  if (group_.members().self() == 0) report(Milestone::kSaved, info_.saved_step);
 }
 
 void Checkpoint::move(uint64_t step) {
@@ -258,6 +264,10 @@ void Checkpoint::report_disk_error(DiskError error) {
                   group_.agent().host_of(rank), store_.directory->folder_of(error.member()).c_str(),
                   std::generic_category().message(error.error_number())),
       session_->identity(error.member()));
+}
+
+void Checkpoint::report(Milestone milestone, uint64_t step) {
+  group_.agent().bootstrap().report_milestone(milestone, step);
 }
 
 void Checkpoint::set_checkpointing(bool is_checkpointing) {

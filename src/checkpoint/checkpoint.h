@@ -71,6 +71,7 @@ class Checkpoint {
   void finish_save();
   void move(uint64_t step);
   void report_disk_error(DiskError error);
+  void report(Milestone milestone, uint64_t step);
   void set_checkpointing(bool is_checkpointing);
 
   Group& group_;
@@ -85,9 +86,10 @@ class Checkpoint {
   halyard_checkpoint_info info_{};
 
   std::shared_ptr<Session> session_;
-  bool is_open_ = false;      // the session's restore has succeeded, and the saving has not been ended
-  bool is_moving_ = false;    // the next failure is a drain
-  uint64_t latest_step_ = 0;  // that was saved or restored
+  bool is_open_ = false;                  // the session's restore has succeeded, and the saving has not been ended
+  bool is_moving_ = false;                // the next failure is a drain
+  uint64_t latest_step_ = 0;              // that was saved or restored
+  std::optional<uint64_t> present_step_;  // the last that the program has begun since the restore
   Duration snapshot_time_{};
   DiskError disk_error_;           // the latest that this member knows of
   DiskError reported_disk_error_;  // the same at every member

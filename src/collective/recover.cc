@@ -189,7 +189,10 @@ bool replaces_ranks(Agent& agent) { return agent.bootstrap().replaces_ranks() ||
 void recover(Groups& groups, Group& group, uint64_t layout) {
   const std::unique_lock only(group.recovery_state().mutex, std::try_to_lock);
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
+  Bootstrap& bootstrap = group.agent().bootstrap();
+  bootstrap.report_milestone(Milestone::kRecovering, 0);
   Recovery(groups, group, layout).run();
+  bootstrap.report_milestone(Milestone::kRecovered, 0);
 }
 
 void refuse_recovery(Agent& agent, const GroupState& state) {

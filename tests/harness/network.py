@@ -34,11 +34,11 @@ def enter_private_namespaces():
         skip_without_namespaces()
         os.execvpe("unshare", [*_UNSHARE, sys.executable, "-B", *sys.argv], os.environ | {"TEST_ISOLATED": "1"})
     subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
-    _feed("ip -batch -", "link set lo up", "link add switch type bridge", f"addr add {BRIDGE_ADDRESS}/16 dev switch",
-          "link set switch up")
+    feed("ip -batch -", "link set lo up", "link add switch type bridge", f"addr add {BRIDGE_ADDRESS}/16 dev switch",
+         "link set switch up")
 
 
-def _feed(command, *lines, prefix=()):
+def feed(command, *lines, prefix=()):
     subprocess.run([*prefix, *command.split()], input="".join(f"{line}\n" for line in lines), text=True, check=True)
 
 
@@ -55,22 +55,22 @@ class Machine:
         self._name = f"m{number}"
         self._namespace = f"/run/netns/{self._name}"
         self.enter = ["nsenter", f"--net={self._namespace}"]  # put this before a command to run it here
-        _feed("ip -batch -", f"netns add {self._name}",
-              f"link add {self.port} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {self._name}",
-              f"link set {self.port} master switch up")
+        feed("ip -batch -", f"netns add {self._name}",
+             f"link add {self.port} mtu {mtu} type veth peer name eth0 mtu {mtu} netns {self._name}",
+             f"link set {self.port} master switch up")
         self._feed("ip -batch -", "link set lo up", f"addr add {self.address}/16 dev eth0",
                    "link set eth0 up" + " gso_max_segs 1" * whole_packets)
 
     def remove(self):
-        _feed("ip -batch -", f"link del {self.port}", f"netns del {self._name}")
+        feed("ip -batch -", f"link del {self.port}", f"netns del {self._name}")
 
     def _feed(self, command, *lines):
-        _feed(command, *lines, prefix=self.enter)
+        feed(command, *lines, prefix=self.enter)
 
     def add_second_interface(self):
         """An eth1, in 198.19.0.0/16."""
-        _feed("ip -batch -", f"link add {self.port}b type veth peer name eth1 netns {self._name}",
-              f"link set {self.port}b master switch up")
+        feed("ip -batch -", f"link add {self.port}b type veth peer name eth1 netns {self._name}",
+             f"link set {self.port}b master switch up")
         self._feed("ip -batch -", f"addr add {self.address.replace('198.18.', '198.19.')}/16 dev eth1", "link set eth1 up")
 
     def output(self, *command):
@@ -116,7 +116,7 @@ class Machine:
             return [f"qdisc add dev {device} root handle 1: tbf rate {rate} burst {burst} latency {latency}",
                     *[f"qdisc add dev {device} parent 1:1 pfifo limit {packets}"] * bool(packets)]
 
-        _feed("tc -batch -", *queue(self.port))
+        feed("tc -batch -", *queue(self.port))
         self._feed("tc -batch -", *queue("eth0"))
 
     def queue_statistics(self):
@@ -126,7 +126,7 @@ class Machine:
     def unthrottle(self):
         """Lifts the cap, and returns the share of the packets for this machine that the queue lost."""
         queue = self.queue_statistics()
-        _feed("tc -batch -", f"qdisc del dev {self.port} root")
+        feed("tc -batch -", f"qdisc del dev {self.port} root")
         self._feed("tc -batch -", "qdisc del dev eth0 root")
         return queue["drops"] / (queue["drops"] + queue["packets"])
 
@@ -148,7 +148,7 @@ class Machine:
         return os.stat(self._namespace).st_ino
 
 
-class _Nftables:
+class Nftables:
     """nftables through its library. Starting `nft` on a busy machine would blur when a cut began."""
 
     def __init__(self):
@@ -167,7 +167,7 @@ class Network(list):
     def __init__(self, machines, whole_packets=False, mtu=1500):
         super().__init__(Machine(whole_packets, mtu) for _ in range(machines))
         # Dropping on the bridge is silent. A rule on the sender would make its send() fail.
-        self._nftables = _Nftables()
+        self._nftables = Nftables()
         self._nftables.run("add table bridge faults\n"
                            "add chain bridge faults forward { type filter hook forward priority 0; }")
 

@@ -15,6 +15,9 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("--restarts", options.restarts, "Replace failed ranks, up to K times on each host")
       ->type_name("K");
   command.add_flag("--bind", options.bind, "Give each rank its own share of this host's cores");
+  command
+      .add_option("--event-log", options.event_log, "Append the times of failures, takeovers and recoveries to a file")
+      ->type_name("FILE");
 
   CLI::Option* hosts = command.add_option("--hosts", options.hosts,
                                           "How many hosts there are; under srun, its further tasks are spares");
@@ -41,8 +44,8 @@ void add_job_options(CLI::App& command, JobOptions& options) {
 }
 
 std::string describe_work(const CLI::App& command, std::vector<std::string> per_host_options) {
-  per_host_options.insert(per_host_options.end(),
-                          {"--host-index", "--spare", "--max-guests", "--rendezvous", "--restarts", "--bind"});
+  per_host_options.insert(per_host_options.end(), {"--host-index", "--spare", "--max-guests", "--rendezvous",
+                                                   "--restarts", "--bind", "--event-log"});
   std::string work = command.get_name();
   for (const CLI::Option* option : command.get_options())
     if (std::ranges::count(per_host_options, option->get_name()) == 0)

@@ -34,6 +34,7 @@ struct JobOptions {
   unsigned most_guests = std::numeric_limits<unsigned>::max();  // other hosts' ranks that this one may run
   bool bind = false;
   bool tag_output = false;  // start each line with its rank
+  std::string event_log;    // a file to append to; none if empty
   // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
   std::string work;
 

@@ -12,7 +12,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
     : self_{options, settings, random_word() | Token{1} << 63, options.spare ? kNoHost : options.host_index},
       spawner_(options, settings, command),
       orphan_killer_(options.ranks),
-      output_(loop_, hooks, options.tag_output,
+      output_(loop_, hooks, options,
               [this] {
                 shutdown_.end(
                     {.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
@@ -43,6 +43,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
 }
 
 int Launcher::run() {
+  output_.events().record("launched {}", self_.name());
   run_until_the_end();
   while (now() < shutdown_.better_account_due()) loop_.run_once(shutdown_.better_account_due());
   std::string loss = rendezvous_.loss().empty() ? missing_ranks_.describe_loss() : rendezvous_.loss();
@@ -52,6 +53,7 @@ int Launcher::run() {
   if (const std::optional<std::string> remark = trace_.finish()) output_.say(*remark);
   const Ending ending = shutdown_.ending().value_or(Ending{.exit_status = loss.empty() ? 0 : 1, .text = loss});
   if (ending.exit_status != 0) output_.say(ending.text);
+  output_.events().record("ended {}", ending.exit_status);
   return ending.exit_status;
 }
 
@@ -79,6 +81,7 @@ bool Launcher::local_work_done() const {
 }
 
 void Launcher::on_begin(const IpAddress& address, bool founder) {
+  output_.events().record("met");
   drains_.begin();
   takeover_.begin(address, founder);
 }
@@ -86,12 +89,14 @@ void Launcher::on_begin(const IpAddress& address, bool founder) {
 void Launcher::on_gathered(Topic topic, ByteView bytes) {
   if (topic == Topic::kLaunchers) return takeover_.on_launchers_gathered(bytes);
   if (topic == Topic::kPmi) return pmi_.release(bytes);
+  output_.events().record("endpoints");
   admissions_.admit(bytes);
   missing_ranks_.review();
   placement_.allow_backup_hubs();
 }
 
 void Launcher::on_placement_changed() {
+  output_.events().record("placement {}", self_.placement->version());
   takeover_.on_placement_changed();
   drains_.on_placement_changed();
   slow_hosts_.on_placement_changed();

@@ -15,10 +15,11 @@ constexpr size_t kMostQueued = 4 * kMiB;
 
 }  // namespace
 
-Output::Output(Loop& loop, const LaunchHooks& hooks, bool tag_lines, Loop::Handler on_reader_left)
+Output::Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options, Loop::Handler on_reader_left)
     : hooks_(hooks),
-      tag_lines_(tag_lines),
+      tag_lines_(options.tag_output),
       on_reader_left_(std::move(on_reader_left)),
+      events_(options.event_log),
       interest_(loop, pipes_.descriptor(), [this] { pump(); }),
       pause_(loop) {}
 
@@ -41,7 +42,10 @@ void Output::close(Rank rank) {
   }
 }
 
-void Output::say(std::string_view text) { write({kNoRank, Stream::kError}, fmt::format("halyard: {}\n", text)); }
+void Output::say(std::string_view text) {
+  events_.record("said {}", text);
+  write({kNoRank, Stream::kError}, fmt::format("halyard: {}\n", text));
+}
 
 bool Output::full() { return writer_.backlog() > kMostQueued; }
 

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "launcher/event_log.h"
 #include "launcher/launch.h"
 #include "launcher/loop.h"
 #include "launcher/writer.h"
@@ -12,13 +13,14 @@ namespace halyard::launcher {
 class Output {
  public:
   // `on_reader_left` is called when there is output and nobody to take it, as after `| head`.
-  Output(Loop& loop, const LaunchHooks& hooks, bool tag_lines, Loop::Handler on_reader_left);
+  Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options, Loop::Handler on_reader_left);
 
   void open(Rank rank, Stream stream, Fd pipe);
   // Forwards what is left in the pipes of a rank that has exited.
   void close(Rank rank);
-  // A line from the launcher itself.
+  // A line from the launcher itself. It goes into the event log too.
   void say(std::string_view text);
+  EventLog& events() { return events_; }
 
   bool flushed() { return writer_.backlog() == 0; }
   // Some rank has printed the error by which an Open MPI program is recognised.
@@ -43,6 +45,7 @@ class Output {
   const LaunchHooks& hooks_;
   bool tag_lines_;
   Loop::Handler on_reader_left_;
+  EventLog events_;
   Writer writer_;
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
   FdWatch interest_;

@@ -18,6 +18,12 @@ Ending second_hand(const Verdict& verdict, const RankTable* table, int exit_stat
           .text = fmt::format("rank {} {}{}", rank, what, table ? location_of(table->endpoints()[rank]) : "")};
 }
 
+std::string_view name_of(Milestone milestone) {
+  constexpr std::array kNames{"recovering", "recovered", "interrupted", "restored", "stepping", "saved"};
+  const auto index = static_cast<size_t>(milestone);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
 // The account is empty if the process ended well.
 Failure explain_exit(const RankProcess& process, int wait_status, PmiServer::Use pmi) {
   if (const int signal = process.core_signal(); signal != 0)
@@ -54,6 +60,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kOverdue:
       return parts_.admissions.refuse_as_overdue(rank);
     case Report::Kind::kJoined:
+      if (report.rank == rank) parts_.output.events().record("joined {} {}", rank, report.endpoint.incarnation);
       return on_joined(report.rank, report.endpoint);
     case Report::Kind::kVerdict:
       if (!is_rank(report.verdict.process.rank)) return;
@@ -80,6 +87,8 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kInSubgroup:
       parts_.rendezvous.announce_subgroup();
       return parts_.restarts.note_subgroup();
+    case Report::Kind::kMilestone:
+      return parts_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
     case Report::Kind::kCheckpointing:
     case Report::Kind::kNotCheckpointing:
     case Report::Kind::kReadyToMove:
@@ -116,6 +125,8 @@ void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
   const RankTable* table = admissions.rank_table();
   if (!table || table->failed(verdict.process)) return;
   const Rank rank = verdict.process.rank;
+  parts_.output.events().record("verdict {} {} {} {}", rank, verdict.process.incarnation, self_.host_of(rank),
+                                describe(verdict.cause));
   admissions.note_verdict(verdict);
   parts_.rendezvous.note_verdict(table->job(), verdict, {witness, table->endpoints()[witness].incarnation});
   parts_.trace.on_failure();
@@ -164,6 +175,7 @@ void Supervisor::on_long_stop(RankProcess& process) {
 void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
   if (reason.cause == HALYARD_CAUSE_EXITED) return;  // of its own accord, so its exit status will tell
   const Rank rank = process.rank();
+  parts_.output.events().record("evicted {} rank {} {}", rank, reason.process.rank, describe(reason.cause));
   process.cut_off = reason.cause != HALYARD_CAUSE_PAUSED;
   someone_cut_off_ |= process.cut_off;
   if (process.fault.empty())

@@ -87,6 +87,7 @@ void Takeover::on_placement_changed() {
 }
 
 void Takeover::take_index(HostIndex host, placement::Version since) {
+  parts_.output.events().record("holding {}", host);
   self_.host = host;
   held_since_ = since;
   duplicate_deadline_.cancel();
@@ -135,6 +136,7 @@ void Takeover::ask_for_job() {
 void Takeover::on_running_job(RunningJob& job) {
   if (!asker_.pending() || std::ssize(job.endpoints) != self_.options.ranks) return;
   asker_.cancel();
+  parts_.output.events().record("endpoints");
   parts_.admissions.enter(job);
   parts_.rendezvous.skip_to_round(Topic::kEndpoints, job.next_round);
   parts_.input.keep_copy(job.input);
