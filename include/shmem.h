@@ -1,5 +1,5 @@
-/* OpenSHMEM 1.6, on Halyard. The specification says what each call does; docs/openshmem.md says what it leaves to us.
- * Names that start with SHMEMI_ or shmemi_ are internal. */
+/* OpenSHMEM 1.6, on Halyard. The specification says what each call does; docs/openshmem.md says how Halyard settles
+ * what the specification leaves open. Names that start with SHMEMI_ or shmemi_ are internal. */
 #ifndef SHMEMI_SHMEM_H
 #define SHMEMI_SHMEM_H
 

@@ -13,7 +13,8 @@
  *   }
  *
  * A checkpoint is kept in the memory of the group's other hosts, and also in a directory if one is given. One thread at
- * a time may use an object. docs/checkpoints.md is the guide, and docs/semantics.md holds the promise, Saved. */
+ * a time may use an object. docs/checkpoints.md is the guide, and docs/semantics.md states the guarantee, under
+ * "Saved". */
 #ifndef HALYARD_CHECKPOINT_H
 #define HALYARD_CHECKPOINT_H
 
@@ -29,10 +30,11 @@ typedef struct halyard_checkpoint_s* halyard_checkpoint;
 typedef enum halyard_redundancy {
   HALYARD_REDUNDANCY_DEFAULT = 0,
   HALYARD_REDUNDANCY_COPIES,      /* one whole copy for each host that may be lost */
-  HALYARD_REDUNDANCY_ERASURE_CODE /* up to four data shards, and a parity shard for each such host but the first */
+  HALYARD_REDUNDANCY_ERASURE_CODE /* up to four data shards, and `hosts_lost` - 1 parity shards */
 } halyard_redundancy;
 
-/* Zero it, set `size`, then set what you need. Every member gives the same values. The strings are copied. */
+/* Zero the structure, set `size`, then set what you need. Every member gives the same values. The strings are
+ * copied. */
 typedef struct halyard_checkpoint_options {
   size_t size; /* sizeof(halyard_checkpoint_options) */
   /* If not NULL, each checkpoint is also written here, and a new job resumes from the newest whole one. The hosts may
@@ -48,13 +50,14 @@ typedef struct halyard_checkpoint_options {
   /* Save whenever the step is a multiple of this. With 0 the library chooses, from what a checkpoint costs and how
    * often failures come. */
   uint64_t interval_steps;
-  /* The time between failures in the group, which the library lowers if they come more often. 0 means 600. */
+  /* The expected time between failures in the group, from which the library chooses the interval. It lowers this
+   * estimate if failures come more often. 0 means 600. */
   double seconds_between_failures;
   halyard_redundancy redundancy;
-  /* How many hosts may be lost at once, from 1 to 4. 0 means 2. A group on too few hosts gets less. */
+  /* How many hosts may be lost at once, from 1 to 4. 0 means 2. A group on too few hosts tolerates fewer. */
   int hosts_lost;
-  /* If more than that is lost, the loop goes back to the initial state, and does not end with HALYARD_NO_CHECKPOINT.
-   * It keeps a copy of that state, apart from pages of zeros. */
+  /* If this is not 0 and a checkpoint is lost beyond repair, the loop goes back to the initial state instead of ending
+   * with HALYARD_NO_CHECKPOINT. The library then keeps a copy of that state, apart from pages of zeros. */
   int start_again_if_lost;
 } halyard_checkpoint_options;
 
@@ -62,42 +65,45 @@ typedef struct halyard_checkpoint_options {
  * replaced, the job must have been joined by halyard_init_resilient. */
 HALYARD_API halyard_status halyard_checkpoint_create(halyard_group group, const halyard_checkpoint_options* options,
                                                      halyard_checkpoint* checkpoint);
-/* Waits for a checkpoint that is being saved. Its files stay. halyard_finalize destroys the objects that are left. */
+/* Destroys the object, after waiting for any checkpoint that is being saved. The files in the directory stay.
+ * halyard_finalize destroys the objects that are left. */
 HALYARD_API halyard_status halyard_checkpoint_destroy(halyard_checkpoint checkpoint);
 
 /* Adds any local memory to the state. Names and sizes may differ between members, but a member restores only what was
  * saved under the same ones. Add everything before the loop begins. */
 HALYARD_API halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char* name, void* memory,
                                                   size_t bytes);
-/* The same for arrays that swap roles from step to step. `pointer` is the address of a pointer variable, which is read
- * at each save and restore. */
+/* As halyard_checkpoint_add, for arrays that swap roles from step to step. `pointer` is the address of a pointer
+ * variable, which is read at each save and restore. */
 HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                           const void* pointer, size_t bytes);
-/* Adds the array to which each of the grid's fields is bound now, and notes which block they hold, so that files from
- * a job that was cut or placed otherwise are refused. If time levels rotate, add the other levels too, and choose among
- * them by the step's number. A field that is bound to memory which is not kept makes the next save fail. */
+/* Adds the array to which each of the grid's fields is bound now, and notes which block they hold, so that files from a
+ * job with another decomposition or placement are refused. If time levels rotate, add the other levels too, and choose
+ * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
- * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first status that was not.
+ * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first error that it meets.
  *
  * The first call resumes from a checkpoint if there is one. Otherwise it gives step 0, and takes the memory as it
- * stands for the initial state. After HALYARD_PEER_FAILED it recovers the group, restores the state, and returns 1.
- * It returns 0 when every member's body has ended well, with HALYARD_OK, or when the work cannot go on, with the
- * reason.
+ * stands for the initial state. After HALYARD_PEER_FAILED it recovers the group, restores the state, and returns 1. It
+ * returns 0 when every member's body has succeeded, with HALYARD_OK in `*status`, or when the work cannot go on, with
+ * the reason in `*status`.
  *
  * Write the results inside the body: a replacement that comes after the others have finished never enters it. */
 HALYARD_API int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* status, uint64_t* step);
 
 /* Every member calls this before each step, when its memory holds the state from which `step` is computed. If a
- * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, it
- * saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have gone.
+ * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, which
+ * moves its ranks to other hosts, the call saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have
+ * gone.
  *
  * HALYARD_NO_RESOURCES at every member means that an earlier checkpoint could not be written to the directory. It was
  * saved in memory, the older files are whole, and the program may go on. */
 HALYARD_API halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step);
 
-/* The parts of those two calls, for a program with a loop of its own. All three are collective.
+/* The parts of halyard_checkpoint_loop and halyard_checkpoint_step, for a program with a loop of its own. All three are
+ * collective.
  *
  * Call halyard_checkpoint_restore once before the first save, and after each halyard_recover. It gives every member
  * the same step. If there is none, every member gets HALYARD_NO_CHECKPOINT, and its memory is unchanged. */
@@ -112,7 +118,7 @@ typedef enum halyard_origin {
   HALYARD_ORIGIN_START = 0, /* nothing had been saved yet */
   HALYARD_ORIGIN_MEMORY,
   HALYARD_ORIGIN_DIRECTORY,
-  HALYARD_ORIGIN_LOST /* too much of a checkpoint was lost, or every member that knew of one */
+  HALYARD_ORIGIN_LOST /* too many shards were lost, or every member that knew of a checkpoint has failed */
 } halyard_origin;
 
 /* Set `size` before the call. */
@@ -120,17 +126,17 @@ typedef struct halyard_checkpoint_info {
   size_t size; /* sizeof(halyard_checkpoint_info) */
   halyard_origin origin;
   uint64_t saves;          /* checkpoints that this process has seen saved */
-  uint64_t saved_step;     /* the latest of those... */
-  int hosts_lost;          /* ...how many hosts it can lose; a group on one host can lose none, but this many... */
-  int ranks_lost;          /* ...ranks... */
-  int in_directory;        /* ...and whether it is in the directory too */
-  uint64_t failures;       /* that the group has recovered from; drains do not count */
+  uint64_t saved_step;     /* the step of the latest of those */
+  int hosts_lost;          /* how many hosts that checkpoint can lose; 0 for a group on one host */
+  int ranks_lost;          /* how many ranks it can lose */
+  int in_directory;        /* whether it is in the directory too */
+  uint64_t failures;       /* failures that the group has recovered from; drains do not count */
   double cost_seconds;     /* how much a checkpoint delays the work */
   double save_seconds;     /* how long the latest one took in the background */
   double interval_seconds; /* the interval that the library has chosen, or would choose */
 } halyard_checkpoint_info;
 
-/* It needs no other member, and never waits. */
+/* Fills in `info`. It needs no communication, and never waits. */
 HALYARD_API halyard_status halyard_checkpoint_get_info(halyard_checkpoint checkpoint, halyard_checkpoint_info* info);
 
 HALYARD_END

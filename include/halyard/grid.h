@@ -30,7 +30,8 @@ typedef enum halyard_placement {
   HALYARD_PLACE_FIRST_FASTEST /* the same, with the first axis varying fastest */
 } halyard_placement;
 
-/* Zero it, set `size`, `dimensions` and `cells`, then set what else you need. Every member gives the same values. */
+/* Zero the structure, set `size`, `dimensions` and `cells`, then set what else you need. Every member gives the same
+ * values. */
 typedef struct halyard_grid_options {
   size_t size; /* sizeof(halyard_grid_options) */
   int dimensions;
@@ -47,8 +48,8 @@ typedef struct halyard_grid_options {
   const int64_t* block_cells[3];
 
   halyard_placement placement;
-  /* If it is not NULL, the member at each place, listed in the order that `placement` names. That must not be
-   * HALYARD_PLACE_BY_HOST, and `blocks` must have no zeros. */
+  /* If it is not NULL, the member that gets each block, listed in the order that `placement` names. `placement` must
+   * then not be HALYARD_PLACE_BY_HOST, and `blocks` must have no zeros. */
   const int* members;
 } halyard_grid_options;
 
@@ -90,8 +91,8 @@ typedef enum halyard_fill {
   HALYARD_FILL_CORNERS    /* all of them: enough for a box stencil */
 } halyard_fill;
 
-/* One quantity on the grid, and the array that holds this member's block of it. Zero it, set `size`, `type`, `ghost`
- * and `data`, then set what else you need. */
+/* One quantity on the grid, and the array that holds this member's block of it. Zero the structure, set `size`, `type`,
+ * `ghost` and `data`, then set what else you need. */
 typedef struct halyard_field {
   size_t size; /* sizeof(halyard_field) */
 
@@ -114,12 +115,13 @@ typedef struct halyard_field {
  * in which they are added. `index` may be NULL. */
 HALYARD_API halyard_status halyard_grid_add_field(halyard_grid grid, const halyard_field* field, int* index);
 
-/* Collective over the group. Compares the members' descriptions, and opens the paths to the neighbours. If they
+/* Collective over the group. Compares the members' descriptions, and connects to the neighbours. If the descriptions
  * differ, every member gets HALYARD_MISMATCH, with a message that names the field and the axis. */
 HALYARD_API halyard_status halyard_grid_commit(halyard_grid grid);
 
 /* Moves a field to another array of the same layout, between exchanges. When time levels rotate, keep one field and
- * bind it to the current level: compression predicts each field from its own past. `bytes` may be 0, as above. */
+ * bind it to the current level: compression predicts each field from its own past. `bytes` may be 0, as in
+ * halyard_field. */
 HALYARD_API halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_t bytes);
 
 /* Starts to fill the ghost cells of the listed fields, or of all the fields if `fields` is NULL. Every member lists the
@@ -131,7 +133,7 @@ HALYARD_API halyard_status halyard_grid_start(halyard_grid grid, const int* fiel
 /* Completes the exchange. If it fails, the ghost cells may hold old values or new ones. */
 HALYARD_API halyard_status halyard_grid_wait(halyard_grid grid);
 /* Completes the exchange and sets `done` to 1 if every neighbour's cells have arrived, and otherwise sets it to 0. It
- * does not wait for them. After a 1, halyard_grid_wait is not needed, and returns at once. */
+ * does not wait for them. Once `done` has been 1, halyard_grid_wait is not needed, and returns at once. */
 HALYARD_API halyard_status halyard_grid_test(halyard_grid grid, int* done);
 /* halyard_grid_start, and then halyard_grid_wait. */
 HALYARD_API halyard_status halyard_grid_exchange(halyard_grid grid, const int* fields, size_t count);

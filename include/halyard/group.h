@@ -17,37 +17,38 @@ typedef struct halyard_group_s* halyard_group;
 /* Collective over `ranks` alone, which each of them lists in the same order. Groups with the same list are told apart
  * by `tag`, and those with the same tag too by the order in which they are made.
  *
- * Members that disagree about any of that cannot be told from late ones. Once one has waited for
- * HALYARD_STARTUP_TIMEOUT, all who are waiting get HALYARD_TIMED_OUT, and the error names the rank that each was
- * waiting for. No member has the group then. To wait longer, call it again. */
+ * A member that gives a different list or tag cannot be told apart from one that is late. Once any member has waited
+ * for HALYARD_STARTUP_TIMEOUT, all those that are waiting get HALYARD_TIMED_OUT, and the error names the rank that each
+ * was waiting for. No member has the group then. To wait longer, call it again. */
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
-/* The same for a group that breaks whenever `parent` does, and stays broken until it has itself been recovered, after
- * `parent`. Use it if members give up their work to recover `parent`: otherwise the rest would wait for them for ever.
- */
+/* As halyard_group_create, but the new group also breaks whenever `parent` does. Recover `parent` first, and then this
+ * group. Use it if some members would leave this group's work to recover `parent`, since the other members would
+ * otherwise wait for them for ever. */
 HALYARD_API halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count,
                                                        uint64_t tag, halyard_group* group);
-/* It needs no other member, and works after a failure. Destroy the group's halo objects first. */
+/* Destroying a group needs no communication, and works after a failure. Destroy the group's halo objects first. */
 HALYARD_API halyard_status halyard_group_destroy(halyard_group group);
 
 HALYARD_API halyard_status halyard_group_size(halyard_group group, int* members);
-/* The caller's position. */
+/* The caller's position in the group. */
 HALYARD_API halyard_status halyard_group_member(halyard_group group, int* member);
 HALYARD_API halyard_status halyard_group_rank_of(halyard_group group, int member, int* rank);
 
-/* Returns once every member has entered. It completes no writes. */
+/* Returns once every member has called it. Unlike halyard_barrier, it does not wait for earlier writes to land. */
 HALYARD_API halyard_status halyard_sync(halyard_group group);
 /* Completes the default context's operations with the group's members, then syncs. If it fails, it leaves those
  * operations as a failed halyard_quiet does. */
 HALYARD_API halyard_status halyard_barrier(halyard_group group);
 
-/* These take any local memory, and logarithmically many steps. `root` is a member. */
+/* The buffers of broadcasts, gathers and reductions need not be symmetric. Each call takes O(log members) steps. `root`
+ * is a member. */
 HALYARD_API halyard_status halyard_broadcast(halyard_group group, void* data, size_t bytes, int root);
 HALYARD_API halyard_status halyard_allgather(halyard_group group, const void* mine, void* all, size_t bytes);
 
 /* Folds `count` elements of `from` into those of `into`. It must be associative and commutative. */
 typedef void (*halyard_combine)(void* into, const void* from, size_t count, void* argument);
 
-/* Every member gets the same bits. `result` may equal `mine`. */
+/* Reduces with `combine`. Every member gets a result that is equal bit for bit. `result` may equal `mine`. */
 HALYARD_API halyard_status halyard_allreduce_with(halyard_group group, const void* mine, void* result, size_t count,
                                                   size_t element_bytes, halyard_combine combine, void* argument);
 
@@ -66,17 +67,19 @@ HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mi
                                              halyard_datatype type, halyard_reduction reduction);
 
 /* Brings the group back after a failure. Collective, replacements included; entering it fails every other wait in the
- * group. When it returns HALYARD_OK the replacements are in, every earlier write among the survivors has landed,
- * nothing from before can land any more, and the group's halo objects and collectives are reset. Reset your own
- * counters, then pass a barrier before any put.
+ * group. When it returns HALYARD_OK the replacements have joined, every earlier write among the survivors has landed,
+ * no write from before the recovery can land any more, and the group's halo objects and collectives are reset. Reset
+ * your own signal words, then pass a barrier before any put.
  *
  * On HALYARD_PEER_FAILED another member has failed meanwhile: call it again, unless halyard_is_out says that this
- * process is out. On HALYARD_TIMED_OUT no replacement came within the start-up deadline, or none can ever come, which
- * is reported at once. On HALYARD_MISMATCH with the cause HALYARD_CAUSE_LEFT in halyard_last_error, a member has gone
- * on to halyard_finalize. With any other cause it is a mistake: the members' allocations or halo objects differ. */
+ * process has been evicted. On HALYARD_TIMED_OUT no replacement came within HALYARD_STARTUP_TIMEOUT, or none can ever
+ * come, which is reported at once. On HALYARD_MISMATCH with the cause HALYARD_CAUSE_LEFT in halyard_last_error, a
+ * member has gone on to halyard_finalize. With any other cause the program has a mistake: the members' allocations or
+ * halo objects differ. */
 HALYARD_API halyard_status halyard_recover(halyard_group group);
 
-/* Whether this process has been evicted from the job, or has excluded itself. Such a process can only exit. */
+/* Whether this process has been evicted from the job, or has left it, as it does when it was paused for too long or
+ * cannot reach a majority. Such a process can only exit. */
 HALYARD_API halyard_status halyard_is_out(int* out);
 
 HALYARD_END

@@ -2,7 +2,8 @@
  *
  *   fill each outbox;  halyard_halo_start;  compute;  halyard_halo_wait;  read each inbox
  *
- * Its calls depend on the whole group. One thread at a time may use an object. */
+ * Its calls fail if any member of the group has failed, not only a neighbour. One thread at a time may use an
+ * object. */
 #ifndef HALYARD_HALO_H
 #define HALYARD_HALO_H
 
@@ -17,8 +18,9 @@ typedef struct halyard_halo_s* halyard_halo;
  * written, and its inbox holds zeros. */
 #define HALYARD_NO_MEMBER (-1)
 
-/* One neighbour. Its edge back to this member has the two tags, and the two sizes, swapped. Tags tell apart several
- * edges between the same two members. Either size may be zero, and a member may be its own neighbour. */
+/* The exchange with one neighbour. The neighbour's edge back to this member has the two tags, and the two sizes,
+ * swapped. Tags tell apart several edges between the same two members. Either size may be zero, and a member may be its
+ * own neighbour. */
 typedef struct halyard_edge {
   int member;
   int send_tag;
@@ -27,8 +29,8 @@ typedef struct halyard_edge {
   size_t receive_bytes;
 } halyard_edge;
 
-/* Collective over the group. Opens the paths to the neighbours. If an edge is wrong or has no match, the call fails
- * at every member. */
+/* Collective over the group. Connects to the neighbours. If an edge is wrong or has no match, the call fails at every
+ * member. */
 HALYARD_API halyard_status halyard_halo_create(halyard_group group, const halyard_edge* edges, size_t count,
                                                halyard_halo* halo);
 
@@ -39,9 +41,9 @@ typedef enum halyard_strip_type {
   HALYARD_STRIP_DOUBLE
 } halyard_strip_type;
 
-/* The same, with one of `types` for each edge, on which its two ends agree. Strips of floats and doubles may then be
- * compressed between hosts, which changes no bit: see HALYARD_COMPRESS. Each value is predicted from the values that
- * were at its place in the edge's earlier strips, so keep each cell at one place. */
+/* As halyard_halo_create, with an entry of `types` for each edge. Both ends of an edge give the same type. Strips of
+ * floats and doubles may then be compressed between hosts, which changes no bit: see HALYARD_COMPRESS. Each value is
+ * predicted from the values that were at its place in the edge's earlier strips, so keep each cell at one place. */
 HALYARD_API halyard_status halyard_halo_create_typed(halyard_group group, const halyard_edge* edges,
                                                      const halyard_strip_type* types, size_t count, halyard_halo* halo);
 /* Collective over the group. The object is gone whatever the status. */
@@ -50,26 +52,31 @@ HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 /* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait.
  *
  * A program may instead ask once, as with MPI's persistent requests, and keep the pointer. The library then copies the
- * strip at each start. Once it has asked at eight steps in a row it must go on asking, or the start is an error. */
+ * strip at each start. Once the program has asked at eight steps in a row, the library stops copying. The program must
+ * then ask at every step, or halyard_halo_start returns an error. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
+/* Begins a step: sends every outbox to its neighbour, and does not wait for the neighbours' strips. */
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 /* Returns when every neighbour's strip of this step has arrived. It returns HALYARD_MISMATCH if a neighbour has
  * destroyed the object, or called halyard_finalize, without starting this step. */
 HALYARD_API halyard_status halyard_halo_wait(halyard_halo halo);
 /* If every neighbour's strip has arrived, it completes the step as a wait does, and sets `done` to 1. Otherwise it sets
- * `done` to 0. It does not block. From a 1 until the next start, a test or a wait returns at once. */
+ * `done` to 0. It does not block. Once `done` has been 1, and until the next start, a test or a wait returns at
+ * once. */
 HALYARD_API halyard_status halyard_halo_test(halyard_halo halo, int* done);
 /* The strip that the latest wait received along `edge`. It may be read until the next start. A program may ask once and
- * keep the pointer, and each later wait then copies its strip there. Once it has asked at eight steps in a row it must
- * ask before every read: the library cannot detect a read through an older pointer. */
+ * keep the pointer, and each later wait then copies its strip there. Once the program has asked at eight steps in a
+ * row, the library stops copying, and the program must ask before every read: the library cannot detect a read through
+ * an older pointer. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */
 HALYARD_API halyard_status halyard_halo_quiet(halyard_halo halo);
 
 /* Proposes a place on a 3-D grid for each member, such that neighbours share a host where they can. Zeros in `shape`
- * are filled in. members[x + shape[0] * (y + shape[1] * z)] is set to the member at (x, y, z), and has room for the
- * whole group. It needs no communication, and gives every member, and every replacement, the same answer. */
+ * are filled in. members[x + shape[0] * (y + shape[1] * z)] is set to the member at (x, y, z), so `members` must have
+ * room for the whole group. It needs no communication, and gives every member, and every replacement, the same
+ * answer. */
 HALYARD_API halyard_status halyard_grid_propose(halyard_group group, int shape[3], int* members);
 
 HALYARD_END

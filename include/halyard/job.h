@@ -9,11 +9,12 @@ HALYARD_BEGIN
 /* Gathers `bytes` from every rank into `all`, in rank order, as MPI_Allgather does. Returns 0 on success. */
 typedef int (*halyard_allgather_callback)(const void* mine, void* all, size_t bytes, void* argument);
 
-/* Zero it, set `size`, then set what you need. */
+/* Zero the structure, set `size`, then set what you need. */
 typedef struct halyard_init_options {
   size_t size;       /* sizeof(halyard_init_options) */
   size_t heap_bytes; /* overrides HALYARD_HEAP_SIZE */
-  /* With a callback, the caller says who is in the job and no launcher is consulted. */
+  /* If `allgather` is not NULL, the ranks find each other through it, and no launcher is consulted. `rank` is then this
+   * process's rank, and `ranks` the size of the job. */
   halyard_allgather_callback allgather;
   void* allgather_argument;
   int rank;
@@ -25,20 +26,21 @@ typedef struct halyard_init_options {
   void* variables;
   size_t variables_bytes;
   /* For a program that recovers. If it is not 0, another rank's failure does not fail halyard_init, halyard_alloc,
-   * halyard_free, halyard_register, or the making of a group or a halo object. They go ahead alone, as in a
-   * replacement, and the next call on the broken group reports the failure. So they are no barriers: pass one between
-   * allocating memory and any rank's use of it, and again before freeing it. Make none of them while another thread is
-   * in halyard_recover. If only some ranks ask for it, halyard_init returns HALYARD_MISMATCH. */
+   * halyard_free, halyard_register, or the making of a group or a halo object. Those calls then complete without the
+   * other ranks, as they do in a replacement, and the next call on the broken group reports the failure. So they do not
+   * act as barriers: pass a barrier between allocating memory and any rank's use of it, and again before freeing it.
+   * Make none of them while another thread is in halyard_recover. If only some ranks ask for it, halyard_init returns
+   * HALYARD_MISMATCH. */
   int set_up_despite_failure;
   /* If it is not 0, the symmetric heap stays mapped after halyard_finalize, with its last contents. This is for
    * bindings to languages whose arrays may outlive the job. */
   uint64_t keep_memory;
 } halyard_init_options;
 
-/* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced the
+/* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced off its
  * predecessor. `options` may be NULL. */
 HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
-/* The same with set_up_despite_failure set. A program that recovers from failures starts with this. */
+/* As halyard_init, with set_up_despite_failure set. A program that recovers from failures starts with this. */
 HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* options);
 
 /* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever
@@ -47,19 +49,22 @@ HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* op
 HALYARD_API halyard_status halyard_finalize(void);
 
 /* Leaves the job as a failed process. Every call that other threads are blocked in, and every later one, returns
- * HALYARD_PEER_FAILED, nothing more lands here, and the other ranks are told as of a crash. The process should then
- * exit. It is how a language's runtime interrupts a blocked call. It must not be called from a signal handler. */
+ * HALYARD_PEER_FAILED, no more writes land in this process, and the other ranks treat it as having crashed. The process
+ * should then exit. It is how a language's runtime interrupts a blocked call. It must not be called from a signal
+ * handler. */
 HALYARD_API halyard_status halyard_resign(void);
 
 /* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. If ranks can be
- * replaced, it first waits up to 0.5 s for every host's launcher to have heard. */
+ * replaced, it first waits up to 0.5 s for every host's launcher to acknowledge the abort. */
 HALYARD_API halyard_status halyard_abort(int exit_status);
 
+/* This process's rank, and the number of ranks in the job. */
 HALYARD_API halyard_status halyard_rank(int* rank);
 HALYARD_API halyard_status halyard_size(int* ranks);
 
-/* 0 in a process that started with the job, and higher in each replacement. A replacement repeats its predecessor's
- * allocations, groups and halo objects, which then need nobody else, and calls halyard_recover. */
+/* The incarnation is 0 in a process that started with the job, and higher in each replacement. A replacement repeats
+ * its predecessor's allocations, groups and halo objects, which then complete without the other ranks, and calls
+ * halyard_recover. */
 HALYARD_API halyard_status halyard_incarnation(uint32_t* incarnation);
 
 /* The host that `rank` started on. Hosts are numbered from 0, and a spare has the number of the host that it replaced.
@@ -70,7 +75,8 @@ HALYARD_API halyard_status halyard_host_of(int rank, int* host);
  * host runs the ranks of one that was lost. A group's members agree on it for each other after the group recovers. */
 HALYARD_API halyard_status halyard_current_host_of(int rank, int* host);
 
-/* Opens the paths to these ranks under the start-up deadline, and keeps them warm. Never required. */
+/* Connects to these ranks within HALYARD_STARTUP_TIMEOUT, and from then on monitors them even when no data flows. It is
+ * optional, since the first operation with a rank connects to it. */
 HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);
 
 /* Reads one of this process's counters, such as "retransmits". `halyard info` lists them. */

@@ -11,7 +11,8 @@ HALYARD_BEGIN
  * or 0 for a cache line. */
 HALYARD_API halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory);
 
-/* Collective. Completes every rank's writes on the default context first. */
+/* Frees memory from halyard_alloc. Collective over the job. It first completes every rank's writes on the default
+ * context. */
 HALYARD_API halyard_status halyard_free(void* memory);
 
 /* The size that `memory` was allocated with. */
@@ -25,7 +26,7 @@ HALYARD_API halyard_status halyard_register(void* memory, size_t bytes);
 HALYARD_API halyard_status halyard_is_symmetric(const void* memory, size_t bytes);
 
 /* A plain pointer to `rank`'s copy of `memory`, or NULL if it cannot be mapped here. Stores through it are outside the
- * contract: they are not fenced when a process fails. */
+ * contract: they can still land after the process that makes them has been declared failed. */
 HALYARD_API halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer);
 
 HALYARD_END

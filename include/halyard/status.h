@@ -18,10 +18,10 @@ HALYARD_BEGIN
 
 typedef enum halyard_status {
   HALYARD_OK = 0,
-  HALYARD_PEER_FAILED,      /* a rank that the call involves has failed; sticky until halyard_recover */
+  HALYARD_PEER_FAILED,      /* a rank that the call involves has failed; it recurs until halyard_recover */
   HALYARD_TIMED_OUT,        /* the caller's timeout, or the start-up deadline, passed */
-  HALYARD_INVALID_ARGUMENT, /* nothing was changed */
-  HALYARD_HEAP_FULL,        /* raise HALYARD_HEAP_SIZE */
+  HALYARD_INVALID_ARGUMENT, /* the call changed nothing */
+  HALYARD_HEAP_FULL,        /* the symmetric heap has no room; raise HALYARD_HEAP_SIZE */
   HALYARD_NO_RESOURCES,     /* the system ran out of memory, descriptors or ports */
   HALYARD_MISMATCH,         /* ranks disagree about a collective call */
   HALYARD_BAD_SETTING,      /* a HALYARD_* variable has a malformed value */
@@ -31,11 +31,12 @@ typedef enum halyard_status {
   HALYARD_NO_CHECKPOINT /* there is no whole checkpoint to restore */
 } halyard_status;
 
-/* Why a call returned HALYARD_PEER_FAILED, or why halyard_recover could not replace a rank. */
+/* Why a call returned HALYARD_PEER_FAILED, or why halyard_recover could not replace a rank. "It" is the rank
+ * that halyard_error names. */
 typedef enum halyard_cause {
   HALYARD_CAUSE_NONE = 0,
   HALYARD_CAUSE_EXITED,      /* its own host saw it exit or crash */
-  HALYARD_CAUSE_SILENT,      /* the ranks that observe it agree that its heartbeats have stopped */
+  HALYARD_CAUSE_SILENT,      /* the ranks that monitor it agree that its heartbeats have stopped */
   HALYARD_CAUSE_PAUSED,      /* it found that it had been paused for too long */
   HALYARD_CAUSE_UNREACHABLE, /* it and another rank could not reach each other, and it was the one evicted */
   HALYARD_CAUSE_NO_MAJORITY, /* this process is cut off from most of the job, the named rank included */
@@ -46,9 +47,9 @@ typedef enum halyard_cause {
 typedef struct halyard_error {
   halyard_status status;
   halyard_cause cause;
-  int rank; /* the rank at fault, or -1 */
-  uint32_t incarnation;
-  const char* message; /* one sentence; never NULL */
+  int rank;             /* the rank at fault, or -1 */
+  uint32_t incarnation; /* of the process at fault; see halyard_incarnation */
+  const char* message;  /* one sentence; never NULL */
 } halyard_error;
 
 /* The calling thread's latest failure. It stays valid until another of that thread's calls fails. */

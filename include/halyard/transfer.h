@@ -1,8 +1,8 @@
 /* Puts, signals, gets and atomics, and their ordering.
  *
- * `target`, `signal` and `word` are symmetric addresses; the other side may be any local memory. A blocking put returns
- * when its source may be reused, which says nothing about arrival. A call ending in _nbi may use its local buffer until
- * the next quiet on its context has returned. */
+ * `target`, `signal` and `word` are symmetric addresses; `source` and `destination` may be any local memory. A blocking
+ * put returns when its source may be reused, which says nothing about arrival. A call ending in _nbi may use its local
+ * buffer until the next quiet on its context has returned. */
 #ifndef HALYARD_TRANSFER_H
 #define HALYARD_TRANSFER_H
 
@@ -10,7 +10,7 @@
 
 HALYARD_BEGIN
 
-/* A stream of operations, fenced and completed apart from other streams. */
+/* A stream of operations, which halyard_fence orders and halyard_quiet completes independently of other streams. */
 typedef struct halyard_context_s* halyard_context;
 #define HALYARD_DEFAULT_CONTEXT ((halyard_context)0)
 
@@ -19,6 +19,7 @@ HALYARD_API halyard_status halyard_context_create(halyard_context* context);
  * writes that it leaves under way. */
 HALYARD_API halyard_status halyard_context_destroy(halyard_context context);
 
+/* Copies `bytes` from `source` to `target` at `rank`. */
 HALYARD_API halyard_status halyard_put(halyard_context context, void* target, const void* source, size_t bytes,
                                        int rank);
 HALYARD_API halyard_status halyard_put_nbi(halyard_context context, void* target, const void* source, size_t bytes,
@@ -34,7 +35,8 @@ HALYARD_API halyard_status halyard_put_signal_nbi(halyard_context context, void*
                                                   size_t bytes, uint64_t* signal, uint64_t value, halyard_signal_op op,
                                                   int rank);
 
-/* count[0] * count[1] blocks. Block (i, j) lies i * stride[0] + j * stride[1] bytes from the start, on either side. */
+/* Describes count[0] * count[1] blocks. Block (i, j) lies i * stride[0] + j * stride[1] bytes from the start, where
+ * `stride` is `local_stride` in this process's memory and `remote_stride` in the other rank's. */
 typedef struct halyard_strides {
   size_t block_bytes;
   size_t count[2];
@@ -47,6 +49,7 @@ HALYARD_API halyard_status halyard_put_strided(halyard_context context, void* ta
                                                const halyard_strides* strides, uint64_t* signal, uint64_t value,
                                                halyard_signal_op op, int rank);
 
+/* Copies `bytes` from `target` at `rank` to `destination`. A blocking get returns when the data has arrived. */
 HALYARD_API halyard_status halyard_get(halyard_context context, void* destination, const void* target, size_t bytes,
                                        int rank);
 HALYARD_API halyard_status halyard_get_nbi(halyard_context context, void* destination, const void* target, size_t bytes,
@@ -76,15 +79,15 @@ HALYARD_API halyard_status halyard_fence(halyard_context context);
 
 /* Returns when the context's earlier operations are complete and their writes are visible to every process.
  *
- * A quiet that returns HALYARD_PEER_FAILED covers nothing, and waits only 100 ms for a slow living rank. The library is
- * done with the local buffers all the same, and never touches them again:
- * - Puts and atomics to living ranks go on from copies, and land once, in their fences' order. halyard_quiet_ranks on
- *   those ranks, or halyard_recover, waits for them.
- * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If one was another thread's, and its
- *   reply had not come, that thread's next quiet of this context and rank fails too. */
+ * A quiet that returns HALYARD_PEER_FAILED promises no completion, and waits only 100 ms for a slow living rank. The
+ * library has nevertheless finished with the local buffers, and never touches them again:
+ * - Puts and atomics to living ranks are sent from the library's own copies, and land once, in the order that their
+ *   fences set. halyard_quiet_ranks on those ranks, or halyard_recover, waits for them.
+ * - The destinations of _nbi gets and atomics may hold any mixture of old and new. If another thread issued one
+ *   whose reply had not come, that thread's next quiet of this context and rank fails too. */
 HALYARD_API halyard_status halyard_quiet(halyard_context context);
 
-/* The same, for operations with these ranks only. */
+/* As halyard_quiet, for operations with these ranks only. */
 HALYARD_API halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, size_t count);
 
 HALYARD_END

@@ -1,4 +1,5 @@
-/* Waiting for words in this process's symmetric memory. A long wait sleeps. */
+/* Waiting for words in this process's symmetric memory. A wait polls at first, and then sleeps until a write wakes
+ * it. */
 #ifndef HALYARD_WAIT_H
 #define HALYARD_WAIT_H
 
@@ -33,7 +34,7 @@ typedef struct halyard_condition {
   halyard_word_type type;
 } halyard_condition;
 
-/* Zero it, set `size`, then set what you need. NULL options mean: depend on every rank, and never time out.
+/* Zero the structure, set `size`, then set what you need. NULL options mean: depend on every rank, and never time out.
  * A wait or test returns HALYARD_PEER_FAILED if a rank that it depends on has failed, even if its condition holds. */
 typedef struct halyard_wait_options {
   size_t size;      /* sizeof(halyard_wait_options) */
@@ -55,7 +56,8 @@ HALYARD_API halyard_status halyard_wait_any(const halyard_condition* conditions,
 HALYARD_API halyard_status halyard_wait_all(const halyard_condition* conditions, size_t count,
                                             const halyard_wait_options* options);
 
-/* The same three without waiting. `met` is set to 1 or 0; `seen` is always set, and `index` only when met. */
+/* As the three waits above, but they return at once. `met` is set to 1 or 0; `seen` is always set, and `index` only
+ * when met. */
 HALYARD_API halyard_status halyard_test(const uint64_t* signal, halyard_compare compare, uint64_t value,
                                         const halyard_wait_options* options, int* met, uint64_t* seen);
 HALYARD_API halyard_status halyard_test_any(const halyard_condition* conditions, size_t count,

@@ -1,5 +1,5 @@
 /* The Python client shmem4py recognizes five implementations by name. For any other it assumes OpenSHMEM 1.4 and
- * defines the newer calls itself, which would clash with ours. These macros tell it that we have them. */
+ * defines the newer calls itself, which would clash with ours. These macros tell it that Halyard has them. */
 #ifndef SHMEMI_SHMEM4PY_H
 #define SHMEMI_SHMEM4PY_H
 
