@@ -12,23 +12,27 @@ namespace halyard {
 
 Poller::Poller() : epoll_(Fd::checked(epoll_create1(EPOLL_CLOEXEC), "create an event loop")) {}
 
-void Poller::watch(const Fd& descriptor, uint32_t events, Handler& handler) {
-  const auto index = static_cast<size_t>(descriptor.get());
-  if (index >= handlers_.size()) handlers_.resize(index + 1);
-  epoll_event event{events, {.fd = descriptor.get()}};
-  if (epoll_ctl(epoll_.get(), handlers_[index] ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor.get(), &event) != 0)
-    fail_errno("watch a socket");
-  handlers_[index] = &handler;
+void Poller::watch(int descriptor, uint32_t events, Handler& handler) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= entries_.size()) entries_.resize(index + 1);
+  Entry& entry = entries_[index];
+  epoll_event event{events, {.u64 = uint64_t{entry.generation} << 32 | index}};
+  if (epoll_ctl(epoll_.get(), entry.handler ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, descriptor, &event) != 0)
+    fail_errno("watch a descriptor");
+  entry.handler = &handler;
 }
 
 // Closing the descriptor would not remove it from epoll if the program had forked.
-void Poller::forget(const Fd& descriptor) {
-  if (epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor.get(), nullptr) == 0) handlers_[descriptor.get()] = nullptr;
+void Poller::forget(int descriptor) {
+  const auto index = static_cast<size_t>(descriptor);
+  if (index >= entries_.size() || !entries_[index].handler) return;
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  entries_[index] = {.generation = entries_[index].generation + 1};
 }
 
-std::span<const epoll_event> Poller::collect(Events& storage, Time deadline) const {
+std::span<const epoll_event> Poller::collect(std::span<epoll_event> storage, Time deadline) const {
   const auto wait_ms = [&](int milliseconds) {
-    return epoll_wait(epoll_.get(), storage.data(), storage.size(), milliseconds);
+    return epoll_wait(epoll_.get(), storage.data(), static_cast<int>(storage.size()), milliseconds);
   };
   long count = 0;
   if (deadline == Time() || deadline == kNever) {
@@ -41,12 +45,15 @@ std::span<const epoll_event> Poller::collect(Events& storage, Time deadline) con
     if (!tried || (count < 0 && errno != EINTR))
       count = wait_ms(std::chrono::ceil<std::chrono::milliseconds>(left).count());  // before Linux 5.11
   }
-  return std::span(storage).first(std::max(count, 0L));
+  return storage.first(std::max(count, 0L));
 }
 
 void Poller::dispatch(std::span<const epoll_event> events) const {
-  for (const epoll_event& event : events)
-    if (Handler* handler = handlers_[event.data.fd]) handler->on_ready(event.data.fd, event.events);
+  for (const epoll_event& event : events) {
+    const auto index = static_cast<uint32_t>(event.data.u64);
+    const Entry entry = entries_[index];
+    if (entry.generation == event.data.u64 >> 32) entry.handler->on_ready(static_cast<int>(index), event.events);
+  }
 }
 
 }  // namespace halyard

@@ -1,5 +1,8 @@
-// epoll, with a table from descriptor to handler. Events are collected without the agent's lock and handled with it, so
-// an event may be stale. It then finds no handler, or the handler of a reused descriptor, whose read returns nothing.
+// epoll, with a table from descriptor to handler. Every event loop is built on it: the agent's, the failure detector's
+// and the launcher's.
+//
+// A descriptor may be forgotten between `collect` and its event's turn in `dispatch`, by another thread or by an
+// earlier handler. That event is dropped, even if the descriptor's number has been reused meanwhile.
 #pragma once
 
 #include <sys/epoll.h>
@@ -28,16 +31,24 @@ class Poller {
   const Fd& descriptor() const { return epoll_; }
 
   // Adds the descriptor, or changes its events or handler.
-  void watch(const Fd& descriptor, uint32_t events, Handler& handler);
-  void forget(const Fd& descriptor);
+  void watch(int descriptor, uint32_t events, Handler& handler);
+  void watch(const Fd& descriptor, uint32_t events, Handler& handler) { watch(descriptor.get(), events, handler); }
+  // Call this before closing the descriptor. It does nothing to one that is not watched.
+  void forget(int descriptor);
+  void forget(const Fd& descriptor) { forget(descriptor.get()); }
 
-  // Needs no lock. A deadline in the past does not wait.
-  std::span<const epoll_event> collect(Events& storage, Time deadline) const;
+  // Needs no lock. A deadline in the past does not wait. It returns no events if a signal interrupts the wait.
+  std::span<const epoll_event> collect(std::span<epoll_event> storage, Time deadline) const;
   void dispatch(std::span<const epoll_event> events) const;
 
  private:
+  struct Entry {
+    Handler* handler = nullptr;
+    uint32_t generation = 0;  // how many times this number has been forgotten; each event carries it
+  };
+
   Fd epoll_;
-  std::vector<Handler*> handlers_;
+  std::vector<Entry> entries_;  // by descriptor
 };
 
 }  // namespace halyard

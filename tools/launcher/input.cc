@@ -25,7 +25,7 @@ int Input::open_for_rank_0() {
   if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
   if (!relay_ && isatty(STDIN_FILENO)) {
     Fd& pipe = relay_.emplace().write;
-    interest_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); });
+    watch_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); });
   }
   return relay_ ? relay_->read.get() : STDIN_FILENO;
 }
@@ -46,8 +46,8 @@ void Input::relay(Fd& pipe) {
   pollfd ready[]{{.fd = pipe.get(), .events = POLLOUT}, {.fd = STDIN_FILENO, .events = POLLIN}};
   // In the background, a read would stop the launcher. And it must not block on either end.
   if ((foreground > 0 && foreground != getpgrp()) || poll(ready, 2, 0) < 2) {
-    interest_.reset();
-    pause_.set(100ms, [this, &pipe] { interest_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); }); });
+    watch_.reset();
+    pause_.set(100ms, [this, &pipe] { watch_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); }); });
     return;
   }
   char typed[PIPE_BUF];
@@ -55,7 +55,7 @@ void Input::relay(Fd& pipe) {
   if (count > 0) {
     std::ignore = write(pipe.get(), typed, count);
   } else if (count == 0 || errno != EAGAIN) {
-    interest_.reset();
+    watch_.reset();
     pipe = {};
   }
 }

@@ -32,7 +32,7 @@ class Input {
   Bytes copy_;
   Fd copy_file_;
   std::optional<Pipe> relay_;
-  std::optional<FdWatch> interest_;
+  std::optional<FdWatch> watch_;
   Timer pause_;
 };
 

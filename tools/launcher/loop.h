@@ -1,19 +1,14 @@
-// The launcher's event loop. A handler may destroy any FdWatch or Timer, its own included.
+// The launcher's event loop: the library's Poller, with timers and with handlers that are owned by objects. A handler
+// may destroy any FdWatch or Timer, its own included.
 //
-// It does not use the agent's Poller, which may hand a handler a stale event and takes only a few at a time. Here a
-// handler runs only if its own descriptor was ready, and everything that has arrived is read before any timer judges a
-// silence.
+// Everything that has arrived is read before any timer runs, so a timer never takes unread input for silence.
 #pragma once
-
-#include <sys/epoll.h>
 
 #include <functional>
 #include <map>
 #include <optional>
-#include <unordered_map>
 
-#include "base/handles.h"
-#include "base/time.h"
+#include "path/poller.h"
 
 namespace halyard::launcher {
 
@@ -21,42 +16,42 @@ class Loop {
  public:
   using Handler = std::function<void()>;
 
-  Loop();
   // Waits until something is ready or due, or until `limit`, and runs the handlers.
   void run_once(Time limit = kNever);
   // Readable while any descriptor is ready, so that one loop can sit inside another.
-  int descriptor() const { return epoll_.get(); }
+  int descriptor() const { return poller_.descriptor().get(); }
 
  private:
   friend class FdWatch;
   friend class Timer;
 
-  Fd epoll_;
-  uint64_t next_id_ = 0;
-  std::unordered_map<uint64_t, Handler> handlers_;
+  Poller poller_;
+  uint64_t next_timer_id_ = 0;
   std::map<std::pair<Time, uint64_t>, Handler> timers_;
 };
 
 // Calls a handler whenever a descriptor is ready. It must be destroyed before the descriptor is closed.
-class FdWatch {
+class FdWatch final : private Poller::Handler {
  public:
   FdWatch(Loop& loop, int descriptor, Loop::Handler handler);
   FdWatch(const FdWatch&) = delete;
-  ~FdWatch();
+  ~FdWatch() { poller_.forget(descriptor_); }
 
-  // At first, EPOLLIN.
+  // Chooses the events that count as ready. At first that is EPOLLIN.
   void await(uint32_t events);
 
  private:
-  Loop& loop_;
+  void on_ready(int descriptor, uint32_t events) override;
+
+  Poller& poller_;
   int descriptor_;
-  uint64_t id_;
+  Loop::Handler handler_;
   uint32_t events_ = EPOLLIN;
 };
 
 class Timer {
  public:
-  explicit Timer(Loop& loop) : loop_(loop), key_(kNever, loop.next_id_++) {}
+  explicit Timer(Loop& loop) : loop_(loop), key_(kNever, loop.next_timer_id_++) {}
   Timer(const Timer&) = delete;
   ~Timer() { cancel(); }
 

@@ -20,14 +20,14 @@ Output::Output(Loop& loop, const LaunchHooks& hooks, const JobOptions& options, 
       tag_lines_(options.tag_output),
       on_reader_left_(std::move(on_reader_left)),
       events_(options.event_log),
-      interest_(loop, pipes_.descriptor(), [this] { pump(); }),
+      watch_(loop, pipes_.descriptor(), [this] { pump(); }),
       pause_(loop) {}
 
 void Output::open(Rank rank, Stream stream, Fd pipe) {
   const Key key{rank, stream};
   Source& source = sources_[key];
   source.pipe = std::move(pipe);
-  source.interest.emplace(pipes_, source.pipe.get(), [this, key] {
+  source.watch.emplace(pipes_, source.pipe.get(), [this, key] {
     if (!full()) read(key);
   });
 }
@@ -53,8 +53,8 @@ void Output::pump() {
   pipes_.run_once(now());
   if (error() == EPIPE) on_reader_left_();
   if (!full()) return;
-  interest_.await(0);
-  pause_.set(2ms, [this] { interest_.await(EPOLLIN); });
+  watch_.await(0);
+  pause_.set(2ms, [this] { watch_.await(EPOLLIN); });
 }
 
 size_t Output::read(Key key) {

@@ -30,7 +30,7 @@ class Output {
  private:
   struct Source {
     Fd pipe;
-    std::optional<FdWatch> interest;
+    std::optional<FdWatch> watch;
     std::string unfinished;
   };
   using Key = std::pair<Rank, Stream>;
@@ -48,7 +48,7 @@ class Output {
   EventLog events_;
   Writer writer_;
   Loop pipes_;  // inside the launcher's loop, so that all can be paused at once
-  FdWatch interest_;
+  FdWatch watch_;
   Timer pause_;
   bool saw_open_mpi_ = false;
   std::map<Key, Source> sources_;

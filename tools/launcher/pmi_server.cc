@@ -30,7 +30,7 @@ PmiServer::PmiServer(Loop& loop, const JobOptions& options, Listener& listener)
 void PmiServer::open(Rank rank, Fd socket) {
   Client& client = clients_[rank];
   client.socket = std::move(socket);
-  client.interest.emplace(loop_, client.socket.get(), [this, rank] { read_requests(rank); });
+  client.watch.emplace(loop_, client.socket.get(), [this, rank] { read_requests(rank); });
 }
 
 PmiServer::Use PmiServer::close(Rank rank) {
@@ -40,16 +40,16 @@ PmiServer::Use PmiServer::close(Rank rank) {
 
 void PmiServer::read_requests(Rank rank) {
   Client& client = clients_.at(rank);
-  if (!client.interest) return;
+  if (!client.watch) return;
   char buffer[PmiLine::kLongest];
   const ssize_t count = recv(client.socket.get(), buffer, sizeof buffer, 0);
   if (count < 0 && errno == EAGAIN) return;
-  if (count <= 0) return client.interest.reset();
+  if (count <= 0) return client.watch.reset();
   client.received.append(buffer, count);
   try {
     while (const std::optional<PmiLine> request = PmiLine::take(client.received)) reply(rank, answer(rank, *request));
   } catch (const Error&) {
-    client.interest.reset();
+    client.watch.reset();
     client.socket = {};
   }
 }

@@ -39,7 +39,7 @@ class PmiServer {
  private:
   struct Client {
     Fd socket;
-    std::optional<FdWatch> interest;
+    std::optional<FdWatch> watch;
     std::string received;
     Use use = Use::kNone;
   };

@@ -20,7 +20,7 @@ void note(int signal) {
 }  // namespace
 
 Signals::Signals(Loop& loop, std::function<void(int)> handler)
-    : handler_(std::move(handler)), interest_(loop, wake_pipe_.read.get(), [this] { deliver(); }) {
+    : handler_(std::move(handler)), watch_(loop, wake_pipe_.read.get(), [this] { deliver(); }) {
   wake_pipe = wake_pipe_.write.get();
   pending = 0;
   struct sigaction action {};

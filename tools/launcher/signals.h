@@ -22,7 +22,7 @@ class Signals {
 
   std::function<void(int)> handler_;
   Pipe wake_pipe_{O_NONBLOCK};
-  FdWatch interest_;
+  FdWatch watch_;
   std::array<struct sigaction, kCaught.size()> before_{};
 };
 

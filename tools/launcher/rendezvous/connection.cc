@@ -12,9 +12,9 @@
 
 namespace halyard::launcher::rendezvous {
 Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
-    : socket_(std::move(socket)), interest_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
+    : socket_(std::move(socket)), watch_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
-  if (handshake_.wants_to_write()) interest_.await(EPOLLOUT);
+  if (handshake_.wants_to_write()) watch_.await(EPOLLOUT);
 }
 
 std::vector<Message> Connection::pump() {
@@ -42,7 +42,7 @@ void Connection::shake_hands() {
             HandshakePump::Result::kFailed;
   error_ = handshake_.error();
   if (stage() != before) restart_silence();
-  if (!handshake_.wants_to_write()) interest_.await(EPOLLIN);
+  if (!handshake_.wants_to_write()) watch_.await(EPOLLIN);
 }
 
 size_t Connection::receive(ByteSpan space) {
@@ -79,7 +79,7 @@ void Connection::flush() {
     outbox_.pop_front();
     sent_ = 0;
   }
-  interest_.await(outbox_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
+  watch_.await(outbox_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
   if (finishing_ && outbox_.empty()) shutdown(socket_.get(), SHUT_WR);
 }
 

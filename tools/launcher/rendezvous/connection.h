@@ -44,7 +44,7 @@ class Connection {
   void flush();
 
   Fd socket_;
-  FdWatch interest_;
+  FdWatch watch_;
   HandshakePump handshake_;
   Bytes inbox_;
   std::deque<Encoded> outbox_;
