@@ -17,6 +17,15 @@ set_source_files_properties(${codec_sources} PROPERTIES SKIP_PRECOMPILE_HEADERS 
                             "-O2;-fno-fast-math;-ffp-contract=off;-fno-lto")
 target_include_directories(halyard_objects SYSTEM PRIVATE ${highway_INCLUDE_DIRS}) # only its headers are used
 
+# Each layer is compiled as one file, which takes half the time, since its sources share most of their headers and
+# templates. Their private names must therefore differ. A source with options of its own is still compiled alone.
+set_target_properties(halyard_objects PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_MODE GROUP)
+foreach(source ${inner_sources})
+  cmake_path(GET source PARENT_PATH folder)
+  cmake_path(GET folder FILENAME layer)
+  set_source_files_properties(${source} PROPERTIES UNITY_GROUP ${layer})
+endforeach()
+
 if(HALYARD_WITH_LIBURING AND uring_FOUND)
   target_link_libraries(halyard_objects PUBLIC PkgConfig::uring)
   set_source_files_properties(path/send_batch.cc PROPERTIES COMPILE_DEFINITIONS HALYARD_HAS_LIBURING)
@@ -37,6 +46,7 @@ target_link_libraries(halyard PRIVATE halyard_layers)
 target_include_directories(halyard PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                           $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 halyard_reuse_headers(halyard halyard_objects)
+set_target_properties(halyard PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 0)
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 # The library registers an exit handler, so dlclose must leave it in memory.
 target_link_options(halyard PRIVATE -Wl,-z,nodelete)

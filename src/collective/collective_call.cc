@@ -13,7 +13,7 @@ std::string name_in(std::span<const char* const> names, uint64_t value) {
   return value < names.size() ? names[value] : fmt::format("the unknown value {}", value);
 }
 
-std::string describe(const CollectiveCall& call) {
+std::string describe_call(const CollectiveCall& call) {
   static constexpr std::array kPatterns{
       "a barrier",
       "halyard_broadcast of {} bytes from member {}",
@@ -56,8 +56,8 @@ void ArgumentCheck::add(const ArgumentCheck& child) {
 
 void ArgumentCheck::require_match() const {
   if (all_match()) return;
-  fail(HALYARD_MISMATCH, "rank {} called {}, but rank {} called {}", rank_, describe(call_), differing_rank_,
-       describe(differing_call_));
+  fail(HALYARD_MISMATCH, "rank {} called {}, but rank {} called {}", rank_, describe_call(call_), differing_rank_,
+       describe_call(differing_call_));
 }
 
 std::exception_ptr capture_error(FunctionRef<void()> part) {

@@ -16,10 +16,9 @@
 #include "membership/membership.h"
 
 namespace halyard {
-namespace {
 
 // What other threads have told the detector since its thread last looked. Repeats are merged, so it stays small.
-struct Inbox {
+struct FailureDetector::Inbox {
   struct DataPeer {
     bool lasting = false;
     Time grace_until = kLongAgo;
@@ -36,8 +35,6 @@ struct Inbox {
   bool stop = false;
   bool woken = false;
 };
-
-}  // namespace
 
 class FailureDetector::Running {
  public:

@@ -72,6 +72,7 @@ class FailureDetector {
   void leave();
 
  private:
+  struct Inbox;
   class Running;
   std::unique_ptr<Running> running_;
 };

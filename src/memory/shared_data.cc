@@ -21,8 +21,6 @@
 namespace halyard {
 namespace {
 
-constexpr long kReadWrite = PROT_READ | PROT_WRITE;
-
 // What the fork handlers need. It is written only while the process has one thread.
 struct Moved {
   ByteSpan pages;
@@ -107,7 +105,8 @@ void copy_anonymous_pages(std::byte* zeros, ByteView from) {
 void before_fork() {
   if (moved.pages.empty()) return;
   signals_before_fork = block_signals();
-  copy_for_child = mmap(nullptr, moved.pages.size(), kReadWrite, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  copy_for_child =
+      mmap(nullptr, moved.pages.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (copy_for_child == MAP_FAILED) return;
   const auto copy = [](size_t offset, size_t bytes) {
     copy_pages(static_cast<std::byte*>(copy_for_child) + offset, moved.pages.subspan(offset, bytes));
@@ -154,7 +153,7 @@ SharedData::SharedData(ByteSpan memory, const Fd& file, size_t offset) : offset_
   const std::optional<size_t> backed = file_backed_bytes(pages);
   if (!backed) return;
   auto* fresh = static_cast<std::byte*>(
-      mmap(nullptr, pages.size(), kReadWrite, MAP_SHARED, file.get(), static_cast<off_t>(offset)));
+      mmap(nullptr, pages.size(), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), static_cast<off_t>(offset)));
   if (fresh == MAP_FAILED || madvise(fresh, pages.size(), MADV_DONTFORK) != 0) fail_errno("map shared memory");
 
   const SignalsBlocked blocked;  // a handler's writes during the move would be lost too
@@ -170,8 +169,8 @@ SharedData::SharedData(ByteSpan memory, const Fd& file, size_t offset) : offset_
 void SharedData::make_private(const Fd& file) const {
   if (pages_.empty()) return;
   made_private = true;
-  if (syscall(SYS_mmap, pages_.data(), pages_.size(), kReadWrite, long{MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE},
-              long{file.get()}, offset_) == -1)
+  if (syscall(SYS_mmap, pages_.data(), pages_.size(), long{PROT_READ | PROT_WRITE},
+              long{MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE}, long{file.get()}, offset_) == -1)
     fail_errno("take the program's variables out of shared memory");
   for (size_t at = 0; at < pages_.size(); at += getpagesize()) copy_on_write(&pages_[at]);
 }

@@ -1,7 +1,7 @@
 #include "path/tcp_tuning.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <cerrno>
 
