@@ -6,7 +6,7 @@ if(NOT CMAKE_Fortran_COMPILER)
 endif()
 
 set(modules ${PROJECT_BINARY_DIR}/modules)
-file(GLOB fortran_modules CONFIGURE_DEPENDS fortran/halyard*.f90)
+file(GLOB fortran_modules CONFIGURE_DEPENDS fortran/halyard*.[fF]90)
 file(GLOB fortran_helpers CONFIGURE_DEPENDS fortran/*.c)
 add_library(halyard_fortran SHARED ${fortran_modules} ${fortran_helpers})
 target_link_libraries(halyard_fortran PUBLIC halyard PRIVATE ${CMAKE_DL_LIBS})

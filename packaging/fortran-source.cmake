@@ -8,7 +8,7 @@ cmake_minimum_required(VERSION 3.22)
 project(halyard_fortran LANGUAGES C Fortran)
 find_package(halyard REQUIRED)
 
-file(GLOB sources halyard*.f90 *.c)
+file(GLOB sources halyard*.[fF]90 *.c)
 add_library(halyard_fortran SHARED ${sources})
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran)
 target_link_libraries(halyard_fortran PUBLIC halyard::halyard PRIVATE ${CMAKE_DL_LIBS})
