@@ -63,13 +63,13 @@ TEST_P(Descriptors, APathThatMakesWayIsClosedThoughAForkedChildLives) {
 TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
   constexpr int kRanks = 12;
   constexpr int kPoor = kRanks - 1;
-  for (const bool poor_dials : {true, false}) {
+  for (const bool poor_connects : {true, false}) {
     ForkedJob job(kRanks, GetParam().settings);
     job.start([&](int rank) {
       auto* word = allocate<uint64_t>(1);
       ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+      job.meet();  // so that the barrier needs no more connections
       if (rank == kPoor) {
-        std::this_thread::sleep_for(100ms);
         limit_descriptors(3);  // so closing one does not help
         job.next_stage();
       }
@@ -77,7 +77,7 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
       halyard_status status = HALYARD_OK;
       uint64_t old = 0;
       for (int to = 0; to < kRanks && status == HALYARD_OK; ++to)
-        if ((poor_dials ? rank : to) == kPoor)
+        if ((poor_connects ? rank : to) == kPoor)
           status = halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, word, 8, 1, 0, &old, to);
       if (status == HALYARD_OK) status = halyard_wait(word, HALYARD_EQ, UINT64_MAX, nullptr, nullptr);
       ASSERT_STATUS(status, rank == kPoor ? HALYARD_NO_RESOURCES : HALYARD_PEER_FAILED);
@@ -96,14 +96,14 @@ TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
   job.start([&](int rank) {
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.meet();  // so that the barrier needs no more connections
     if (rank != 3) return job.await_stage(1);
-    std::this_thread::sleep_for(100ms);
     rlimit limit{};
     getrlimit(RLIMIT_NOFILE, &limit);
     const rlimit none{3, limit.rlim_max};
     setrlimit(RLIMIT_NOFILE, &none);
     signal_to(1, word);
-    std::this_thread::sleep_for(1100ms);
+    std::this_thread::sleep_for(1100ms);  // longer than kDescriptorShortageTimeout
     uint64_t old = 7;
     ASSERT_STATUS(halyard_atomic(kDefault, HALYARD_ATOMIC_READ, word, 8, 0, 0, &old, 2), HALYARD_NO_RESOURCES);
     setrlimit(RLIMIT_NOFILE, &limit);

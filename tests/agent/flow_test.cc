@@ -36,8 +36,8 @@ void outrun(const Route& route, decltype(halyard_put_signal)* put, size_t bytes,
         ASSERT_OK(put(kDefault, buffer, source.data(), bytes, count, 1, HALYARD_SIGNAL_ADD, 1));
       ASSERT_OK(halyard_quiet(kDefault));
     });
-    while (counter("window_stalls") == 0 && returned < calls) std::this_thread::sleep_for(1ms);
-    std::this_thread::sleep_for(300ms);
+    await_that([&] { return counter("window_stalls") != 0 || returned == calls; });
+    std::this_thread::sleep_for(300ms);  // in which a sender that is not held back would run on
     const std::pair held(returned.load(), allocated_bytes());
     job.resume(1);
     EXPECT_LT(held.first, calls / 2);

@@ -5,7 +5,6 @@
 #include <sys/wait.h>
 
 #include <csignal>
-#include <fstream>
 #include <sstream>
 
 namespace halyard::test {
@@ -14,10 +13,6 @@ namespace {
 constexpr int kMaxRanks = 64;
 constexpr size_t kMaxGathered = 256;
 constexpr unsigned kHungAfterSeconds = 90;
-
-void await_that(const std::function<bool()>& done) {
-  while (!done()) std::this_thread::sleep_for(1ms);
-}
 
 class ExitAtFirstFailure : public testing::EmptyTestEventListener {
   void OnTestPartResult(const testing::TestPartResult& result) override {
@@ -119,15 +114,10 @@ int ForkedJob::await_exit(int rank) {
 int ForkedJob::allgather(const void* mine, void* all, size_t bytes, void* self) {
   if (bytes > kMaxGathered) return 1;
   auto& job = *static_cast<ForkedJob*>(self);
-  const auto meet = [&] {
-    const int everyone = ++job.allgathers_ * job.ranks_;
-    ++job.shared_->arrivals;
-    await_that([&] { return job.shared_->arrivals >= everyone; });
-  };
   std::memcpy(job.shared_->gathered + job.own_rank_ * bytes, mine, bytes);
-  meet();
+  job.meet();
   std::memcpy(all, job.shared_->gathered, job.ranks_ * bytes);
-  meet();
+  job.meet();
   return 0;
 }
 
@@ -141,13 +131,7 @@ void ForkedJob::pause(int rank) const {
   await_pause(rank);
 }
 
-void ForkedJob::await_pause(int rank) const {
-  await_that([&] {
-    std::string line;
-    std::getline(std::ifstream("/proc/" + std::to_string(pid(rank)) + "/stat"), line);
-    return line.empty() || line.find(") T") != std::string::npos || line.find(") Z") != std::string::npos;
-  });
-}
+void ForkedJob::await_pause(int rank) const { await_stopped(pid(rank)); }
 
 void ForkedJob::resume(int rank) const { kill(pid(rank), SIGCONT); }
 
@@ -157,6 +141,11 @@ int ForkedJob::stage() const { return shared_->stage; }
 
 void ForkedJob::await_stage(int stage) const {
   await_that([&] { return shared_->stage >= stage; });
+}
+
+void ForkedJob::meet() const {
+  const int everyone = (shared_->arrivals++ / ranks_ + 1) * ranks_;
+  await_that([&] { return shared_->arrivals >= everyone; });
 }
 
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body) {

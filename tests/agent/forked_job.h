@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "support/calls.h"
+#include "support/conditions.h"
 #include "support/pattern.h"
 
 namespace halyard::test {
@@ -51,6 +52,7 @@ class ForkedJob {
   void next_stage() const;  // stages count from 0
   int stage() const;
   void await_stage(int stage) const;
+  void meet() const;  // a barrier over all the ranks
 
  private:
   struct Shared;
@@ -62,7 +64,6 @@ class ForkedJob {
   std::span<uint8_t> variables_;
   Shared* shared_;
   int own_rank_ = -1;
-  int allgathers_ = 0;
   std::vector<bool> reaped_;
 };
 

@@ -28,12 +28,14 @@ void let_the_agent_go_idle(int rank, uint64_t* word) {
 }
 
 TEST(Race, APlainPutOrAnAtomicWakesASleeperThatNothingElseWould) {
-  ForkedJob(2, kShm.settings).run([](int rank) {
+  ForkedJob job(2, kShm.settings);
+  job.run([&](int rank) {
     auto* words = allocate<uint64_t>(2);
     let_the_agent_go_idle(rank, &words[1]);
+    rank == 1 ? job.next_stage() : job.await_stage(1);  // from here on, rank 1 sleeps only in its waits
     for (uint64_t round = 1; round <= 3; ++round) {
       if (rank == 1) await(words, round);
-      std::this_thread::sleep_for(50ms);
+      await_asleep(job.pid(1 - rank));
       ASSERT_OK(rank == 0 ? halyard_put(kDefault, words, &round, 8, 1)
                           : halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, words, 8, 1, 0, nullptr, 0));
       if (rank == 0) await(words, round);
@@ -101,7 +103,7 @@ TEST(Race, ADirectStoreAfterAFenceWaitsForTheFramedPutBeforeIt) {
     ASSERT_OK(halyard_pointer_to(direct, 1, &theirs));
     job.pause(1);
     const std::jthread watcher([&] {
-      std::this_thread::sleep_for(200ms);
+      std::this_thread::sleep_for(200ms);  // in which a store that did not wait would land
       const uint64_t seen = __atomic_load_n(static_cast<uint64_t*>(theirs), __ATOMIC_ACQUIRE);
       job.resume(1);
       EXPECT_EQ(seen, 0U);

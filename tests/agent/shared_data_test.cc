@@ -33,7 +33,7 @@ bool can_map(int rank) {
 void swap_bytes(int rank) {
   const auto mine = pattern(rank, sizeof globals.bytes);
   if (rank == 1) await(&globals.word, 6);
-  std::this_thread::sleep_for(50ms);
+  std::this_thread::sleep_for(50ms);  // outlasts the traffic of set-up, which would wake the other rank too
   ASSERT_OK(halyard_put_signal(kDefault, globals.bytes, mine.data(), mine.size(), &globals.word, 1, HALYARD_SIGNAL_ADD,
                                1 - rank));
   await(&globals.word, 6);

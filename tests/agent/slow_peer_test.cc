@@ -26,6 +26,11 @@ halyard_context make_context() {
   return context;
 }
 
+// Call it from the main thread, just before the call that is to meet the failure while it waits.
+std::jthread kill_once_this_thread_blocks(pid_t victim) {
+  return std::jthread([victim] { await_asleep(getpid()), kill(victim, SIGKILL); });
+}
+
 struct Fixture {
   const ForkedJob& job;
   uint8_t* buffer;
@@ -41,19 +46,14 @@ struct Fixture {
     ASSERT_OK(halyard_put_signal_nbi(context, buffer + kBytes / 2, &local[kBytes / 2], kBytes / 2, word, 1,
                                      HALYARD_SIGNAL_ADD, kSlow));
   }
-  std::jthread later(std::function<void()> action) const {
-    return std::jthread([action = std::move(action)] { std::this_thread::sleep_for(200ms), action(); });
-  }
-  std::jthread kill_later() const {
-    return later([this] { kill(job.pid(kDoomed), SIGKILL); });
-  }
+  std::jthread kill_once_blocked() const { return kill_once_this_thread_blocks(job.pid(kDoomed)); }
 };
 
 // What is to complete the writes that the caller's failed calls have left under way.
 enum class Ending { kQuiet, kRecovery };
 
-// The caller plays its part while the slow rank is stopped, and must leave the pattern in that rank's buffer.
-void stage(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQuiet) {
+// The caller runs `play` while the slow rank is stopped, and must leave the pattern in that rank's buffer.
+void run_with_slow_peer(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQuiet) {
   ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
   job.start([&](int rank) {
     Fixture fixture{job, allocate<uint8_t>(kBytes), allocate<uint64_t>(2), group_of({kSlow, kCaller, kDoomed})};
@@ -93,9 +93,9 @@ void stage(const std::function<void(Fixture&)>& play, Ending ending = Ending::kQ
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     fixture.issue_two_nonblocking_puts();
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
@@ -103,9 +103,9 @@ TEST(SlowPeer, DoesNotHoldUpAFailedQuietAndGetsItsWritesAllTheSame) {
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     fixture.issue_two_nonblocking_puts();
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_PEER_FAILED);
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
@@ -113,34 +113,34 @@ TEST(SlowPeer, DoesNotHoldUpAFailedRecovery) {
 
 // Some of the requests are in the window, and the rest, with the atomic that signals, in the queue.
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithRepliesWhichThenGoNowhere) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     fixture.local = pattern(7, kBytes);
     ASSERT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, kBytes - 8, kSlow));
     ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
     ASSERT_OK(
         halyard_atomic_nbi(kDefault, HALYARD_ATOMIC_ADD, fixture.word, 8, 1, 0, &fixture.fetched[kBytes - 8], kSlow));
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, DoesNotHoldUpAFailedQuietWithPutsOfAnyLength) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     const std::vector<std::vector<uint8_t>> decoys(7, pattern(8, kBytes));
     for (const auto& decoy : decoys) ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, decoy.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
     fixture.issue_two_nonblocking_puts();
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   });
 }
 
 TEST(SlowPeer, DoesNotHoldUpABarrierWithPutsThatAreQueuedBehindAnEarlierCopy) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     ASSERT_OK(halyard_put_nbi(kDefault, fixture.buffer, fixture.local.data(), kBytes, kSlow));
     ASSERT_OK(halyard_fence(kDefault));
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_barrier(HALYARD_WORLD), HALYARD_PEER_FAILED);
@@ -148,12 +148,12 @@ TEST(SlowPeer, DoesNotHoldUpABarrierWithPutsThatAreQueuedBehindAnEarlierCopy) {
 }
 
 TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     kill(fixture.job.pid(kDoomed), SIGKILL);
     const uint64_t stalls = counter("window_stalls");
     std::atomic<bool> over = false;
     const std::jthread waker([&] {
-      while (!over && counter("window_stalls") == stalls) std::this_thread::sleep_for(1ms);
+      await_that([&] { return over || counter("window_stalls") != stalls; });
       fixture.job.resume(kSlow);
     });
     for (int round = 0; round < 8; ++round) {
@@ -169,20 +169,21 @@ TEST(SlowPeer, HoldsUpAProgramThatKeepsOnPuttingBeforeItsCopiesFillTheMemory) {
 }
 
 TEST(SlowPeer, OwesRepliesToOtherThreadsWhichAFailedQuietDoesNotLeaveInTheDark) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     uint64_t awaited = kSpoilt;
     std::atomic<int> stage = 0;
     std::jthread blocked([&] { EXPECT_OK(halyard_get(kDefault, &awaited, fixture.word + 1, 8, kSlow)); });
-    std::jthread lender([&] {
+    std::jthread owner([&] {
       EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-      for (stage = 1; stage != 2;) std::this_thread::sleep_for(1ms);
+      stage = 1;
+      await_that([&] { return stage == 2; });
       EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, kDoomed);
       EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
     });
-    while (stage != 1) std::this_thread::sleep_for(1ms);
+    await_that([&] { return stage == 1; });
     fixture.issue_two_nonblocking_puts();
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
     fixture.job.resume(kSlow);
     stage = 2;
@@ -208,9 +209,9 @@ void beside_a_failed_quiet(Fixture& fixture, const std::function<void(const std:
   std::atomic<bool> failed = false;
   const uint64_t sent = counter("fragments_sent");
   const std::jthread other([&] { body(failed); });
-  while (counter("fragments_sent") == sent) std::this_thread::sleep_for(1ms);
+  await_that([&] { return counter("fragments_sent") != sent; });
   fixture.issue_two_nonblocking_puts();
-  const std::jthread killer = fixture.kill_later();
+  const std::jthread killer = fixture.kill_once_blocked();
   EXPECT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   fixture.job.resume(kSlow);
   failed = true;
@@ -218,15 +219,16 @@ void beside_a_failed_quiet(Fixture& fixture, const std::function<void(const std:
 
 TEST(SlowPeer, AnswersABlockingGetThoughAnotherThreadsQuietFails) {
   for (const auto get : {get_at_length, get_in_strides})
-    stage([&](Fixture& fixture) { beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) { get(fixture); }); });
+    run_with_slow_peer(
+        [&](Fixture& fixture) { beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) { get(fixture); }); });
 }
 
 TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
   for (const auto get : {get_at_length, get_in_strides}) {
-    stage([&](Fixture& fixture) {
+    run_with_slow_peer([&](Fixture& fixture) {
       beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
         EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
-        while (!failed) std::this_thread::sleep_for(1ms);
+        await_that([&] { return failed.load(); });
         get(fixture);
         EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
       });
@@ -236,7 +238,7 @@ TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
 
 // The C library gives a new thread the name of one that has ended.
 TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsNoLaterThread) {
-  stage([](Fixture& fixture) {
+  run_with_slow_peer([](Fixture& fixture) {
     beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) {
       EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
     });
@@ -250,11 +252,11 @@ TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
     ASSERT_OK(halyard_put(context, fixture.buffer, fixture.local.data(), 8, kDoomed));
     ASSERT_OK(halyard_get_nbi(context, fixture.fetched.data(), fixture.buffer, 8, kSlow));
     fixture.issue_two_nonblocking_puts(context);
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
     EXPECT_NE(make_context(), context);  // its stream is still in use
   };
-  stage(play, Ending::kRecovery);
+  run_with_slow_peer(play, Ending::kRecovery);
 }
 
 // The caller's only partner in the group is the slow rank, whose window another context has filled.
@@ -263,13 +265,13 @@ TEST(SlowPeer, DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup) {
     const halyard_context context = make_context();
     for (size_t put = 0; put < kWindowFragments + 10; ++put)
       ASSERT_OK(halyard_atomic_nbi(context, HALYARD_ATOMIC_ADD, fixture.word + 1, 8, 1, 0, nullptr, kSlow));
-    const std::jthread killer = fixture.kill_later();
+    const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_barrier(fixture.line), HALYARD_PEER_FAILED);
     ASSERT_OK(halyard_group_destroy(fixture.line));
     fixture.issue_two_nonblocking_puts();
     ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
   };
-  stage(play, Ending::kRecovery);
+  run_with_slow_peer(play, Ending::kRecovery);
 }
 
 // Start-up has connected each rank only to rank 0, so the caller must first reach the top of the new group's tree.
@@ -281,7 +283,7 @@ TEST(SlowPeer, ThatHasYetToBeReachedDoesNotHoldUpTheFailureOfANewGroup) {
       job.next_stage();
       job.await_stage(rank == 2 ? 3 : 4);
       job.pause(kSlow);
-      const std::jthread killer([&] { std::this_thread::sleep_for(200ms), kill(job.pid(0), SIGKILL); });
+      const std::jthread killer = kill_once_this_thread_blocks(job.pid(0));
       halyard_group group = nullptr;
       ASSERT_STATUS(halyard_group_create(kMembers, 3, 0, &group), HALYARD_PEER_FAILED);
       EXPECT_EQ(halyard_last_error()->rank, 0);

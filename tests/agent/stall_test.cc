@@ -96,10 +96,10 @@ TEST(Stall, OfEveryPathBetweenTwoHostsIsAnsweredInThreeSeconds) { expect_answer(
 // As when two machines disagree about the largest packet. Every new path opens, and every probe is answered.
 TEST(Stall, OfLargePacketsAloneIsAnsweredInThreeSeconds) { expect_answer(500); }
 
-// A call connects, and its hello is lost.
+// A connection is made, and its hello is lost.
 TEST(Stall, OfAllButEmptyPacketsIsAnsweredInThreeSeconds) { expect_answer(60); }
 
-// Rank 2 is starved, so rank 1's calls are waiting to be picked up when the cut comes.
+// Rank 2 is starved, so rank 1's connections are waiting to be accepted when the cut comes.
 TEST(Stall, InTheMiddleOfAFirstHandshakeIsAnsweredInThreeSeconds) {
   if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
   ForkedJob job(3, kLoopback);
@@ -157,7 +157,7 @@ TEST(Stall, OfOneDirectionIsAnsweredInThreeSecondsThoughDataComesTheOtherWay) {
   EXPECT_EQ(job.await_exit(1), 0);
 }
 
-// Most of those that stop have no watcher left, nor have their watchers.
+// Most of those that stop have no observer left, nor have their observers.
 TEST(Stall, OfAllButOneRankOfALargeHostIsAnsweredInThreeSeconds) {
   constexpr int kRanks = 24;
   ForkedJob job(kRanks, "");
@@ -209,9 +209,10 @@ TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
       std::signal(SIGUSR1, [](int) { sleep(30); });
       auto* word = allocate<uint64_t>(1);
       ASSERT_OK(halyard_barrier(HALYARD_WORLD));
-      if (rank == 2) (void)halyard_wait(word, HALYARD_EQ, 2, nullptr, nullptr);
-      if (rank != 1) return job.await_stage(1);
-      std::this_thread::sleep_for(300ms);
+      if (rank == 2) job.next_stage(), (void)halyard_wait(word, HALYARD_EQ, 2, nullptr, nullptr);
+      if (rank != 1) return job.await_stage(2);
+      job.await_stage(1);
+      await_asleep(job.pid(2));
       kill(job.pid(2), SIGUSR1);
       const auto began = Clock::now();
       signal_to(2, word);

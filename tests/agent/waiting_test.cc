@@ -59,7 +59,7 @@ TEST_P(Waiting, IsNotNeededAtEitherEndForAPutToLandAndItsSignalToFire) {
       job.await_stage(1);
       ASSERT_OK(halyard_quiet(kDefault));
     } else {
-      while (__atomic_load_n(word, __ATOMIC_ACQUIRE) != 101) std::this_thread::sleep_for(1ms);
+      await_that([&] { return __atomic_load_n(word, __ATOMIC_ACQUIRE) == 101; });
       EXPECT_TRUE(holds_pattern({buffer, kBytes}, 1));
       job.next_stage();
     }
@@ -70,7 +70,7 @@ TEST_P(Waiting, EndsAtAStoreThroughARawPointer) {
   ForkedJob(2, GetParam().settings).run([](int rank) {
     auto* word = allocate<uint64_t>(1);
     if (rank == 0 && GetParam().name != std::string("tcp")) return await(word, 1);
-    std::this_thread::sleep_for(100ms);
+    std::this_thread::sleep_for(100ms);  // each pause outlasts the traffic before it, which would wake rank 0 too
     void* pointer = nullptr;
     ASSERT_OK(halyard_pointer_to(word, rank, &pointer));
     EXPECT_EQ(pointer, word);
@@ -142,11 +142,11 @@ bool die_on_waking() {
          prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) == 0;
 }
 
-TEST(Race, AWriterThatDiesHalfWayThroughWakingASleeperDoesNotStrandIt) {
+TEST(Race, AWriterThatDiesHalfWayThroughAWakeUpDoesNotLeaveTheWaiterAsleep) {
   ForkedJob job(2, kShm.settings);
   job.start([](int rank) {
     auto* words = allocate<uint64_t>(2);
-    std::this_thread::sleep_for(200ms);
+    std::this_thread::sleep_for(200ms);  // each pause lets the agent go idle, so that nothing else wakes rank 0
     if (rank == 0) {
       const halyard_status status = halyard_wait(words, HALYARD_NE, 0, nullptr, nullptr);
       EXPECT_THAT(status, testing::AnyOf(HALYARD_OK, HALYARD_PEER_FAILED));

@@ -48,9 +48,9 @@ void start(ForkedJob& job, uint8_t* (*make_buffer)() = in_the_heap) {
     uint8_t* buffer = make_buffer();
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.meet();  // so that the writer's failure cannot fail the barrier
     if (rank == kOwner) return own_the_heap(job, buffer, word);
     if (rank != kWriter) return job.await_stage(kWriterIsDone);
-    std::this_thread::sleep_for(100ms);  // for the others to leave the barrier
     EXPECT_STATUS(put_and_stop_half_way(buffer, word), HALYARD_PEER_FAILED);
   });
   job.await_pause(kWriter);
@@ -73,9 +73,9 @@ TEST(WriterGuard, TheWriterIsKilledBeforeTheOwnerIsToldAndNothingMoreLands) {
   EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
 }
 
-void put_the_owner_out(ForkedJob& job) {
+void evict_the_owner(ForkedJob& job) {
   job.pause(kOwner);
-  std::this_thread::sleep_for(3s);
+  std::this_thread::sleep_for(3s);  // longer than the failure timeout
   job.resume(kOwner);
   EXPECT_EQ(wake_writer_once_owner_is_told(job), 0);
 }
@@ -83,7 +83,7 @@ void put_the_owner_out(ForkedJob& job) {
 TEST(WriterGuard, AnEvictedOwnerKillsNobodyAndStillNothingMoreLands) {
   ForkedJob job(2, kShm.settings);
   start(job);
-  put_the_owner_out(job);
+  evict_the_owner(job);
 }
 
 TEST(SharedData, IsMadePrivateAgainstAWriterThatIsStoppedInsideIt) {
@@ -93,7 +93,7 @@ TEST(SharedData, IsMadePrivateAgainstAWriterThatIsStoppedInsideIt) {
     EXPECT_OK(halyard_register(variables, sizeof variables));
     return variables;
   });
-  put_the_owner_out(job);
+  evict_the_owner(job);
 }
 
 // A third rank's exit fails the owner's finalize long before the writer has been silent for 2 s.
@@ -103,7 +103,8 @@ TEST(SharedData, TakesNoStoresOnceFinalizeHasFailed) {
   job.start([&](int rank) {
     ASSERT_OK(halyard_register(variables, sizeof variables));
     auto* word = allocate<uint64_t>(1);
-    if (rank > kWriter) return std::this_thread::sleep_for(100ms);  // for the others to leave the allocation
+    job.meet();  // so that the exit cannot fail the allocation
+    if (rank > kWriter) return;
     ASSERT_STATUS(halyard_wait(word, HALYARD_NE, 0, nullptr, nullptr), HALYARD_PEER_FAILED);
     if (rank == kWriter) return void(put_and_stop_half_way(variables, word));
     job.await_pause(kWriter);
@@ -120,9 +121,9 @@ TEST(WriterGuard, AWriterThatWasStoppedBetweenPutsLivesButIsRefused) {
   ForkedJob job(3, kShm.settings);
   job.start([&](int rank) {
     auto* words = allocate<uint64_t>(2);
+    job.meet();  // so that the writer's failure cannot fail the allocation
     if (rank == kWriter) {
       signal_to(kOwner, &words[1]);
-      std::this_thread::sleep_for(100ms);
       kill(getpid(), SIGSTOP);
       EXPECT_STATUS(halyard_atomic(kDefault, HALYARD_ATOMIC_ADD, words, 8, 1, 0, nullptr, kOwner), HALYARD_PEER_FAILED);
       return;

@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "api/ring.h"
+#include "support/conditions.h"
 
 namespace halyard::test {
 namespace {
@@ -42,12 +43,17 @@ TEST(Threads, EachKeepTheirOwnExchangeGoingOnSharedAndPrivateContexts) {
   EXPECT_EQ(total[0], my_rank() == 0 ? kThreads * kRounds * job_size() : 0);
 }
 
-TEST(Threads, AreAllWokenEvenWhenThereAreMoreThanBeds) {
+TEST(Threads, AreAllWokenEvenWhenTheWaitQueueHasTooFewSlots) {
   constexpr size_t kThreads = 80;
   const Symmetric<uint64_t> words(kThreads);
+  std::array<std::atomic<pid_t>, kThreads> waiters{};
   in_threads(kThreads + 1, [&](size_t thread) {
-    if (thread < kThreads) return await(&words[thread], 1);
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    if (thread < kThreads) {
+      waiters[thread] = gettid();
+      return await(&words[thread], 1);
+    }
+    for (const auto& waiter : waiters) await_that([&] { return waiter != 0; }), await_asleep(waiter);
+    ASSERT_OK(halyard_sync(HALYARD_WORLD));
     for (uint64_t& word : words) signal_to(next_rank(), &word);
   });
 }

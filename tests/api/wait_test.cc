@@ -113,7 +113,7 @@ TEST(Wait, IsWokenByAPlainPutAStridedOneOrAnAtomic) {
       [&] { return halyard_atomic(kDefault, HALYARD_ATOMIC_OR, &words[12'500], 4, 1, 0, nullptr, 0); }};
   for (size_t index = 0; index < 3; ++index) {
     if (my_rank() == job_size() - 1) {
-      std::this_thread::sleep_for(100ms);
+      std::this_thread::sleep_for(100ms);  // outlasts delayed acknowledgements, which would wake rank 0 too
       ASSERT_OK(writes[index]());
     }
     // Any other write to rank 0 would wake it too, so the rest keep still until it is up.

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -36,6 +37,7 @@ class Child {
       return;
     }
     job.start(job[rank]).wait();
+    eventfd_write(joined_.get(), 1);
     if (manner == Manner::kExitsOnAVerdict) job[rank].told.verdicts(1), _exit(1);
     const auto reason = job[rank].told.once([](const Told::Record& record) { return record.out.has_value(); }).out;
     if (write(write_end.get(), &*reason, sizeof(Verdict)) > 0) std::this_thread::sleep_for(kTestTimeout);
@@ -47,6 +49,10 @@ class Child {
   }
 
   void signal(int number) const { kill(pid_, number); }
+  void await_join() const {
+    eventfd_t count = 0;
+    EXPECT_EQ(eventfd_read(joined_.get(), &count), 0);
+  }
   bool goes_out_within(std::chrono::milliseconds span) const {
     pollfd reason{reasons_.get(), POLLIN, 0};
     return poll(&reason, 1, static_cast<int>(span.count())) > 0;
@@ -60,6 +66,7 @@ class Child {
  private:
   pid_t pid_;
   Fd reasons_;
+  Fd joined_{eventfd(0, 0)};
 };
 
 TEST(FailureDetector, AJobOfOneJoinsAndLeaves) {
@@ -125,7 +132,7 @@ TEST(FailureDetector, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
   DetectorJob job(2, 2);
   const Child child(job, 1);
   job.start_all(1);
-  std::this_thread::sleep_for(500ms);
+  std::this_thread::sleep_for(500ms);  // two heartbeats, so that the pause comes in steady state
   child.signal(SIGSTOP);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(Verdict{{1, 0}, HALYARD_CAUSE_SILENT}));
   child.signal(SIGCONT);
@@ -137,7 +144,7 @@ TEST(FailureDetector, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
 TEST(FailureDetector, ShortPausesInARowAreNotTakenForOneLongOne) {
   DetectorJob job(1, 1);
   const Child child(job, 0);
-  std::this_thread::sleep_for(500ms);
+  child.await_join();
   for (int pause = 0; pause < 3; ++pause) {
     child.signal(SIGSTOP);
     std::this_thread::sleep_for(1200ms);
@@ -218,7 +225,7 @@ TEST(FailureDetector, OneDeadAddressOfTwoIsNoFailure) {
   EXPECT_FALSE(job[0].told.record().out);
 }
 
-TEST(FailureDetector, AStrangersFloodNeverReachesTheWatch) {
+TEST(FailureDetector, AStrangersFloodNeverReachesMembership) {
   DetectorJob job(2, 1, {kSilenceIsFine});
   job.start_all();
   const Fd stranger(socket(AF_INET, SOCK_DGRAM, 0));

@@ -6,32 +6,18 @@ import secrets
 import subprocess
 import sys
 import tempfile
-import time
 import unittest
 from pathlib import Path
 
+from harness import SKIPPED, Started, enter_private_namespaces, expect, program, test_program
+
 HOSTS = 3
-HANG_SECONDS = 120  # seconds; only a hang takes this long
-HALYARD, SEISMIC = (str(Path(os.environ["BINARIES"]) / name) for name in ("halyard", "halyard-seismic"))
-MEMBER = Path(os.environ["BINARIES"]).parent / "tests/bin/launch_member"
+HALYARD, SEISMIC, MEMBER = program("halyard"), program("halyard-seismic"), test_program("launch_member")
 SHOT = SEISMIC, "--size", "16x4x8", "--steps", 60, "--checkpoint-every", 20
 
 
 def shell(script):
     subprocess.run(["sh", "-ec", script], check=True)
-
-
-def enter_private_namespaces():
-    """Starts this program again inside them, or exits as skipped. The kernel removes them when it ends."""
-    os.environ["PATH"] += ":/usr/sbin:/sbin"
-    if os.getpid() == 1:
-        return shell("mount -t tmpfs none /run")
-    unshare = ["unshare", "--net", "--pid", "--mount", "--fork", "--kill-child", "--mount-proc"]
-    probe = "ip link add probe type bridge && ip link add type veth && ip address add fd00::1/64 dev probe"
-    if subprocess.run([*unshare, "sh", "-c", probe], capture_output=True).returncode:
-        print("skipped: this needs root, network namespaces, IPv6 and iproute2")
-        sys.exit(77)
-    os.execvp("unshare", [*unshare, sys.executable, "-B", *sys.argv])
 
 
 def make_network():
@@ -48,31 +34,15 @@ def make_network():
     shell("mount --bind /run/hosts /etc/hosts")
 
 
-class Launcher:
+class Launcher(Started):
     def __init__(self, host, *arguments, **settings):
-        self._output = tempfile.TemporaryFile("a+b")
-        self.process = subprocess.Popen(
-            map(str, ["ip", "netns", "exec", f"h{host}", HALYARD, *arguments]), stdin=subprocess.DEVNULL,
-            stdout=self._output, stderr=self._output,
-            env=os.environ | {f"HALYARD_{name}": value for name, value in settings.items()})
-
-    def __str__(self):
-        return os.pread(self._output.fileno(), 1 << 24, 0).decode()
-
-    def wait_for(self, text, times=1):
-        deadline = time.monotonic() + HANG_SECONDS
-        while str(self).count(text) < times:
-            assert time.monotonic() < deadline and self.process.poll() is None, str(self)
-            time.sleep(0.01)
+        environment = os.environ | {f"HALYARD_{name}": value for name, value in settings.items()}
+        super().__init__(["ip", "netns", "exec", f"h{host}", HALYARD, *arguments], environment, stderr=subprocess.STDOUT)
 
     def finish(self, status=0):
-        assert self.process.wait(HANG_SECONDS) == status, str(self)
-        return str(self)
-
-    def close(self):
-        self.process.kill()
-        self.process.wait()
-        self._output.close()
+        """Returns the output."""
+        expect(self.wait() == status, f"it ended with status {self.process.returncode}: {self}")
+        return self.out
 
 
 class Jobs(unittest.TestCase):
@@ -85,9 +55,9 @@ class Jobs(unittest.TestCase):
         self.addCleanup(launcher.close)
         return launcher
 
-    def host(self, index, *program, rendezvous="[fd00:a::1]:7000", namespace=None, **settings):
+    def host(self, index, *command, rendezvous="[fd00:a::1]:7000", namespace=None, **settings):
         return self.start(index if namespace is None else namespace, "run", "-n", 2 * HOSTS, "--hosts", HOSTS,
-                          "--host-index", index, "--rendezvous", rendezvous, "--restarts", 2, "--", *program, **settings)
+                          "--host-index", index, "--rendezvous", rendezvous, "--restarts", 2, "--", *command, **settings)
 
     def checksum(self, launchers):
         return re.findall("checksum .*", "".join(launcher.finish() for launcher in launchers))
@@ -114,11 +84,11 @@ class Jobs(unittest.TestCase):
             self.assertNotIn("incarnation 1", launcher.finish())
 
     def test_a_spare_takes_a_lost_hosts_ranks(self):
-        program = MEMBER, "steps", self.stop_file
-        meeting = "[fd00:a::1]:7000,[fd00:a::2]:7000"
-        lost, *launchers = [self.host(index, *program, rendezvous=meeting) for index in range(HOSTS)]
-        spare = self.start(2, "run", "-n", 2 * HOSTS, "--hosts", HOSTS, "--spare", "--rendezvous", meeting,
-                           "--restarts", 2, "--", *program)
+        command = MEMBER, "steps", self.stop_file
+        rendezvous = "[fd00:a::1]:7000,[fd00:a::2]:7000"
+        lost, *launchers = [self.host(index, *command, rendezvous=rendezvous) for index in range(HOSTS)]
+        spare = self.start(2, "run", "-n", 2 * HOSTS, "--hosts", HOSTS, "--spare", "--rendezvous", rendezvous,
+                           "--restarts", 2, "--", *command)
         lost.wait_for("is stepping", 2)
         lost.process.kill()
         spare.wait_for("is stepping", 2)
@@ -133,7 +103,7 @@ class Jobs(unittest.TestCase):
         for launcher in [self.host(index, MEMBER, "hello", INTERFACES="neta") for index in range(HOSTS)]:
             launcher.finish()
         launchers = [self.host(index, MEMBER, "hello", INTERFACES="neta", IP_VERSION="4") for index in range(HOSTS)]
-        launchers[0].wait_for("on host 2 has 192.0.2.3; a job uses one version of IP")
+        launchers[0].wait_for(re.escape("on host 2 has 192.0.2.3; a job uses one version of IP"))
 
     def test_a_malformed_rendezvous_is_explained(self):
         for text, words in (("::1:7000", "in brackets"), ("[::1]", "not ADDR:PORT"), ("[first]:7000", "not an IPv6"),
@@ -143,5 +113,8 @@ class Jobs(unittest.TestCase):
 
 if __name__ == "__main__":
     enter_private_namespaces()
+    if subprocess.run("ip address add fd00::1/64 dev lo".split(), capture_output=True).returncode:
+        print("skipped: this needs IPv6")
+        sys.exit(SKIPPED)
     make_network()
     unittest.main()

@@ -68,7 +68,7 @@ class Meeting(LaunchTest):
         launchers = []
         for index in 2, 1, 0:
             launchers.append(self.host(index, 3, 3, MEMBER, rendezvous=f"localhost:{self.port}"))
-            time.sleep(0.8)
+            time.sleep(0.8)  # so that those before have been refused several times
         self.expect(launchers, 0)
 
     def test_ranks_listen_where_the_other_hosts_can_reach_them(self):
@@ -271,7 +271,7 @@ class Failing(LaunchTest):
         second.process.send_signal(signal.SIGSTOP)
         second.signal_rank(3, signal.SIGKILL)
         until(lambda: not first.pids_of(0) and not first.pids_of(1), "the first host's ranks to exit")
-        time.sleep(0.1)
+        time.sleep(0.1)  # how late the status is; nothing shows that the first host has begun to wait for it
         second.process.send_signal(signal.SIGCONT)
         self.expect([first, second], 137, "rank 3 was killed by SIGKILL")
 
@@ -296,7 +296,7 @@ class Failing(LaunchTest):
 
     def test_nobody_is_replaced_while_an_abort_is_on_its_way(self):
         launchers = self.abort_while_the_hub_is_stopped()
-        time.sleep(0.2)
+        time.sleep(0.2)  # how long the abort is held up, in which nobody may be replaced
         launchers[0].process.send_signal(signal.SIGCONT)
         self.expect(launchers, 42, "rank 2 aborted")
         took = re.search(r"the abort took (\S+) s", launchers[2].out)

@@ -1,11 +1,13 @@
 """Judges whole OpenSHMEM jobs from outside: what they print, when, and how they end."""
+import contextlib
 import os
 import re
 import subprocess
 import time
 import unittest
 
-BUILD = os.path.dirname(os.environ["BINARIES"])
+from harness import Started, program, test_program, until
+
 PATHS = {
     "shm": {},
     "tcp": {"HALYARD_PATHS": "tcp"},
@@ -13,16 +15,23 @@ PATHS = {
 }
 
 
-class Job:
-    """Runs a program to its end. `lines` holds what it printed, each with the time at which it came."""
+class Job(Started):
+    """Runs a program under oshrun to its end. `lines` holds what it printed, each with the time at which it was seen."""
 
-    def __init__(self, ranks, program, *arguments, options=(), **variables):
-        command = [f"{BUILD}/bin/oshrun", "-np", str(ranks), *options, f"{BUILD}/tests/bin/shmem_{program}", *arguments]
-        with subprocess.Popen(["timeout", "-k", "5", "120", *command], env={**os.environ, **variables}, text=True,
-                              stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
-            self.lines = [(time.monotonic(), line) for line in process.stdout]
-        self.status = process.returncode
-        self.output = "".join(line for _, line in self.lines)
+    def __init__(self, ranks, name, *arguments, options=(), **variables):
+        command = [program("oshrun"), "-np", ranks, *options, test_program(f"shmem_{name}"), *arguments]
+        super().__init__(command, os.environ | variables, stderr=subprocess.STDOUT)
+        self.lines = []
+        with contextlib.closing(self):
+            until(self._read_lines, lambda: f"an exit: {self}")
+        self.status, self.output = self.process.returncode, self.out
+
+    def _read_lines(self):
+        """Returns whether the job has ended."""
+        exited = self.exited
+        new_lines = re.findall(r".*\n", self.out)[len(self.lines):]
+        self.lines += [(time.monotonic(), line) for line in new_lines]
+        return exited
 
 
 class Case(unittest.TestCase):
@@ -96,7 +105,7 @@ class Lifecycle(Case):
 class Failure(Case):
     def is_answered(self, fault, call, path):
         job = Job(4, "victim", fault, call, **PATHS[path])
-        self.assertNotIn(job.status, (0, 124), job.output)
+        self.assertNotEqual(job.status, 0, job.output)
         fault_time = float(re.search(r"fault at (\S+)", job.output)[1])
         for pe in 0, 1, 3:
             said = [(when, line) for when, line in job.lines if f"PE {pe}:" in line]

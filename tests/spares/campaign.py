@@ -32,6 +32,9 @@ class Campaign:
     def spares(self):
         return [each for each in sorted(self.job.launchers) if self.job.index_of(each) is None]
 
+    def processes_on(self, machine):
+        return {pid for rank in self.job.ranks_on(machine) for pid in self.job.launchers[machine].pids_of(rank)}
+
     def await_spare(self, *machines):
         until(lambda: all(self.job.index_of(each) is None and not self.job.ranks_on(each) for each in machines),
               lambda: f"machines {machines} to become spares: {self.job}", 30)
@@ -77,10 +80,11 @@ class Campaign:
 
     def woken_in_takeover(self):
         (machine,) = self.holders()
+        evicted = self.processes_on(machine)
         self.job.signal(signal.SIGSTOP, machine)
         time.sleep(self.rng.uniform(2.1, 3.0))
         self.job.signal(signal.SIGCONT, machine)
-        time.sleep(1)  # for its old ranks to have gone
+        until(lambda: not evicted & self.processes_on(machine), lambda: f"its old ranks to exit: {self.job}", 30)
 
     def partition(self):
         cut_off = self.holders(self.rng.choice([1, 2]))

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "collective/helpers.h"
+#include "support/conditions.h"
 
 namespace halyard::test {
 

@@ -160,7 +160,7 @@ void lose_a_reply_in_a_free(bool recover_first) {
   uint64_t fetched = 0;
   if (my_rank() == 0) {
     kill(static_cast<pid_t>(slow), SIGSTOP);
-    std::this_thread::sleep_for(100ms);
+    await_stopped(static_cast<pid_t>(slow));
     ASSERT_OK(halyard_get_nbi(nullptr, &fetched, process, 8, kSlow));
   }
   ASSERT_OK(halyard_free(spare));

@@ -57,7 +57,7 @@ TEST(threads_run_collectives_on_the_same_pes_at_once) {
 static void* wake_or_wait(void* argument) {
   static int by_atomic, by_store;
   if (argument == 0) {
-    sleep_ms(30);
+    sleep_ms(30); /* each pause is longer than a wait stays awake */
     shmem_atomic_set(&by_atomic, 1, me);
     sleep_ms(30);
     __atomic_store_n(&by_store, 1, __ATOMIC_RELEASE);

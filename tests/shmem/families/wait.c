@@ -70,7 +70,7 @@ TEST(a_sleeping_wait_sees_a_store_through_a_pointer) {
   long* theirs = shmem_team_ptr(SHMEM_TEAM_SHARED, word, 1);
   const int member = shmem_team_my_pe(SHMEM_TEAM_SHARED);
   if (member == 0 && theirs) {
-    sleep_ms(100);
+    sleep_ms(100); /* longer than a wait stays awake */
     __atomic_store_n(theirs, 1, __ATOMIC_RELEASE);
   }
   if (member == 1) shmem_wait_until(word, SHMEM_CMP_EQ, 1);
