@@ -109,7 +109,7 @@ static struct sockaddr_in address_of(Place place) {
   return address;
 }
 
-static int dial(Place place) {
+static int connect_to(Place place) {
   struct sockaddr_in address = address_of(place);
   for (int attempt = 0; attempt < 1200; attempt++) {
     int fd = socket(AF_INET, SOCK_STREAM, 0);
@@ -128,7 +128,7 @@ static void tune(int fd) {
     err(1, "--rto-min-us");
 }
 
-// Fills sockets[face] for every remote face, -1 elsewhere. Odd faces dial, even faces accept.
+// Fills sockets[face] for every remote face, -1 elsewhere. Odd faces connect, even faces accept.
 static void connect_faces(int slot, int sockets[FACES]) {
   for (int face = 0; face < FACES; face++) sockets[face] = -1;
   if (!tcp_only && !memcmp(grid, block, sizeof grid)) return;
@@ -139,7 +139,7 @@ static void connect_faces(int slot, int sockets[FACES]) {
   if (bind(listener, (struct sockaddr*)&own, sizeof own) || listen(listener, FACES)) err(1, "listen");
   for (unsigned char face = 1; face < FACES; face += 2) {
     if (!is_remote(neighbour(slot, face))) continue;
-    sockets[face] = dial(neighbour(slot, face));
+    sockets[face] = connect_to(neighbour(slot, face));
     if (write(sockets[face], &face, 1) != 1) err(1, "hello");
   }
   for (int face = 0; face < FACES; face += 2) {

@@ -23,7 +23,7 @@ std::string describe_rank(int rank) {
 }  // namespace
 
 void check_same_survey(halyard_group group, uint64_t digest) {
-  std::array<uint64_t, 2> extremes{digest, ~digest};  // the greatest complement is the complement of the least
+  std::array<uint64_t, 2> extremes{digest, ~digest};  // one maximum finds both, since max(~x) is ~min(x)
   must(halyard_allreduce(group, extremes.data(), extremes.data(), 2, HALYARD_UINT64, HALYARD_MAX));
   if (extremes[0] == ~extremes[1]) return;
 

@@ -128,7 +128,7 @@ void add_model_options(CLI::App& app, Arguments& given) {
   add("--raw-order", file.raw_order, "AXES=zxy", "A raw file's axes, the fastest first");
   add("--inline-byte", file.inline_byte, "BYTE=189", "Where a trace header has its inline number")
       ->check(CLI::Range(1, 237));
-  add("--crossline-byte", file.crossline_byte, "BYTE=193", "Where it has its crossline number")
+  add("--crossline-byte", file.crossline_byte, "BYTE=193", "Where a trace header has its crossline number")
       ->check(CLI::Range(1, 237));
   app.add_flag("--section", file.section, "The traces are one 2-D line, whatever their headers say")->needs(model);
 }
@@ -139,7 +139,8 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
   app.add_option("--traces", survey.traces_file, "Write the shot gather to this SEG-Y file");
   app.add_flag("--overwrite", survey.overwrite, "Replace output files even if this program did not write them");
   app.add_option("--source", given.sources, "A shot's position, in metres; once for each shot")->option_text("X,Y,Z");
-  app.add_option("--receivers", given.receivers_file, "Read their positions from this file: X Y Z on each line");
+  app.add_option("--receivers", given.receivers_file,
+                 "Read the receivers' positions from this file: X Y Z on each line");
   app.add_option("--dt", given.milliseconds, "The time step, in ms; by default 0.9 of the stable limit")
       ->check(positive());
   app.add_option("--crash", given.crashes, "Kill a rank once, to see the recovery")->option_text("RANK@STEP ...");
@@ -151,9 +152,11 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
                  "Steps between checkpoints; by default, chosen from their cost")
       ->check(some);
   app.add_option("--checkpoint-dir", survey.checkpoint_directory, "Also keep checkpoints here, and resume from them");
-  app.add_option("--checkpoint-copies", survey.checkpoint_copies, "Keep so many copies, in place of an erasure code")
+  app.add_option("--checkpoint-copies", survey.checkpoint_copies,
+                 "Keep this many copies of a checkpoint, in place of an erasure code")
       ->check(CLI::Range(1, 4));
-  app.add_flag("--no-checkpoints", survey.no_checkpoints, "Save none, so that a failure starts the shot again");
+  app.add_flag("--no-checkpoints", survey.no_checkpoints,
+               "Save no checkpoints, so that a failure starts the shot again");
   app.option_defaults()->always_capture_default(false);
 }
 

@@ -27,8 +27,8 @@ class HandoffDelay {
     on_needed(ended);
     const bool was_away = began - called_at_ >= thresholds::kShortHandoff / 2;
     if (was_away) delivered_at_ = ended;
-    // A program that is still sending was locked out meanwhile. With many peers that takes long, since each has a
-    // batch.
+    // A program that is still sending could not take the lock meanwhile. With many peers a poll takes long, since each
+    // peer has a batch to send, so the short delay grows with the length of the poll.
     short_ = std::clamp((ended - began) * (was_away ? 0 : thresholds::kSendingPerPoll), thresholds::kShortHandoff,
                         thresholds::kLongHandoff);
   }

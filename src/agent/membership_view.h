@@ -16,7 +16,7 @@ namespace halyard {
 
 struct PeerStatus {
   Incarnation incarnation = 0;     // the newest that is known
-  bool alive = true;               // whether that incarnation is
+  bool alive = true;               // whether that incarnation is alive
   std::optional<Verdict> failure;  // the rank's latest, until the program has acknowledged it
 };
 
@@ -69,7 +69,7 @@ class MembershipView {
     Endpoint endpoint;
     std::optional<Verdict> latest;
     uint64_t failed_at = 0;       // the generation that `latest` began
-    bool unacknowledged = false;  // whether `latest` is, which spares a recovery a search for each member
+    bool unacknowledged = false;  // true until `latest` is acknowledged; it spares a recovery a search
   };
 
   PeerStatus peer_status_locked(Rank rank) const;

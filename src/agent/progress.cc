@@ -9,7 +9,7 @@ namespace {
 
 // Whether the ranks would use up their container's CPU quota if they all stayed awake. The kernel would then stop every
 // one of them, the busy ones too, for the rest of each period. Ranks on one host are taken to share one container.
-bool is_rationed(size_t local_ranks) {
+bool exceeds_cpu_quota(size_t local_ranks) {
   const std::optional<double> quota = cpu_quota();
   return quota && *quota < static_cast<double>(std::min<size_t>(local_ranks, sysconf(_SC_NPROCESSORS_ONLN)));
 }
@@ -25,7 +25,7 @@ Progress::Progress(Core& core, const MembershipView& view)
     : core_(core), view_(view), loop_(*this, core.endpoint().token) {}
 
 void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
-  const bool rationed = is_rationed(core_.local_ranks());
+  const bool rationed = exceeds_cpu_quota(core_.local_ranks());
   {
     const Guard guard(*this);
     on_fatal_error_ = std::move(on_fatal_error);

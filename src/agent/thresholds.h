@@ -41,9 +41,9 @@ constexpr size_t kLargestCombinedPutBytes = 1 * kKiB;
 
 // Hand-off to the background thread
 
-// It covers a step at 200 steps a second, so in the main job the background thread is never woken.
+// The long delay covers a step at 200 steps a second, so such a halo exchange never wakes the background thread.
 constexpr Duration kLongHandoff = 8ms;
-// It covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
+// The short delay covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
 constexpr Duration kShortHandoff = 1ms;
 // A program that never stops sending gets this many times as long as the background thread took, up to kLongHandoff.
 constexpr int kSendingPerPoll = 6;
@@ -68,7 +68,7 @@ constexpr Duration kLongAbsence = 1ms;
 constexpr Duration kSlowCycle = 2500us;
 // A yield that takes this long has let another thread run. One that finds nobody takes under 1 us.
 constexpr Duration kSharedCoreYield = 4us;
-// A leader sleeps after this many such yields. One, two and four made no difference.
+// The thread that runs the event loop sleeps after this many such yields. Values from 1 to 4 measured alike.
 constexpr int kMostSharedYields = 3;
 // Reading the clock costs about as much as two looks at a word, and a yield as much as a few failed tests.
 constexpr int kLooksBetweenClocks = 32;
@@ -100,8 +100,8 @@ constexpr Duration kLongestReconnectDelay = 400ms;
 constexpr size_t kMaxConnecting = 4;
 // A shortage of descriptors that closing idle paths has not cured in this long is reported as an error.
 constexpr Duration kDescriptorShortageTimeout = 1s;
-// A network link counts as overloaded when so many stuck connections overflow its queue. Fewer may have met random loss
-// just as a machine stalled.
+// A network link counts as overloaded when this many stuck connections overflow its queue. Fewer may have met random
+// loss just as a machine stalled.
 constexpr int kOverflowingForOverload = 3;
 // Stuck connections are throttled for this long afterwards, since throttling itself hides the signs of overload.
 constexpr Duration kOverloadMemory = 10s;

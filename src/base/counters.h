@@ -10,26 +10,26 @@ namespace halyard {
 
 #define HALYARD_COUNTERS(X)                                                             \
   X(direct_writes, "puts and atomics stored straight into a heap on this host")         \
-  X(direct_bytes, "bytes that those stored")                                            \
+  X(direct_bytes, "bytes that direct writes stored")                                    \
   X(fragments_sent, "fragments sent for the first time")                                \
-  X(bytes_sent, "payload bytes in those")                                               \
+  X(bytes_sent, "payload bytes in fragments sent for the first time")                   \
   X(fragments_received, "fragments applied here")                                       \
-  X(bytes_received, "payload bytes in those")                                           \
+  X(bytes_received, "payload bytes in fragments applied here")                          \
   X(retransmits, "fragments sent again, because they were lost or late")                \
-  X(retransmitted_bytes, "payload bytes in those")                                      \
+  X(retransmitted_bytes, "payload bytes in retransmits")                                \
   X(hedges, "retransmits of fragments that were only late")                             \
   X(duplicates, "copies of fragments that had already arrived")                         \
-  X(held_fragments, "fragments that waited here for earlier ones")                      \
+  X(held_fragments, "fragments that a fence held here until earlier ones had landed")   \
   X(probes, "probes sent after a fragment")                                             \
   X(acks, "acknowledgements that travelled alone")                                      \
   X(batched_sends, "sends that shared a system call with others")                       \
   X(compressible_bytes, "bytes of strips along edges that may be compressed")           \
-  X(compressed_bytes, "bytes that were sent for those")                                 \
+  X(compressed_bytes, "what compressible_bytes came to after compression")              \
   X(codec_ns, "time spent compressing and expanding strips")                            \
   X(strips_refetched, "compressed strips that failed their check, and were read again") \
   X(paths_opened, "paths that completed their handshake")                               \
   X(paths_closed, "paths that broke or were closed")                                    \
-  X(rejected, "connections and frames refused as unproven or malformed")                \
+  X(rejected, "connections and frames refused as unauthenticated or malformed")         \
   X(window_stalls, "calls that waited for room in a send window")                       \
   X(waits, "waits that were not satisfied at once")                                     \
   X(sleeps, "times that a wait went to sleep")                                          \

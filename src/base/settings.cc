@@ -106,7 +106,7 @@ constexpr SettingInfo kTable[] = {
      parse_ip_version},
     {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
     {"HALYARD_IMPAIR", "",
-     "harm each frame on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
+     "inject faults into the frames on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
      "history=0.01 damages compression histories",
      parse_impairment},
     {"HALYARD_HEAP_SIZE", "auto",
@@ -115,7 +115,7 @@ constexpr SettingInfo kTable[] = {
      "-f",
      [](Settings& s, Text text) { s.heap_bytes = text == "auto" ? 0 : parse_size(text); }},
     {"HALYARD_ARENA_SIZE", "auto",
-     "the same for the memory that groups, halo objects and checkpoints share; auto is 16GiB, or less under those "
+     "the size of the memory that groups, halo objects and checkpoints share; auto is 16GiB, or less under those "
      "limits",
      [](Settings& s, Text text) { s.arena_bytes = text == "auto" ? 0 : parse_size(text); }},
     {"HALYARD_DUMP_HEAP", "off", "put what has been allocated from the symmetric heap into core files",

@@ -79,7 +79,7 @@ class Pmi final : public Allgather {
       if (!await_socket(socket_.get(), POLLIN, deadline)) fail_overdue();
       char buffer[1024];
       const ssize_t count = recv(socket_.get(), buffer, sizeof buffer, MSG_DONTWAIT);
-      if (count <= 0) fail(HALYARD_LAUNCH_FAILED, "the launcher hung up during start-up");
+      if (count <= 0) fail(HALYARD_LAUNCH_FAILED, "the launcher closed its connection during start-up");
       received_.append(buffer, count);
     }
   }

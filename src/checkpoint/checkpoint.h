@@ -18,7 +18,7 @@ class Checkpoint {
 
   Group& group() const { return group_; }
   const Options& options() const { return store_.options; }
-  // For adding to. Throws once the first restore has fixed the layout.
+  // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
@@ -35,8 +35,8 @@ class Checkpoint {
   void finish();
   // Ends the saving, until the next restore.
   void stop();
-  // The same after the program's own error. Unless every member has just been given that error, it breaks the
-  // group, so that the others do not wait for this member.
+  // As `stop`, after the program's own error. Unless every member has just been given that error, it breaks the group,
+  // so that the others do not wait for this member.
   void abandon();
   // Whether the group has broken since the latest restore.
   bool is_interrupted() const { return !session_ || session_->is_broken(); }
@@ -78,7 +78,7 @@ class Checkpoint {
   Context& context_;
   Store store_;
   Schedule schedule_;
-  uint64_t recovery_round_;  // the group's, at the latest restore
+  uint64_t recovery_round_;  // the group's round of recovery at the latest restore
   std::vector<std::function<void(const KeptMemory&)>> checks_;
   std::optional<InitialState> initial_;
   bool has_begun_ = false;

@@ -50,7 +50,8 @@ bool read_all(const Fd& file, size_t offset, ByteSpan bytes) {
   return true;
 }
 
-// Counts a file's bytes off, so that no length read from the file is trusted beyond the file's size.
+// Subtracts each part's length from the file's size, so that no length read from the file is trusted beyond the file's
+// size.
 class SizeCheck {
  public:
   explicit SizeCheck(uint64_t file_bytes) : left_(file_bytes) {}

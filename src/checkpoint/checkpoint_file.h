@@ -13,7 +13,8 @@
 
 namespace halyard::checkpoint {
 
-// Whose checkpoint a file is. A job uses only files in which all of this is what it would write itself.
+// Identifies the program, run and member that a checkpoint file belongs to. A job uses only files in which all of this
+// is what it would write itself.
 struct Provenance {
   std::string program;
   std::string description;

@@ -1,7 +1,8 @@
 // A checkpoint object's part in moving ranks off a host.
 //
 // The launcher asks the ranks that are to leave. The next poll carries that to the whole group, which saves at one step
-// and then stands still. The launcher kills the leavers once they have all said so, and the group restores that step.
+// and then stands still. The launcher kills the leaving ranks once they have all reported that they are ready, and the
+// group restores that step.
 #pragma once
 
 #include "checkpoint/session.h"

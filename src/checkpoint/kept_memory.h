@@ -16,7 +16,8 @@ class KeptMemory {
   void add_pointer(std::string_view name, const void* pointer, size_t bytes);
 
   size_t bytes() const { return bytes_; }
-  // The names and sizes, as in "u (4096 bytes), v (512 bytes)". A checkpoint fits this memory only if its are equal.
+  // The names and sizes, as in "u (4096 bytes), v (512 bytes)". A checkpoint fits this memory only if it was saved with
+  // the same layout.
   const std::string& layout() const { return layout_; }
   bool contains(const std::byte* address) const;
 

@@ -51,7 +51,8 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
       if (group.state().fault()) recover();
       return restore();
     } catch (const Error& error) {
-      // A member that has finalized has passed the last barrier, unless this one has not reached it.
+      // If another member has finalized and this one has finished its work too, that member has passed the last
+      // barrier, so the work is complete.
       const bool member_finalized = error.status() == HALYARD_MISMATCH && error.verdict().cause == HALYARD_CAUSE_LEFT;
       if (member_finalized && !has_work_left_) return std::nullopt;
       if (error.status() != HALYARD_PEER_FAILED) throw;

@@ -28,7 +28,7 @@ bool Schedule::on_poll(const Timings* merged, Time now) {
 
   bool is_due = false;
   if (merged) {
-    // The result is one poll old.
+    // The merged timings are one poll old, so the length of a poll is added.
     is_due = Duration(merged->since_save + poll_steps_ * merged->step) >= choose_interval(*merged, assumed_);
     const uint64_t fitting = merged->step == 0 ? 1 : kPollPeriod.count() / merged->step;
     poll_steps_ = std::clamp<uint64_t>(fitting, 1, poll_steps_ * kMaxPollGrowth);

@@ -97,7 +97,7 @@ void Messenger::write(Member to, Address address, ByteView data, std::span<const
       }
     }
     complete();
-    check();  // the operations with a rank that fails are complete too
+    check();  // operations with a failed rank also count as complete, so look for a failure
   } catch (...) {
     agent_.completion().free_buffers(context, check);
     throw;

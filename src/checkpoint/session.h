@@ -41,7 +41,7 @@ class Session {
 
   // For an error that is no peer's failure. It breaks the group, or the other members would wait for this one for ever.
   void fail(const Error& error);
-  // The first such error, once.
+  // Returns the first error that was given to `fail`, and forgets it.
   std::optional<Error> take_error();
 
  private:
@@ -85,7 +85,8 @@ class Messenger {
   }
 
  private:
-  // These return false if it became urgent before the condition held. Only a message's arrival can wake a sleeper.
+  // These return false if it became urgent before the condition held. Only a message's arrival can wake the sleeping
+  // thread.
   bool sleep_until_message(FunctionRef<bool()> arrived) const;
   bool sleep_until(FunctionRef<bool()> done) const;
 
@@ -114,7 +115,7 @@ class BackgroundTask {
   bool is_done() const { return done_.wait_for(0s) == std::future_status::ready; }
   // Throws what the body threw. It also throws as soon as the session breaks, though the thread may still be running.
   void wait();
-  // Waits as `wait` does, but only for so long, and never throws.
+  // Waits as `wait` does, but for at most `time`, and never throws.
   void wait_for(Duration time);
 
  private:

@@ -17,7 +17,8 @@ ShardMap::ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted,
   const auto stays = [&](const auto& domain) { return !std::ranges::all_of(domain.second, leaves); };
   const auto staying = std::ranges::count_if(by_domain, stays);
   const bool avoid_leavers = staying >= 2;
-  // With one domain left, the leavers count as a second, since they go together. Each side then holds whole copies.
+  // With one domain left, the members that are being drained count as a second domain, since they leave together. Each
+  // side then holds whole copies.
   bool shares_machine = one_machine;
   if (staying == 1 && by_domain.size() > 1) {
     shares_machine |= std::ranges::any_of(std::ranges::find_if(by_domain, stays)->second, leaves);

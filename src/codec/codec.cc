@@ -47,7 +47,7 @@ void pack_widths(const uint8_t* widths, size_t groups, std::byte* packed) {
   }
 }
 
-// Returns their sum.
+// Returns the sum of the widths.
 size_t unpack_widths(const std::byte* packed, size_t groups, uint8_t* widths) {
   size_t sum = 0;
   for (size_t first = 0; first < groups; first += 8, packed += 5) {
@@ -213,7 +213,7 @@ size_t Encoder::sample_place(size_t sample) const {
   return sample * stretch + ((sample + history_.position()) * 0x9e3779b97f4a7c15 >> 32) % stretch;
 }
 
-// It must come before the prediction, which overwrites the oldest strip.
+// Sampling must come before the prediction, which overwrites the oldest strip.
 template <typename Real>
 void Encoder::sample_history() {
   if (!needs_fit()) return;

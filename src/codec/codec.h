@@ -59,7 +59,7 @@ class Decoder {
   // the message is malformed, or if the encoder's history is not the same as this one. The strip is then undefined, and
   // every message is refused until the encoder restarts.
   std::optional<size_t> decode(ByteView input, ByteSpan strip);
-  // As the encoder's.
+  // As in Encoder.
   bool can_predict_ahead() const { return history_.can_predict_ahead(); }
   void predict_ahead();
 

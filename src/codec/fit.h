@@ -12,8 +12,8 @@ namespace halyard::codec {
 using Sample = std::array<double, kMaxDepth + 1>;
 constexpr size_t kMaxSamples = 128;
 
-// It works with weights on the backward differences of the history, where difference 0 is the newest value. Those are
-// far less correlated than the values themselves. With all the weights at 1 it would extrapolate a polynomial.
+// The fit works with weights on the backward differences of the history, where difference 0 is the newest value. Those
+// are far less correlated than the values themselves. With all the weights at 1 it would extrapolate a polynomial.
 class Fit {
  public:
   // Lets the prediction use the last `order` strips. An order of 1 starts afresh. Any other must be one more than

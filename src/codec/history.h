@@ -22,7 +22,8 @@ struct StreamShape {
   size_t history_bytes() const { return depth * slot_bytes(); }
 };
 
-// It has a slot for each strip. A strip's prediction is written over the oldest, and is then replaced by the strip.
+// The history has a slot for each strip. A strip's prediction is written over the oldest, and is then replaced by the
+// strip.
 class History {
  public:
   // In units of 2^-kFractionBits.

@@ -80,7 +80,8 @@ void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
       try {
         return sync_members(everyone, *incarnations);
       } catch (const Error& error) {
-        // A partner that cannot be reached may still be at work. The failure detector ends the barrier without it.
+        // A partner that cannot be reached may still be working. The failure detector's gossip then completes the
+        // barrier (see final_barrier.h).
         if (error.status() != HALYARD_TIMED_OUT && !incarnations->failure(agent_, everyone)) throw;
       }
     } else if (const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, everyone)) {

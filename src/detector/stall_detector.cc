@@ -24,8 +24,8 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   congested_ = std::max(congested_, found.congested);
   severely_congested_ = std::max(severely_congested_, found.severely_congested);
   const bool full = is_congested(now);
-  // After the start-up timeout it is a stall whatever the pings say, unless the link is congested and has either
-  // carried a full-size packet lately or not yet been offered enough of them.
+  // After the start-up timeout a backlog counts as a stall whatever the pings say, unless the link is congested and has
+  // either carried a full-size packet lately or not yet been offered enough of them.
   const bool untested = full && probe.full_size_sent() < kLostPingsForCongestedCut;
   if (std::max(owed, std::min(congested_, found.carried)) <= hopeless && !untested) return {owed, now};
 

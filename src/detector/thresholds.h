@@ -26,20 +26,23 @@ constexpr size_t kReadsPerTurn = 256;
 
 // How often the findings are passed to membership, which drops a stall that is not repeated.
 constexpr Duration kStallReviewPeriod = 100ms;
-// Probes may use one in so many of the process's descriptors, up to a limit. Paths have half.
+// Probes may use one in this many of the process's descriptors, up to a limit. Paths may use half of them.
 constexpr size_t kDescriptorsPerProbe = 8;
 constexpr size_t kMostProbeSockets = 2048;
-// So many peers are pinged at the full rate. More share it, since the pings would otherwise starve this machine.
+// Up to this many peers are pinged at the full rate. More peers share that total rate, since the pings would otherwise
+// starve this machine.
 constexpr int kPeersAtFullPingRate = 8;
-// Under congestion a peer counts among those only after so many losses in a row, because short runs are then common.
+// Under congestion a peer counts among those only after this many losses in a row, because short runs are then common.
 constexpr int kLongRunOfLostPings = 25;
-// If so many full-size pings are sent and none connects, data from the peer is no excuse: the cut may be one-way.
+// If this many full-size pings are sent and none connects, data from the peer no longer rules out a cut, which may be
+// one-way.
 constexpr int kLostPingsForOneWayCut = 25;
-// If so many full-size pings connect and none carries its packet, the network drops large packets.
+// If this many full-size pings connect and none carries its packet, the network drops large packets.
 constexpr int kPingsForLargePacketCut = 12;
-// So many lost before one that connects, and more than a third of the series, mean congestion and not random loss.
+// This many pings lost before one that connects, and more than a third of the series, mean congestion and not random
+// loss.
 constexpr int kLostPingsForCongestion = 3;
-// So many lost in a row before one that connects mean severe congestion.
+// This many pings lost in a row before one that connects mean severe congestion.
 constexpr int kLostPingsForSevereCongestion = 40;
 // Losses in a row that show a cut on a link not known to be congested, and the sum over all peers that does so too. The
 // link may have only just filled, so these are nearly all that the lower rate has time for.

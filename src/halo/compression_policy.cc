@@ -16,7 +16,8 @@ void CompressionPolicy::TrimmedMean::add(float value) {
 
 uint32_t CompressionPolicy::epoch() const { return step_ / kEpochSteps; }
 
-// The way in use is measured in every epoch: briefly before a trial, and otherwise for half the epoch.
+// The present choice, raw or compressed, is measured in every epoch: briefly before a trial, and otherwise for half the
+// epoch.
 CompressionPolicy::Window CompressionPolicy::usual_window() const {
   const uint64_t first = kStepsToSettleCompressed;
   return {first, in_trial() ? first + kTrialSteps : kEpochSteps / 2, gossip_.plan.compress != 0};
@@ -41,7 +42,8 @@ void CompressionPolicy::merge(const Gossip& other) {
 }
 
 void CompressionPolicy::on_step(Duration period, Duration exchanging) {
-  // A program that paces itself has the same period both ways. The time that it spends exchanging then decides.
+  // A program that paces itself has the same period with and without compression. The time that it spends exchanging
+  // then decides.
   const float cost = std::chrono::duration<float>(period + exchanging).count();
   const uint64_t place = step_ % kEpochSteps;
   const Window window = in_trial() && place >= usual_window().end ? trial_window() : usual_window();

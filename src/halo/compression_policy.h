@@ -1,9 +1,10 @@
 // Decides whether a halo object compresses, when HALYARD_COMPRESS is auto.
 //
 // Compression helps if the network limits the job, and hurts if the processors do. No member can tell which from its
-// own waits, and one member's choice has no effect, since the slowest link sets the pace. So all members time both ways
-// at the same step numbers. Each strip's header carries the greatest costs that its sender has heard of, so every
-// member ends an epoch with the same figures, and makes the same choice. It reads no clock and does no I/O.
+// own waits, and one member's choice has no effect, since the slowest link sets the pace. So all members time steps
+// with and without compression, at the same step numbers. Each strip's header carries the greatest costs that its
+// sender has heard of, so every member ends an epoch with the same figures, and makes the same choice. It reads no
+// clock and does no I/O.
 #pragma once
 
 #include <array>
@@ -22,7 +23,7 @@ class CompressionPolicy {
     uint32_t last_trial = 0;
     float usual_cost = 0;  // seconds, in the first epoch after the last trial; 0 until then
     uint16_t compress = 1;
-    uint16_t challenged = 0;  // whether the other way won the last trial narrowly
+    uint16_t challenged = 0;  // whether the other choice won the last trial narrowly
 
     auto operator<=>(const Plan&) const = default;
   };
@@ -51,7 +52,7 @@ class CompressionPolicy {
     std::array<float, 2> greatest{};
     int count = 0;
   };
-  // The steps of an epoch in which one way is measured.
+  // The steps of an epoch in which one choice, raw or compressed, is measured.
   struct Window {
     uint64_t first;
     uint64_t end;

@@ -71,7 +71,7 @@ std::string GridDescription::show(Format format, uint64_t value) {
 }
 
 void GridDescription::compare(const Properties& properties, ControlExchange& control, Member self) {
-  // The greatest complement is the complement of the least.
+  // One maximum over the members finds both extremes of each value, since max(~x) is ~min(x).
   std::vector<uint64_t> extremes;
   for (const Property& property : properties) extremes.insert(extremes.end(), {property.value, ~property.value});
   control.maximum(extremes);

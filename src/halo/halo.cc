@@ -174,7 +174,7 @@ void Halo::check_departures() const {
     const Edge& edge = edges_[index];
     const uint64_t notice = peek_word(edge.buffers.departure_word(), HALYARD_WORD_U64);
     if (notice == 0 || notice - 1 > step_) continue;
-    group_.check();  // if a failure made it leave, report that instead
+    group_.check();  // if a failure made the neighbour leave, report that instead
     fail(
         HALYARD_MISMATCH,
         "rank {} has destroyed the halo object or called halyard_finalize after {} exchanges, and this rank is waiting "

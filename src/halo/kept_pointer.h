@@ -1,4 +1,4 @@
-// Makes a halo object right for a program that asks for an outbox or an inbox, and keeps the pointer.
+// Makes a halo object work for a program that asks for an outbox or an inbox, and keeps the pointer.
 //
 // The object's own buffers alternate, and the network may still be reading one of them after the wait. So a program is
 // first given a private buffer, which is copied at each step. Only one that has asked at many steps in a row is taken

@@ -44,7 +44,7 @@ constexpr uint64_t kEpochSteps = 128;
 // Steps that are not measured after a switch. Compression needs them to fill its histories.
 constexpr uint64_t kStepsToSettleCompressed = 8;
 constexpr uint64_t kStepsToSettleRaw = 2;
-// Steps for which a trial measures each way. More would be surer, and would spend longer on the slower way.
+// Steps for which a trial measures each choice. More would be surer, and would spend longer on the slower choice.
 constexpr uint64_t kTrialSteps = 20;
 // Compression must cut the cost of a step by this factor to count as the winner.
 constexpr float kLeastGain = 1.03F;

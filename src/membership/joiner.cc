@@ -86,7 +86,7 @@ void Joiner::answered_by(Rank introducer, Time now) {
 
 void Joiner::start_over(Time now) {
   answered_at_ = kLongAgo;
-  if (granted()) return;  // the admission stands, and only the introducer was lost
+  if (granted()) return;  // the admission is still valid, and only the introducer was lost
   const uint64_t random = mix(endpoint_.token, view_.holder(rank_).incarnation);
   quiet_until_ = now + Duration(random % (timing_.leave_period.count() + 1));
 }

@@ -41,7 +41,7 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
 }
 
 // Evicting a set of parties ends every partial partition if the set is a vertex cover of the broken pairs. The smallest
-// is too dear to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
+// is too costly to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
 // explains, and repeat. Whichever of the two is taken first loses.
 Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const bool among_hosts = view_.host_of(one) != view_.host_of(other);

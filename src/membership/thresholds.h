@@ -12,25 +12,26 @@ constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the lim
 
 namespace thresholds {
 
-// Hosts. A network with more may take seconds to set up the route between a new pair.
+// A network with more hosts than this may take seconds to set up the route between a new pair.
 constexpr HostIndex kLargeNetworkHosts = 32;
 
 // The observer graph.
 
-// Hosts, or ranks of one host. Up to so many all observe each other, and more stand in rings.
+// Up to this many hosts, or ranks of one host, all observe each other. More are arranged in rings.
 constexpr uint32_t kFewEnoughToMesh = 8;
 // Ranks of a fuller host that one rank of an emptier host observes, so that no host depends on a single observer.
 constexpr Rank kMostObservedOnOneHost = 4;
-// Living ranks. With so few, a launcher tells all of an exit, since one missed exit could cost them their majority.
+// With at most this many living ranks, a launcher tells all of them about an exit, since one missed exit could cost
+// them their majority.
 constexpr Rank kFewEnoughToTellAll = 32;
-// Hops. When everyone so near has started, a new observer's silence is no longer put down to a slow start.
+// When every process within this many hops has started, a new observer's silence is no longer put down to a slow start.
 constexpr int kFormedDepth = 6;
 
 // The peer table. These keep a process's cost independent of the job's size.
 
 // Hosts that are monitored because of traffic. Any others are left to their own observers and to the stall detector.
 constexpr int kMostMonitoredDataHosts = 16;
-// Entries. Beyond this a new stall is ignored, since the stalls already listed will lead to verdicts.
+// Beyond this many entries a new stall is ignored, since the stalls already listed will lead to verdicts.
 constexpr size_t kMostPeers = 96;
 // Extra gossip partners of a process whose observers no longer lead to a majority.
 constexpr int kMostExtraPartners = 8;

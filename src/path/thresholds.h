@@ -12,7 +12,8 @@ namespace halyard {
 constexpr size_t kMaxBatchedPayloadBytes = 4 * kKiB;
 // A batch of small frames is sent when it reaches this size, by when the system call is a small part of its cost.
 constexpr size_t kFullBatchBytes = 32 * kKiB;
-// Four send windows. Only a peer that asks for replies and never reads them can cause more, and its path is closed.
+// A path may hold four send windows of unsent bytes. Only a peer that asks for replies and never reads them can cause
+// more, and its path is closed.
 constexpr size_t kMaxBacklogBytes = 16 * kMiB;
 // An empty buffer larger than this is freed, so that one burst does not pin memory for each peer.
 constexpr size_t kMaxIdleBufferBytes = 256 * kKiB;

@@ -102,7 +102,7 @@ TEST(Race, ADirectStoreAfterAFenceWaitsForTheFramedPutBeforeIt) {
     }
     ASSERT_OK(halyard_pointer_to(direct, 1, &theirs));
     job.pause(1);
-    const std::jthread watcher([&] {
+    const std::jthread observer([&] {
       std::this_thread::sleep_for(200ms);  // in which a store that did not wait would land
       const uint64_t seen = __atomic_load_n(static_cast<uint64_t*>(theirs), __ATOMIC_ACQUIRE);
       job.resume(1);

@@ -178,7 +178,7 @@ class Judge:
         for (rank, incarnation), at in self.named.items():
             self.require(self.hitting([rank], 0, at), "No false failure", f"{rank}.{incarnation} was named at {at}")
         for process, error in self.each("gave up"):
-            # A claimant that cannot reach the job, or whose place is taken, is right to give up.
+            # A joiner that cannot reach the job, or whose place is taken, is right to give up.
             excused = not process.joined and self.hitting([process.rank], process.started - ANSWER, error["at"])
             self.require(excused, "Recover", f"{process} gave up: {error}")
 

@@ -17,8 +17,8 @@ constexpr uint64_t kTopic = 5;
 constexpr Address kWord(Address::kHeap, 64);
 
 // A job in which every rank is computing, until it is told otherwise.
-struct Scene {
-  explicit Scene(Rank size) {
+struct FakeJob {
+  explicit FakeJob(Rank size) {
     survey.ranks.resize(size);
     for (Rank each = 0; each < size; ++each) {
       Snapshot snapshot;
@@ -68,9 +68,9 @@ struct Scene {
 TEST(Diagnosis, FollowsAHaloExchangeAcrossFourThousandRanks) {
   constexpr Rank kSide = 16;
   constexpr Rank kLate = 17;
-  Scene scene(kSide * kSide * kSide);
-  scene.stop(kLate, 1200ms);
-  for (Rank rank = 0; rank < scene.survey.size(); ++rank) {
+  FakeJob job(kSide * kSide * kSide);
+  job.stop(kLate, 1200ms);
+  for (Rank rank = 0; rank < job.survey.size(); ++rank) {
     std::vector<Rank> neighbours;
     uint64_t distance = 0;
     for (const Rank stride : {1, kSide, kSide * kSide}) {
@@ -79,68 +79,68 @@ TEST(Diagnosis, FollowsAHaloExchangeAcrossFourThousandRanks) {
       distance += std::min(apart, kSide - apart);
       for (const Rank step : {1, kSide - 1}) neighbours.push_back(rank + ((at + step) % kSide - at) * stride);
     }
-    if (rank != kLate) scene.wait(rank, Activity::kHalo, neighbours, distance);
+    if (rank != kLate) job.wait(rank, Activity::kHalo, neighbours, distance);
   }
   EXPECT_THAT(
-      scene.headlines(),
+      job.headlines(),
       ElementsAre("rank 17 has been stopped for 1.2 s; 6 ranks wait on it and 18 on them, with 4071 more behind"));
 }
 
 TEST(Diagnosis, ShortWaitsAreNoFindingUnlessTheyLeadToAHaltedRank) {
-  Scene scene(2);
-  scene.wait(0, Activity::kHalo, {1}, 3, 2ms);
-  EXPECT_THAT(scene.headlines(), ElementsAre());
-  scene.stop(1, 3ms);
-  EXPECT_THAT(scene.headlines(), ElementsAre("rank 1 has been stopped for 3 ms; 1 rank waits on it"));
+  FakeJob job(2);
+  job.wait(0, Activity::kHalo, {1}, 3, 2ms);
+  EXPECT_THAT(job.headlines(), ElementsAre());
+  job.stop(1, 3ms);
+  EXPECT_THAT(job.headlines(), ElementsAre("rank 1 has been stopped for 3 ms; 1 rank waits on it"));
 }
 
 TEST(Diagnosis, ANeighbourThatHasDoneItsPartIsNotLate) {
-  Scene scene(3);
-  scene.wait(0, Activity::kHalo, {1, 2}, 3);
-  scene[1].progress_counters = {{kTopic, 3}};
-  scene[2].progress_counters = {{kTopic, 2}};
-  EXPECT_THAT(scene.headlines(), ElementsAre("rank 2 is running, but late; 1 rank waits on it"));
+  FakeJob job(3);
+  job.wait(0, Activity::kHalo, {1, 2}, 3);
+  job[1].progress_counters = {{kTopic, 3}};
+  job[2].progress_counters = {{kTopic, 2}};
+  EXPECT_THAT(job.headlines(), ElementsAre("rank 2 is running, but late; 1 rank waits on it"));
 }
 
 TEST(Diagnosis, AStripThatWasSentAndHasNotComeIsTheNetworksFault) {
-  Scene scene(4);
-  scene.wait(0, Activity::kHalo, {1, 2}, 3);
-  scene.wait(3, Activity::kHalo, {0}, 4);
-  scene[1].progress_counters = scene[2].progress_counters = {{kTopic, 3}};
-  scene[2].overdue_acks = {{kPresent - 900ms, 0, 2}};
-  EXPECT_THAT(scene.headlines(), ElementsAre("rank 0 waits on the network: rank 2 (host 0) has had no answer from rank "
-                                             "0 (host 0) for 0.9 s; 1 rank waits on it"));
+  FakeJob job(4);
+  job.wait(0, Activity::kHalo, {1, 2}, 3);
+  job.wait(3, Activity::kHalo, {0}, 4);
+  job[1].progress_counters = job[2].progress_counters = {{kTopic, 3}};
+  job[2].overdue_acks = {{kPresent - 900ms, 0, 2}};
+  EXPECT_THAT(job.headlines(), ElementsAre("rank 0 waits on the network: rank 2 (host 0) has had no answer from rank "
+                                           "0 (host 0) for 0.9 s; 1 rank waits on it"));
 }
 
 TEST(Diagnosis, AQuietDoesNotDependOnWhatItsPeerWaitsFor) {
-  Scene scene(3);
-  scene.wait(0, Activity::kQuiet, {1});
-  scene.wait(1, Activity::kWait, {2});
-  EXPECT_THAT(scene.headlines(),
+  FakeJob job(3);
+  job.wait(0, Activity::kQuiet, {1});
+  job.wait(1, Activity::kWait, {2});
+  EXPECT_THAT(job.headlines(),
               ElementsAre("rank 0 waits on the network", "rank 2 is running, but late; 1 rank waits on it"));
 }
 
 TEST(Diagnosis, WritersThatAreNotInLockStepAreAllSuspected) {
-  Scene scene(20);
-  scene.wait(0, Activity::kWait, {});
-  scene.wrote(4, 0, 100);
-  scene.wrote(9, 0, 200);
-  EXPECT_THAT(scene.headlines(), ElementsAre("ranks 4 and 9 are running, but late; 1 rank probably waits on them"));
+  FakeJob job(20);
+  job.wait(0, Activity::kWait, {});
+  job.wrote(4, 0, 100);
+  job.wrote(9, 0, 200);
+  EXPECT_THAT(job.headlines(), ElementsAre("ranks 4 and 9 are running, but late; 1 rank probably waits on them"));
 }
 
-TEST(Diagnosis, AHabitThatLeadsNowhereGivesWayToTheOnlyRankThatIsRunning) {
-  Scene scene(3);
+TEST(Diagnosis, BlamesTheOnlyRunningRankWhenPastWritesExplainNothing) {
+  FakeJob job(3);
   for (const Rank rank : {0, 1}) {
-    scene.wait(rank, Activity::kWait, {});
-    scene.wrote(rank, 1 - rank, 1);
+    job.wait(rank, Activity::kWait, {});
+    job.wrote(rank, 1 - rank, 1);
   }
-  EXPECT_THAT(scene.headlines(), ElementsAre("rank 2 is running, but late; 2 ranks probably wait on it"));
+  EXPECT_THAT(job.headlines(), ElementsAre("rank 2 is running, but late; 2 ranks probably wait on it"));
 }
 
 TEST(Diagnosis, DoesNotGuessAmongManyRanks) {
-  Scene scene(20);
-  scene.wait(3, Activity::kWait, {});
-  EXPECT_THAT(scene.headlines(),
+  FakeJob job(20);
+  job.wait(3, Activity::kWait, {});
+  EXPECT_THAT(job.headlines(),
               ElementsAre("rank 3 waits for a word with no known writer, and 19 ranks could still write it"));
 }
 
@@ -150,24 +150,24 @@ TEST(Diagnosis, EveryStuckRankIsAccountedForInAnyJob) {
     std::minstd_rand random(seed + 1);
     const auto size = static_cast<Rank>(1 + random() % 14);
     const auto any_rank = [&] { return static_cast<Rank>(random() % size); };
-    Scene scene(size);
+    FakeJob job(size);
     std::set<Rank> stuck;
     for (Rank count = 0; count < 2 * size; ++count) {
       std::vector<Rank> named(random() % 3);
       std::ranges::generate(named, any_rank);
       const Rank rank = any_rank();
-      const bool is_long = scene[rank].waits.empty() && random() % 8 != 0;
+      const bool is_long = job[rank].waits.empty() && random() % 8 != 0;
       const auto activity = static_cast<Activity>(random() % static_cast<unsigned>(Activity::kPut));
-      scene.wait(rank, activity, named, random() % 3, is_long ? 1s : 1ms);
+      job.wait(rank, activity, named, random() % 3, is_long ? 1s : 1ms);
       if (is_long) stuck.insert(rank);
-      scene.wrote(any_rank(), any_rank(), random() % 4);
+      job.wrote(any_rank(), any_rank(), random() % 4);
     }
-    if (random() % 4 == 0) scene[any_rank()].overdue_acks = {{kPresent - 1s, any_rank(), 1}};
-    if (random() % 4 == 0) scene.stop(any_rank(), 1s);
-    if (random() % 4 == 0) scene.survey.ranks[any_rank()].reset();
+    if (random() % 4 == 0) job[any_rank()].overdue_acks = {{kPresent - 1s, any_rank(), 1}};
+    if (random() % 4 == 0) job.stop(any_rank(), 1s);
+    if (random() % 4 == 0) job.survey.ranks[any_rank()].reset();
 
-    scene.headlines();
-    for (const Finding& finding : diagnose(scene.survey, kStuckAfter).findings) {
+    job.headlines();
+    for (const Finding& finding : diagnose(job.survey, kStuckAfter).findings) {
       for (const Rank rank : finding.ranks) stuck.erase(rank);
       for (const std::vector<Rank>& ring : finding.rings)
         for (const Rank rank : ring) stuck.erase(rank);
@@ -177,11 +177,11 @@ TEST(Diagnosis, EveryStuckRankIsAccountedForInAnyJob) {
 }
 
 TEST(Encoding, AnAnswerThatIsCutShortOrDamagedIsRefusedOrHarmless) {
-  Scene scene(3);
-  scene.wait(0, Activity::kHalo, {1, 2}, 3);
-  scene.wrote(0, 1, 1);
-  scene[0].overdue_acks = {{kPresent - 1s, 2, 1}};
-  const Bytes whole = encode({&scene[0], 1});
+  FakeJob job(3);
+  job.wait(0, Activity::kHalo, {1, 2}, 3);
+  job.wrote(0, 1, 1);
+  job[0].overdue_acks = {{kPresent - 1s, 2, 1}};
+  const Bytes whole = encode({&job[0], 1});
   ASSERT_THAT(decode(whole, 3).value().at(0).waits.at(0).named(), ElementsAre(1, 2));
   EXPECT_FALSE(decode(whole, 2));
 
@@ -189,8 +189,8 @@ TEST(Encoding, AnAnswerThatIsCutShortOrDamagedIsRefusedOrHarmless) {
     EXPECT_FALSE(decode(ByteView(whole).first(at), 3)) << at;
     Bytes damaged = whole;
     damaged[at] ^= std::byte{0x30};
-    for (const Snapshot& snapshot : decode(damaged, 3).value_or(std::vector<Snapshot>())) scene[0] = snapshot;
-    scene.headlines();
+    for (const Snapshot& snapshot : decode(damaged, 3).value_or(std::vector<Snapshot>())) job[0] = snapshot;
+    job.headlines();
   }
 }
 

@@ -353,13 +353,13 @@ class Replacing(LaunchTest):
         self.running()
         for _ in range(2):
             ranks = [pid for rank in range(8) for pid in self.launchers[rank // 2].pids_of(rank)]
-            for blow in (signal.SIGSTOP, signal.SIGKILL):  # so that none lives to sponsor another's replacement
+            for blow in (signal.SIGSTOP, signal.SIGKILL):  # so that none lives to admit another's replacement
                 for pid in ranks:
                     os.kill(pid, blow)
             self.steps_again()
         self.finishes()
 
-    def test_every_rank_of_every_host_can_exit_while_sponsoring_the_first_replacements(self):
+    def test_every_rank_of_every_host_can_exit_while_admitting_the_first_replacements(self):
         self.running()
         for pid in [pid for rank in (2, 4, 1, 0, 6, 3, 7, 5) for pid in self.launchers[rank // 2].pids_of(rank)]:
             os.kill(pid, signal.SIGKILL)

@@ -215,7 +215,7 @@ void ContractChecker::complete(Record& record) {
 void ContractChecker::take_back(Record& record) {
   release_source(record);
   if (record.cancelled) return free_buffer(record);
-  if (is_request(record)) consume(record, "a reply had not come, and its lender was not told");
+  if (is_request(record)) consume(record, "a reply had not come, and its owner thread was not told");
 }
 
 void ContractChecker::consume(Record& record, const char* promise) {

@@ -73,7 +73,7 @@ TEST(FullLink, IsNoFailureThoughDataStallsUntilAfterItHasDrained) {
   }
 }
 
-TEST(FullLink, IsNoFailureThoughTwoRanksLoseEveryBeatForSeconds) {
+TEST(FullLink, IsNoFailureThoughTwoRanksLoseEveryHeartbeatForSeconds) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
     job.silence_towards_far_host();
@@ -183,7 +183,7 @@ TEST(FullLink, MakesNoStallOfPingsThatAreLostWhileAMachinePauses) {
   }
 }
 
-TEST(FullLink, MakesNoDisputeOfProbesThatAreLostWhileAMachinePauses) {
+TEST(FullLink, SeesNoPartialPartitionInProbesThatAreLostWhileAMachinePauses) {
   for (const Duration before : {900ms, 1400ms}) {
     for_each_seed([&](Crowded& job) {
       job.lose(0.5, 0.5);
@@ -200,7 +200,7 @@ TEST(FullLink, MakesNoDisputeOfProbesThatAreLostWhileAMachinePauses) {
   }
 }
 
-TEST(FullLink, ThatLosesEveryBeatBeforeAMachinePausesSilencesNobody) {
+TEST(FullLink, ThatLosesEveryHeartbeatBeforeAMachinePausesSilencesNobody) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);
     job.stall_everything();

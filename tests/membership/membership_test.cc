@@ -109,7 +109,7 @@ TEST(Membership, ARankThatStopsWithAllItsObserversIsMissedInTime) {
   }
 }
 
-TEST(Membership, ARankThatPausesBrieflyAsItsObserversAreCondemnedStaysIn) {
+TEST(Membership, ARankThatPausesBrieflyAsItsObserversAreDeclaredFailedStaysIn) {
   for (const Duration later : {700ms, 900ms, 1500ms}) {
     Staged job(std::vector<HostIndex>(40));
     for (const Rank observer : fixed_observers(job[0].membership->view(), 0)) job.world.pause(job[observer], 10s);
@@ -141,7 +141,7 @@ TEST(Membership, AHostWhoseObserversAllGoDeafStaysIn) {
   EXPECT_FALSE(job[0].out);
 }
 
-TEST(Membership, ReplayedBeatsDoNotKeepADeadProcessAlive) {
+TEST(Membership, ReplayedHeartbeatsDoNotKeepADeadProcessAlive) {
   Staged job({0, 1, 2});
   job.world.pause(job[0], 1s);
   job.world.run_for(900ms);
@@ -180,7 +180,7 @@ TEST(Membership, AStallIsExcusedUntilTheSetUpDeadlineIfNoFrameHasEverCome) {
   EXPECT_LE(job.world.now(), since + 11s);
 }
 
-TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
+TEST(ObserverGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
   Dice dice(1);
   for (int round = 0; round < 40; ++round) {
     std::vector<Endpoint> endpoints(dice.between(2, 300));
@@ -205,7 +205,7 @@ TEST(WatchGraph, IsSymmetricConnectedAndSparseWhoeverHasFailed) {
   }
 }
 
-TEST(WatchGraph, GivesEveryHostFourOthersWhateverTheSize) {
+TEST(ObserverGraph, GivesEveryHostFourOthersWhateverTheSize) {
   std::vector<Endpoint> endpoints(4);
   for (HostIndex host = 0; host < endpoints.size(); ++host) endpoints[host].host = host;
   while (endpoints.size() < 1024) {

@@ -113,7 +113,7 @@ TEST_F(Pings, OfAStarvedProcessTakeTurnsAtTheHeadOfTheBurst) {
   EXPECT_FALSE(stalls_within(29s, {100ms, 1}));
 }
 
-// From 30 s on they are laden, so the series goes on although they connect.
+// From 30 s on they are full-size, so the series goes on although they connect.
 TEST_F(Pings, BehindAFullLinkCountOnlySinceOneLastConnected) {
   add_peers(1);
   EXPECT_FALSE(stalls_within(50s, {30ms, 10}));

@@ -143,8 +143,8 @@ void DataJudge::judge_round(const Entry& round, uint64_t pooled) {
     violate("Once", fmt::format("after round {} of epoch {}, the word that rank {}'s senders share held {}, not {}",
                                 round.number, round.epoch, round.receiver, round.signalled, pooled));
   if (round.stale > 0)
-    violate("Fencing", fmt::format("by {:.3f}, {} signals from processes that were out had landed at rank {}",
-                                   round.time, round.stale, round.receiver));
+    violate("Fencing", fmt::format("by {:.3f}, {} signals from evicted processes had landed at rank {}", round.time,
+                                   round.stale, round.receiver));
 }
 
 // A round ends only once each of its batches has been read.

@@ -247,7 +247,7 @@ void StencilLoad::exchange() {
   recorder_.note(entry);
 }
 
-// This load does not flood, so it ignores the orders to.
+// This load does not flood, so it ignores the injector's orders to flood.
 void StencilLoad::take_order() {
   const WorkerPage& page = recorder_.page();
   if (page->order.exchange(Order::kNone) != Order::kCompute) return;

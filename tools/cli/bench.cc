@@ -25,7 +25,7 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
   const auto options = std::make_shared<Options>();
   CLI::App* command = bench.add_subcommand(name, help);
   add_job_options(*command, common->job);
-  command->add_flag("--json", common->json, "End on one line of JSON");
+  command->add_flag("--json", common->json, "Print the result as a last line of JSON");
   command->add_option("--launched-at", common->launched_unix)->group("");
   command->add_flag("--terminal", common->terminal)->group("");
   command->option_defaults()->always_capture_default()->group("The benchmark");

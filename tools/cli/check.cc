@@ -23,7 +23,8 @@ void add_load_options(CLI::App& command, Options& options) {
       ->check(CLI::IsMember({"puts", "stencil"}))
       ->group(group);
   command
-      .add_option("--groups", workload.groups, "Split the ranks into G groups, which fail apart [2 from 8 ranks on]")
+      .add_option("--groups", workload.groups,
+                  "Split the ranks into G groups, which fail independently [2 from 8 ranks on]")
       ->type_name("G")
       ->check(CLI::PositiveNumber.description(""))
       ->group(group);
@@ -81,13 +82,13 @@ void halyard::add_check_command(CLI::App& app, int& exit_status) {
 
   std::vector<std::string> kinds = fault_kinds();
   const std::string help =
-      fmt::format("Which to inject: {}; none; or outside, if they come from there", fmt::join(kinds, ", "));
+      fmt::format("Which to inject: {}; none; or outside, if another program injects them", fmt::join(kinds, ", "));
   kinds.insert(kinds.end(), {"none", "outside"});
   command.add_option("--faults", options->faults, help)
       ->type_name("KIND,...")
       ->delimiter(',')
       ->check(CLI::IsMember(kinds).description(""));
-  command.add_flag("--json", options->json, "End on one line of JSON");
+  command.add_flag("--json", options->json, "Print the result as a last line of JSON");
   command.add_option("--records", options->workload.records, "Keep this host's records in an empty folder")
       ->type_name("DIR");
   command.add_option("--judge", options->records_to_judge, "Run nothing, and judge these records and *.faults files")

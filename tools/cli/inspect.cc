@@ -18,7 +18,7 @@ void add_duration(CLI::App& command, const char* name, Duration& duration, const
 void add_choice(CLI::App& command, JobChoice& choice) {
   command.add_option("--job", choice.job, "Which job, if several of yours are running on this machine")
       ->type_name("ID");
-  command.add_option("--pid", choice.pid, "The same, by the process id of a rank or of its launcher")
+  command.add_option("--pid", choice.pid, "Choose the job by the process id of a rank or of its launcher")
       ->type_name("PID")
       ->check(CLI::PositiveNumber.description(""));
   add_duration(command, "--timeout", choice.timeout, "How long a host may be silent before it is reported");

@@ -147,7 +147,7 @@ void Admissions::note_founder(JobId job, const Endpoint& endpoint) {
   for (const auto& [rank, place] : places_) introduce(rank);
 }
 
-// One that has joined already is told too, since the founder may have no other endpoint for a living rank.
+// A process that has joined already is told too, since the founder may have no other endpoint for a living rank.
 void Admissions::introduce(Rank rank) const {
   const std::optional<Endpoint> endpoint = rank != 0 ? successor(rank) : std::nullopt;
   if (rank_table_ && founder_ && endpoint)
@@ -186,7 +186,7 @@ bool Admissions::any_member() const {
 bool Admissions::note_joined(Rank rank, const Endpoint& endpoint) {
   if (founder_ && founder_->token == endpoint.token) founder_.reset();
   if (!rank_table_ || !rank_table_->note_joined(rank, endpoint)) return false;
-  // A replacement can be let in, and die, before it has said so itself.
+  // A replacement can be let in, and die, before it has reported its admission itself.
   if (owns(rank)) settle_exit(rank);
   return true;
 }

@@ -82,9 +82,9 @@ void Drains::yield_to_spare() {
   if (can_move() && !reason_) on_request(self_.token, {DrainReason::kUnreliable, held_since_});
 }
 
-// If the cut between two hosts lasts, a replacement here will get no further than its predecessor. So the host gives
-// way at once if that costs nothing, because every rank here has lost its work anyway. If some are in groups that still
-// step, it waits to be evicted a second time.
+// If the cut between two hosts lasts, a replacement here will get no further than its predecessor. So the host yields
+// to a spare at once if that costs nothing, because every rank here has lost its work anyway. If some are in groups
+// that still step, it waits to be evicted a second time.
 void Drains::note_cut_off() {
   const Duration since_last = now() - std::exchange(cut_off_at_, now());
   if (since_last > kSameEviction && since_last < kEvictionWindow) return yield_to_spare();

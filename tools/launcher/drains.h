@@ -29,7 +29,8 @@ class Drains {
   // Asks the holder of `host`, which may be this launcher, to drain. The request may be lost, or refused for lack of
   // anywhere to go, so whoever still wants it later asks again.
   void request(HostIndex host, DrainReason reason);
-  // This launcher has been told to go. Returns false if the job cannot move its ranks, so that they must simply end.
+  // This launcher has been sent a signal that ends it. Returns false if the job cannot move its ranks, so that they
+  // must simply end.
   bool leave_on(int signal);
   // The ranks here cannot stay in the job, so this drains the host if a spare is free to take over its index.
   void yield_to_spare();

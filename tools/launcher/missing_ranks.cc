@@ -32,7 +32,8 @@ void MissingRanks::tick() {
   if (!table || parts_.admissions.over() || parts_.shutdown.ending()) return;
   std::vector<Rank> expired;
   for (const auto& [rank, absence] : table->missing()) {
-    // A little early, so that a rank whose own wait has timed out finds the launcher already knowing why it exits.
+    // The deadline is taken a little early, so that a rank whose own wait has timed out finds the launcher already
+    // knowing why it exits.
     if (now() + 2 * kMissingRankReview - absence.since < self_.settings.startup_timeout || given_up_.contains(rank))
       continue;
     const bool host_gone = self_.placement && !self_.placement->held(self_.host_of(rank));

@@ -50,7 +50,7 @@ class MissingRanks {
   const Self& self_;
   Parts parts_;
   std::set<Rank> given_up_;
-  std::set<Rank> lost_;  // those of them that were given up here; the rest exited for want of them
+  std::set<Rank> lost_;  // those of them that were given up here; the rest exited because they needed these
   std::string first_loss_;
   bool awaiting_ = false;
   Time next_reminder_{};

@@ -21,9 +21,10 @@ class Shutdown {
   void end_by_signal(int signal, Tell tell);
   // Another launcher, or the rendezvous, has ended the job.
   void follow(const Ending& ending);
-  // Returns whether a signal came earlier, and if this one is not just an echo of it, kills the ranks.
+  // Returns whether a signal came earlier, and if this one is not just a duplicate of it, kills the ranks.
   bool is_repeated_signal();
-  // The ending will be told second-hand, and the failed rank's own launcher is about to send its exit status.
+  // The ending is known only from a verdict so far, and the failed rank's own launcher is about to send its exit
+  // status.
   void expect_exit_status() { exit_status_due_ = now() + kForExitStatus; }
 
   const std::optional<Ending>& ending() const { return outcome_.first(); }

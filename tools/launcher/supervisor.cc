@@ -152,7 +152,8 @@ void Supervisor::on_eviction(Rank witness, const Eviction& eviction) {
                   self_.host, eviction.peer, self_.host_of(eviction.peer), eviction.loser));
 }
 
-// A relay can wait behind a cut until it heals. If the ranks here have outlived its witness, the job never heard it.
+// A relay can wait behind a cut until it heals. If the ranks here have since declared the verdict's witness failed, the
+// job never heard that verdict.
 void Supervisor::on_relayed(JobId job, const Verdict& verdict, Identity witness) {
   const RankTable* table = parts_.admissions.rank_table();
   if (table && table->job() == job && parts_.admissions.owns(verdict.process.rank) && is_rank(witness.rank) &&
@@ -173,7 +174,7 @@ void Supervisor::on_long_stop(RankProcess& process) {
 }
 
 void Supervisor::on_evicted(RankProcess& process, const Verdict& reason) {
-  if (reason.cause == HALYARD_CAUSE_EXITED) return;  // of its own accord, so its exit status will tell
+  if (reason.cause == HALYARD_CAUSE_EXITED) return;  // it resigned, so its exit status will explain why
   const Rank rank = process.rank();
   parts_.output.events().record("evicted {} rank {} {}", rank, reason.process.rank, describe(reason.cause));
   process.cut_off = reason.cause != HALYARD_CAUSE_PAUSED;

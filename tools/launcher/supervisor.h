@@ -1,4 +1,4 @@
-// Hears what this host's ranks report and how they exit, and decides what each failure means: that a rank is to be
+// Receives what this host's ranks report and how they exit, and decides what each failure means: that a rank is to be
 // replaced, or that the job is to end.
 #pragma once
 

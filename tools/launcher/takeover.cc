@@ -159,7 +159,7 @@ void Takeover::note_former_owners() {
 }
 
 // A host can be cut off after it has started a replacement, and that process can join in the moment between the cut's
-// healing and the spare's own replacement. A few launchers are enough to see to it.
+// healing and the spare's own replacement. It is enough that a few launchers tell the job to evict it.
 void Takeover::fence_if_deposed(Rank rank) {
   const RankTable* table = parts_.admissions.rank_table();
   if (table && parts_.placement.is_coordinator() && !table->is_missing(rank) &&

@@ -8,31 +8,34 @@ namespace halyard::launcher {
 
 // Ending ranks and jobs.
 
-// For a rank that the job has evicted to see its error and print it, before it is killed.
+// Time for a rank that the job has evicted to see its error and print it, before it is killed.
 constexpr Duration kTimeToReportError = 500ms;
-// Beyond the failure timeout, before the launcher itself judges a stopped rank. A verdict normally comes first.
+// How long after the failure timeout the launcher itself declares a stopped rank failed. A verdict normally comes
+// first.
 constexpr Duration kVerdictHeadStart = 1500ms;
-// For ranks to exit after Ctrl-C, and after an abort.
+// Time for ranks to exit after Ctrl-C, and after an abort.
 constexpr Duration kAfterInterrupt = 3s;
 constexpr Duration kAfterAbort = 1s;
 // A signal that is repeated within this counts once, as when it is sent to the launcher and then to its group.
 constexpr Duration kSameSignal = 300ms;
-// For a failed rank's own launcher to send its exit status, which a verdict can outrun.
+// Time for a failed rank's own launcher to send its exit status, which a verdict can outrun.
 constexpr Duration kForExitStatus = 2s;
-// Before saying why a job is ending. Most have ended by then, and their last line says it.
+// The delay before saying why a job is ending. Most have ended by then, and their last line says it.
 constexpr Duration kBeforeExplaining = 1s;
-// Between looks for ranks that are dumping core, and how many ranks one look covers. Each costs about 20 us.
+// The interval between checks for ranks that are dumping core, and how many ranks one check covers. Each costs about 20
+// us.
 constexpr Duration kCoreDumpCheck = 250ms;
 constexpr size_t kRanksPerCoreDumpCheck = 128;
 
 // Replacing ranks.
 
-// Between attempts that fail before they join. It doubles, and the longest keeps recovery prompt once a fault clears.
+// The delay between attempts that fail before they join. It doubles, and the longest keeps recovery prompt once a fault
+// clears.
 constexpr Duration kFirstRestartDelay = 100ms;
 constexpr Duration kLongestRestartDelay = 1s;
-// For the other launchers to confirm that this one still holds its index, if some rank here shows that it does.
+// Time for the other launchers to confirm that this one still holds its index, if some rank here shows that it does.
 constexpr Duration kConfirmationTimeout = 2s;
-// Between looks at the ranks that have failed and not been replaced.
+// The interval between checks of the ranks that have failed and not been replaced.
 constexpr Duration kMissingRankReview = 250ms;
 // A host offers its index to a spare when so many attempts in a row have failed before joining; or when no rank here
 // has managed to join for so long; or when its ranks are cut off on two occasions within the window.
@@ -74,18 +77,18 @@ constexpr Duration kBackupHubLinger = 2s;
 
 // Guests and moves.
 
-// For a spare, or for a lost host to come back, before survivors take its ranks. Guests slow their hosts down, and
-// handing them back costs a checkpoint and a recovery.
+// Time for a spare to arrive, or for a lost host to come back, before survivors take its ranks. Guests slow their hosts
+// down, and handing them back costs a checkpoint and a recovery.
 constexpr Duration kWaitForSpare = 10s;
-// Between attempts to find room for ranks that did not fit.
+// The interval between attempts to find room for ranks that did not fit.
 constexpr Duration kGuestRetry = 2s;
-// The rest is left for the page cache, and for ranks that grow.
+// Guests may use this share of the free memory. The rest is left for the page cache, and for ranks that grow.
 constexpr uint64_t kPercentOfFreeMemoryForGuests = 80;
-// For a checkpoint after SIGTERM. The shortest notice that a cloud gives is 30 s.
+// Time for a checkpoint after SIGTERM. The shortest notice that a cloud gives is 30 s.
 constexpr Duration kPreemptionTimeout = 25s;
-// For the other ranks of a move once the first is ready, since that one's group stands still meanwhile.
+// Time for the other ranks of a move to be ready once the first is, since that one's group stands still meanwhile.
 constexpr Duration kReadyTimeout = 10s;
-// For the others to agree that a signalled host has left. After that they find out from its silence.
+// Time for the other launchers to agree that a signalled host has left. After that they find out from its silence.
 constexpr Duration kLeavingTimeout = 3s;
 // Rank 0's input file is copied to every host if the copies come to no more than this together.
 constexpr size_t kMostInputCopied = 64 * kMiB;

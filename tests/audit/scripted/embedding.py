@@ -17,7 +17,7 @@ def cpu_seconds(pid):
 
 
 @scripted_case("Manners")
-def guest(case):
+def unobtrusive(case):
     """It handles no signal, exports only its C names, and sleeps in a long wait."""
     case.open(f"{READY} wait")
     case.reach("wait")

@@ -23,7 +23,7 @@ def open_overheard(case, script, parts=None, **options):
     return taps
 
 
-def dial(machine, address):
+def connect_from(machine, address):
     with machine.inside():
         caller = socket.socket(socket.AF_UNIX if isinstance(address, str) else socket.AF_INET)
     caller.settimeout(UNPROVEN_SECONDS + 2)
@@ -45,7 +45,7 @@ def hear_out(caller):
 
 def be_refused(case, calls, ranks):
     """Makes each call, of a machine, an address and what to say. `ranks` is the addresses that belong to ranks."""
-    callers = [dial(machine, address) for machine, address, _ in calls]
+    callers = [connect_from(machine, address) for machine, address, _ in calls]
     for caller, (_, _, data) in zip(callers, calls):
         with contextlib.suppress(ConnectionError):
             caller.sendall(data)
@@ -198,7 +198,7 @@ def silent_callers(case, hello):
     [address] = [each.address for each in listeners(case.job.machines[3]) if each.pid == pid and each.kind == "tcp"]
 
     case.faults["flood of silent calls"] += 1
-    callers = [dial(case.job.spare, address) for _ in range(3000)]
+    callers = [connect_from(case.job.spare, address) for _ in range(3000)]
     for caller in callers[::20] * (hello == "begun"):
         caller.send(b"\0")
     case.job.await_(lambda: sockets_from(case.job.spare, pid), "a call to be accepted")
