@@ -18,6 +18,8 @@ class Routes {
   // it from then on. Like a message, this reaches a replacement whose predecessor's failure is unacknowledged. It
   // throws if one of the ranks fails, or if it has to wait and `abort_check` throws.
   void connect(std::span<const Rank> ranks, AbortCheck abort_check = kNoAbortCheck);
+  // Undoes `connect` as far as the failure detector is concerned. See FailureDetector::release.
+  void release(Rank rank) { core_.detector->release(rank); }
   // A pointer to the rank's memory. Null if the rank is on another host, or the address is outside its segment.
   std::byte* pointer_to(Rank rank, Address address);
 

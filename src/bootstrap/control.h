@@ -34,6 +34,8 @@ struct Report {
     kDependencyLost,
     kInSubgroup,
     kMilestone,
+    kRecovered,
+    kGroupUnreachable,
   };
 
   Kind kind{};

@@ -153,6 +153,8 @@ class Launched final : public Bootstrap {
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
   void report_dependency_lost() override { report_reliably({.kind = Report::Kind::kDependencyLost}); }
   void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
+  void report_recovered() override { report_reliably({.kind = Report::Kind::kRecovered}); }
+  void report_group_unreachable() override { report_reliably({.kind = Report::Kind::kGroupUnreachable}); }
 
  private:
   // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.

@@ -17,9 +17,7 @@ ControlExchange::ControlExchange(Agent& agent, const Members& members, const Inc
       parent_(members.parent()),
       children_(members.children()) {
   abort_check_();
-  std::vector<Rank> partners = children_;
-  if (parent_) partners.push_back(*parent_);
-  connect(partners);
+  connect(members.partners());
 }
 
 ControlExchange::~ControlExchange() {

@@ -21,9 +21,14 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent) {
   const Members& members = intern(Members(agent_, std::move(ranks)));
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
-  if (!parent && members.size() < world_->members().size() && !reported_subgroup_.exchange(true))
-    agent_.bootstrap().report_subgroup();
+  if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
   return make(members, mix(members.digest(), tag, parent ? parent->id() : 0), incarnations_for(members), parent);
+}
+
+// The world's tree joins ranks of different groups, and a cut between two of them must not cost either group a member.
+void Groups::note_first_subgroup() {
+  agent_.bootstrap().report_subgroup();
+  for (const Rank partner : world_->members().partners()) agent_.routes().release(partner);
 }
 
 void Groups::destroy(Group* group) {

@@ -42,6 +42,7 @@ class Groups {
               const GroupState* parent = nullptr);
   std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal,
                               const Incarnations& incarnations, const GroupState* parent);
+  void note_first_subgroup();
   std::vector<std::shared_ptr<Group>> living_groups() const;
   const Members& intern(Members&& members);
   std::optional<Incarnations> incarnations_for(const Members& members);
@@ -49,7 +50,7 @@ class Groups {
   GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
 
   Agent& agent_;
-  std::atomic<bool> reported_subgroup_ = false;
+  std::atomic<bool> has_subgroup_ = false;
   Arena arena_;
   mutable std::mutex mutex_;                  // never held while waiting
   std::map<uint64_t, Members> member_lists_;  // by digest

@@ -66,12 +66,14 @@ Incarnations Incarnations::await(Agent& agent, const Members& members, AbortChec
   try {
     agent.waits().wait_for(complete, abort_check, {Activity::kReplacement, {&missing, 1}}, since + timeout);
   } catch (const Error& error) {
-    std::optional<Verdict> verdict = given_up_failure(agent, members);
-    if (!verdict) verdict = unreplaced_failure(agent, members);
+    const std::optional<Verdict> given_up = given_up_failure(agent, members);
+    const std::optional<Verdict> verdict = given_up ? given_up : unreplaced_failure(agent, members);
     if (error.status() != HALYARD_TIMED_OUT || !verdict) throw;
     agent.bootstrap().report_dependency_lost();
-    fail(HALYARD_TIMED_OUT, "rank {} {}, and no replacement came within {} s; see --restarts and {}",
-         verdict->process.rank, describe(verdict->cause), in_seconds(timeout), "HALYARD_STARTUP_TIMEOUT");
+    const std::string when =
+        given_up ? "before the launchers gave the rank up" : fmt::format("within {} s", in_seconds(timeout));
+    fail(HALYARD_TIMED_OUT, "rank {} {}, and no replacement came {}; see --restarts and HALYARD_STARTUP_TIMEOUT",
+         verdict->process.rank, describe(verdict->cause), when);
   }
   return incarnations;
 }

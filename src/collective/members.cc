@@ -54,6 +54,12 @@ std::vector<Rank> Members::children() const {
   return ranks;
 }
 
+std::vector<Rank> Members::partners() const {
+  std::vector<Rank> ranks = children();
+  if (const std::optional<Rank> above = parent()) ranks.push_back(*above);
+  return ranks;
+}
+
 void Members::require(Member member, const char* role) const {
   if (member < 0 || member >= size())
     fail(HALYARD_INVALID_ARGUMENT, "{} is {}, but the group's members are 0 to {}", role, member, size() - 1);

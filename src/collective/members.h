@@ -25,6 +25,7 @@ class Members {
   const Tree& tree() const { return tree_; }
   std::optional<Rank> parent() const;
   std::vector<Rank> children() const;
+  std::vector<Rank> partners() const;  // the children and the parent
 
   // Throws unless `member` is a position in the group. `role` names the argument in the message.
   void require(Member member, const char* role) const;

@@ -87,6 +87,8 @@ void Recovery::run() {
       if (error.status() != HALYARD_MISMATCH && !incarnations_.failure(agent_, group_.members()))
         state_.close_round(round_);
       if (error.status() == HALYARD_MISMATCH && error.verdict().cause != HALYARD_CAUSE_LEFT) state_.note_mismatch();
+      // Only connecting has a deadline here.
+      if (error.status() == HALYARD_TIMED_OUT) agent_.bootstrap().report_group_unreachable();
       throw;
     } catch (const std::exception&) {
       state_.close_round(round_);
@@ -102,6 +104,7 @@ void Recovery::run() {
   group_.attachments().retired.clear();
   HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
   state_.restore(incarnations_, round_);
+  agent_.bootstrap().report_recovered();
 }
 
 void Recovery::await_replacements() {

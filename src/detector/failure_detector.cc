@@ -9,6 +9,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "detector/datagram_socket.h"
 #include "detector/local_monitor.h"
@@ -25,6 +26,7 @@ struct FailureDetector::Inbox {
   };
 
   std::map<Identity, DataPeer> data_peers;
+  std::set<Rank> released;  // applied after `data_peers`
   std::map<Identity, Time> heard;
   std::optional<std::vector<Backlog>> backlogs;
   std::optional<Time> congested_until;
@@ -141,6 +143,7 @@ class FailureDetector::Running {
     const Time time = now();
     for (const auto& [peer, how] : inbox.data_peers)
       membership.monitor_data_peer(peer, how.lasting, how.grace_until, time);
+    for (const Rank rank : inbox.released) membership.release(rank);
     if (inbox.backlogs) stalls_.set_backlogs(std::move(*inbox.backlogs), time);
     stalls_.poll(membership);
     if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
@@ -223,7 +226,12 @@ void FailureDetector::monitor_data_peer(Identity peer, bool lasting, Time grace_
   running_->post([&](Inbox& inbox) {
     Inbox::DataPeer& request = inbox.data_peers[peer];
     request = {request.lasting || lasting, std::max(request.grace_until, grace_until)};
+    if (lasting) inbox.released.erase(peer.rank);
   });
+}
+
+void FailureDetector::release(Rank rank) {
+  running_->post([&](Inbox& inbox) { inbox.released.insert(rank); });
 }
 
 void FailureDetector::heard(Identity peer, Time when) {

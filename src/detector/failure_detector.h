@@ -53,6 +53,9 @@ class FailureDetector {
   // Monitors a peer that this process exchanges data with: for a few seconds, or for good if `lasting`. If the peer has
   // never been heard from, its silence does not count before `grace_until`.
   void monitor_data_peer(Identity peer, bool lasting, Time grace_until);
+  // Stops treating a rank as a data peer, until it is next named as a lasting one. A cut between the two then evicts
+  // one of them only if it stalls data.
+  void release(Rank rank);
   // A frame came from `peer` at `when`, which is a sign of life.
   void heard(Identity peer, Time when);
   // Every peer that has owed an acknowledgement for longer than `thresholds::ping_after`. Each list replaces the last.

@@ -44,8 +44,9 @@ void Evaluator::suspect(Time now) {
 bool Evaluator::needs(const PeerState& peer, Time now) const {
   const HostIndex host = view_.host_of(peer.id.rank);
   if (host == view_.host_of(own_rank_)) return true;
-  if (finalizing() && view_.living_count() == view_.size()) return false;
-  return peers_.needs_host(host, now) || stalled_since(peer, now) != kNever;
+  // The final barrier can go round a cut, unless a rank is missing. The intact groups then meet on their own trees.
+  if (finalizing()) return view_.living_count() < view_.size() && peers_.needs(peer.id, now);
+  return peers_.needs(peer.id, now) || stalled_since(peer, now) != kNever;
 }
 
 bool Evaluator::finalize_is_blocked(Time now) const {

@@ -20,6 +20,20 @@ void FenceBarrier::arrive(Rank rank) {
   bits_[rank / 8] |= bit;
   ++arrived_;
   HALYARD_ASSERT(arrived_ <= view_.living_count());
+  if (!unfenced_from_.empty()) unfenced_from_[rank] = view_.holder(rank).incarnation + 1;
+}
+
+void FenceBarrier::begin_wait() {
+  unfenced_from_.assign(view_.size(), 0);
+  bits_.clear();  // so that ranks which have already arrived in this view are counted when they are next gossiped
+  arrived_ = 0;
+}
+
+bool FenceBarrier::wait_is_over() {
+  HALYARD_ASSERT(!unfenced_from_.empty());
+  for (Rank checked = 0; checked < view_.size(); ++checked, awaited_ = (awaited_ + 1) % view_.size())
+    if (view_.living(awaited_) && view_.holder(awaited_).incarnation >= unfenced_from_[awaited_]) return false;
+  return true;
 }
 
 void FenceBarrier::merge(const Datagram& datagram) {

@@ -1,8 +1,11 @@
 // Tells a joiner that every living process has fenced its predecessor.
 //
 // While any process is joining, heartbeats carry a bitmap of the ranks that have acted on every update in the sender's
-// view. Bitmaps for the same view are merged, and a change of view starts a new one. A full bitmap ends the wait of all
-// joiners at once. The bits travel by any route, so a broken link between two observers does not hold them up.
+// view. Bitmaps for the same view are merged, and a change of view starts a new one. One bitmap serves all joiners. The
+// bits travel by any route, so a broken link between two observers does not hold them up.
+//
+// Every view that a joiner holds after its admission has its predecessor's verdict. So it remembers each process that
+// has arrived in any of them, and a process that goes silent after that does not hold it up.
 #pragma once
 
 #include <vector>
@@ -25,7 +28,11 @@ class FenceBarrier {
   void arrive(Rank rank);
   // How many ranks are known to have done so.
   Rank arrived() const { return digest_ == view_.digest() ? arrived_ : 0; }
-  bool complete() const { return arrived() == view_.living_count(); }
+
+  // This process has been admitted as a joiner, and remembers the arrivals from now on.
+  void begin_wait();
+  // Whether every living process has arrived since then.
+  bool wait_is_over();
 
   // Ignores a bitmap for another view.
   void merge(const Datagram& datagram);
@@ -41,6 +48,8 @@ class FenceBarrier {
   uint64_t digest_ = 0;  // of the view that `bits_` is for
   std::vector<uint8_t> bits_;
   Rank arrived_ = 0;
+  std::vector<Incarnation> unfenced_from_;  // in a joiner, by rank: the first incarnation not known to have arrived
+  Rank awaited_ = 0;                        // where `wait_is_over` last stopped, and so where it looks first
 };
 
 }  // namespace halyard

@@ -23,6 +23,7 @@ void Membership::pursue_join(Time now) {
     view_.add(joiner_->request());
     self_ = view_.holder(self_.rank);
     phase_ = Phase::kStarting;
+    barrier_.begin_wait();
     follow_view(now);
   } else if (now >= next_heartbeat_) {
     for (const Joiner::Seed& seed : joiner_->take_seeds(now)) send_join_request(seed, joiner_->request(), now);
@@ -77,6 +78,7 @@ void Membership::handle_join_reply(const Datagram& answer, Time now) {
   if (!joiner_->granted() || !confirmed) return;
   admissions_ += std::exchange(self_, view_.holder(self_.rank)) != self_;
   phase_ = Phase::kCatchingUp;
+  barrier_.begin_wait();
   peers_.to(introducer.rank, now).gossip_until = kNever;
   next_heartbeat_ = now;
 }
@@ -107,7 +109,7 @@ void Membership::finish_starting(Time now) {
   if (replacement_) barrier_.keep_active(clock_.stamp(now) + timing_.alert);
   if (view_.has_changes()) return;
   if (replacement_) {
-    if (!barrier_.complete()) return;
+    if (!barrier_.wait_is_over()) return;
     for (auto& [rank, peer] : peers_) peer.gossip_until = std::min(peer.gossip_until, awake_at_ + timing_.linger);
   } else {
     // If there is already a verdict, start-up ends without the slow observers, so that the caller learns of it in time.

@@ -65,7 +65,8 @@ void Membership::handle_liveness_stamp(Identity process, Time when, Time now) {
 }
 
 void Membership::monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now) {
-  if (is_member()) peers_.monitor_data_peer(process, lasting, grace_until, now);
+  // The final barrier's connections must not undo a release.
+  if (is_member()) peers_.monitor_data_peer(process, lasting && !evaluator_.finalizing(), grace_until, now);
 }
 
 void Membership::leave(Time now) {

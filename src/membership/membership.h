@@ -68,6 +68,7 @@ class Membership {
 
   // See the functions of the same names in detector/failure_detector.h.
   void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
+  void release(Rank rank) { peers_.release(rank); }
   void heard(Identity process, Time when) { peers_.heard(process, when); }
   void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
   void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }

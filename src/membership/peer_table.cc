@@ -8,6 +8,11 @@
 #include "membership/observer_graph.h"
 
 namespace halyard {
+namespace {
+
+std::pair<HostIndex, uint32_t> machine_of(const Endpoint& endpoint) { return {endpoint.host, endpoint.launcher_id}; }
+
+}  // namespace
 
 PeerTable::PeerTable(const Timing& timing, const View& view, Rank own_rank)
     : timing_(timing), view_(view), own_rank_(own_rank), frame_seen_(view.size()) {}
@@ -36,7 +41,7 @@ void PeerTable::follow_graph(Time now, Time grace_until) {
   for (const Rank rank : observers) {
     PeerState& peer = to(rank, now);
     if (!peer.monitored(now)) peer.counts_from = now;
-    if (!peer.fixed && !peer.ever_heard() && !peer.route_is_cut) {
+    if (!peer.fixed && !peer.ever_heard() && !peer.route_is_cut && !was_lately_cut_from(rank, now)) {
       peer.counts_from = std::max(now, grace_until);
       peer.first_contact.await(now + timing_.startup, now);
     }
@@ -53,6 +58,7 @@ std::vector<Identity> PeerTable::prune(Time now) {
     failed.push_back(peer.id);
     return true;
   });
+  for (const auto& [rank, peer] : peers_) note_route(peer, now);
   if (std::exchange(pruned_log_size_, view_.log_size()) == view_.log_size()) return failed;
   for (Rank rank = 0; rank < view_.size(); ++rank)
     if (!view_.living(rank)) frame_seen_[rank] = false;
@@ -88,6 +94,21 @@ bool PeerTable::can_monitor_data_peer(Rank rank, Time now) const {
   return data_hosts < thresholds::kMostMonitoredDataHosts;
 }
 
+// A lost route is remembered after the peer's eviction, since its replacement will start behind the same cut.
+void PeerTable::note_route(const PeerState& peer, Time now) {
+  if (peer.partitioned() && peer.first_contact.deadline() <= now) {
+    lost_routes_[machine_of(view_.endpoint(peer.id.rank))] = now;
+  } else if (!lost_routes_.empty()) {
+    const auto found = lost_routes_.find(machine_of(view_.endpoint(peer.id.rank)));
+    if (found != lost_routes_.end() && peer.heard_at > found->second) lost_routes_.erase(found);
+  }
+}
+
+bool PeerTable::was_lately_cut_from(Rank rank, Time now) const {
+  const auto lost = lost_routes_.find(machine_of(view_.endpoint(rank)));
+  return lost != lost_routes_.end() && now - lost->second < timing_.startup;
+}
+
 // Whether another peer on the same machine used to be heard, and is now suspected.
 bool PeerTable::has_lost_route_to(Rank rank, Time now) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) {
@@ -100,10 +121,12 @@ bool PeerTable::has_lost_route_to(Rank rank, Time now) const {
 void PeerTable::monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now) {
   if (!is_peer(process)) return;
   const Rank rank = process.rank;
-  const bool route_is_cut = has_lost_route_to(rank, now);
+  const bool route_is_cut = has_lost_route_to(rank, now) || was_lately_cut_from(rank, now);
   if (route_is_cut) grace_until = now;
   if (!frame_seen_[rank] && grace_until > now) first_frames_[rank].await(grace_until, now);
   if (lasting && view_.host_of(rank) != view_.host_of(own_rank_)) kept_warm_[view_.host_of(rank)] = rank;
+  if (lasting) released_.erase(rank);
+  if (released_.contains(rank)) return;
   const Time until = lasting ? kNever : now + timing_.linger;
   Time& needed_until = needed_until_[process];
   needed_until = std::max(needed_until, until);
@@ -119,11 +142,15 @@ void PeerTable::monitor_data_peer(Identity process, bool lasting, Time grace_unt
   peer.exchanges_data_until = std::max(peer.exchanges_data_until, until);
 }
 
-bool PeerTable::needs_host(HostIndex host, Time now) const {
-  return std::ranges::any_of(view_.ranks_on(host), [&](Rank rank) {
-    const auto found = needed_until_.find(view_.holder(rank));
-    return found != needed_until_.end() && view_.living(rank) && now < found->second;
-  });
+void PeerTable::release(Rank rank) {
+  released_.insert(rank);
+  needed_until_.erase(view_.holder(rank));
+  if (PeerState* peer = find(view_.holder(rank))) peer->exchanges_data_until = kLongAgo;
+}
+
+bool PeerTable::needs(Identity process, Time now) const {
+  const auto found = needed_until_.find(process);
+  return found != needed_until_.end() && now < found->second;
 }
 
 void PeerTable::heard(Identity process, Time when) {

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <unordered_map>
 #include <vector>
 
@@ -99,6 +100,7 @@ class PeerTable {
 
   // See the functions of the same names in detector/failure_detector.h.
   void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
+  void release(Rank rank);
   void heard(Identity process, Time when);
   void stalled(Identity process, Stall stall, Time now);
   // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
@@ -106,15 +108,17 @@ class PeerTable {
   // Counts every peer's silence from now.
   void restart_timeouts(Time now);
 
-  // Whether this process has used, or has said that it will use, a connection to that host. A partial partition between
-  // two hosts that exchange no data holds up no call, so it evicts nobody.
-  bool needs_host(HostIndex host, Time now) const;
+  // Whether this process has used, or has said that it will use, a connection to that one. A partial partition between
+  // two processes that exchange no data holds up no call, so it evicts neither.
+  bool needs(Identity process, Time now) const;
 
   // The peers that are due a probe, only so that the network keeps its route to their hosts.
   std::vector<Rank> take_keep_warm_due(Time now);
 
  private:
   bool is_peer(Identity process) const { return process.rank != own_rank_ && view_.living(process); }
+  void note_route(const PeerState& peer, Time now);
+  bool was_lately_cut_from(Rank rank, Time now) const;
   bool has_lost_route_to(Rank rank, Time now) const;
   bool can_monitor_data_peer(Rank rank, Time now) const;
 
@@ -126,6 +130,9 @@ class PeerTable {
   std::unordered_map<Rank, FirstContact> first_frames_;  // grace periods for data, by data peer
   std::map<HostIndex, Rank> kept_warm_;
   std::map<Identity, Time> needed_until_;  // of every data peer, whether or not it has an entry
+  std::set<Rank> released_;
+  // When a partial partition was last seen between this process and a machine, by host index and launcher id.
+  std::map<std::pair<HostIndex, uint32_t>, Time> lost_routes_;
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;
 };

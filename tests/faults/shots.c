@@ -40,6 +40,7 @@ int main(int count, char** arguments) {
     status = halyard_recover(group);
     if (status == HALYARD_OK) status = step_until_stopped(group, arguments[2]);
   }
+  if (status == HALYARD_OK) printf("rank %d finished\n", rank);
   if (status == HALYARD_OK) status = halyard_finalize();
   if (status == HALYARD_OK)
     printf("rank %d finalized\n", rank);

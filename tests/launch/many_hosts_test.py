@@ -428,20 +428,30 @@ class Replacing(LaunchTest):
     def test_a_host_whose_only_rank_runs_out_of_restarts_does_not_end_another_group(self):
         self.run_out_of_restarts_in_one_group(hosts=8)
 
-    def test_a_hung_replacement_on_a_host_with_no_subgroup_does_not_end_a_group_elsewhere(self):
-        hang = self.folder / "hang"
+    def lose_a_rank_on_a_host_with_no_subgroup(self, replacement):
+        """Host 0's ranks are a group. Rank 5, of host 1, is killed, and its replacements run that shell command."""
+        broken = self.folder / "broken"
         keywords = {"options": ["--restarts", 1, "--mixed"], "STARTUP_TIMEOUT": "8s", "GRACE": "0"}
         grouped = self.host(0, 2, 8, MEMBER, "groups", self.stop_file, **keywords)
-        other = self.host(1, 2, 8, "sh", "-c", f"[ -e {hang} ] && exec sleep 600; exec {MEMBER} steps {self.stop_file}",
+        other = self.host(1, 2, 8, "sh", "-c", f"[ -e {broken} ] && {replacement}; exec {MEMBER} steps {self.stop_file}",
                           **keywords)
         grouped.wait_for("is stepping", 4)
         other.wait_for("incarnation 0", 4)
-        hang.touch()
+        broken.touch()
         other.signal_rank(5, signal.SIGKILL)
         other.wait_for("the ranks that do not need it carry on")
         self.stop_file.touch()
         self.expect([grouped, other], 1, "lost rank 5, of host 1")
         self.assertEqual(grouped.out.count("has finished"), 4, grouped)
+
+    def test_a_hung_replacement_on_a_host_with_no_subgroup_does_not_end_a_group_elsewhere(self):
+        self.lose_a_rank_on_a_host_with_no_subgroup("exec sleep 600")
+
+    def test_a_host_with_no_subgroup_that_runs_out_of_restarts_does_not_end_a_group_elsewhere(self):
+        self.lose_a_rank_on_a_host_with_no_subgroup(f"exec {MEMBER} crash-replacement")
+
+    def test_replacements_that_keep_failing_before_init_do_not_end_a_group_elsewhere(self):
+        self.lose_a_rank_on_a_host_with_no_subgroup("exit 7")
 
     def test_a_job_of_one_group_that_loses_a_host_for_good_ends_though_its_ranks_are_busy(self):
         launchers = self.hosts(3, 3, MEMBER, "stubborn", options=["--restarts", 1, "--max-guests", 0],

@@ -11,6 +11,7 @@
  *   desert            the last rank exits with status 0 and without finalizing
  *   desert-once FILE  the same, but its replacement and the others then step until FILE exists
  *   no-finalize       every rank exits with status 0 and without finalizing, rank 0 long after the rest
+ *   crash-replacement  a replacement is killed as soon as it has joined
  *   crash, give-up    the last rank is killed, or exits with status 3
  */
 #include <signal.h>
@@ -133,6 +134,8 @@ int main(int argc, char** argv) {
     if (rank == 0) usleep(1500000);
     return 0;
   } else if (strcmp(mode, "crash") == 0 && rank == ranks - 1) {
+    raise(SIGKILL);
+  } else if (strcmp(mode, "crash-replacement") == 0 && incarnation > 0) {
     raise(SIGKILL);
   } else if (strcmp(mode, "give-up") == 0 && rank == ranks - 1) {
     return 3;

@@ -111,6 +111,19 @@ TEST_P(PartialPartition, InsideOneGroupDoesNotHoldUpAReplacementInAnother) {
   expect_a_replacement_joins_promptly();
 }
 
+TEST_P(PartialPartition, EvictsOnlyOneOfThePairThatExchangesData) {
+  Process& one = *trial_.on_hosts({4}).front();
+  Process& other = *trial_.on_hosts({7}).back();
+  world_.start_flow(one, other);
+  world_.run_for(500ms);
+  cut(4, 7);
+  trial_.fault({&one, &other});
+  world_.run_for(10s);
+  EXPECT_NE(one.out.has_value(), other.out.has_value());
+  trial_.finish();
+  EXPECT_EQ(world_.violations, std::vector<std::string>());
+}
+
 TEST_P(PartialPartition, DoesNotEvictInFinalizeAndEndsItOnlyWhenEveryRankHasArrived) {
   Process& straggler = world_.processes[GetParam()];
   for (Process* process : trial_.all_but({&straggler})) process->membership->enter_finalize(world_.now());

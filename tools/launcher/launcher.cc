@@ -29,8 +29,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       shutdown_(loop_, self_, ranks_, output_, rendezvous_, [this](const Ending& ending) { on_shutdown(ending); }),
       restarts_(
           loop_, self_,
-          {ranks_, output_, admissions_, placement_, shutdown_,
-           [this](Rank rank, std::string reason) { missing_ranks_.note_out_of_restarts(rank, std::move(reason)); }}),
+          {ranks_, output_, admissions_, placement_, rendezvous_, shutdown_,
+           [this](Rank rank, std::string reason) { missing_ranks_.note_abandoned(rank, std::move(reason)); }}),
       missing_ranks_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
       takeover_(loop_, self_,
                 {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_,

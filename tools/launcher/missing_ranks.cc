@@ -69,11 +69,13 @@ void MissingRanks::expire(Rank rank) {
   // In a job of one group nothing can carry on, and ranks that are outside the library would never be ended.
   const bool one_group = !parts_.rendezvous.job_has_subgroups();
   if (parts_.admissions.owns(rank)) {
-    // A program that keeps failing before it calls halyard_init would do so on any host.
-    if (history && !history->last.reached_init)
+    // A host with no rank in the job may be cut off, and so ends only itself. But if the last attempt did not even
+    // call halyard_init, the network is not to blame.
+    const bool program_at_fault = history && !history->last.reached_init;
+    if (program_at_fault && one_group)
       return parts_.shutdown.end({.rank = rank, .exit_status = history->first.exit_status, .text = text},
                                  Tell::kEveryHost);
-    if (!parts_.admissions.any_member()) return parts_.shutdown.end({.rank = rank, .text = text}, Tell::kNobody);
+    if (!program_at_fault && !parts_.admissions.any_member()) return parts_.shutdown.end({.rank = rank, .text = text}, Tell::kNobody);
     parts_.restarts.forget(rank);
     parts_.ranks.cancel_start(rank);
     if (RankProcess* process = parts_.ranks.find(rank)) process->dismiss();
@@ -92,7 +94,7 @@ void MissingRanks::expire(Rank rank) {
   give_up(rank);
 }
 
-void MissingRanks::note_out_of_restarts(Rank rank, std::string reason) {
+void MissingRanks::note_abandoned(Rank rank, std::string reason) {
   parts_.output.say(reason + "; the ranks that do not need it carry on");
   parts_.restarts.forget(rank);
   parts_.rendezvous.announce_given_up(rank);

@@ -28,8 +28,8 @@ class MissingRanks {
   void note_awaiting();
   // `rank`, of this host, has exited because a rank that it needs was given up.
   void note_dependency_lost(Rank rank);
-  // `rank`, of this host, has failed and no restart is left for it. It is given up at once.
-  void note_out_of_restarts(Rank rank, std::string reason);
+  // `rank`, of this host, has failed and will not be started again. It is given up at once.
+  void note_abandoned(Rank rank, std::string reason);
   void note_given_up_elsewhere(std::span<const Rank> ranks);
   // This launcher has lost its index.
   void forget();

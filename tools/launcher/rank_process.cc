@@ -50,6 +50,9 @@ void RankProcess::note(const Report& report) {
   has_checkpointed_ |= report.kind == Kind::kCheckpointing;
   ready_to_move_ |= report.kind == Kind::kReadyToMove;
   dependency_lost_ |= report.kind == Kind::kDependencyLost;
+  if (report.kind == Kind::kJoined && report.rank == rank_) awaits_first_recovery_ = report.endpoint.incarnation > 0;
+  group_unreachable_ |= report.kind == Kind::kGroupUnreachable;
+  if (report.kind == Kind::kRecovered) awaits_first_recovery_ = group_unreachable_ = false;
 }
 
 // A member that the launcher has killed did not fail by itself.

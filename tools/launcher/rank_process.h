@@ -59,6 +59,11 @@ class RankProcess {
   // When it started, or last began to wait for a replacement. A process has no work in progress at such a time.
   Time last_idle_at() const { return last_idle_at_; }
   bool dependency_lost() const { return dependency_lost_; }
+  // Whether it is a replacement that has joined the job, and has yet to recover any group.
+  bool awaits_first_recovery() const { return awaits_first_recovery_; }
+  // Whether its latest recovery timed out because it could not connect to a living member.
+  bool group_unreachable() const { return group_unreachable_; }
+  Time started_at() const { return started_at_; }
   // How a member inside a wrapper ended, if that was neither after finalizing nor with status 0.
   struct MemberFailure {
     std::optional<int> exit_status;  // empty if it never called exit, as when a signal killed it
@@ -98,7 +103,8 @@ class RankProcess {
   std::optional<MemberFailure> member_failure_;
   Timer killer_{loop_};
   Timer stop_{loop_};
-  Time last_idle_at_ = now();
+  Time started_at_ = now();
+  Time last_idle_at_ = started_at_;
   bool killed_ = false;
   bool dismissed_ = false;
   int core_signal_ = 0;
@@ -106,6 +112,8 @@ class RankProcess {
   bool has_checkpointed_ = false;
   bool ready_to_move_ = false;
   bool dependency_lost_ = false;
+  bool awaits_first_recovery_ = false;
+  bool group_unreachable_ = false;
   std::optional<int> wait_status_;
 };
 

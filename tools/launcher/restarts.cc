@@ -5,6 +5,10 @@ namespace halyard::launcher {
 void Restarts::replace(Rank rank, Failure failure) {
   History& history = histories_.try_emplace(rank, History{failure, failure}).first->second;
   history.last = failure;
+  if (failure.unreachable_since)
+    failure.unreachable_since = unreachable_since_.try_emplace(rank, *failure.unreachable_since).first->second;
+  else if (failure.counts)
+    unreachable_since_.erase(rank);
   Duration delay{};
   if (!failure.counts)
     delay = std::min(kFirstRestartDelay * (1 << std::min(history.attempts++, 8U)), kLongestRestartDelay);
@@ -25,6 +29,7 @@ void Restarts::note_awaited() {
 void Restarts::forget(Rank rank) {
   pending_.erase(rank);
   histories_.erase(rank);
+  unreachable_since_.erase(rank);
   if (pending_.empty()) confirming_ = false;
 }
 
@@ -78,7 +83,14 @@ void Restarts::review() {
 void Restarts::start_or_end(Rank rank, const Failure& failure) {
   const std::string what = fmt::format("rank {} {}", rank, failure.account);
   const unsigned most = self_.options.restarts;
-  if (!failure.counts) {
+  if (failure.unreachable_since) {
+    const Duration timeout = self_.settings.startup_timeout;
+    if (now() - *failure.unreachable_since >= timeout)
+      return stop_replacing(rank, failure,
+                            fmt::format("rank {} could not reach its group for {:g}s (HALYARD_STARTUP_TIMEOUT){}", rank,
+                                        in_seconds(timeout), failure.location));
+    parts_.output.say(fmt::format("{} before it had recovered; trying again{}", what, failure.location));
+  } else if (!failure.counts) {
     const History* history = history_of(rank);
     if (history && std::has_single_bit(history->attempts))  // so as not to fill the log
       parts_.output.say(fmt::format("{} before it joined; trying again (attempt {}){}", what, history->attempts + 1,
@@ -90,14 +102,21 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
   } else {
     const std::string first =
         first_failure_ == what || first_failure_.empty() ? "" : "; the first failure here was that " + first_failure_;
-    const std::string text = what + ", and no restarts are left" + failure.location + first;
-    // A host that is cut off as a whole cannot speak for the job, which may yet find its ranks another place.
-    const bool isolated = failure.cut_off && !parts_.admissions.any_member();
-    if (has_subgroups_ && parts_.admissions.in_job(rank) && !isolated) return parts_.give_up(rank, text);
-    return parts_.shutdown.end({.rank = rank, .exit_status = failure.exit_status, .text = text},
-                               failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
+    return stop_replacing(rank, failure, what + ", and no restarts are left" + failure.location + first);
   }
   parts_.ranks.start(rank);
+}
+
+// If the job has a group that is smaller than itself, only the rank is given up, since that group may not need it.
+void Restarts::stop_replacing(Rank rank, const Failure& failure, const std::string& reason) {
+  // A host that is cut off as a whole cannot speak for the job, which may yet find its ranks another place. But one
+  // whose replacements keep being admitted is in touch with a majority.
+  const bool may_be_isolated = failure.cut_off && !failure.unreachable_since;
+  if (parts_.rendezvous.job_has_subgroups() && parts_.admissions.in_job(rank) &&
+      (!may_be_isolated || parts_.admissions.any_member()))
+    return parts_.give_up(rank, reason);
+  parts_.shutdown.end({.rank = rank, .exit_status = failure.exit_status, .text = reason},
+                      may_be_isolated ? Tell::kNobody : Tell::kEveryHost);
 }
 
 }  // namespace halyard::launcher

@@ -3,6 +3,9 @@
 // A rank that had joined the job is replaced at once, and uses one of the restarts. An attempt that exits before it
 // joins uses none, since the fault is then usually the host's or the network's, and will pass. Such attempts are spaced
 // further and further apart, until the rank has been missing for the start-up timeout (see missing_ranks.h).
+//
+// A replacement that joins, and is cut off from its group before it has recovered, uses no restart either. When that
+// has gone on for the start-up timeout the rank is given up, so that other groups do not wait for it in finalize.
 #pragma once
 
 #include "launcher/admissions.h"
@@ -20,6 +23,8 @@ struct Failure {
   bool cut_off = false;          // evicted for the network's fault, and not for a pause
   bool reached_init = true;      // it got as far as calling halyard_init
   bool only_if_awaited = false;  // it exited with status 0, perhaps along with every other rank
+  // When the process started, if it failed because the network kept it from recovering with its group.
+  std::optional<Time> unreachable_since{};
 };
 
 class Restarts {
@@ -29,6 +34,7 @@ class Restarts {
     Output& output;
     Admissions& admissions;
     PlacementService& placement;
+    rendezvous::Rendezvous& rendezvous;
     Shutdown& shutdown;
     std::function<void(Rank, std::string reason)> give_up;
   };
@@ -38,9 +44,6 @@ class Restarts {
   void replace(Rank rank, Failure failure);
   // Some rank of the job is waiting for a replacement.
   void note_awaited();
-  // A rank here is in a group that is smaller than the job. Running out of restarts then gives up the failed rank, and
-  // does not end the job, since other groups may not need that rank.
-  void note_subgroup() { has_subgroups_ = true; }
   void note_joined(Rank rank) { histories_.erase(rank); }
   // The rank is no longer this host's to replace.
   void forget(Rank rank);
@@ -67,15 +70,16 @@ class Restarts {
 
   void review();
   void start_or_end(Rank rank, const Failure& failure);
+  void stop_replacing(Rank rank, const Failure& failure, const std::string& reason);
 
   const Self& self_;
   Parts parts_;
   std::map<Rank, Pending> pending_;
   std::map<Rank, History> histories_;
+  std::map<Rank, Time> unreachable_since_;  // of the first in an unbroken series of such failures
   std::string first_failure_;
   unsigned used_ = 0;
   bool confirming_ = false;
-  bool has_subgroups_ = false;
   Timer timer_;
 };
 

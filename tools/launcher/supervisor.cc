@@ -49,6 +49,12 @@ Failure explain_exit(const RankProcess& process, int wait_status, PmiServer::Use
   return failure;
 }
 
+// A replacement that has run for long without recovering may belong to a program that never recovers.
+bool could_not_reach_group(const RankProcess& process, Duration startup_timeout) {
+  return process.group_unreachable() ||
+         (process.cut_off && process.awaits_first_recovery() && now() - process.started_at() < startup_timeout);
+}
+
 }  // namespace
 
 void Supervisor::on_report(RankProcess& process, const Report& report, const Fd& attachment) {
@@ -85,8 +91,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kAwaitingReplacement:
       return parts_.missing_ranks.note_awaiting();
     case Report::Kind::kInSubgroup:
-      parts_.rendezvous.announce_subgroup();
-      return parts_.restarts.note_subgroup();
+      return parts_.rendezvous.announce_subgroup();
     case Report::Kind::kMilestone:
       return parts_.output.events().record("{} {} {}", name_of(report.milestone), rank, report.step);
     case Report::Kind::kCheckpointing:
@@ -96,6 +101,8 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kStarting:
     case Report::Kind::kExiting:
     case Report::Kind::kDependencyLost:
+    case Report::Kind::kRecovered:
+    case Report::Kind::kGroupUnreachable:
       return;  // the process itself keeps these
   }
 }
@@ -256,6 +263,8 @@ void Supervisor::on_exit(RankProcess& process, int wait_status, PmiServer::Use p
   failure.location = location_of(process.member_pid(), self_.host);
   failure.counts = !needed || process.was_member || process.fault == describe(HALYARD_CAUSE_PAUSED) ||
                    failure.only_if_awaited || !admissions.rank_table();
+  if (needed && could_not_reach_group(process, self_.settings.startup_timeout))
+    failure.unreachable_since = process.started_at();
   // MPI has no way to take a replacement.
   on_failure(
       process, failure,

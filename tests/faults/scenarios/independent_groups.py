@@ -1,6 +1,7 @@
 """One part of the job stays broken, and the groups that do not need it must go on."""
 
 import os
+import re
 import signal
 import time
 
@@ -73,4 +74,45 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
     (job.folder / "stop").touch()
     job.await_matches(r"rank \d+ finalized", ranks, 30)
     job.await_exit(30)
+    expect(job.output().count("incarnation 1 steps") == 1, f"a healthy rank was replaced:\n{job.output()}")
     return {"seconds_to_step_again": seconds, "ranks_replaced": job.output().count("replacing it")}
+
+
+def _cut_last_group(setting, way, restarts, startup_seconds):
+    """Starts four groups on eight hosts, and cuts the last group's hosts from each other: `both` ways, `up` or `down`."""
+    network = Network(8)
+    job = NetworkJob(setting, network, 8, 16)
+    job.environment["HALYARD_STARTUP_TIMEOUT"] = f"{startup_seconds}s"
+    client = setting.halyard.parents[1] / "tests/bin/faults_shots"
+    job.launch_all("run", "--restarts", restarts, program=[client, 4, job.folder / "stop"])
+    job.await_matches(r"incarnation 0 steps", 16, START_SECONDS)
+    up, down = network.between([network[6]], [network[7]]), network.between([network[7]], [network[6]])
+    network.drop(*{"both": [up, down], "up": [up], "down": [down]}[way])
+    return network, job
+
+
+@scenario()
+def group_stays_cut(setting, way="both", startup_seconds=12):
+    """A group's two hosts stay cut from each other. It is given up after one start-up timeout, however many restarts
+    are left, so the groups that have finished do not wait in halyard_finalize for longer than that."""
+    _, job = _cut_last_group(setting, way, 1000, startup_seconds)
+    cut = time.monotonic()
+    job.await_matches("is evicted", 1, 10)
+    (job.folder / "stop").touch()
+    job.await_exit(startup_seconds + 15, success=False)
+    expect(len(re.findall(r"rank \d+ finished", job.output())) == 12, job.output())
+    for launcher in job.launchers.values():
+        expect(re.search(r"lost ranks? 1[2-5].*could not reach its group", launcher.out.splitlines()[-1]), job.output())
+    return {"seconds_to_end": time.monotonic() - cut}
+
+
+@scenario()
+def group_cut_heals(setting):
+    """While a group's two hosts are cut from each other, each of its recoveries is answered, and uses no restart."""
+    network, job = _cut_last_group(setting, "both", 2, 60)
+    job.await_matches(r"rank 14 .*(replacing it|trying again)", 3, 20)
+    network.heal()
+    job.await_matches(r"rank 14 incarnation [1-9]\d* steps", 1, 30)
+    (job.folder / "stop").touch()
+    job.await_exit(30)
+    return {}
