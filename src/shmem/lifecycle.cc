@@ -10,6 +10,7 @@
 #include "shmem/environment.h"
 #include "shmem/exit.h"
 #include "shmem/pe.h"
+#include "shmem/shared_team.h"
 #include "shmem/thresholds.h"
 
 namespace halyard::shmem {
@@ -75,6 +76,9 @@ bool start(Pe& pe) {
   void* anchor = nullptr;
   if (!register_variables(pe, image) || !report(halyard_alloc(sizeof(Anchor), 0, &anchor))) return false;
   pe.anchor = static_cast<Anchor*>(anchor);
+  // If a PE has failed, or this one is a replacement, the next call that needs the world says so.
+  if (const halyard_status status = agree_on_shared_team(pe); status != HALYARD_PEER_FAILED && !report(status))
+    return false;
 
   if (!pe.program_owns_job) leave_job_at_exit();
   flush_output_by_lines();
@@ -109,8 +113,9 @@ halyard_status recover_world(Pe& pe) {
   const uint64_t next = pe.epoch + 1;
   uint64_t agreed = 0;
   const halyard_status agreement = halyard_allreduce(HALYARD_WORLD, &next, &agreed, 1, HALYARD_UINT64, HALYARD_MAX);
-  if (agreement == HALYARD_OK) pe.epoch = agreed;
-  return agreement;
+  if (agreement != HALYARD_OK) return agreement;
+  pe.epoch = agreed;
+  return agree_on_shared_team(pe);  // a replacement may be on another machine
 }
 
 }  // namespace

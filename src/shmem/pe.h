@@ -36,6 +36,7 @@ struct Pe {
 
   Image image;  // empty if the PEs run different executables
   Anchor* anchor = nullptr;
+  std::vector<int> shared_ranks;  // of SHMEM_TEAM_SHARED
 
   std::mutex allocations_mutex;
   std::map<const void*, size_t> allocations;

@@ -1,13 +1,10 @@
 #include "shmem/team.h"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <initializer_list>
 #include <numeric>
 
 #include "shmem/pe.h"
-#include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
@@ -22,23 +19,6 @@ uint64_t mix(std::initializer_list<uint64_t> values) {
     hash ^= hash >> 32;
   }
   return hash;
-}
-
-// The ranks on this host if they can all map each other's heaps, and otherwise only this one. Each must reach the same
-// answer by itself. Given enough address space that depends only on the job's settings, so trying one heap is enough.
-std::vector<int> ranks_sharing_memory(const Pe& pe) {
-  std::vector<int> ranks;
-  int own_host = 0;
-  ok(halyard_host_of(pe.rank, &own_host));
-  for (int rank = 0, host = 0; rank < pe.size; ++rank) {
-    if (ok(halyard_host_of(rank, &host)) && host == own_host) ranks.push_back(rank);
-  }
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) == 0 && limit.rlim_cur / ranks.size() < kAddressBytesPerPe)
-    return {pe.rank};
-  const int other = ranks.front() == pe.rank ? ranks.back() : ranks.front();
-  void* pointer = nullptr;
-  const bool unmappable = halyard_pointer_to(pe.anchor, other, &pointer) == HALYARD_OK && !pointer;
-  return unmappable ? std::vector{pe.rank} : ranks;
 }
 
 }  // namespace
@@ -101,6 +81,11 @@ void Team::renew(uint64_t tag) {
   connected_ = false;
 }
 
+void Team::set_ranks(std::vector<int> ranks, int own_rank) {
+  ranks_ = std::move(ranks);
+  me_ = pe_of(own_rank);
+}
+
 void Teams::create_world(int rank, int size) {
   std::vector<int> ranks(size);
   std::iota(ranks.begin(), ranks.end(), 0);
@@ -118,7 +103,7 @@ void Teams::clear() {
 
 Team& Teams::shared() {
   const std::lock_guard lock(mutex_);
-  if (!shared_) shared_ = std::make_unique<Team>(ranks_sharing_memory(this_pe()), world_->me(), mix({kShared, epoch_}));
+  if (!shared_) shared_ = std::make_unique<Team>(this_pe().shared_ranks, world_->me(), mix({kShared, epoch_}));
   return *shared_;
 }
 
@@ -179,7 +164,10 @@ void Teams::renew(uint64_t epoch) {
   epoch_ = epoch;
   active_sets_.clear();
   world_->renew(mix({kWorld, epoch}));
-  if (shared_) shared_->renew(mix({kShared, epoch}));
+  if (shared_) {
+    shared_->renew(mix({kShared, epoch}));
+    shared_->set_ranks(this_pe().shared_ranks, world_->me());
+  }
   std::map<std::vector<int>, uint64_t> twins;
   for (Team& team : splits_) team.renew(mix({kSplit, epoch, twins[team.ranks()]++}));
 }

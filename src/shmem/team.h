@@ -41,6 +41,8 @@ class Team {
   uint64_t next_child_tag();
   // Drops the group, so that the next collective makes one under the new tag.
   void renew(uint64_t tag);
+  // Only while the team has no group.
+  void set_ranks(std::vector<int> ranks, int own_rank);
 
   int num_contexts = 0;
 

@@ -28,4 +28,5 @@ endforeach()
 halyard_job_test(shmem.alltoall.relayed RANKS 67 COMMAND $<TARGET_FILE:shmem_families> alltoall)
 set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 
-halyard_python_tests(shmem jobs_test.py Lifecycle Failure Recovery)
+halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
+set_tests_properties(shmem.AddressLimit PROPERTIES LABELS unsanitized) # a sanitizer needs terabytes of address space

@@ -102,6 +102,11 @@ class Lifecycle(Case):
             self.ends(Job(1, "lifecycle", "misuse", mistake), 1, reason)
 
 
+class AddressLimit(Case):
+    def test_pes_with_different_limits_agree_on_the_shared_team(self):
+        self.ends(Job(3, "lifecycle", "uneven-limit"), 0)
+
+
 class Failure(Case):
     def is_answered(self, fault, call, path):
         job = Job(4, "victim", fault, call, **PATHS[path])

@@ -2,6 +2,7 @@
 #include <halyard.h>
 #include <mpp/shmem.h>
 #include <string.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -95,6 +96,16 @@ static void maps_variables(void) {
   shmem_finalize();
 }
 
+/* Only PE 1 has a limit on its address space, which leaves room for no other PE's heap. */
+static void uneven_limit(void) {
+  const struct rlimit limit = {(rlim_t)30 << 30, (rlim_t)30 << 30};
+  const char* rank = getenv("HALYARD_RANK");
+  if (rank && atoi(rank) == 1) CHECK(setrlimit(RLIMIT_AS, &limit) == 0);
+  shmem_init();
+  CHECK(shmem_team_sync(SHMEM_TEAM_SHARED) == 0 && shmem_team_n_pes(SHMEM_TEAM_SHARED) == 1);
+  shmem_finalize();
+}
+
 static void say_goodbye(void) {
   shmem_finalize();
   printf("PE %d ran its exit handler\n", shmem_my_pe());
@@ -148,6 +159,8 @@ int main(int argc, char** argv) {
     forks();
   } else if (strcmp(how, "maps-variables") == 0) {
     maps_variables();
+  } else if (strcmp(how, "uneven-limit") == 0) {
+    uneven_limit();
   } else if (strcmp(how, "global-exit") == 0) {
     global_exit(atoi(argument));
   } else if (strcmp(how, "heap-size") == 0) {
