@@ -22,6 +22,7 @@ class LocalPeer {
         wait_queue_(mapped_->wait_queue()),
         writer_guard_(mapped_->writer_guard(writer_guard)),
         token_(token),
+        sparse_data_(mapped_->sparse_data()),
         guard_index_(writer_guard) {}
   // This process itself, all of whose registered regions can be reached.
   LocalPeer(const Segment& own, const Regions& regions, uint64_t token)
@@ -38,6 +39,11 @@ class LocalPeer {
   bool holds(Address address) const { return address.shareable() || own_regions_ || mapped_->holds(address); }
   std::byte* locate(Address address, uint64_t bytes) const {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
+  }
+
+  // See Segment::sparse_data.
+  bool is_sparse(const std::byte* located) const {
+    return reinterpret_cast<uintptr_t>(located) - reinterpret_cast<uintptr_t>(sparse_data_.data()) < sparse_data_.size();
   }
 
   // Wakes the peer's threads whose words may now hold what they wait for. After a poll of this process's own network,
@@ -88,6 +94,7 @@ class LocalPeer {
   WaitQueue& wait_queue_;
   WriterGuard& writer_guard_;
   uint64_t token_;
+  ByteSpan sparse_data_;
   CopyTrial trial_;
   uint32_t guard_index_ = 0;
   std::atomic<bool> releasing_{false};

@@ -30,6 +30,14 @@ std::byte* locate_in(const LocalPeer& peer, Address address, size_t bytes) {
   return found;
 }
 
+// Call this before entering the peer's writer guard.
+std::byte* locate_for_writing(const LocalPeer& peer, Address address, size_t bytes) {
+  std::byte* found = locate_in(peer, address, bytes);
+  if (peer.is_sparse(found)) [[unlikely]]
+    SharedData::fill_holes({found, bytes});
+  return found;
+}
+
 void apply_signal(std::byte* word, const Signal* signal) {
   if (signal) update_word(word, 8, static_cast<halyard_atomic_op>(signal->op), signal->value, 0);
 }
@@ -40,6 +48,12 @@ ByteView local_block(const std::byte* source, const halyard_strides& strides, si
 
 size_t remote_offset(const halyard_strides& strides, size_t i, size_t j) {
   return i * strides.remote_stride[0] + j * strides.remote_stride[1];
+}
+
+void fill_holes_under_blocks(const std::byte* target, const halyard_strides& strides) {
+  for (size_t j = 0; j < strides.count[1]; ++j)
+    for (size_t i = 0; i < strides.count[0]; ++i)
+      SharedData::fill_holes({target + remote_offset(strides, i, j), strides.block_bytes});
 }
 
 }  // namespace
@@ -81,8 +95,8 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   core_.recorder.note_put(rank, target, source.size(), word_of(signal));
   LocalPeer* peer = routes_.route(context, rank, target, word_of(signal));
   if (!peer) return put_as_frames(context, rank, target, source, signal, buffer);
-  std::byte* to = locate_in(*peer, target, source.size());
-  std::byte* word = signal ? locate_in(*peer, signal->word, 8) : nullptr;
+  std::byte* to = locate_for_writing(*peer, target, source.size());
+  std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
     const auto copy = [&](bool stream) { stream ? stream_whole_words(to, source) : store_whole_words(to, source); };
     working_set_.store_outgrows_cache(to, source.size()) ? copy(true) : peer->trial().run(source.size(), copy, now);
@@ -144,7 +158,8 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
 
   const size_t extent = remote_offset(strides, strides.count[0] - 1, strides.count[1] - 1) + strides.block_bytes;
   std::byte* to = locate_in(*peer, target, extent);
-  std::byte* word = signal ? locate_in(*peer, signal->word, 8) : nullptr;
+  if (peer->is_sparse(to)) fill_holes_under_blocks(to, strides);
+  std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
     for (size_t j = 0; j < strides.count[1]; ++j)
       store_blocks(to + remote_offset(strides, 0, j), local_block(source, strides, 0, j).data(),
@@ -214,7 +229,7 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
   core_.recorder.note_atomic(rank, atomic.word, atomic.width, atomic.op != HALYARD_ATOMIC_READ);
   if (atomic.op == HALYARD_ATOMIC_READ && rank == core_.self.rank) progress_.assist();
   if (LocalPeer* peer = routes_.route(context, rank, atomic.word)) {
-    std::byte* word = locate_in(*peer, atomic.word, atomic.width);
+    std::byte* word = locate_for_writing(*peer, atomic.word, atomic.width);
     uint64_t old = 0;
     inside_guard(*peer, [&] { old = update_word(word, atomic.width, atomic.op, atomic.operand, atomic.expected); });
     if (fetched) std::memcpy(fetched, &old, atomic.width);

@@ -91,8 +91,12 @@ void Segment::release(uint32_t own_guard) {
   syscall(SYS_mremap, copy, kControlBytes, kControlBytes, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_.data());
 }
 
+ByteSpan Segment::sparse_data() const {
+  return contents().first(sizes_.shared_data > thresholds::kMostSharedDataCopiedWholeBytes ? sizes_.shared_data : 0);
+}
+
 void Segment::make_private(const Fd& file) {
-  shared_data_.make_private(file);
+  shared_data_.make_private(file, !sparse_data().empty());
   for (size_t at = kControlBytes + sizes_.shared_data; at < mapping_.size(); at += thresholds::kPrivateCopyPieceBytes) {
     const size_t bytes = std::min(thresholds::kPrivateCopyPieceBytes, mapping_.size() - at);
     auto* copy = static_cast<std::byte*>(mmap(nullptr, bytes, kReadWrite, kZeros, -1, 0));

@@ -59,6 +59,10 @@ class Segment {
                   control().shared_data_offset.load(std::memory_order_relaxed) + address.offset(), bytes);
   }
 
+  // The shared data if `make_private` would skip its holes, and otherwise nothing. A writer must fill the holes that it
+  // is about to write to before it enters its guard, since it may be stopped inside.
+  ByteSpan sparse_data() const;
+
   // For a failed peer's segment: replaces its contents by private zeros, so that no store reaches the peer. The
   // addresses stay valid, since another thread may be half way through a copy.
   void detach();

@@ -21,6 +21,8 @@
 namespace halyard {
 namespace {
 
+constexpr size_t kSmallestPageBytes = 4 * kKiB;
+
 // What the fork handlers need. It is written only while the process has one thread.
 struct Moved {
   ByteSpan pages;
@@ -166,13 +168,22 @@ SharedData::SharedData(ByteSpan memory, const Fd& file, size_t offset) : offset_
 
 // Copying and then swapping, as for the heap, would lose what the program's threads wrote in between. Mapping the same
 // file privately is atomic.
-void SharedData::make_private(const Fd& file) const {
+void SharedData::make_private(const Fd& file, bool skip_holes) const {
   if (pages_.empty()) return;
   made_private = true;
   if (syscall(SYS_mmap, pages_.data(), pages_.size(), long{PROT_READ | PROT_WRITE},
               long{MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE}, long{file.get()}, offset_) == -1)
     fail_errno("take the program's variables out of shared memory");
-  for (size_t at = 0; at < pages_.size(); at += getpagesize()) copy_on_write(&pages_[at]);
+  const auto copy = [&](size_t offset, size_t bytes) {
+    for (size_t at = offset; at < offset + bytes; at += getpagesize()) copy_on_write(&pages_[at]);
+  };
+  skip_holes ? for_each_extent(file.get(), offset_, pages_.size(), copy) : copy(0, pages_.size());
+}
+
+[[gnu::no_sanitize_thread]] void SharedData::fill_holes(ByteView memory) {
+  const auto* bytes = reinterpret_cast<const volatile char*>(memory.data());
+  for (size_t at = 0; at < memory.size(); at += kSmallestPageBytes) static_cast<void>(bytes[at]);
+  if (!memory.empty()) static_cast<void>(bytes[memory.size() - 1]);
 }
 
 }  // namespace halyard

@@ -19,8 +19,11 @@ class SharedData {
   SharedData(ByteSpan memory, const Fd& file, size_t offset);
 
   ByteSpan pages() const { return pages_; }
-  // Makes the pages private again, out of reach of whoever maps the file. Other threads may be using them.
-  void make_private(const Fd& file) const;
+  // Makes the pages private again, out of reach of whoever maps the file. Other threads may be using them. With
+  // `skip_holes`, pages that the file does not yet have stay within reach, so a writer must `fill_holes` first.
+  void make_private(const Fd& file, bool skip_holes) const;
+  // Reads from each page of a shared mapping, which makes the file allocate it.
+  static void fill_holes(ByteView memory);
 
  private:
   ByteSpan pages_;

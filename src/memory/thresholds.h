@@ -8,6 +8,10 @@
 
 namespace halyard::thresholds {
 
+// Shared data of up to this size is copied whole when it is made private, which takes some tens of milliseconds. In
+// larger data only the pages in use are copied, for which each put to it must first read from the pages that it writes.
+constexpr size_t kMostSharedDataCopiedWholeBytes = 32 * kMiB;
+
 // Sizes of a segment. They cost address space, and no memory until they are touched.
 
 // Enough for the ranks of most programs, and small enough that one process can map 4,096 segments in 47 address bits.

@@ -148,6 +148,12 @@ void ForkedJob::meet() const {
   await_that([&] { return shared_->arrivals >= everyone; });
 }
 
+long resident_mebibytes() {
+  long pages = 0;
+  std::ifstream("/proc/self/statm") >> pages >> pages;
+  return pages * getpagesize() >> 20;
+}
+
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body) {
   const pid_t child = fork_with(settings);
   if (child == 0) body(), _exit(0);

@@ -67,6 +67,8 @@ class ForkedJob {
   std::vector<bool> reaped_;
 };
 
+long resident_mebibytes();  // of this process
+
 // Runs `body` in a child process that has joined nothing.
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body);
 

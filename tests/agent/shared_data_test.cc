@@ -6,7 +6,6 @@
 #include <ucontext.h>
 
 #include <csignal>
-#include <fstream>
 
 #include "agent/forked_job.h"
 
@@ -62,12 +61,6 @@ TEST(SharedData, IsNotMadeByARankThatHasAnotherThreadAndFramesStillReachThatOne)
       [](int rank) {
         if (rank == 1) std::thread(pause).detach();
       });
-}
-
-long resident_mebibytes() {
-  long pages = 0;
-  std::ifstream("/proc/self/statm") >> pages >> pages;
-  return pages * getpagesize() >> 20;
 }
 
 TEST(SharedData, OfManyGibibytesCostsOnlyThePagesThatAreWrittenEvenAtAFork) {

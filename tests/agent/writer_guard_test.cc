@@ -96,6 +96,36 @@ TEST(SharedData, IsMadePrivateAgainstAWriterThatIsStoppedInsideIt) {
   evict_the_owner(job);
 }
 
+// The rest of the put is bound for pages that nobody has touched.
+TEST(SharedData, OfManyGibibytesIsMadePrivateWithoutTouchingThemAll) {
+  constexpr size_t kBytes = size_t{3} << 30;
+  static uint8_t* array;
+  array = static_cast<uint8_t*>(
+      mmap(nullptr, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  ASSERT_NE(array, MAP_FAILED);
+  ForkedJob job(2, kShm.settings, {array, kBytes});
+  job.start([&](int rank) {
+    ASSERT_OK(halyard_register(array, kBytes));
+    auto* word = allocate<uint64_t>(1);
+    uint8_t* buffer = array + kBytes / 2;
+    job.meet();  // so that the writer's failure cannot fail the allocation
+    if (rank == kWriter) {
+      EXPECT_STATUS(put_and_stop_half_way(buffer, word), HALYARD_PEER_FAILED);
+      return;
+    }
+    const long before = resident_mebibytes();
+    ASSERT_STATUS(halyard_wait(word, HALYARD_NE, 0, nullptr, nullptr), HALYARD_PEER_FAILED);
+    EXPECT_LT(resident_mebibytes(), before + 500);
+    job.next_stage();
+    job.await_stage(kWriterIsDone);
+    EXPECT_EQ(buffer[0], 1);
+    EXPECT_TRUE(is_zero({buffer + kHalf, kHalf}));
+  });
+  job.await_pause(kWriter);
+  evict_the_owner(job);
+  munmap(array, kBytes);
+}
+
 // A third rank's exit fails the owner's finalize long before the writer has been silent for 2 s.
 TEST(SharedData, TakesNoStoresOnceFinalizeHasFailed) {
   static uint8_t variables[2 * kHalf];
