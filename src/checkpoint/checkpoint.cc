@@ -134,11 +134,30 @@ void Checkpoint::finish() {
   in_session([&] {
     finish_poll();
     start_poll(UINT64_MAX);
+    await_last_steps();
     finish_poll();
     finish_save();
   });
   // A program that has gone on after one such error has chosen to do without the directory.
   if (reported_disk_error_.word == 0) report_disk_error(disk_error_);
+}
+
+// A member that makes more steps than this one may never reach its next poll. If it is in a collective call, that meets
+// the one made here. If it is in a halo exchange, only the arrival of its strips shows it, which wakes nobody. So the
+// collective call waits on another thread, while this one looks for strips.
+void Checkpoint::await_last_steps() {
+  BackgroundTask meeting(session_, "halyard-poll", [&](Messenger&) { group_.agree({CollectiveCall::kCheckpointLoopEnd}); });
+  try {
+    for (meeting.wait_for(kFailureCheckPeriod); !meeting.is_done(); meeting.wait_for(kFailureCheckPeriod)) {
+      session_->check();
+      const std::lock_guard lock(group_.attachments().mutex);
+      for (const auto& attachment : group_.attachments().living) attachment->require_no_member_ahead();
+    }
+  } catch (const std::exception&) {
+    session_->fail(current_error());  // which ends the other thread's wait
+    throw;
+  }
+  meeting.wait();
 }
 
 void Checkpoint::abandon() {

@@ -62,6 +62,7 @@ class Checkpoint {
   // Runs a call that needs an open session. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);
   void end_session();
+  void await_last_steps();
   bool apply(halyard_origin origin);
 
   void start_poll(uint64_t step);

@@ -14,6 +14,9 @@ class Attachment {
   virtual void open(ControlExchange& control) = 0;
   // Called as this process enters halyard_finalize. It must not wait for the other members' programs.
   virtual void on_finalize() {}
+  // Throws HALYARD_MISMATCH if another member has begun a step that this one has not. It is for a member that has made
+  // its last step, and waits for the others to have made theirs.
+  virtual void require_no_member_ahead() const {}
 };
 
 }  // namespace halyard

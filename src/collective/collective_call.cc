@@ -27,6 +27,7 @@ std::string describe_call(const CollectiveCall& call) {
       "halyard_halo_destroy of the group's halo object {}",
       "halyard_init with set_up_despite_failure = {}",
       "halyard_checkpoint_loop or halyard_checkpoint_restore",
+      "halyard_checkpoint_loop at the end of its steps",
       "halyard_finalize",
   };
   static_assert(kPatterns.size() == CollectiveCall::kFinalize + 1);

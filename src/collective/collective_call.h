@@ -26,6 +26,7 @@ struct CollectiveCall {
     kHaloDestroy,        // the object's position among the group's attachments
     kInit,               // whether set-up goes ahead despite a failure
     kCheckpointRestore,  // words, reduction
+    kCheckpointLoopEnd,
     kFinalize,
   };
 

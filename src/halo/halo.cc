@@ -183,6 +183,16 @@ void Halo::check_departures() const {
   }
 }
 
+void Halo::require_no_member_ahead() const {
+  const uint64_t started = step_ + is_started();
+  const halyard_condition earlier = arrivals()[started % 2].at_least(started / 2 * send_order_.size());
+  if (peek_word(earlier.word, earlier.type) % kDepartureSignal <= earlier.value) return;
+  fail(HALYARD_MISMATCH,
+       "this rank has ended its steps after {} exchanges, and a halo neighbour has started another; every member must "
+       "make the same number of steps before it leaves the checkpoint loop",
+       started);
+}
+
 void Halo::accept_strip(size_t index) {
   Edge& edge = edges_[index];
   const size_t set = step_ % 2;

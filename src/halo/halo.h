@@ -31,6 +31,7 @@ class Halo final : public Attachment {
   // Starts afresh at step 0.
   void open(ControlExchange& control) override;
   void on_finalize() override { announce_departure(); }
+  void require_no_member_ahead() const override;
 
   // Chooses the sections that later exchanges carry, which ends the reading of the inboxes. A neighbour that has
   // selected others makes the wait fail.

@@ -171,6 +171,49 @@ TEST_F(Checkpoint, OneMembersOwnErrorEndsItsLoopAndWakesTheOthers) {
   EXPECT_STATUS(halyard_checkpoint_step(checkpoint_, step_), HALYARD_PEER_FAILED);
 }
 
+// The library polls ever more seldom, so after so many steps the other members come to no poll in their next one.
+class MemberThatLeavesTheLoopEarly : public Checkpoint {
+ protected:
+  void run(const std::function<halyard_status()>& make_step) {
+    create({.interval_steps = 1000});
+    ASSERT_TRUE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+    for (; status_ == HALYARD_OK && step_ < (is_early_ ? 40 : 41); ++step_) {
+      status_ = halyard_checkpoint_step(checkpoint_, step_);
+      if (status_ == HALYARD_OK) status_ = make_step();
+    }
+    if (!is_early_) return;
+    EXPECT_FALSE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+    message_ = halyard_last_error()->message;
+  }
+
+  const bool is_early_ = my_rank() == job_size() - 1;
+  std::string message_;
+};
+
+TEST_F(MemberThatLeavesTheLoopEarly, IsToldOfItsHaloNeighboursAndWakesThem) {
+  if (job_size() == 1) GTEST_SKIP();
+  Exchange exchange(group_, torus(group_, 64));
+  run([&] { return exchange.step(step_); });
+  if (is_early_) {
+    EXPECT_EQ(status_, HALYARD_MISMATCH);
+    EXPECT_THAT(message_, HasSubstr("every member must make the same number of steps"));
+  }
+  // Members that are not its neighbours may have completed their last exchange.
+  while (status_ == HALYARD_OK) status_ = exchange.step(step_++);
+  EXPECT_EQ(status_, is_early_ ? HALYARD_MISMATCH : HALYARD_PEER_FAILED);
+  halyard_halo_destroy(exchange.halo());
+}
+
+TEST_F(MemberThatLeavesTheLoopEarly, DoesNotMatchTheOthersCollectiveCall) {
+  if (job_size() == 1) GTEST_SKIP();
+  run([&] { return halyard_barrier(group_); });
+  if (is_early_) {
+    EXPECT_EQ(status_, HALYARD_MISMATCH);
+    EXPECT_THAT(message_, HasSubstr("halyard_checkpoint_loop at the end of its steps"));
+  }
+  EXPECT_THAT(status_, testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
+}
+
 TEST_F(Checkpoint, RefusesMisuse) {
   halyard_checkpoint other = nullptr;
   for (halyard_checkpoint_options options : std::vector<halyard_checkpoint_options>{
