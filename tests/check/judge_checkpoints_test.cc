@@ -121,6 +121,12 @@ TEST_F(JudgeApart, FindsARecoveryThatWaitedForAnotherGroupsFaultToEnd) {
   EXPECT_THAT(findings(), ElementsAre("Apart"));
 }
 
+TEST_F(JudgeApart, FindsARecoveryThatWaitedForAFaultWhichBeganAfterItsOwn) {
+  event(kSecondReplacement, Kind::kResumed).time = 23.1;
+  records.faults.front().at = 15.05;
+  EXPECT_THAT(findings(), Contains("Apart"));
+}
+
 TEST_F(JudgeApart, FindsAGroupThatDidNotFinish) {
   drop(4, Kind::kCompleted);
   EXPECT_THAT(findings(), ElementsAre("Apart"));

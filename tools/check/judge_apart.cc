@@ -126,7 +126,7 @@ void ApartJudge::judge_recovery_from(const Fault& fault) {
   if (!joined_.recovers || !fault.process || !must_fail(fault) || !harms_group(fault) || !is_whole_on_record()) return;
   const UnixTime deadline = fault.at + kAnswerSeconds + kRecoverySeconds;
   const auto is_elsewhere = [&](const Fault& other) {
-    return must_fail(other) && !harms_group(other) && other.at < fault.at && other.until > fault.at;
+    return must_fail(other) && !harms_group(other) && other.at < deadline && other.until > fault.at;
   };
   if (std::ranges::none_of(records_.faults, is_elsewhere)) return;
   const auto resumed_or_done = [&](const ProcessLog* log) {
