@@ -14,7 +14,7 @@ namespace {
 
 class FinalizeBarrier {
  public:
-  explicit FinalizeBarrier(Groups& groups) : agent_(groups.agent()), world_(groups.world()), states_(groups.states()) {}
+  explicit FinalizeBarrier(Groups& groups) : groups_(groups), agent_(groups.agent()), world_(groups.world()), states_(groups.states()) {}
 
   void run(bool replacements_expected);
 
@@ -29,6 +29,7 @@ class FinalizeBarrier {
   void check_membership_changes();
   void refuse_recoveries() const;
 
+  const Groups& groups_;
   Agent& agent_;
   Group& world_;
   const std::vector<GroupState*> states_;
@@ -92,8 +93,9 @@ void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
 }
 
 Incarnations FinalizeBarrier::await_replacements(AbortCheck abort_check) {
+  const Time since = groups_.has_overdue_replacement() ? now() - agent_.settings().startup_timeout : now();
   try {
-    return Incarnations::await(agent_, world_.members(), abort_check, now());
+    return Incarnations::await(agent_, world_.members(), abort_check, since);
   } catch (const Error& error) {
     const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, world_.members());
     if (error.status() != HALYARD_TIMED_OUT || !unreplaced_failure) throw;

@@ -52,6 +52,16 @@ void Groups::wait_until_idle() const {
   for (const auto& group : living_groups()) group->wait_until_idle();
 }
 
+void Groups::note_overdue(Identity failed) {
+  const std::lock_guard lock(mutex_);
+  overdue_ = failed;
+}
+
+bool Groups::has_overdue_replacement() const {
+  const std::lock_guard lock(mutex_);
+  return overdue_ && agent_.view().peer_status(overdue_->rank).incarnation == overdue_->incarnation;
+}
+
 void Groups::announce_finalize() const {
   for (const auto& group : living_groups()) {
     const std::lock_guard lock(group->attachments().mutex);

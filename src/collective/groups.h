@@ -24,6 +24,10 @@ class Groups {
 
   // Calls Group::wait_until_idle on every group.
   void wait_until_idle() const;
+  // A recovery has waited in vain for this process's replacement, and halyard_finalize is not to wait as long again.
+  void note_overdue(Identity failed);
+  // Whether the latest such process has still not been replaced.
+  bool has_overdue_replacement() const;
   // Tells every group's attachments that this process is entering halyard_finalize.
   void announce_finalize() const;
 
@@ -58,6 +62,7 @@ class Groups {
   // because a replacement may ask to recover a group that the other members have destroyed.
   std::map<uint64_t, GroupState> states_;
   std::map<const Group*, Living> living_;
+  std::optional<Identity> overdue_;
   Group* world_ = nullptr;
 };
 

@@ -129,7 +129,9 @@ void Recovery::await_replacements() {
   try {
     incarnations_ = Incarnations::await(agent_, members, no_new_failure, state.since);
   } catch (const Error& error) {
-    if (error.status() == HALYARD_TIMED_OUT) state.unreplaced_failure.reset();  // the caller may choose to wait again
+    if (error.status() != HALYARD_TIMED_OUT) throw;
+    if (state.unreplaced_failure) groups_.note_overdue(state.unreplaced_failure->process);
+    state.unreplaced_failure.reset();  // the caller may choose to wait again
     throw;
   }
 }

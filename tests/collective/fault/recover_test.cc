@@ -118,8 +118,10 @@ TEST(Unreplaced, CallingRecoverAgainDoesNotPutOffTheDeadline) {
   EXPECT_THAT(last_message(), HasSubstr("rank 3"));
   EXPECT_LT(std::chrono::steady_clock::now() - began, 8s);
   EXPECT_GE(std::chrono::steady_clock::now() - began, 5s);
-  // Finalizing would wait for the replacement all over again, and rank 0 must exit while the others still recover.
-  if (my_rank() != 0) expect_blame(halyard_finalize(), 3);
+  // Rank 0 must exit while the others still recover, so finalizing must not wait for the replacement all over again.
+  const auto timed_out = std::chrono::steady_clock::now();
+  expect_blame(halyard_finalize(), 3);
+  EXPECT_LT(std::chrono::steady_clock::now() - timed_out, 3s);
 }
 
 }  // namespace
