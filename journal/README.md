@@ -52,6 +52,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
 | [large-networks](large-networks.md) | What went wrong on hundreds of machines? |
+| [apart](apart.md) | What still let one group's trouble reach the others, and when is a group given up? |
+| [three-hangs](three-hangs.md) | How are a member that stops early, an uneven shared team and a writer stopped in a sparse array dealt with? |
 | [partial-partitions](partial-partitions.md) | Why did one cut between two hosts stop every replacement, and when does a cut evict at all? |
 | [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
 | [slow-hosts](slow-hosts.md) | How is a slow machine told from a host that has more work? |

@@ -43,7 +43,8 @@ class LocalPeer {
 
   // See Segment::sparse_data.
   bool is_sparse(const std::byte* located) const {
-    return reinterpret_cast<uintptr_t>(located) - reinterpret_cast<uintptr_t>(sparse_data_.data()) < sparse_data_.size();
+    return reinterpret_cast<uintptr_t>(located) - reinterpret_cast<uintptr_t>(sparse_data_.data()) <
+           sparse_data_.size();
   }
 
   // Wakes the peer's threads whose words may now hold what they wait for. After a poll of this process's own network,

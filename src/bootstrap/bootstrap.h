@@ -106,8 +106,8 @@ class Bootstrap {
   virtual void report_dependency_lost() {}
   // This process is making a group that is smaller than the job, so the job may have work that outlives a lost rank.
   virtual void report_subgroup() {}
-  // A recovery has succeeded, or has waited out the start-up timeout for a connection to a living member. From these the
-  // launcher learns whether replacing the rank again is of any use.
+  // A recovery has succeeded, or has waited out the start-up timeout for a connection to a living member. From these
+  // the launcher learns whether replacing the rank again is of any use.
   virtual void report_recovered() {}
   virtual void report_group_unreachable() {}
 };

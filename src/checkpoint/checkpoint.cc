@@ -146,7 +146,8 @@ void Checkpoint::finish() {
 // the one made here. If it is in a halo exchange, only the arrival of its strips shows it, which wakes nobody. So the
 // collective call waits on another thread, while this one looks for strips.
 void Checkpoint::await_last_steps() {
-  BackgroundTask meeting(session_, "halyard-poll", [&](Messenger&) { group_.agree({CollectiveCall::kCheckpointLoopEnd}); });
+  BackgroundTask meeting(session_, "halyard-poll",
+                         [&](Messenger&) { group_.agree({CollectiveCall::kCheckpointLoopEnd}); });
   try {
     for (meeting.wait_for(kFailureCheckPeriod); !meeting.is_done(); meeting.wait_for(kFailureCheckPeriod)) {
       session_->check();

@@ -14,7 +14,8 @@ namespace {
 
 class FinalizeBarrier {
  public:
-  explicit FinalizeBarrier(Groups& groups) : groups_(groups), agent_(groups.agent()), world_(groups.world()), states_(groups.states()) {}
+  explicit FinalizeBarrier(Groups& groups)
+      : groups_(groups), agent_(groups.agent()), world_(groups.world()), states_(groups.states()) {}
 
   void run(bool replacements_expected);
 

@@ -18,8 +18,8 @@ bool can_map_all(const Pe& pe, const std::vector<int>& ranks) {
   getrlimit(RLIMIT_AS, &limit);
   if (limit.rlim_cur != RLIM_INFINITY)
     return limit.rlim_cur / ranks.size() >= kAddressBytesPerPe && std::ranges::all_of(ranks, can_map);
-  // With no limit, a heap is out of reach only because of this PE's settings, or because some of the ranks have moved to
-  // another machine. Some PE finds that out if each tries the next.
+  // With no limit, a heap is out of reach only because of this PE's settings, or because some of the ranks have moved
+  // to another machine. Some PE finds that out if each tries the next.
   const auto next = std::ranges::upper_bound(ranks, pe.rank);
   return can_map(next == ranks.end() ? ranks.front() : *next);
 }

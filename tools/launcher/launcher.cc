@@ -27,10 +27,9 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       placement_(loop_, self_, rendezvous_, *this, [this] { on_placement_changed(); }),
       ranks_(loop_, {spawner_, orphan_killer_, input_, output_, pmi_, hooks}, settings.failure_timeout, supervisor_),
       shutdown_(loop_, self_, ranks_, output_, rendezvous_, [this](const Ending& ending) { on_shutdown(ending); }),
-      restarts_(
-          loop_, self_,
-          {ranks_, output_, admissions_, placement_, rendezvous_, shutdown_,
-           [this](Rank rank, std::string reason) { missing_ranks_.note_abandoned(rank, std::move(reason)); }}),
+      restarts_(loop_, self_,
+                {ranks_, output_, admissions_, placement_, rendezvous_, shutdown_,
+                 [this](Rank rank, std::string reason) { missing_ranks_.note_abandoned(rank, std::move(reason)); }}),
       missing_ranks_(loop_, self_, {ranks_, output_, admissions_, restarts_, shutdown_, rendezvous_}),
       takeover_(loop_, self_,
                 {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_,

@@ -75,7 +75,8 @@ void MissingRanks::expire(Rank rank) {
     if (program_at_fault && one_group)
       return parts_.shutdown.end({.rank = rank, .exit_status = history->first.exit_status, .text = text},
                                  Tell::kEveryHost);
-    if (!program_at_fault && !parts_.admissions.any_member()) return parts_.shutdown.end({.rank = rank, .text = text}, Tell::kNobody);
+    if (!program_at_fault && !parts_.admissions.any_member())
+      return parts_.shutdown.end({.rank = rank, .text = text}, Tell::kNobody);
     parts_.restarts.forget(rank);
     parts_.ranks.cancel_start(rank);
     if (RankProcess* process = parts_.ranks.find(rank)) process->dismiss();
