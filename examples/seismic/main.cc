@@ -86,6 +86,8 @@ class Shot {
         raise(SIGKILL);
       }
       solver_.step(step++);
+      if (survey_.log_every > 0 && step % survey_.log_every == 0 && team_.member == 0)
+        say(fmt::format("at step {}, saved step {}", step, checkpoint_info().saved_step));
       if (const int tenths = 10L * step / survey_.steps; tenths > 10L * (step - 1) / survey_.steps)
         say(fmt::format("[{:.<20}] step {} of {}", std::string(2 * tenths, '#'), step, survey_.steps));
     }

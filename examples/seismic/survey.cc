@@ -168,6 +168,9 @@ void add_measuring_options(CLI::App& app, Survey& survey) {
   app.add_option("--time-from", survey.time_from, "Print the steps a second from this step to the last")
       ->check(CLI::NonNegativeNumber)
       ->option_text("STEP");
+  app.add_option("--log-every", survey.log_every, "Print the step and the latest saved checkpoint this often")
+      ->check(CLI::PositiveNumber)
+      ->option_text("STEPS");
   app.add_option("--exchange-every", survey.exchange_every, "With 2, exchange twice as many cells half as often")
       ->check(CLI::Range(1, 2))
       ->option_text("STEPS=1");

@@ -32,6 +32,7 @@ struct Survey {
 
   int exchange_every = 1;     // steps
   int time_from = -1;         // the first step that is timed, if any is
+  int log_every = 0;          // steps from one line of the log to the next; 0 for no log
   int checkpoint_every = 0;   // 0 lets the library choose
   int checkpoint_copies = 0;  // 0 for the library's erasure code
   bool no_checkpoints = false;

@@ -115,7 +115,7 @@ void Wave::finish(int step) {
   const double time = step * survey_.time_step;
   if (computed_.contains(source_)) inject(step, source_, ricker(time - survey_.peak_time(), survey_.frequency));
   for (const NoiseSource& source : noise_sources_) inject(step, source.cell(), source.amplitude(time));
-  for (size_t i = 0; i < receivers_.size(); ++i) trace(i)[step] = *field(step, survey_.receivers[receivers_[i]]);
+  for (size_t i = 0; i < receivers_.size(); ++i) samples(step)[i] = *field(step, survey_.receivers[receivers_[i]]);
   if (step != survey_.snapshot_step()) return;
   for (int x = block_.low[0]; x < block_.high[0]; ++x)
     for (Point p{x, source_[1], 0}; p[2] < survey_.model.size[2]; ++p[2])
@@ -125,7 +125,8 @@ void Wave::finish(int step) {
 Recording Wave::recording() {
   const size_t length = survey_.model.size[0], steps = survey_.steps;
   Recording share{std::vector<float>(survey_.receivers.size() * steps), std::vector<float>(length * depth())};
-  for (size_t i = 0; i < receivers_.size(); ++i) std::copy_n(trace(i), steps, &share.traces[receivers_[i] * steps]);
+  for (size_t step = 0; step < steps; ++step)
+    for (size_t i = 0; i < receivers_.size(); ++i) share.traces[receivers_[i] * steps + step] = samples(step)[i];
   for (int x = std::max(block_.low[0], 0); x < std::min<int>(block_.high[0], length); ++x)
     std::copy_n(snapshot(x), depth(), &share.snapshot[x * depth()]);
   return share;
