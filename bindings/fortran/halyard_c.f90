@@ -60,6 +60,11 @@ module halyard_c
       integer(c_int), value :: rank
       integer(c_int), intent(out) :: host
     end function
+    integer(c_int) function c_current_host_of(rank, host) bind(c, name='halyard_current_host_of')
+      import
+      integer(c_int), value :: rank
+      integer(c_int), intent(out) :: host
+    end function
     integer(c_int) function c_alloc(count, element_bytes, memory) bind(c, name='halyard_fortran_alloc')
       import
       integer(c_int64_t), value :: count

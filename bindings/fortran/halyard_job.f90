@@ -6,7 +6,7 @@ module halyard_job
   private
 
   public :: halyard_init, halyard_finalize, halyard_abort, halyard_rank, halyard_size, halyard_incarnation
-  public :: halyard_init_resilient, halyard_host_of, halyard_is_out
+  public :: halyard_init_resilient, halyard_host_of, halyard_current_host_of, halyard_is_out
 
 contains
 
@@ -69,6 +69,13 @@ contains
     integer, intent(out) :: host
     integer, intent(out), optional :: stat
     call report(c_host_of(rank, host), stat)
+  end subroutine
+
+  subroutine halyard_current_host_of(rank, host, stat)
+    integer, intent(in) :: rank
+    integer, intent(out) :: host
+    integer, intent(out), optional :: stat
+    call report(c_current_host_of(rank, host), stat)
   end subroutine
 
   subroutine halyard_is_out(out, stat)

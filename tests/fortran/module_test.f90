@@ -21,6 +21,9 @@ program module_test
   call expect(number == 0 .and. .not. out, 'the process is a first incarnation, and in')
   call halyard_host_of(right, number)
   call expect(number == 0, 'there is one host')
+  number = -1
+  call halyard_current_host_of(right, number)
+  call expect(number == 0, 'no rank has moved')
   call halyard_alloc(signals, 3)
 
   call sections_are_put_and_got()
