@@ -1,4 +1,6 @@
 """The command line of halyard check. tests/faults runs it in earnest."""
+import json
+import subprocess
 import unittest
 from pathlib import Path
 
@@ -26,6 +28,36 @@ class Command(LaunchTest):
         job = self.check("-n 2 --seconds 200 --faults none")
         (pid,) = until(lambda: job.pids_of(0), "rank 0")
         self.assertEqual(Path(f"/proc/{pid}/comm").read_text(), "halyard\n")
+
+    def test_it_fills_no_disk_of_an_ordinary_size(self):
+        self.expect(self.check("-n 4 --load stencil --faults full-disk --checkpoint-dir /"), 1, "at most 1 GiB")
+
+
+class Limits(LaunchTest):
+    """What a job cannot survive must end as the documents say."""
+
+    def passes(self, arguments):
+        job = self.start([HALYARD, "check", "--json", "--state-bytes", "100KiB", "--strip-bytes", "4KiB", *arguments.split()])
+        self.expect(job, 0)
+        return json.loads(next(line for line in job.out.splitlines() if line.startswith("{")))
+
+    def test_a_loss_beyond_the_level(self):
+        report = self.passes("-n 4 --load stencil --checkpoint-every 5 --faults kill-beyond-level --seconds 7")
+        self.assertGreater(report["restores"]["lost"], 0)
+
+    def test_a_full_disk_and_a_loss_while_it_is_full(self):
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "none", self.folder], capture_output=True).returncode:
+            self.skipTest("this needs root, to mount a small file system")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", self.folder])
+        report = self.passes(f"-n 4 --load stencil --checkpoint-every 5 --checkpoint-dir {self.folder} "
+                             "--faults full-disk,kill-on-full-disk --seconds 10")
+        self.assertGreater(report["disk_errors"], 0)
+        self.assertGreater(report["restores"]["directory"], 0)
+
+    def test_restarts_run_out(self):
+        for arguments in "-n 8 --load stencil", "-n 4 --load stencil", "-n 8 --load puts --bytes 64KiB":
+            report = self.passes(f"{arguments} --restarts 1 --faults kill --seconds 7")
+            self.assertEqual(report["faults"], 2)
 
 
 if __name__ == "__main__":

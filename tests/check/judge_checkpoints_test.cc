@@ -55,6 +55,57 @@ TEST_F(JudgeCheckpoints, AnOlderStepIsExcusedOnlyByLossesBeyondTheLevel) {
   }
 }
 
+TEST_F(JudgeCheckpoints, EveryMemberMustBeToldOfALossBeyondTheLevel) {
+  restore_to(0);
+  second_epoch().members[2].incarnation = 1;
+  const auto tell = [&](size_t log, const char* origin) {
+    for (Event& event : records.logs[log].events)
+      if (event.kind == Kind::kRestored && event.time > 12) event.origin = origin;
+  };
+  for (const size_t log : {size_t{0}, size_t{2}, kReplacement}) tell(log, "lost");
+  EXPECT_THAT(findings(), IsEmpty());
+  tell(0, "memory");
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+  for (const size_t log : {size_t{0}, size_t{2}, kReplacement}) tell(log, "start");
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+}
+
+TEST_F(JudgeCheckpoints, AFullDiskMustNotSpoilTheCheckpointBefore) {
+  add(0, {.kind = Kind::kSaved, .time = 4, .epoch = kFirstEpoch, .step = 50, .level = {.in_directory = true}});
+  second_epoch().members[2].incarnation = 1;
+  restore_to(50);
+  EXPECT_THAT(findings(), IsEmpty());
+  restore_to(0);
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+}
+
+TEST_F(JudgeCheckpoints, AFullDiskIsAnErrorAtEveryMemberAndNothingElseIs) {
+  // Ranks 3, 4 and 5 each have an entry for step 5.
+  const Event error{.kind = Kind::kDiskFull, .time = 6.4, .epoch = kFirstEpoch, .step = 5};
+  for (const size_t log : {3, 4}) add(log, error);
+  records.faults.push_back({.kind = Fault::Kind::kFullDisk, .at = 5, .until = 7});
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+  add(5, error);
+  EXPECT_THAT(findings(), IsEmpty());
+  records.faults.pop_back();
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+}
+
+TEST_F(JudgeCheckpoints, ASaveThatMissesTheDirectoryMustBeFollowedByAnError) {
+  add(3, {.kind = Kind::kSaved, .time = 4, .epoch = kFirstEpoch, .step = 50, .level = {.in_directory = true}});
+  EXPECT_THAT(findings(), IsEmpty());
+  add(3, {.kind = Kind::kSaved, .time = 5, .epoch = kFirstEpoch, .step = 100});
+  EXPECT_THAT(findings(), ElementsAre("Saved"));
+}
+
+TEST_F(JudgeCheckpoints, ARankIsGivenUpExactlyWhenNoRestartIsLeft) {
+  fault().out_of_restarts = true;
+  EXPECT_THAT(findings(), ElementsAre("Restarts"));
+  fault().out_of_restarts = false;
+  event(0, Kind::kEnded).ending = Event::Ending::kNoReplacement;
+  EXPECT_THAT(findings(), ElementsAre("Restarts"));
+}
+
 TEST_F(JudgeCheckpoints, FindsMembersWithDifferentSteps) {
   second_epoch().members[1].step = 200;
   EXPECT_THAT(findings(), ElementsAre("Saved"));

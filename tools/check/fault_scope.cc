@@ -24,11 +24,13 @@ int members_on_machines(const Fault& fault, Range group) {
 }  // namespace
 
 bool may_fail(const Fault& fault) {
+  if (fault.kind == Fault::Kind::kFullDisk) return false;
   return fault.kind != Fault::Kind::kPause || fault.until - fault.at > kHarmlessSeconds;
 }
 
 bool must_fail(const Fault& fault) {
   if (fault.kind == Fault::Kind::kKill) return true;
+  if (fault.kind == Fault::Kind::kFullDisk) return false;
   if (fault.kind == Fault::Kind::kDrain) return false;  // it ends its processes only when they are ready
   return fault.until - fault.at > (fault.kind == Fault::Kind::kPause ? kFatalPauseSeconds : kAnswerSeconds);
 }

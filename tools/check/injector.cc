@@ -9,6 +9,7 @@
 
 #include "base/settings.h"
 #include "base/time.h"
+#include "check/fault_scope.h"
 
 namespace halyard::check {
 namespace {
@@ -29,6 +30,7 @@ std::filesystem::path fault_file(const std::filesystem::path& records, int host)
 Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<Step> schedule)
     : workload_(workload),
       ranks_(job.ranks),
+      restarts_left_(workload.may_run_out_of_restarts ? job.restarts : INT64_MAX),
       schedule_(std::move(schedule)),
       faults_(fault_file(workload.records, workload.host)) {
   const auto ranks = job.block_of(job.host_index);
@@ -62,13 +64,19 @@ void Injector::run() {
   const std::optional<UnixTime> origin = await_origin();
   if (!origin) return;
   const UnixTime began = unix_now();
+  const Step* previous = nullptr;
+  UnixTime at = 0;
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - 1) continue;  // this host is a replacement
-    if (!sleep_until(*origin + step.at)) break;
+    if (restarts_left_ < 0 || !sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
-    carry_out(step);
+    // Kills that are meant to be simultaneous get one time, since an error may name any of their victims.
+    const bool is_simultaneous = previous && previous->at == step.at && step.during == Step::During::kAnything;
+    if (!is_simultaneous) at = unix_now();
+    previous = &step;
+    carry_out(step, at);
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
   // Every call that may rightly take long has the start-up deadline.
@@ -125,7 +133,8 @@ void Injector::await(FunctionRef<bool()> done, double interval) {
 }
 
 // A step is left out if its rank is not at work just then, since the record could not say whom it hit.
-void Injector::carry_out(const Step& step) {
+void Injector::carry_out(const Step& step, UnixTime at) {
+  if (step.action == Step::Action::kFillDisk) return fill_disk(step, at);
   const WorkerPage& page = pages_.at(step.rank);
   const std::lock_guard lock(mutex_);
   const auto child = children_.find(step.rank);
@@ -138,17 +147,22 @@ void Injector::carry_out(const Step& step) {
 
   Fd process(static_cast<int>(syscall(SYS_pidfd_open, child->second, 0)));
   if (!process) return;
-  const UnixTime at = unix_now();
   Fault fault{.kind = step.action == Step::Action::kKill ? Fault::Kind::kKill : Fault::Kind::kPause,
               .name = std::string(step.name),
               .at = at,
               .until = at + step.seconds,
               .process = Process{step.rank, page->incarnation, workload_.host}};
+  fault.out_of_restarts = must_fail(fault) && --restarts_left_ < 0;
   send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
   if (fault.kind == Fault::Kind::kKill)
     faults_.append(fault);
   else
     paused_.emplace(at + step.seconds, Paused{std::move(process), std::move(fault)});
+}
+
+void Injector::fill_disk(const Step& step, UnixTime at) {
+  faults_.append(Fault{.kind = Fault::Kind::kFullDisk, .name = "full-disk", .at = at, .until = at + step.seconds});
+  disk_filler_.emplace(workload_.checkpoint_directory, at + step.seconds);
 }
 
 void Injector::wake_first() {

@@ -8,6 +8,7 @@
 
 #include "base/function_ref.h"
 #include "base/threads.h"
+#include "check/disk_filler.h"
 #include "check/schedule.h"
 #include "launcher/launch.h"
 
@@ -37,16 +38,19 @@ class Injector {
   void await_recovery(int rank);
   void await_restore(int rank);
   void await(FunctionRef<bool()> done, double interval = 0.01);  // gives up after a while
-  void carry_out(const Step& step);
+  void carry_out(const Step& step, UnixTime at);
+  void fill_disk(const Step& step, UnixTime at);
   void wake_first();
   void end_hung_job();
 
   const Workload& workload_;
   int ranks_;
+  int64_t restarts_left_;  // of this launcher, by the faults so far; below 0 once a rank is not to be replaced
   std::vector<Step> schedule_;
   std::map<int, WorkerPage> pages_;
   RecordFile faults_;
   std::multimap<UnixTime, Paused> paused_;
+  std::optional<DiskFiller> disk_filler_;
 
   std::mutex mutex_;
   std::condition_variable ended_;

@@ -10,6 +10,7 @@ Judgement judge(const Records& records, const JudgeOptions& options) {
     judgement.violations.push_back({"Records", "no process left a record"});
   judge_data(records, judgement);
   judge_checkpoints(records, options, judgement);
+  judge_disk(records, options, judgement);
   if (options.faults_known) {
     judge_apart(records, judgement);
     judge_answers(records, options, judgement);

@@ -36,6 +36,7 @@ struct Judgement {
   std::map<std::string, uint64_t> restores;   // by origin, summed over the ranks
   uint64_t restores_that_had_to_succeed = 0;  // by a group that had lost no more than its checkpoint's level allows
   uint64_t clean_drains = 0;                  // with no other fault in the group
+  uint64_t disk_errors = 0;                   // summed over the ranks
   uint64_t apart_checks = 0;
   std::vector<Violation> violations;
   std::vector<std::string> false_failures;
@@ -57,6 +58,7 @@ Judgement judge(const Records& records, const JudgeOptions& options);
 // Its parts, each in a file of that name.
 void judge_data(const Records& records, Judgement& judgement);
 void judge_checkpoints(const Records& records, const JudgeOptions& options, Judgement& judgement);
+void judge_disk(const Records& records, const JudgeOptions& options, Judgement& judgement);
 void judge_apart(const Records& records, Judgement& judgement);
 void judge_answers(const Records& records, const JudgeOptions& options, Judgement& judgement);
 void judge_failures(const Records& records, const JudgeOptions& options, Judgement& judgement);

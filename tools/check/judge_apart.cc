@@ -142,7 +142,8 @@ void ApartJudge::judge_recovery_from(const Fault& fault) {
         fmt::format("did not recover from the {} at {:.3f} while another group's fault lasted", fault.name, fault.at));
 }
 
-// A group is excused by harm to its own hosts that came after it last ran, or by the loss of the majority.
+// A group is excused by harm to its own hosts that came after it last ran, by a loss for which no
+// restart was left, or by the loss of the majority.
 void ApartJudge::judge_finish() {
   if (!joined_.recovers || joined_.group.size() == joined_.job_size || !is_whole_on_record()) return;
   UnixTime last_resumed = 0;
@@ -156,6 +157,7 @@ void ApartJudge::judge_finish() {
   }
   if (std::ssize(completed) == joined_.group.size()) return;
   const auto excuses = [&](const Fault& fault) {
+    if (fault.out_of_restarts) return harms_group(fault);
     return may_fail(fault) && !fault.process && fault.until + kAnswerSeconds > last_resumed && harms_group(fault);
   };
   const auto is_elsewhere = [&](const Fault& fault) { return may_fail(fault) && !harms_group(fault); };

@@ -16,6 +16,8 @@ using Kind = Event::Kind;
 struct EpochSummary {
   const std::vector<Member>* members = nullptr;
   const Event* latest_saved = nullptr;
+  uint64_t latest_in_directory = 0;  // a step
+  std::set<std::string> origins;     // that the members were told
   UnixTime resumed = 0;
   uint64_t first_step = 0;
   uint64_t steps_done = 0;  // the most steps that any member completed, counted from step 0
@@ -28,15 +30,21 @@ std::map<int, Epochs> summarise_by_group(const Records& records) {
     const Event* joined = log.first(Kind::kJoined);
     if (!joined || !log.first(Kind::kRestored)) continue;
     Epochs& epochs = groups[joined->group.first];
+    const Event* restored = nullptr;
     for (const Event& event : log.events) {
-      if (event.kind == Kind::kResumed) {
+      if (event.kind == Kind::kRestored) {
+        restored = &event;
+      } else if (event.kind == Kind::kResumed) {
         EpochSummary& epoch = epochs[event.epoch];
+        if (restored) epoch.origins.insert(restored->origin);
         if (!event.members.empty()) epoch.members = &event.members;
         epoch.resumed = event.time;
         epoch.first_step = event.step;
       } else if (event.kind == Kind::kSaved && event.epoch != 0) {
         const Event*& latest = epochs[event.epoch].latest_saved;
         if (!latest || event.step > latest->step) latest = &event;
+        uint64_t& on_disk = epochs[event.epoch].latest_in_directory;
+        if (event.level.in_directory) on_disk = std::max(on_disk, event.step);
       }
     }
     if (!log.traffic) continue;
@@ -72,6 +80,7 @@ class CheckpointJudge {
   void judge_agreement(uint64_t epoch, const std::vector<Member>& members);
   void judge_holders(uint64_t epoch, const std::vector<Member>& members);
   void judge_survival(const EpochSummary& saved_in, uint64_t epoch, const EpochSummary& restored);
+  void judge_origin(uint64_t epoch, const EpochSummary& restored, bool had_saved, uint64_t in_directory);
   void judge_drain(const EpochSummary& before, uint64_t epoch, const EpochSummary& after);
   void violate(std::string promise, std::string text) {
     judgement_.violations.push_back({std::move(promise), std::move(text)});
@@ -95,14 +104,17 @@ void CheckpointJudge::judge_restores(const ProcessLog& log) {
 void CheckpointJudge::judge_group(const Epochs& epochs) {
   const EpochSummary* saved_in = nullptr;
   const EpochSummary* previous = nullptr;
+  uint64_t in_directory = 0;
   for (const auto& [name, epoch] : epochs) {
     if (epoch.members) {
       judge_agreement(name, *epoch.members);
       judge_holders(name, *epoch.members);
       if (saved_in) judge_survival(*saved_in, name, epoch);
+      judge_origin(name, epoch, saved_in != nullptr, in_directory);
       if (previous && options_.faults_known) judge_drain(*previous, name, epoch);
     }
     if (epoch.latest_saved) saved_in = &epoch;
+    in_directory = std::max(in_directory, epoch.latest_in_directory);
     previous = &epoch;
   }
 }
@@ -139,6 +151,16 @@ void CheckpointJudge::judge_survival(const EpochSummary& saved_in, uint64_t epoc
                                "epoch {} went back to step {}",
                                saved.step, saved.time, saved.level.hosts, saved.level.ranks,
                                saved.level.in_directory ? " and in the directory" : "", epoch, restored.first_step));
+}
+
+// Whatever has been lost, every member is told the same, and the directory's newest checkpoint is still there.
+void CheckpointJudge::judge_origin(uint64_t epoch, const EpochSummary& restored, bool had_saved, uint64_t in_directory) {
+  if (restored.origins.size() > 1)
+    violate("Saved", fmt::format("in epoch {}, the members were told of different origins: {}", epoch, fmt::join(restored.origins, ", ")));
+  if (had_saved && restored.origins.contains("start"))
+    violate("Saved", fmt::format("epoch {} started afresh, and was not told that a checkpoint had been lost", epoch));
+  if (restored.first_step < in_directory)
+    violate("Saved", fmt::format("step {} was reported to be in the directory, but epoch {} went back to step {}", in_directory, epoch, restored.first_step));
 }
 
 // Applies only if drains were the only harm to the group between the two epochs.

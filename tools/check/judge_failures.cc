@@ -56,6 +56,9 @@ FailureJudge::FailureJudge(const Records& records, const JudgeOptions& options, 
     if (ended && ended->ending == Ending::kGaveUp && log.first(Kind::kResumed))
       abandoned_ = std::min(abandoned_, ended->time);
   }
+  // The launcher may then end the other ranks, but not before they have had their answer.
+  for (const Fault& fault : records.faults)
+    if (fault.out_of_restarts) abandoned_ = std::min(abandoned_, fault.at + kAnswerSeconds);
 }
 
 void FailureJudge::claim(const Process& process, UnixTime time, std::string source) {
@@ -153,6 +156,20 @@ void FailureJudge::judge_end(const ProcessLog& log) {
     judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(log.process), ended->message)});
 }
 
+// A rank is given up exactly when its launcher has no restart left.
+void judge_restarts(const Records& records, Judgement& judgement) {
+  const auto last = std::ranges::find_if(records.faults, &Fault::out_of_restarts);
+  const bool ran_out = last != records.faults.end();
+  for (const ProcessLog& log : records.logs) {
+    const Event* ended = log.first(Kind::kEnded);
+    if (ended && ended->ending == Ending::kNoReplacement && (!ran_out || ended->time < last->at))
+      judgement.violations.push_back(
+          {"Restarts", fmt::format("restarts were left, but {} failed in {}", describe(log.process), ended->message)});
+    if (ran_out && last->process && log.process.rank == last->process->rank && log.process > *last->process)
+      judgement.violations.push_back({"Restarts", fmt::format("{} joined though no restart was left", describe(log.process))});
+  }
+}
+
 // Membership gives each incarnation to one process, so two spares that both took a rank would show here.
 void judge_identities(const Records& records, Judgement& judgement) {
   std::set<Process> joined;
@@ -171,6 +188,7 @@ void judge_failures(const Records& records, const JudgeOptions& options, Judgeme
   }
   judge.judge_claims();
   judge_identities(records, judgement);
+  judge_restarts(records, judgement);
 }
 
 }  // namespace halyard::check

@@ -27,17 +27,20 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Event::Kind, {{Event::Kind::kStarted, "started"},
                                            {Event::Kind::kRestored, "restored"},
                                            {Event::Kind::kSaving, "saving"},
                                            {Event::Kind::kSaved, "saved"},
-                                           {Event::Kind::kCompleted, "completed"},
+                                           {Event::Kind::kDiskFull, "disk full"},
+{Event::Kind::kCompleted, "completed"},
                                            {Event::Kind::kEnded, "ended"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
                                              {Event::Ending::kFinished, "finished"},
                                              {Event::Ending::kOut, "out"},
                                              {Event::Ending::kGaveUp, "gave up"},
-                                             {Event::Ending::kError, "error"}})
+                                             {Event::Ending::kNoReplacement, "no replacement"},
+{Event::Ending::kError, "error"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
                                            {Fault::Kind::kPause, "pause"},
                                            {Fault::Kind::kCut, "cut"},
-                                           {Fault::Kind::kDrain, "drain"}})
+                                           {Fault::Kind::kDrain, "drain"},
+{Fault::Kind::kFullDisk, "full-disk"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
@@ -47,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, proces
                                                 cause, message, passed, changed, ending, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory,
                                    machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover,
-                                   share_faults, records, host)
+                                   may_run_out_of_restarts, share_faults, records, host)
 
 namespace {
 
@@ -63,6 +66,7 @@ std::string line_of(const Event& event) {
 std::string line_of(const Fault& fault) {
   json line{{"kind", fault.kind}, {"name", fault.name}, {"at", fault.at}, {"until", fault.until}};
   if (fault.process) line["process"] = *fault.process;  // the injector hits nothing larger
+  if (fault.out_of_restarts) line["out_of_restarts"] = true;
   return line.dump() + '\n';
 }
 
@@ -70,7 +74,7 @@ std::string line_of(const Fault& fault) {
 Fault parse_fault(const json& line) {
   Fault fault;
   fault.kind = line.at("kind");
-  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause, cut or drain");
+  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause, cut, drain or full-disk");
   fault.name = line.value("name", line["kind"].get<std::string>());
   fault.at = line.at("at");
   fault.until = fault.kind == Fault::Kind::kKill ? line.value("until", fault.at) : line.at("until").get<UnixTime>();
@@ -78,10 +82,11 @@ Fault parse_fault(const json& line) {
     fault.process = line["process"].get<Process>();
   else if (line.contains("machines"))
     line["machines"].get_to(fault.machines);
-  else
+  else if (fault.kind != Fault::Kind::kFullDisk)
     line.at("hosts").get_to(fault.hosts);
   fault.others = line.value("others", fault.others);
   fault.others_may_fail = line.value("others_may_fail", true);
+  fault.out_of_restarts = line.value("out_of_restarts", false);
   std::ranges::sort(fault.hosts);
   std::ranges::sort(fault.others);
   return fault;

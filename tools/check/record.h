@@ -107,10 +107,11 @@ struct Event {
     kRestored,    // that gave it `step` from `origin`, with so many bytes `wrong`
     kSaving,      // a checkpoint of `step` is due
     kSaved,       // the library has reported `step` as saved, at that `level`
+    kDiskFull,    // the call for `step` of `epoch` said that a checkpoint could not be written
     kCompleted,   // its group's work is over
     kEnded,       // `ending`, `message`, and some of the library's `counters`
   };
-  enum class Ending { kNone, kFinished, kOut, kGaveUp, kError };
+  enum class Ending { kNone, kFinished, kOut, kGaveUp, kNoReplacement, kError };
 
   Kind kind = Kind::kStarted;
   UnixTime time = 0;
@@ -140,7 +141,7 @@ struct Event {
 inline constexpr std::string_view kRecoveringCause = "recovering";
 
 struct Fault {
-  enum class Kind { kKill, kPause, kCut, kDrain };
+  enum class Kind { kKill, kPause, kCut, kDrain, kFullDisk };
 
   Kind kind = Kind::kKill;
   std::string name;  // what the report counts it as
@@ -151,6 +152,7 @@ struct Fault {
   std::vector<Process> on_machines;   // (the processes that were there; `load_records` fills this in)
   std::vector<int> hosts;             // ...or the hosts with these indices
   std::vector<int> others;            // if not empty, a cut parts `hosts` from these only
+  bool out_of_restarts = false;  // no restart was left for `process`
   bool others_may_fail = true;        // false if `hosts` alone are to blame
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <climits>
 #include <cmath>
+#include <csignal>
 #include <cstdlib>
 
 #include "base/error.h"
@@ -21,6 +22,7 @@ namespace fs = std::filesystem;
 
 struct Outcome {
   bool right;
+  bool ran_out_of_restarts;
   std::string report;
 };
 
@@ -28,6 +30,7 @@ Outcome judge_and_report(const Options& options, const std::vector<fs::path>& pl
   const Records records = load_records(places);
   const Judgement judgement = judge(records, options.judging);
   return {judgement.violations.empty() && judgement.false_failures.empty(),
+ std::ranges::any_of(records.faults, &Fault::out_of_restarts),
           (options.json ? report_as_json : report_as_text)(records, options.judging, judgement)};
 }
 
@@ -52,6 +55,7 @@ std::vector<Step> complete_workload(Options& options) {
   if (workload.batch_bytes < 64 || workload.batch_bytes > 256 * kMiB)
     fail(HALYARD_INVALID_ARGUMENT, "--bytes must be from 64 to 256MiB");
   workload.recover = job.restarts > 0;
+  workload.may_run_out_of_restarts = workload.recover && job.restarts != JobOptions::kEndlessRestarts && job.hosts == 1;
   workload.host = job.spare ? -1 : static_cast<int>(job.host_index);
 
   if (workload.strip_bytes < 64 || workload.strip_bytes > 256 * kMiB || workload.state_bytes < 64)
@@ -66,6 +70,8 @@ std::vector<Step> complete_workload(Options& options) {
                       std::ranges::find_first_of(options.faults, fault_kinds()) != options.faults.end();
   if (chosen && schedule.empty())
     fail(HALYARD_INVALID_ARGUMENT, "none of these --faults fits in the run; give it more --seconds, or more ranks");
+  if (std::ranges::count(schedule, Step::Action::kFillDisk, &Step::action) > 0)
+    DiskFiller::check_is_small(workload.checkpoint_directory);
   workload.share_faults = job.hosts > 1 && !schedule.empty();
   if (job.spare) schedule.clear();
   return schedule;
@@ -105,7 +111,8 @@ int run(Options options) {
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
   options.judging.may_be_empty = options.job.hosts > 1;
   const Outcome outcome = judge_and_report(options, {workload.records});
-  const bool right = outcome.right && status == 0;
+  // The injector ends a job that hangs with SIGTERM.
+  const bool right = outcome.right && (outcome.ran_out_of_restarts ? status != 0 && status != 128 + SIGTERM : status == 0);
   if (keep || !right || !options.judging.faults_known)
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
   else

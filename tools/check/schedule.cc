@@ -17,6 +17,9 @@ enum Loads : uint8_t {
   kBoth = kPuts | kStencil
 };
 
+// As a step's rank, it stands for every member but rank 0. That is more than a checkpoint survives, in a group of four.
+constexpr int kAllOthers = 3;
+
 struct Script {
   std::string_view name;
   double seconds;   // until the job should be calm again
@@ -51,6 +54,10 @@ const std::vector<Script>& scripts() {
        3,
        kStencil,
        {first_kill, {.at = 0.3, .action = kKill, .rank = 1, .during = Step::During::kRestore}}},
+      // A rank that computes keeps the group from recovering between the kills.
+      {"kill-beyond-level", 2.5, 4, kNeither, {{0, kOrder, 0, 1, Order::kCompute}, {0.3, kKill, kAllOthers}}},
+      {"full-disk", 3, 1, kNeither, {{0, kFillDisk, 0, 1.5}}},
+      {"kill-on-full-disk", 5, 4, kNeither, {{0, kFillDisk, 0, 3.5}, {1.2, kOrder, 0, 1, Order::kCompute}, {.at = 1.5, .action = kKill, .rank = kAllOthers, .name = "kill-beyond-level"}}},
   };
   return table;
 }
@@ -64,9 +71,12 @@ void append_steps(const Script& script, double at, Range group, Random& random, 
   const int roles[] = {victim, victim + size - 1, third};
   for (Step step : script.steps) {
     step.at += at;
-    step.rank = group.first + roles[step.rank] % size;
     if (step.name.empty()) step.name = script.name;
-    schedule.push_back(step);
+    const int role = step.rank;
+    for (int member = 0; member < size; ++member) {
+      step.rank = group.first + member;
+      if (role == kAllOthers ? member != victim : member == roles[role] % size) schedule.push_back(step);
+    }
   }
 }
 

@@ -13,12 +13,12 @@
 namespace halyard::check {
 
 struct Step {
-  enum class Action { kOrder, kKill, kPause };
+  enum class Action { kOrder, kKill, kPause, kFillDisk };
 
   double at = 0;  // seconds after the job's origin
   Action action = Action::kOrder;
   int rank = 0;
-  double seconds = 0;  // how long the order or the pause lasts
+  double seconds = 0;  // how long the order, the pause or the full disk lasts
   Order order = Order::kNone;
   std::string_view name;  // what the fault is counted as
   // The step is put off until the rank's group is in halyard_recover, or until the rank is saving a checkpoint, or

@@ -134,7 +134,8 @@ int run_worker(const Workload& workload, int rank) {
   } catch (const PeerFailed&) {
     ended.ending = is_evicted() ? Event::Ending::kOut : Event::Ending::kGaveUp;
   } catch (const std::exception& error) {
-    ended.ending = Event::Ending::kError;
+    const bool is_unreplaced = workload.may_run_out_of_restarts && halyard_last_error()->status == HALYARD_TIMED_OUT;
+    ended.ending = is_unreplaced ? Event::Ending::kNoReplacement : Event::Ending::kError;
     ended.message = error.what();
   }
   const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;

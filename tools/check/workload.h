@@ -26,6 +26,7 @@ struct Workload {
   std::string checkpoint_directory;
 
   bool recover = true;
+  bool may_run_out_of_restarts = false;
   bool share_faults = false;  // at the end, tell every host what the others' injectors did
   // Each host's own.
   std::filesystem::path records;
