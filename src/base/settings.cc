@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "base/bytes.h"
 #include "base/error.h"
 #include "base/text.h"
 
@@ -92,6 +93,9 @@ constexpr SettingInfo kTable[] = {
      "lossless compression of strips of floats and doubles: auto where it makes steps faster, on over every TCP path, "
      "or off",
      parse_compress},
+    {"HALYARD_CHECKPOINT_WINDOW", "4MiB",
+     "the bytes of a checkpoint that a rank may have in flight; fewer delay each step less, but more steps",
+     [](Settings& s, Text text) { s.checkpoint_window_bytes = std::max(parse_size(text), 4 * kKiB); }},
     {"HALYARD_COMPRESS_MEMORY", "256MiB",
      "the most that a rank spends on compression histories; larger strips get shorter histories, and then none",
      [](Settings& s, Text text) { s.compress_memory_bytes = parse_size(text); }},
@@ -129,6 +133,9 @@ constexpr SettingInfo kTable[] = {
      "the deadline for start-up, for opening paths in set-up calls, for a new group to meet, and for a replacement to "
      "come",
      [](Settings& s, Text text) { s.startup_timeout = parse_duration(text); }},
+    {"HALYARD_REJOIN_TIMEOUT", "900s",
+     "how long a launcher that is cut off from a job with restarts keeps trying to return to it, as a spare",
+     [](Settings& s, Text text) { s.rejoin_timeout = parse_duration(text); }},
     {"HALYARD_GRACE", "10s", "how long the launcher lets the survivors of a failure run before it ends them",
      [](Settings& s, Text text) { s.grace = parse_duration(text); }},
     {"HALYARD_SECRET", "", "the job's key; the launcher makes one for a job on one machine",

@@ -52,6 +52,7 @@ struct Settings {
   PortRange ports;
   Impairment impairment;
   Compress compress{};
+  size_t checkpoint_window_bytes{};
   size_t compress_memory_bytes{};
   size_t heap_bytes{};   // zero for auto
   size_t arena_bytes{};  // likewise
@@ -59,6 +60,7 @@ struct Settings {
   Duration failure_timeout{};  // zero when silence is never a failure
   Duration first_contact_timeout{};
   Duration startup_timeout{};
+  Duration rejoin_timeout{};
   Duration grace{};
   std::string secret;
   std::string trace_file;

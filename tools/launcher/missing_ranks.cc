@@ -30,12 +30,10 @@ void MissingRanks::note_awaiting() {
 void MissingRanks::tick() {
   const RankTable* table = parts_.admissions.rank_table();
   if (!table || parts_.admissions.over() || parts_.shutdown.ending()) return;
+  if (waits_for_network(*table)) return review();
   std::vector<Rank> expired;
   for (const auto& [rank, absence] : table->missing()) {
-    // The deadline is taken a little early, so that a rank whose own wait has timed out finds the launcher already
-    // knowing why it exits.
-    if (now() + 2 * kMissingRankReview - absence.since < self_.settings.startup_timeout || given_up_.contains(rank))
-      continue;
+    if (!is_overdue(std::max(absence.since, counted_from_)) || given_up_.contains(rank)) continue;
     const bool host_gone = self_.placement && !self_.placement->held(self_.host_of(rank));
     if (parts_.admissions.owns(rank) ? !parts_.restarts.exited_with_0(rank) : host_gone || awaiting_)
       expired.push_back(rank);
@@ -45,6 +43,23 @@ void MissingRanks::tick() {
     parts_.output.say(first_loss_ + "; the ranks that do not need it carry on");
   if (awaiting_ && now() >= next_reminder_) remind_launchers(*table);
   review();
+}
+
+// The deadline is taken a little early, so that a rank whose own wait has timed out finds the launcher already knowing why it exits.
+bool MissingRanks::is_overdue(Time since) const {
+  return now() + 2 * kMissingRankReview - since >= self_.settings.startup_timeout;
+}
+
+// A launcher that has no rank left in the job, and no answer from the others, does not know that any rank is missing.
+// A spare has probably taken its index, and it can become a spare itself when the cut heals.
+bool MissingRanks::waits_for_network(const RankTable& table) {
+  if (parts_.admissions.any_member() || !parts_.restarts.is_confirming()) return false;
+  Time earliest = kNever;
+  for (const auto& [rank, absence] : table.missing())
+ if (parts_.admissions.owns(rank)) earliest = std::min(earliest, absence.since);
+  if (earliest == kNever || !is_overdue(earliest) || !parts_.rendezvous.may_be_cut_off(earliest)) return false;
+  counted_from_ = now();
+  return true;
 }
 
 // A replacement for a rank that exited normally comes within the first interval, so this is seldom sent.

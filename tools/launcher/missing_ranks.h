@@ -43,6 +43,8 @@ class MissingRanks {
 
  private:
   void tick();
+  bool waits_for_network(const RankTable& table);
+  bool is_overdue(Time since) const;
   void expire(Rank rank);
   void give_up(Rank rank);
   void remind_launchers(const RankTable& table);
@@ -54,6 +56,7 @@ class MissingRanks {
   std::string first_loss_;
   bool awaiting_ = false;
   Time next_reminder_{};
+  Time counted_from_{};  // no deadline counts the time before this, during which the launcher was cut off
   Timer timer_;
 };
 

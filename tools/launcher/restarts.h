@@ -52,6 +52,8 @@ class Restarts {
 
   // Whether some rank is waiting to be started again. One that exited with status 0 and is not awaited does not count.
   bool pending() const;
+  // The other launchers have been asked whether this one still holds its index, and have not answered.
+  bool is_confirming() const { return confirming_; }
   bool exited_with_0(Rank rank) const;
   // What has gone wrong with a rank since it was last in the job.
   struct History {

@@ -66,8 +66,9 @@ void HubClient::connect_to(IpAddress address) {
   Fd socket(::socket(hub.family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // In case the kernel gives this socket the very port that a hub is about to want.
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
-  if (::connect(socket.get(), hub.get(), hub.size()) != 0 && errno != EINPROGRESS)
-    return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(errno)));
+  const int error = ::connect(socket.get(), hub.get(), hub.size()) == 0 ? 0 : errno;
+  if (error != 0 && error != EINPROGRESS)
+    return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(error)), error == ECONNREFUSED);
   connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
                       [this] { pump(); });
   timer_.set(kTick, [this] { tick(); });
@@ -79,6 +80,7 @@ void HubClient::pump() {
   if (connected() && !was_connected) {
     local_address_ = connection_->local_address();
     wrong_secret_since_.reset();
+    refused_ = false;
     lost_.clear();
     owner_.on_connected(*this);
   }
@@ -86,17 +88,17 @@ void HubClient::pump() {
     note(message);
     owner_.on_message(*this, message);
     if (const Refusal* refusal = std::get_if<Refusal>(&message))
-      return give_up(fmt::format("the rendezvous at {} refuses this host: {}", hub_address_.text(), refusal->reason));
+      return give_up(fmt::format("the rendezvous at {} refuses this host: {}", hub_address_.text(), refusal->reason), true);
   }
   if (!connection_->closed()) return;
   if (connection_->state() == Handshake::State::kRefused) {
     wrong_secret_since_ = wrong_secret_since_.value_or(now());
-    return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", hub_address_.text()));
+    return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", hub_address_.text()), true);
   }
   wrong_secret_since_.reset();
   const int error = connection_->error();
   give_up(fmt::format("no launcher answers at {} ({}); it must be an address of one of the hosts", hub_address_.text(),
-                      error ? std::generic_category().message(error) : "Connection closed"));
+                      error ? std::generic_category().message(error) : "Connection closed"), error == ECONNREFUSED);
 }
 
 void HubClient::note(Message& message) {
@@ -132,7 +134,8 @@ void HubClient::tick() {
   timer_.set(kTick, [this] { tick(); });
 }
 
-void HubClient::give_up(std::string trouble) {
+void HubClient::give_up(std::string trouble, bool refused) {
+  refused_ = refused;
   connection_.reset();
   doubted_for_.reset();
   urgent_ = false;

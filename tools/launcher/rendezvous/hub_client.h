@@ -49,6 +49,8 @@ class HubClient {
   // The hub has said that every host is done or lost; and that none of them was lost.
   bool finished() const { return finished_; }
   bool all_done() const { return all_done_; }
+  // The latest attempt to connect was answered, but not by a hub of this job. So the network works that far.
+  bool refused() const { return refused_; }
   // For some seconds, whatever answers there has not known the secret.
   bool wrong_secret() const;
   // Why there is no hub, as a sentence.
@@ -64,7 +66,7 @@ class HubClient {
   void pump();
   void note(Message& message);
   void tick();
-  void give_up(std::string trouble);
+  void give_up(std::string trouble, bool refused = false);
   void detach();
 
   Loop& loop_;
@@ -81,6 +83,7 @@ class HubClient {
   unsigned ticks_ = 0;
   bool reconnecting_ = true;
   bool urgent_ = false;
+  bool refused_ = false;
   std::optional<int> doubted_for_;  // ticks
   std::optional<Time> wrong_secret_since_;
   std::string trouble_;

@@ -149,10 +149,21 @@ void Rendezvous::watch_for_silence(Time heard_at) {
     return each.attached() && each.hub_status().value_or(HubStatus{}).session == session_;
   };
   if (self_.host != kNoHost || std::ranges::any_of(clients_, has_job)) heard_at = now();
-  if (now() - heard_at > self_.settings.startup_timeout)
-    return abandon(fmt::format("this spare has heard nothing of the job for {:g}s (HALYARD_STARTUP_TIMEOUT)",
-                               in_seconds(self_.settings.startup_timeout)));
+  if (now() - heard_at > self_.settings.startup_timeout && !may_be_cut_off(heard_at))
+    return abandon(fmt::format("this spare has heard nothing of the job for {:.0f}s", in_seconds(now() - heard_at)));
   deadline_.set(1s, [this, heard_at] { watch_for_silence(heard_at); });
+}
+
+bool Rendezvous::may_be_cut_off(Time out_of_touch_since) {
+  const Duration patience = self_.settings.rejoin_timeout;
+  if (now() - out_of_touch_since >= patience || std::ranges::all_of(clients_, &HubClient::connected) ||
+      std::ranges::any_of(clients_, &HubClient::refused))
+    return false;
+  if (std::exchange(remarked_on_cut_, out_of_touch_since) != out_of_touch_since)
+    listener_.on_remark(fmt::format(
+        "this machine is cut off from the job, and waits up to {:g}s (HALYARD_REJOIN_TIMEOUT) for the network",
+        in_seconds(patience)));
+  return true;
 }
 
 void Rendezvous::send_to(Token to, PeerMessage body) { send(Routed{to, self_.token, ++sent_, std::move(body)}); }

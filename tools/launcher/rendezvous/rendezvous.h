@@ -69,6 +69,10 @@ class Rendezvous final : HubClient::Owner {
 
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;
+  // Whether the job may be running on without this launcher, beyond a cut in the network: a hub is silent, and none
+  // has refused it. `out_of_touch_since` is when it last had a part in the job. The answer is false once that is
+  // HALYARD_REJOIN_TIMEOUT ago.
+  bool may_be_cut_off(Time out_of_touch_since);
   // A rank here has heard this. The rank's own launcher may need telling, and a hub there may have failed too.
   void note_verdict(JobId job, const Verdict& verdict, Identity witness);
 
@@ -132,6 +136,7 @@ class Rendezvous final : HubClient::Owner {
   bool all_heard_ = false;
   bool reconnecting_ = true;
   bool advertised_ = false;
+  Time remarked_on_cut_{};
 
   std::list<HubClient> clients_;  // the listed hubs come first
   std::map<Token, BackupHub> backup_hubs_;
