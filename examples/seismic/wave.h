@@ -43,8 +43,8 @@ class Wave {
   void advance(const Box& part, int step, Weight wy, Weight wz);
   void inject(int step, Point source, double amplitude);
 
-  // The state is two fields, taking turns, the block's receivers' samples, and a snapshot column for each x. The samples
-  // are in the order of time, so that few blocks of them change between two checkpoints.
+  // The state is two fields, taking turns, the block's receivers' samples, and a snapshot column for each x. The
+  // samples are in the order of time, so that few blocks of them change between two checkpoints.
   float* field(int step, Point p) { return &state_[step % 2 * padded_.cells() + padded_.index(p)]; }
   float* samples(size_t step) { return &state_[2 * padded_.cells()] + step * receivers_.size(); }
   float* snapshot(int x) { return samples(survey_.steps) + (x - block_.low[0]) * depth(); }

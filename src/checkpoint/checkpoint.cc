@@ -4,7 +4,6 @@
 #include <system_error>
 
 #include "base/digest.h"
-#include "checkpoint/drain.h"
 
 namespace halyard::checkpoint {
 
@@ -104,17 +103,21 @@ void Checkpoint::step(uint64_t step) {
     const bool polls = schedule_.on_step();
     present_step_ = step;
     if (schedule_.steps() == 2) report(Milestone::kStepping, step);
+    drain_.on_step(*session_, schedule_.steps());
     if (save_ && save_->is_done()) finish_save();
     const uint64_t interval = store_.options.interval_steps;
     bool is_due = interval != 0 && step % interval == 0 && step != latest_step_;
     if (polls) {
       const std::optional<Poll::Words> result = finish_poll();
       const bool is_time = schedule_.on_poll(result ? &result->timings : nullptr, now());
-      if (result && result->wants_to_move) move(step);
+      if (result && result->wants_to_move && !drain_.has_begun()) drain_.begin(*session_);
       if (result) agreed_error = result->disk_error;
       is_due |= interval == 0 && is_time && !result->is_saving;
     }
-    if (is_due) take_snapshot(step);
+    if (const Drain::Action action = drain_.next_action(); action != Drain::Action::kNone)
+      move(step, action);
+    else if (is_due)
+      take_snapshot(step);
     if (polls) start_poll(step);
   });
   report_disk_error(agreed_error);
@@ -201,6 +204,7 @@ void Checkpoint::in_session(FunctionRef<void()> body) {
 
 void Checkpoint::end_session() {
   is_open_ = false;
+  drain_.reset();
   if (poll_) capture_error([&] { poll_->task.wait(); });
   poll_.reset();
   if (capture_error([&] { finish_save(); })) interrupted_saves_.push_back(std::move(save_));
@@ -266,11 +270,11 @@ void Checkpoint::finish_save() {
   if (group_.members().self() == 0) report(Milestone::kSaved, info_.saved_step);
 }
 
-void Checkpoint::move(uint64_t step) {
+void Checkpoint::move(uint64_t step, Drain::Action action) {
   is_moving_ = true;
-  take_snapshot(step, agree_on_leavers(*session_));
+  take_snapshot(step, drain_.leaving());
   finish_save();
-  wait_for_leavers(*session_);
+  if (action == Drain::Action::kSaveAndStandStill) wait_for_leavers(*session_);
 }
 
 void Checkpoint::report_disk_error(DiskError error) {

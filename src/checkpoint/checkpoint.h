@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "checkpoint/drain.h"
 #include "checkpoint/restore.h"
 #include "checkpoint/save.h"
 
@@ -70,7 +71,7 @@ class Checkpoint {
   void take_snapshot(uint64_t step, std::vector<bool> leaving = {});
   void start_save(Generation generation, std::vector<bool> leaving = {});
   void finish_save();
-  void move(uint64_t step);
+  void move(uint64_t step, Drain::Action action);
   void report_disk_error(DiskError error);
   void report(Milestone milestone, uint64_t step);
   void set_checkpointing(bool is_checkpointing);
@@ -96,6 +97,7 @@ class Checkpoint {
   DiskError reported_disk_error_;  // the same at every member
   std::optional<uint64_t> steps_at_report_;
 
+  Drain drain_;
   std::unique_ptr<Poll> poll_;
   std::unique_ptr<Save> save_;
   std::list<std::unique_ptr<Save>> interrupted_saves_;  // whose threads may still be writing a file

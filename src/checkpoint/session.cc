@@ -87,7 +87,7 @@ void Messenger::write(Member to, Address address, ByteView data, std::span<const
       for (size_t at = range.offset, end = at + range.bytes; at < end;) {
         if (room == 0) {
           complete();
-          room = urgent_ ? kUrgentWindow : kBackgroundWindow;
+          room = urgent_ ? kUrgentWindow : agent_.settings().checkpoint_window_bytes;
         }
         check();
         const ByteView part = data.subspan(at, std::min(room, end - at));

@@ -28,11 +28,11 @@ ShardMap::ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted,
   for (auto& [machine, in_domain] : by_domain) {
     for (size_t index = 0; index < in_domain.size(); ++index) positions_[in_domain[index]] = {domains_.size(), index};
     if (avoid_leavers) std::erase_if(in_domain, leaves);
-    if (!in_domain.empty()) domains_.push_back(std::move(in_domain));
+    domains_.push_back(std::move(in_domain));
   }
 
   // The owner's snapshot is one way to restore a state, so the shards need survive only one loss fewer.
-  const int others = static_cast<int>(domains_.size()) - 1;
+  const int others = static_cast<int>(avoid_leavers ? staying : std::ssize(domains_)) - 1;
   const int losses = std::min(wanted.hosts_lost, others);
   tolerance_ = {shares_machine ? 0 : losses, losses};
   if (losses == 0) return;
@@ -41,23 +41,28 @@ ShardMap::ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted,
   shards_ = code_.shards();
 }
 
-Member ShardMap::holder_of(Member owner, int shard) const {
-  const size_t distance = (shard + 1) * domains_.size() / (shards_ + 1);
-  const std::vector<Member>& domain = domains_[(positions_[owner].domain + distance) % domains_.size()];
-  return domain[positions_[owner].index % domain.size()];
-}
-
+// A domain that is leaving keeps its place in the ring, and only the shards that it would have held go elsewhere. If
+// the ring closed up, most members of a large job would have to connect to new holders, and send them whole shards.
 std::vector<Member> ShardMap::holders_of(Member owner) const {
-  std::vector<Member> holders(shards_);
-  for (int shard = 0; shard < shards_; ++shard) holders[shard] = holder_of(owner, shard);
+  const Position own = positions_[owner];
+  std::vector<Member> holders;
+  holders.reserve(shards_);
+  const auto can_hold = [&](size_t domain) {
+    const auto is_there = [&](Member holder) { return positions_[holder].domain == domain; };
+    return domain != own.domain && !domains_[domain].empty() && std::ranges::none_of(holders, is_there);
+  };
+  for (int shard = 0; shard < shards_; ++shard) {
+    size_t domain = (own.domain + (shard + 1) * domains_.size() / (shards_ + 1)) % domains_.size();
+    while (!can_hold(domain)) domain = (domain + 1) % domains_.size();
+    holders.push_back(domains_[domain][own.index % domains_[domain].size()]);
+  }
   return holders;
 }
 
 std::vector<Member> ShardMap::owners_held_by(Member holder) const {
   std::vector<Member> owners;
-  for (int shard = 0; shard < shards_; ++shard)
-    for (Member owner = 0; owner < std::ssize(positions_); ++owner)
-      if (holder_of(owner, shard) == holder) owners.push_back(owner);
+  for (Member owner = 0; owner < std::ssize(positions_); ++owner)
+    if (std::ranges::count(holders_of(owner), holder) != 0) owners.push_back(owner);
   return owners;
 }
 

@@ -40,13 +40,11 @@ class ShardMap {
 
  private:
   struct Position {
-    size_t domain;  // its own, or for a leaving member the next one that stays
-    size_t index;   // among the members of its machine
+    size_t domain;
+    size_t index;  // among the members of its machine
   };
 
-  Member holder_of(Member owner, int shard) const;
-
-  std::vector<std::vector<Member>> domains_;  // those that hold shards
+  std::vector<std::vector<Member>> domains_;  // the members of each that hold shards
   std::vector<Position> positions_;           // by member
   ErasureCode code_;
   int shards_ = 0;

@@ -18,11 +18,9 @@ constexpr int kMaxShards = kMaxDataShards + kMaxHostsLost - 1;
 // system call than it saved in bytes.
 constexpr size_t kChangeBlockBytes = 16 * kKiB;
 
-// The bytes that a background save may have unacknowledged. A halo strip never queues behind more than this of each
-// rank's checkpoint, which is 1 ms at 1 Gbit/s.
-constexpr size_t kBackgroundWindow = 128 * kKiB;
-// The same while the program waits for the transfer. It fills the link's send window, and bounds what must be copied
-// to release the buffers after a failure.
+// The bytes that a save may have unacknowledged while the program waits for it. It fills the link's send window, and
+// bounds what must be copied to release the buffers after a failure. In the background HALYARD_CHECKPOINT_WINDOW
+// applies.
 constexpr size_t kUrgentWindow = 4 * kMiB;
 
 // A background thread that waits for its writes to land sleeps between its checks, at first for the shorter time, which
@@ -51,9 +49,8 @@ constexpr int kMinIntervalInSaves = 3;
 constexpr uint64_t kCostSamples = 4;
 // The assumed time between failures, until some have been seen.
 constexpr Duration kDefaultTimeBetweenFailures = 600s;
-// The weight of the assumed time between failures, counted in observed failures. It is low, so that the first failures
-// shorten the interval at once: an interval that is half the best costs little, and so does being wrong about a single
-// early failure.
-constexpr double kAssumptionWeight = 0.25;
+// How many observed failures the assumption is worth. It is low, so that the first failures shorten the interval at
+// once: an interval that is half the best costs little, and so does being wrong about a single early failure.
+constexpr double kAssumptionWeight = 0.1;
 
 }  // namespace halyard::checkpoint

@@ -5,6 +5,10 @@
 //
 //   RANK restored STEP ORIGIN INCARNATION     RANK saved STEP HOSTS RANKS IN_DIRECTORY     RANK interrupted STEP
 //   RANK error [STATUS] MESSAGE               RANK done
+//
+// With others=N it also steps N more checkpoint objects, each of which keeps only its own count of steps:
+//
+//   RANK other INDEX restored STEP
 #include <halyard.h>
 #include <unistd.h>
 
@@ -86,6 +90,10 @@ class Workload {
                                              .hosts_lost = static_cast<int>(number("hosts_lost")),
                                              .start_again_if_lost = static_cast<int>(number("start_again"))};
     TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &checkpoint_));
+    for (Other& other : others_) {
+      TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &other.checkpoint));
+      TRY(halyard_checkpoint_add(other.checkpoint, "step", &other.step, sizeof other.step));
+    }
     write_state(0);
     return halyard_checkpoint_add(checkpoint_, "state", state_.data(), state_.size() * sizeof(uint64_t));
   }
@@ -105,12 +113,22 @@ class Workload {
   }
 
  private:
+  struct Other {
+    halyard_checkpoint checkpoint = nullptr;
+    uint64_t step = 0;
+  };
+
   static int left() { return (rank + ranks - 1) % ranks; }
 
   // It ends after `steps`, or else once the file `stop` exists.
   halyard_status work() {
+    TRY(restore_others());
     for (const uint64_t steps = number("steps", UINT64_MAX); step_ < steps; write_state(++step_)) {
       TRY(checkpoint());
+      for (Other& other : others_) {
+        TRY(halyard_checkpoint_step(other.checkpoint, other.step));
+        ++other.step;
+      }
       reach("step", step_);
       TRY(exchange());
       std::this_thread::sleep_for(microseconds(number("step_us")));
@@ -120,6 +138,18 @@ class Workload {
       if (stops) break;
     }
     return std::cmp_equal(number("own_error_at_rank", ranks), rank) ? HALYARD_INVALID_ARGUMENT : HALYARD_OK;
+  }
+
+  halyard_status restore_others() {
+    for (size_t index = 0; index < others_.size(); ++index) {
+      uint64_t step = 0;
+      const halyard_status status = halyard_checkpoint_restore(others_[index].checkpoint, &step);
+      if (status == HALYARD_NO_CHECKPOINT) others_[index].step = 0;
+      if (status != HALYARD_NO_CHECKPOINT) TRY(status);
+      require(others_[index].step == step, "state of another object", step);
+      std::printf("%d other %zu restored %lu\n", rank, index, step);
+    }
+    return HALYARD_OK;
   }
 
   halyard_status checkpoint() {
@@ -160,6 +190,7 @@ class Workload {
   std::vector<uint64_t> state_ = std::vector<uint64_t>(words_of(rank));
   halyard_halo halo_ = nullptr;
   halyard_checkpoint checkpoint_ = nullptr;
+  std::vector<Other> others_ = std::vector<Other>(number("others"));
   uint64_t step_ = 0;
   uint64_t restored_step_ = 0;
   uint64_t saves_ = 0;

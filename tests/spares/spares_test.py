@@ -1,4 +1,5 @@
 """Hosts are lost, paused, cut off and drained while a job steps. See cluster.py for what is checked throughout."""
+import copy
 import re
 import signal
 import subprocess
@@ -8,10 +9,20 @@ import unittest
 from pathlib import Path
 
 from cluster import Cluster
-from harness import Network, enter_private_namespaces, program, send_signal, test_program, until
+from harness import Network, enter_private_namespaces, expect, program, send_signal, test_program, until
 
 MEMBER = test_program("launch_member")
 network = None
+
+
+def slow_down(pids, is_enough, job):
+    """The processes run for a third of the time."""
+    deadline = time.monotonic() + 120
+    while not is_enough():
+        expect(time.monotonic() < deadline, f"nothing came of slowing the ranks: {job}")
+        for number, seconds in (signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.05):
+            send_signal(pids, number)
+            time.sleep(seconds)
 
 
 class ClusterTest(unittest.TestCase):
@@ -186,6 +197,45 @@ class Returning(ClusterTest):
         job.finish()
 
 
+class LongCuts(ClusterTest):
+    def test_hosts_and_a_spare_that_are_cut_off_for_longer_than_the_start_up_timeout_come_back_as_spares(self):
+        job = self.cluster(spares=[5, 6, 7], STARTUP_TIMEOUT="8s")
+        network[3].plug(False)
+        self.settled([0, 1, 2, 4, 5, 6, 7])
+        idle = [machine for machine in (5, 6, 7) if machine not in self.takers_of(3)][0]
+        for machine in 0, idle:  # host 0 still hears its own hub
+            network[machine].plug(False)
+        for machine in 0, 3, idle:
+            job.launchers[machine].wait_for("is cut off from the job")
+        self.repair_network()
+        for machine in 0, 3:
+            job.launchers[machine].wait_for("stands by as a spare")
+        for lost in 1, 2, 4:
+            job.power_off(lost)
+            self.settled()
+        self.assertCountEqual(self.takers_of(1) + self.takers_of(2) + self.takers_of(4), [0, 3, idle])
+        job.finish()
+
+    def test_a_host_that_is_cut_off_exits_once_it_finds_the_job_gone_or_has_waited_too_long(self):
+        job = self.cluster(running=False, STARTUP_TIMEOUT="8s", GRACE="0")
+        job.environment["HALYARD_REJOIN_TIMEOUT"] = "15s"
+        job.start_host(4)
+        del job.environment["HALYARD_REJOIN_TIMEOUT"]
+        for machine in range(4):
+            job.start_host(machine)
+        for machine in 5, 6:
+            job.start_spare(machine)
+        job.await_stepping()
+        for machine in 3, 4:
+            network[machine].plug(False)
+        job.await_stepping()
+        returning, impatient = job.launchers.pop(3), job.launchers.pop(4)
+        returning.wait_for("is cut off from the job")
+        job.finish()
+        network[3].plug(True)
+        self.assertEqual([returning.wait(), impatient.wait()], [1, 1], job)
+
+
 class Guests(ClusterTest):
     def test_with_no_spare_survivors_share_the_ranks_and_hand_them_over_without_losing_a_step(self):
         job = self.cluster(hosts=4, ranks=12)
@@ -233,19 +283,32 @@ class SlowHosts(ClusterTest):
             job.start_host(machine)
         job.await_stepping()
 
-        # The ranks of machine 3 run for a third of the time.
-        slowed = [pid for rank in job.ranks_on(3) for pid in job.launchers[3].pids_of(rank)]
-        deadline = time.monotonic() + 120
-        while not self.takers_of(3):
-            self.assertLess(time.monotonic(), deadline, job)
-            for number, seconds in (signal.SIGSTOP, 0.1), (signal.SIGCONT, 0.05):
-                send_signal(slowed, number)
-                time.sleep(seconds)
+        slow_down([pid for rank in job.ranks_on(3) for pid in job.launchers[3].pids_of(rank)], lambda: self.takers_of(3), job)
         self.settled()
         self.assertIn("interrupted", job.everything_said())
         self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["3"])
         self.assertEqual(job.steps_computed_twice(), 0, job)
         job.finish()
+
+
+class SlowHostsSwitchedOff(unittest.TestCase):
+    def test_a_slow_machine_stays_though_a_spare_is_free(self):
+        """Two jobs are slowed alike, and the one that moves its host shows that the other had cause and time to."""
+        jobs, slowed = {}, []
+        for setting, machines in ("off", network[:4]), ("on", network[4:8]):
+            own_network = copy.copy(network)
+            own_network[:] = machines
+            folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+            job = jobs[setting] = self.enterContext(Cluster(own_network, folder, hosts=3, ranks=3, MOVE_SLOW_HOSTS=setting))
+            job.start_all(spares=[3]).await_stepping()
+            slowed += job.launchers[1].pids_of(1)
+
+        slow_down(slowed, lambda: "in place of host 1" in jobs["on"].everything_said(), jobs["on"])
+        two_more_windows = time.monotonic() + 6
+        slow_down(jobs["off"].launchers[1].pids_of(1), lambda: time.monotonic() > two_more_windows, jobs["off"])
+        self.assertNotRegex(jobs["off"].everything_said(), "holds the job back|draining|interrupted")
+        for job in jobs.values():
+            job.finish()
 
 
 class Seismic(ClusterTest):
@@ -277,6 +340,19 @@ class Draining(ClusterTest):
             self.assertEqual(job.index_of(5), 0)
         self.assertIn("interrupted", job.everything_said())
         self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+    def test_a_drain_saves_all_of_a_threads_checkpoint_objects_at_one_step(self):
+        job = self.cluster(running=False)
+        job.program = [*job.program, "others=2"]
+        job.start_all(spares=[5, 6, 7]).await_stepping()
+        for host in 1, 2, 3:  # any of the objects may be the first to hear of a drain
+            job.forget_events()
+            self.assertEqual(job.drain(host).returncode, 0, job)
+            self.settled()
+            restored = re.findall(r"(?m)^\d+ (?:other \d )?restored (\d+)", job.events())
+            self.assertEqual((len(restored), len(set(restored))), (3 * job.ranks, 1), job)
+            self.assertEqual(job.steps_computed_twice(), 0, job)
         job.finish()
 
     def test_sigterm_is_a_notice_to_move_and_two_hosts_may_get_one_at_once(self):

@@ -1,4 +1,5 @@
-// Keeps a file system full for a time, from a thread of its own. Checkpoints free space as they go, so it keeps topping up.
+// Keeps a file system full for a time, from a thread of its own. Checkpoints free space as they go, so it keeps topping
+// up.
 #pragma once
 
 #include <filesystem>

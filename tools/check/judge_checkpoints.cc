@@ -154,13 +154,16 @@ void CheckpointJudge::judge_survival(const EpochSummary& saved_in, uint64_t epoc
 }
 
 // Whatever has been lost, every member is told the same, and the directory's newest checkpoint is still there.
-void CheckpointJudge::judge_origin(uint64_t epoch, const EpochSummary& restored, bool had_saved, uint64_t in_directory) {
+void CheckpointJudge::judge_origin(uint64_t epoch, const EpochSummary& restored, bool had_saved,
+                                   uint64_t in_directory) {
   if (restored.origins.size() > 1)
-    violate("Saved", fmt::format("in epoch {}, the members were told of different origins: {}", epoch, fmt::join(restored.origins, ", ")));
+    violate("Saved", fmt::format("in epoch {}, the members were told of different origins: {}", epoch,
+                                 fmt::join(restored.origins, ", ")));
   if (had_saved && restored.origins.contains("start"))
     violate("Saved", fmt::format("epoch {} started afresh, and was not told that a checkpoint had been lost", epoch));
   if (restored.first_step < in_directory)
-    violate("Saved", fmt::format("step {} was reported to be in the directory, but epoch {} went back to step {}", in_directory, epoch, restored.first_step));
+    violate("Saved", fmt::format("step {} was reported to be in the directory, but epoch {} went back to step {}",
+                                 in_directory, epoch, restored.first_step));
 }
 
 // Applies only if drains were the only harm to the group between the two epochs.

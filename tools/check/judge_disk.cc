@@ -23,10 +23,12 @@ std::set<Position> errors_of(const ProcessLog& log) {
 
 // An error must come within seconds of a save that missed the directory, unless a failure or the end comes first.
 bool was_left_uninformed(const ProcessLog& log, const Event& saved) {
-  const bool stepped_on = log.traffic && !log.traffic->empty() && log.traffic->back().time > saved.time + kAnswerSeconds;
+  const bool stepped_on =
+      log.traffic && !log.traffic->empty() && log.traffic->back().time > saved.time + kAnswerSeconds;
   return stepped_on && std::ranges::none_of(log.events, [&](const Event& event) {
-    return (event.kind == Kind::kDiskFull || event.kind == Kind::kRestoring) && std::abs(event.time - saved.time) <= kAnswerSeconds;
-  });
+           return (event.kind == Kind::kDiskFull || event.kind == Kind::kRestoring) &&
+                  std::abs(event.time - saved.time) <= kAnswerSeconds;
+         });
 }
 
 }  // namespace
@@ -43,11 +45,13 @@ void judge_disk(const Records& records, const JudgeOptions& options, Judgement& 
     bool has_directory = false;
     for (const Event& event : log.events) {
       const auto explains = [&](const Fault& fault) {
-        return fault.kind == Fault::Kind::kFullDisk && event.time >= fault.at - options.skew && event.time <= fault.until + kAnswerSeconds;
+        return fault.kind == Fault::Kind::kFullDisk && event.time >= fault.at - options.skew &&
+               event.time <= fault.until + kAnswerSeconds;
       };
       judgement.disk_errors += event.kind == Kind::kDiskFull;
       if (event.kind == Kind::kDiskFull && options.faults_known && std::ranges::none_of(records.faults, explains))
-        violate(log, fmt::format("was told at {:.3f}, when no disk had been filled, that {}", event.time, event.message));
+        violate(log,
+                fmt::format("was told at {:.3f}, when no disk had been filled, that {}", event.time, event.message));
       has_directory |= event.level.in_directory;
       if (event.kind == Kind::kSaved && has_directory && !event.level.in_directory && was_left_uninformed(log, event))
         violate(log, fmt::format("was given no error, though step {} was not written to the directory", event.step));

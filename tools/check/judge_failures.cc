@@ -166,7 +166,8 @@ void judge_restarts(const Records& records, Judgement& judgement) {
       judgement.violations.push_back(
           {"Restarts", fmt::format("restarts were left, but {} failed in {}", describe(log.process), ended->message)});
     if (ran_out && last->process && log.process.rank == last->process->rank && log.process > *last->process)
-      judgement.violations.push_back({"Restarts", fmt::format("{} joined though no restart was left", describe(log.process))});
+      judgement.violations.push_back(
+          {"Restarts", fmt::format("{} joined though no restart was left", describe(log.process))});
   }
 }
 

@@ -28,19 +28,19 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Event::Kind, {{Event::Kind::kStarted, "started"},
                                            {Event::Kind::kSaving, "saving"},
                                            {Event::Kind::kSaved, "saved"},
                                            {Event::Kind::kDiskFull, "disk full"},
-{Event::Kind::kCompleted, "completed"},
+                                           {Event::Kind::kCompleted, "completed"},
                                            {Event::Kind::kEnded, "ended"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Event::Ending, {{Event::Ending::kNone, "none"},
                                              {Event::Ending::kFinished, "finished"},
                                              {Event::Ending::kOut, "out"},
                                              {Event::Ending::kGaveUp, "gave up"},
                                              {Event::Ending::kNoReplacement, "no replacement"},
-{Event::Ending::kError, "error"}})
+                                             {Event::Ending::kError, "error"}})
 NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
                                            {Fault::Kind::kPause, "pause"},
                                            {Fault::Kind::kCut, "cut"},
                                            {Fault::Kind::kDrain, "drain"},
-{Fault::Kind::kFullDisk, "full-disk"}})
+                                           {Fault::Kind::kFullDisk, "full-disk"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
@@ -74,7 +74,8 @@ std::string line_of(const Fault& fault) {
 Fault parse_fault(const json& line) {
   Fault fault;
   fault.kind = line.at("kind");
-  if (json(fault.kind) != line["kind"]) throw std::invalid_argument("the kind must be kill, pause, cut, drain or full-disk");
+  if (json(fault.kind) != line["kind"])
+    throw std::invalid_argument("the kind must be kill, pause, cut, drain or full-disk");
   fault.name = line.value("name", line["kind"].get<std::string>());
   fault.at = line.at("at");
   fault.until = fault.kind == Fault::Kind::kKill ? line.value("until", fault.at) : line.at("until").get<UnixTime>();

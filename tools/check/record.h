@@ -152,7 +152,7 @@ struct Fault {
   std::vector<Process> on_machines;   // (the processes that were there; `load_records` fills this in)
   std::vector<int> hosts;             // ...or the hosts with these indices
   std::vector<int> others;            // if not empty, a cut parts `hosts` from these only
-  bool out_of_restarts = false;  // no restart was left for `process`
+  bool out_of_restarts = false;       // no restart was left for `process`
   bool others_may_fail = true;        // false if `hosts` alone are to blame
 };
 

@@ -131,7 +131,7 @@ std::string report_as_json(const Records& records, const JudgeOptions& options, 
               {"restores_that_had_to_succeed", judgement.restores_that_had_to_succeed},
               {"clean_drains", judgement.clean_drains},
               {"disk_errors", judgement.disk_errors},
-{"apart_checks", judgement.apart_checks},
+              {"apart_checks", judgement.apart_checks},
               {"processes", records.logs.size()},
               {"counters", counters},
               {"complaints", complaints(judgement)}};

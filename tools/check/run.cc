@@ -30,7 +30,7 @@ Outcome judge_and_report(const Options& options, const std::vector<fs::path>& pl
   const Records records = load_records(places);
   const Judgement judgement = judge(records, options.judging);
   return {judgement.violations.empty() && judgement.false_failures.empty(),
- std::ranges::any_of(records.faults, &Fault::out_of_restarts),
+          std::ranges::any_of(records.faults, &Fault::out_of_restarts),
           (options.json ? report_as_json : report_as_text)(records, options.judging, judgement)};
 }
 
@@ -112,7 +112,8 @@ int run(Options options) {
   options.judging.may_be_empty = options.job.hosts > 1;
   const Outcome outcome = judge_and_report(options, {workload.records});
   // The injector ends a job that hangs with SIGTERM.
-  const bool right = outcome.right && (outcome.ran_out_of_restarts ? status != 0 && status != 128 + SIGTERM : status == 0);
+  const bool right =
+      outcome.right && (outcome.ran_out_of_restarts ? status != 0 && status != 128 + SIGTERM : status == 0);
   if (keep || !right || !options.judging.faults_known)
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
   else

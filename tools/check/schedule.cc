@@ -57,7 +57,13 @@ const std::vector<Script>& scripts() {
       // A rank that computes keeps the group from recovering between the kills.
       {"kill-beyond-level", 2.5, 4, kNeither, {{0, kOrder, 0, 1, Order::kCompute}, {0.3, kKill, kAllOthers}}},
       {"full-disk", 3, 1, kNeither, {{0, kFillDisk, 0, 1.5}}},
-      {"kill-on-full-disk", 5, 4, kNeither, {{0, kFillDisk, 0, 3.5}, {1.2, kOrder, 0, 1, Order::kCompute}, {.at = 1.5, .action = kKill, .rank = kAllOthers, .name = "kill-beyond-level"}}},
+      {"kill-on-full-disk",
+       5,
+       4,
+       kNeither,
+       {{0, kFillDisk, 0, 3.5},
+        {1.2, kOrder, 0, 1, Order::kCompute},
+        {.at = 1.5, .action = kKill, .rank = kAllOthers, .name = "kill-beyond-level"}}},
   };
   return table;
 }

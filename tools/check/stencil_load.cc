@@ -202,7 +202,8 @@ void StencilLoad::offer_checkpoint() {
     const halyard_status status = halyard_checkpoint_step(checkpoint_, step_);
     if (status != HALYARD_NO_RESOURCES || workload_.checkpoint_directory.empty() || halyard_last_error()->rank < 0)
       return status;
-    recorder_.note(Event{.kind = Event::Kind::kDiskFull, .epoch = epoch_, .step = step_, .message = halyard_last_error()->message});
+    recorder_.note(Event{
+        .kind = Event::Kind::kDiskFull, .epoch = epoch_, .step = step_, .message = halyard_last_error()->message});
     return HALYARD_OK;
   });
   note_new_save();

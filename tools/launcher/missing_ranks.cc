@@ -45,7 +45,8 @@ void MissingRanks::tick() {
   review();
 }
 
-// The deadline is taken a little early, so that a rank whose own wait has timed out finds the launcher already knowing why it exits.
+// The deadline is taken a little early, so that a rank whose own wait has timed out finds the launcher already knowing
+// why it exits.
 bool MissingRanks::is_overdue(Time since) const {
   return now() + 2 * kMissingRankReview - since >= self_.settings.startup_timeout;
 }
@@ -56,7 +57,7 @@ bool MissingRanks::waits_for_network(const RankTable& table) {
   if (parts_.admissions.any_member() || !parts_.restarts.is_confirming()) return false;
   Time earliest = kNever;
   for (const auto& [rank, absence] : table.missing())
- if (parts_.admissions.owns(rank)) earliest = std::min(earliest, absence.since);
+    if (parts_.admissions.owns(rank)) earliest = std::min(earliest, absence.since);
   if (earliest == kNever || !is_overdue(earliest) || !parts_.rendezvous.may_be_cut_off(earliest)) return false;
   counted_from_ = now();
   return true;

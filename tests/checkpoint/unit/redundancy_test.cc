@@ -152,5 +152,20 @@ TEST(ShardMap, HostsThatAreBeingDrainedHoldNothing) {
   EXPECT_TRUE(survives(ShardMap(machines, {}, leaving), machines, {0, 2, 4, 6, 3}));
 }
 
+TEST(ShardMap, ADrainChangesOnlyTheHoldersOnTheDrainedHost) {
+  const std::vector<uint64_t> machines = machines_with(std::vector<int>(1000, 4));
+  std::vector<bool> leaving;
+  for (const uint64_t machine : machines) leaving.push_back(machine == 400);
+  const ShardMap usual(machines, {});
+  const ShardMap draining(machines, {}, leaving);
+  for (Member owner = 0; owner < std::ssize(machines); ++owner) {
+    const std::vector<Member> before = usual.holders_of(owner);
+    const std::vector<Member> after = draining.holders_of(owner);
+    ASSERT_EQ(before.size(), after.size());
+    for (size_t shard = 0; shard < before.size(); ++shard)
+      ASSERT_EQ(before[shard] != after[shard], leaving[before[shard]]) << "member " << owner;
+  }
+}
+
 }  // namespace
 }  // namespace halyard::checkpoint

@@ -68,7 +68,8 @@ void HubClient::connect_to(IpAddress address) {
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   const int error = ::connect(socket.get(), hub.get(), hub.size()) == 0 ? 0 : errno;
   if (error != 0 && error != EINPROGRESS)
-    return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(error)), error == ECONNREFUSED);
+    return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(error)),
+                   error == ECONNREFUSED);
   connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
                       [this] { pump(); });
   timer_.set(kTick, [this] { tick(); });
@@ -88,17 +89,20 @@ void HubClient::pump() {
     note(message);
     owner_.on_message(*this, message);
     if (const Refusal* refusal = std::get_if<Refusal>(&message))
-      return give_up(fmt::format("the rendezvous at {} refuses this host: {}", hub_address_.text(), refusal->reason), true);
+      return give_up(fmt::format("the rendezvous at {} refuses this host: {}", hub_address_.text(), refusal->reason),
+                     true);
   }
   if (!connection_->closed()) return;
   if (connection_->state() == Handshake::State::kRefused) {
     wrong_secret_since_ = wrong_secret_since_.value_or(now());
-    return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", hub_address_.text()), true);
+    return give_up(fmt::format("whatever answers at {} does not have this host's HALYARD_SECRET", hub_address_.text()),
+                   true);
   }
   wrong_secret_since_.reset();
   const int error = connection_->error();
   give_up(fmt::format("no launcher answers at {} ({}); it must be an address of one of the hosts", hub_address_.text(),
-                      error ? std::generic_category().message(error) : "Connection closed"), error == ECONNREFUSED);
+                      error ? std::generic_category().message(error) : "Connection closed"),
+          error == ECONNREFUSED);
 }
 
 void HubClient::note(Message& message) {
