@@ -52,7 +52,7 @@ denormals flushed and rounding upward. libFuzzer ran the decoder a million times
 ## When the histories part
 
 By design they cannot: a recovery makes new ones, and the sender restarts whenever it sends a section raw. But a wrong value must be impossible, so each message has a position and an
-XXH3 checksum, which costs a tenth of the codec's time. The receiver could ask for the strip again, but the sender may be computing. The raw strip stays in the sender's outbox until the receiver
+CRC-64 of its strip. (It was first XXH3, which took a tenth of the codec's time.) The receiver could ask for the strip again, but the sender may be computing. The raw strip stays in the sender's outbox until the receiver
 starts its next step, so the receiver fetches it with a get, and needs no help.
 
 ## The fit, and two wrong guesses
@@ -94,7 +94,33 @@ strip, so it takes no memory. The design before this is commit 6785bad.
 We expected 15%, and got 6%. The p99 is of time inside the library, which now includes the next step's predictions and the turns given to other ranks.
 
 **Wider ghosts, exchanged every second step,** lost: `halyard-seismic --exchange-every 2` made 104 steps a second against 145. They bring twelve more neighbours and redundant
-work, and strips that are two steps apart predict less well. One connection for each pair of hosts was not built.
+work, and strips that are two steps apart predict less well.
+
+### One core for four ranks
+
+The full-size job has one core on each machine, and its slowest machines are never idle, so only the total of the work counts. On sixteen such machines the prediction took 13% of the core, the checksum 3%,
+the rest of the codec 9%, the benchmark's filling and checking 6%, and the network 37%. A bare loop over the same memory took 15 to 37 µs a strip, depending on the machine. Prefetch distances and a history
+with its strips interleaved changed that by under 15%, so the limit is memory bandwidth.
+
+**Strips are now predicted in pairs, from one reading of the history** ([format.h](../src/codec/format.h)). That reads four strips for each step in place of seven, and changes no ratio in the table above by more than 0.1%. Three at a time would read
+3.3 and write more. **The checksum is ISA-L's CRC-64,** which takes 1.5 µs against 4.6, since that library picks its vector unit at run time.
+
+| Sixteen one-core machines, compression on; the floor made 72 to 74 | Steps a second | Codec, µs a step |
+|---|---|--:|
+| As it was | 102 (101 to 109) | 683 |
+| **Pairs, and the CRC** | **107 (105 to 109)** | 530 |
+| A later series: pairs, and the CRC | 107 (101 to 109) | 539 |
+| The same, with all histories in huge pages | 107 (107 to 108) | 530 |
+| Huge pages, and no predicting ahead | 106 (94 to 112) | 493 |
+| Huge pages, and no yielding | 109 (106 to 113) | |
+
+Huge pages gained a quarter on the bare loop on some machines, and nothing in the job, so they were not kept. Predicting ahead and yielding neither gain nor cost here, and stay for machines that have idle time.
+
+The first version paired every strip, so the fit could take a step only at every second one, and a test found that the ratio came back too slowly after a jump in the data. Taking two steps on the same
+samples was worse, since it fitted standing waves too closely. New coefficients are now first used for a single strip, so a fit that is converging runs at full speed, and a calm stream has one single strip in seventeen.
+
+**One connection for each pair of hosts** would send 6 to 8 packets a step in place of 16. Bare sockets that move the same bytes from one process on each machine made 213 and 229 steps a second, against 160 and 163 from four. That
+bounds the gain at 1.7 ms of our 9.3, before the cost of passing strips to the process that sends them. We did not build it: one rank's strips would depend on another rank's process being alive and running.
 
 ### What is the machines' own
 

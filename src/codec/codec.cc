@@ -1,10 +1,10 @@
 #include "codec/codec.h"
 
+#include <isa-l/crc64.h>
+
 #include <cfenv>
 #include <cmath>
 #include <cstring>
-
-#include "base/digest.h"
 
 namespace halyard::codec {
 namespace {
@@ -32,6 +32,10 @@ class DefaultRounding {
  private:
   std::fenv_t saved_;
 };
+
+uint64_t checksum(ByteView strip) {
+  return crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(strip.data()), strip.size());
+}
 
 size_t groups_in(const StreamShape& shape) { return shape.padded_bytes() / kMaxGroupBytes; }
 
@@ -98,6 +102,29 @@ void predict_all(History& history) {
   history.predict<Real>(history.shape().padded_bytes() / sizeof(Real));
 }
 
+// Enters the chunk at offset `at` of the strip into the history, and leaves its residuals in the scratch space.
+template <typename Real>
+Chunk<Real> subtract_chunk(History& history, ByteView strip, size_t at, Scratch& scratch) {
+  const Chunk<Real> chunk(at, strip.size());
+  history.predict<Real>(chunk.first + chunk.values);
+  const std::byte* values = strip.data() + at;
+  if (chunk.is_padded()) {
+    scratch.padded = {};
+    values = static_cast<const std::byte*>(std::memcpy(scratch.padded.data(), values, chunk.bytes));
+  }
+  history.kernels().of<Real>().subtract(history.next_slots<Real>(), chunk.first, chunk.values, values,
+                                        scratch.residuals.data());
+  return chunk;
+}
+
+// Enters a strip that came as it is into the history, just as its encoder did.
+template <typename Real>
+void remember_stored(History& history, ByteView strip) {
+  if (history.order() == 0) return history.store<Real>(strip);
+  Scratch scratch;
+  for (size_t at = 0; at < strip.size(); at += kChunkBytes) subtract_chunk<Real>(history, strip, at, scratch);
+}
+
 // Writes the widths and the planes, and returns the end of the planes.
 template <typename Real>
 std::byte* encode_chunks(History& history, ByteView strip, std::byte* widths) {
@@ -105,15 +132,7 @@ std::byte* encode_chunks(History& history, ByteView strip, std::byte* widths) {
   Scratch scratch;
   std::byte* planes = widths + packed_widths_bytes(groups_in(history.shape()));
   for (size_t at = 0; at < strip.size(); at += kChunkBytes) {
-    const Chunk<Real> chunk(at, strip.size());
-    history.predict<Real>(chunk.first + chunk.values);
-    const std::byte* values = strip.data() + at;
-    if (chunk.is_padded()) {
-      scratch.padded = {};
-      values = static_cast<const std::byte*>(std::memcpy(scratch.padded.data(), values, chunk.bytes));
-    }
-    kernels.of<Real>().subtract(history.next_slot<Real>() + chunk.first, chunk.values, values,
-                                scratch.residuals.data());
+    const Chunk<Real> chunk = subtract_chunk<Real>(history, strip, at, scratch);
     scratch.widths = {};
     planes = kernels.pack(scratch.residuals.data(), chunk.groups, scratch.widths.data(), planes);
     pack_widths(scratch.widths.data(), chunk.groups, widths + chunk.widths_offset);
@@ -143,7 +162,7 @@ bool decode_chunks(History& history, ByteView coded, ByteSpan strip) {
     planes = planes.subspan(plane_bytes);
 
     std::byte* values = chunk.is_padded() ? scratch.padded.data() : strip.data() + at;
-    kernels.of<Real>().add(history.next_slot<Real>() + chunk.first, chunk.values, scratch.residuals.data(), values);
+    kernels.of<Real>().add(history.next_slots<Real>(), chunk.first, chunk.values, scratch.residuals.data(), values);
     if (chunk.is_padded()) std::memcpy(strip.data() + at, values, chunk.bytes);
   }
   return planes.empty();
@@ -175,7 +194,8 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
   // The first coefficients are zeros, which predict that a strip equals the one before.
   const History::Coefficients coefficients = fitting ? fit<Real>(strip) : History::Coefficients();
 
-  MessageHeader header{0, digest(strip), history_.position(), Method::kPredicted, static_cast<uint8_t>(next_order), 0};
+  MessageHeader header{0, checksum(strip), history_.position(), Method::kPredicted, static_cast<uint8_t>(next_order),
+                       0};
   std::byte* body = output.data() + sizeof header;
   for (size_t term = 0; term < next_order; ++term, body += sizeof(Real))
     std::memcpy(body, &coefficients[term], sizeof(Real));  // the low bytes
@@ -188,22 +208,24 @@ size_t Encoder::encode_as(ByteView strip, ByteSpan output) {
   header.bytes = end - output.data();
   std::memcpy(output.data(), &header, sizeof header);
 
+  if (!history_.ends_pair()) note_length(end - body, fitting);
   history_.advance();
   if (next_order != 0) history_.set_coefficients(next_order, coefficients);
-  note_length(end - body, fitting);
   return header.bytes;
 }
 
 void Encoder::note_length(size_t bytes, bool fitted) {
-  last_fit_gained_ = fit_is_new_ && bytes + bytes / kChangeThatForcesAFit < last_bytes_;
-  if (fit_is_new_) bytes_after_fit_ = bytes;
+  if (fit_is_new_) {
+    last_fit_gained_ = bytes + bytes / kChangeThatForcesAFit < last_bytes_;
+    bytes_after_fit_ = bytes;
+  }
   last_bytes_ = bytes;
   fit_is_new_ = fitted;
 }
 
 bool Encoder::needs_fit() const {
   const uint32_t position = history_.position();
-  return position <= history_.shape().depth || position % kStripsBetweenFits == 0 || last_fit_gained_ ||
+  return position <= history_.shape().depth || position % kStripsBetweenFits < 2 || last_fit_gained_ ||
          last_bytes_ > bytes_after_fit_ + bytes_after_fit_ / kChangeThatForcesAFit;
 }
 
@@ -266,12 +288,12 @@ bool Decoder::decode_as(const MessageHeader& header, ByteView rest, ByteSpan str
   const ByteView body = rest.subspan(next_order * sizeof(Real));
   if (header.method == Method::kStored && body.size() == strip.size()) {
     copy_bytes(body, strip);
-    history_.store<Real>(strip);
+    remember_stored<Real>(history_, strip);
   } else if (header.method != Method::kPredicted || history_.order() == 0 ||
              !decode_chunks<Real>(history_, body, strip)) {
     return false;
   }
-  if (digest(strip) != header.checksum) return false;
+  if (checksum(strip) != header.checksum) return false;
 
   History::Coefficients coefficients{};
   for (size_t term = 0; term < next_order; ++term) {

@@ -7,6 +7,15 @@
 // The encoder fits the coefficients c, and sends them with the strip before the first that uses them. So both ends can
 // make a prediction before its strip exists, while they would otherwise be waiting.
 //
+// Reading the history from memory is most of the cost. So once it is full, strips are predicted in pairs, from one
+// reading. The second strip's prediction takes the first's prediction in place of the first strip. The formula is
+// linear, so it is corrected when that strip is known:
+//
+//   second prediction += (1 + c[0] + c[1]) * (first strip - first prediction)
+//
+// Both strips of a pair use the same coefficients. New ones wait until the pair has ended, and are first used for a
+// single strip, so that an encoder whose fit is still converging can send new ones with every strip.
+//
 // The residual is the distance from the prediction to the value, counted in representable numbers, so every bit pattern
 // can be sent. Residuals travel as 32-bit words in groups of eight, each group as its bit planes up to the highest that
 // is not zero.
@@ -40,7 +49,7 @@ enum class Method : uint8_t { kStored = 1, kPredicted };
 
 struct MessageHeader {
   uint64_t bytes;     // of the whole message
-  uint64_t checksum;  // of the decoded strip
+  uint64_t checksum;  // the CRC-64 of the decoded strip
   uint32_t position;  // strips since the history was last emptied, counted up to a limit and then cyclically
   Method method;
   uint8_t next_order;  // how many strips later predictions use; 0 if that and the coefficients stay as they are

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "codec/element.h"
@@ -23,7 +24,7 @@ struct StreamShape {
 };
 
 // The history has a slot for each strip. A strip's prediction is written over the oldest, and is then replaced by the
-// strip.
+// strip. The second prediction of a pair is written over the second oldest.
 class History {
  public:
   // In units of 2^-kFractionBits.
@@ -43,15 +44,20 @@ class History {
   // Whether there is a prediction to make, which has not been begun.
   bool can_predict_ahead() const { return order_ != 0 && predicted_values_ == 0; }
 
-  void clear() { position_ = 0, order_ = 0, predicted_values_ = 0; }
+  // Whether the next strip was predicted together with the one before.
+  bool ends_pair() const { return ends_pair_; }
+
+  void clear() { position_ = 0, order_ = 0, predicted_values_ = 0, ends_pair_ = false; }
   // Counts the strip that is now in the next slot.
   void advance() {
     if (++position_ == 2 * kPositionCycle) position_ = kPositionCycle;
-    predicted_values_ = 0;
+    const bool ended_pair = std::exchange(ends_pair_, starts_pair());
+    if (!ended_pair) coefficients_are_new_ = false;
+    if (!ends_pair_) predicted_values_ = 0;
   }
   // For later predictions. `order` is from 1 to `size()`.
   void set_coefficients(size_t order, const Coefficients& coefficients) {
-    order_ = order, coefficients_ = coefficients;
+    order_ = order, coefficients_ = coefficients, coefficients_are_new_ = true;
   }
 
   // The strip that is `age` older than the newest.
@@ -60,29 +66,29 @@ class History {
     return slot<Real>(position_ - 1 - age);
   }
   template <typename Real>
-  Real* next_slot() const {
-    return slot<Real>(position_);
+  Slots<Real> next_slots() const {
+    return {slot<Real>(position_), starts_pair() ? slot<Real>(position_ + 1) : nullptr,
+            1 + coefficient<Real>(0) + coefficient<Real>(1)};
   }
 
-  // Makes sure that the next slot has the predictions of the first `values` values, which are whole tiles. The rounding
-  // mode must be the default.
+  // Makes sure that the next slots have the predictions of the first `values` values, which are whole tiles. The
+  // rounding mode must be the default.
   template <typename Real>
   [[gnu::noinline]] void predict(size_t values) {
     if (values <= predicted_values_) return;
     Prediction<Real> prediction;
     for (size_t term = 0; term < kMaxDepth; ++term) {
       prediction.history[term] = strip<Real>(std::min(term, order_ - 1));
-      constexpr Real kUnit = Real{1} / static_cast<Real>(uint64_t{1} << Format<Real>::kFractionBits);
-      if (term < order_) prediction.coefficients[term] = static_cast<Real>(coefficients_[term]) * kUnit;
+      prediction.coefficients[term] = coefficient<Real>(term);
     }
-    kernels_.of<Real>().predict(prediction, predicted_values_, values - predicted_values_, next_slot<Real>());
+    kernels_.of<Real>().predict(prediction, next_slots<Real>(), predicted_values_, values - predicted_values_);
     predicted_values_ = values;
   }
 
-  // Puts a strip that was not predicted in the next slot.
+  // Puts the first strip, which has no prediction, in the next slot.
   template <typename Real>
   void store(ByteView strip) {
-    Real* to = next_slot<Real>();
+    Real* to = slot<Real>(position_);
     for (size_t at = 0; at < strip.size(); at += kTileValues * sizeof(Real), to += kTileValues) {
       std::array<typename Format<Real>::Bits, kTileValues> tile{};
       std::copy_n(strip.data() + at, std::min(sizeof tile, strip.size() - at), reinterpret_cast<std::byte*>(&tile));
@@ -93,6 +99,14 @@ class History {
  private:
   // A multiple of every depth, so that going round the cycle moves no strip to another slot.
   static constexpr uint32_t kPositionCycle = 840 << 20;
+
+  bool starts_pair() const { return !ends_pair_ && !coefficients_are_new_ && order_ == shape_.depth && order_ > 1; }
+
+  template <typename Real>
+  Real coefficient(size_t term) const {
+    constexpr Real kUnit = Real{1} / static_cast<Real>(uint64_t{1} << Format<Real>::kFractionBits);
+    return term < order_ ? static_cast<Real>(coefficients_[term]) * kUnit : 0;
+  }
 
   template <typename Real>
   Real* slot(uint32_t position) const {
@@ -106,6 +120,8 @@ class History {
   size_t order_ = 0;
   Coefficients coefficients_{};
   size_t predicted_values_ = 0;
+  bool ends_pair_ = false;
+  bool coefficients_are_new_ = false;  // no strip has used them yet
 };
 
 }  // namespace halyard::codec

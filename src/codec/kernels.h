@@ -17,15 +17,24 @@ struct Prediction {
   std::array<Real, kMaxDepth> coefficients{};
 };
 
-// A `slot` is the part of the history that receives a strip, and may be the oldest strip of the prediction. Each kernel
-// handles `count` values, which are whole tiles. `values` may be unaligned.
+// The part of the history that receives a strip. It may be the oldest strip of the prediction.
+template <typename Real>
+struct Slots {
+  Real* strip;
+  // For the first strip of a pair, the part that receives the second, which is the second oldest. Otherwise null.
+  Real* second;
+  Real gain;  // what the second prediction gains for each unit of error in the first
+};
+
+// Each kernel handles the `count` values from index `first`, which are whole tiles. `values` has just those, and may be
+// unaligned.
 template <typename Real>
 struct PredictionKernels {
-  // Writes the predictions of the values from index `first` to the slot, as ordered integers.
-  void (*predict)(const Prediction<Real>&, size_t first, size_t count, Real* slot);
-  // These two replace the predictions in the slot by the values, as the history holds them.
-  void (*subtract)(Real* slot, size_t count, const std::byte* values, uint32_t* residuals);
-  void (*add)(Real* slot, size_t count, const uint32_t* residuals, std::byte* values);
+  // Writes the predictions to the slots, scaled as the history is.
+  void (*predict)(const Prediction<Real>&, Slots<Real>, size_t first, size_t count);
+  // These two replace the strip's predictions by its values, as the history holds them, and correct the second strip's.
+  void (*subtract)(Slots<Real>, size_t first, size_t count, const std::byte* values, uint32_t* residuals);
+  void (*add)(Slots<Real>, size_t first, size_t count, const uint32_t* residuals, std::byte* values);
 };
 
 // `residuals` is always aligned to 64 bytes, and `groups` is even.

@@ -1,4 +1,5 @@
 // The kernels in plain C++. They define the format, and serve processors that have no vector kernels.
+#include <algorithm>
 #include <cstring>
 
 #include "codec/kernels.h"
@@ -7,16 +8,39 @@ namespace halyard::codec {
 namespace {
 
 template <typename Real>
-void predict(const Prediction<Real>& prediction, size_t first, size_t count, Real* slot) {
-  const auto& [history, coefficients] = prediction;
+using Past = std::array<Real, kMaxDepth>;
+
+template <typename Real>
+Real predict_from(const Past<Real>& past, const std::array<Real, kMaxDepth>& coefficients) {
+  Real change = 0;
+  for (size_t term = kMaxDepth - 1; term > 0; --term) change += coefficients[term] * (past[term - 1] - past[term]);
+  return past[0] + (change + coefficients[0] * past[0]);
+}
+
+template <typename Real>
+void predict(const Prediction<Real>& prediction, Slots<Real> slots, size_t first, size_t count) {
+  using Math = Arithmetic<Real>;
   for (size_t at = first; at < first + count; ++at) {
-    Real change = 0;
-    for (size_t term = kMaxDepth - 1; term > 0; --term)
-      change += coefficients[term] * (history[term - 1][at] - history[term][at]);
-    change += coefficients[0] * history[0][at];
-    const auto predicted = Arithmetic<Real>::ordered(Arithmetic<Real>::from_history(history[0][at] + change));
-    std::memcpy(slot + at, &predicted, sizeof predicted);
+    Past<Real> past;
+    for (size_t age = 0; age < kMaxDepth; ++age) past[age] = prediction.history[age][at];
+    slots.strip[at] = predict_from(past, prediction.coefficients);
+    if (!slots.second) continue;
+    std::shift_right(past.begin(), past.end(), 1);
+    past[0] = slots.strip[at] = Math::to_history(Math::from_history(slots.strip[at]));
+    slots.second[at] = predict_from(past, prediction.coefficients);
   }
+}
+
+template <typename Real>
+auto predicted(Slots<Real> slots, size_t at) {
+  return Arithmetic<Real>::ordered(Arithmetic<Real>::from_history(slots.strip[at]));
+}
+
+template <typename Real>
+void remember(Slots<Real> slots, size_t at, typename Format<Real>::Bits value) {
+  const Real scaled = Arithmetic<Real>::to_history(value);
+  if (slots.second) slots.second[at] += slots.gain * (scaled - slots.strip[at]);
+  slots.strip[at] = scaled;
 }
 
 // Where the residual of a value is, or its low half.
@@ -26,33 +50,27 @@ size_t word_of(size_t index) {
 }
 
 template <typename Real>
-typename Format<Real>::Bits load_bits(const void* from) {
-  typename Format<Real>::Bits bits = 0;
-  std::memcpy(&bits, from, sizeof bits);
-  return bits;
-}
-
-template <typename Real>
-void subtract(Real* slot, size_t count, const std::byte* values, uint32_t* residuals) {
+void subtract(Slots<Real> slots, size_t first, size_t count, const std::byte* values, uint32_t* residuals) {
   using Math = Arithmetic<Real>;
   for (size_t at = 0; at < count; ++at) {
-    const auto value = load_bits<Real>(values + at * sizeof(Real));
-    const auto residual = Math::zigzag(Math::ordered(value) - load_bits<Real>(slot + at));
+    typename Math::Bits value = 0;
+    std::memcpy(&value, values + at * sizeof value, sizeof value);
+    const auto residual = Math::zigzag(Math::ordered(value) - predicted(slots, first + at));
     residuals[word_of<Real>(at)] = static_cast<uint32_t>(residual);
     if constexpr (sizeof(Real) == 8) residuals[word_of<Real>(at) + kTileValues] = residual >> 32;
-    slot[at] = Math::to_history(value);
+    remember(slots, first + at, value);
   }
 }
 
 template <typename Real>
-void add(Real* slot, size_t count, const uint32_t* residuals, std::byte* values) {
+void add(Slots<Real> slots, size_t first, size_t count, const uint32_t* residuals, std::byte* values) {
   using Math = Arithmetic<Real>;
   for (size_t at = 0; at < count; ++at) {
     typename Math::Bits residual = residuals[word_of<Real>(at)];
     if constexpr (sizeof(Real) == 8) residual |= uint64_t{residuals[word_of<Real>(at) + kTileValues]} << 32;
-    const auto value = Math::ordered(load_bits<Real>(slot + at) + Math::unzigzag(residual));
+    const auto value = Math::ordered(predicted(slots, first + at) + Math::unzigzag(residual));
     std::memcpy(values + at * sizeof value, &value, sizeof value);
-    slot[at] = Math::to_history(value);
+    remember(slots, first + at, value);
   }
 }
 

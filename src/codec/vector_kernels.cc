@@ -43,6 +43,7 @@ struct Vectors {
   using WordTag = hn::Rebind<uint32_t, RealTag>;
   using ByteTag = hn::Repartition<uint8_t, RealTag>;
   using Vector = hn::Vec<BitsTag>;
+  using Reals = hn::Vec<RealTag>;
   static constexpr size_t kLanes = hn::MaxLanes(RealTag());
 
   static HWY_INLINE Vector all(Bits bits) { return hn::Set(BitsTag(), bits); }
@@ -54,28 +55,16 @@ struct Vectors {
   }
   static HWY_INLINE Vector ordered(Vector bits) { return hn::Xor(bits, hn::ShiftRight<1>(sign_mask(bits))); }
 
-  static HWY_INLINE void remember(Vector value, Real* slot) {
+  static HWY_INLINE Reals to_history(Vector value) {
     // The offset makes every exponent that is too large overflow into the sign bit, so one comparison tests both ends.
     constexpr Bits kOffset = Math::kExponentMask - Math::kLargestBits;
     const auto in_range = is_greater(hn::Add(hn::And(value, all(Math::kExponentMask)), all(kOffset)), kOffset);
-    hn::Store(hn::BitCast(RealTag(), hn::IfThenElseZero(in_range, hn::Add(value, all(Math::kScaleBits)))), RealTag(),
-              slot);
+    return hn::BitCast(RealTag(), hn::IfThenElseZero(in_range, hn::Add(value, all(Math::kScaleBits))));
   }
-
-  static HWY_INLINE Vector predict_at(const Prediction<Real>& prediction, size_t at) {
-    const RealTag tag;
-    auto change = hn::Zero(tag);
-    auto older = hn::Load(tag, prediction.history[kMaxDepth - 1] + at);
-    HWY_UNROLL(8)
-    for (size_t term = kMaxDepth - 1; term > 0; --term) {
-      const auto newer = hn::Load(tag, prediction.history[term - 1] + at);
-      change = hn::Add(change, hn::Mul(hn::Set(tag, prediction.coefficients[term]), hn::Sub(newer, older)));
-      older = newer;
-    }
-    change = hn::Add(change, hn::Mul(hn::Set(tag, prediction.coefficients[0]), older));
-    const Vector scaled = hn::BitCast(BitsTag(), hn::Add(older, change));
-    const auto is_normal = is_greater(hn::And(scaled, all(Math::kExponentMask)), Math::kScaleBits);
-    return ordered(hn::IfThenElseZero(is_normal, hn::Sub(scaled, all(Math::kScaleBits))));
+  static HWY_INLINE Vector from_history(Reals scaled) {
+    const Vector bits = hn::BitCast(BitsTag(), scaled);
+    const auto is_normal = is_greater(hn::And(bits, all(Math::kExponentMask)), Math::kScaleBits);
+    return hn::IfThenElseZero(is_normal, hn::Sub(bits, all(Math::kScaleBits)));
   }
 
   static HWY_INLINE void store_residuals(Vector residuals, uint32_t* words) {
@@ -98,43 +87,75 @@ struct Vectors {
   // The histories of a host's ranks seldom fit in its caches, and hardware prefetchers stop at the end of each page.
   static constexpr size_t kLineValues = 64 / sizeof(Real), kPrefetchValues = 1024 / sizeof(Real);
 
-  static void predict(const Prediction<Real>& shared, size_t first, size_t count, Real* slot) {
+  static HWY_INLINE void predict_at(const Prediction<Real>& prediction, Slots<Real> slots, size_t at) {
+    const RealTag tag;
+    const auto times = [&](size_t term, Reals reals)
+                           HWY_ATTR { return hn::Mul(hn::Set(tag, prediction.coefficients[term]), reals); };
+    Reals change = hn::Zero(tag), second_change = change;
+    Reals older = hn::Load(tag, prediction.history[kMaxDepth - 1] + at);
+#pragma GCC unroll 8
+    for (size_t term = kMaxDepth - 1; term > 0; --term) {
+      const Reals newer = hn::Load(tag, prediction.history[term - 1] + at), difference = hn::Sub(newer, older);
+      change = hn::Add(change, times(term, difference));
+      if (term + 1 < kMaxDepth) second_change = hn::Add(second_change, times(term + 1, difference));
+      older = newer;
+    }
+    Reals first = hn::Add(older, hn::Add(change, times(0, older)));
+    if (slots.second) {
+      first = to_history(from_history(first));
+      second_change = hn::Add(second_change, times(1, hn::Sub(first, older)));
+      hn::Store(hn::Add(first, hn::Add(second_change, times(0, first))), tag, slots.second + at);
+    }
+    hn::Store(first, tag, slots.strip + at);
+  }
+
+  static void predict(const Prediction<Real>& shared, Slots<Real> slots, size_t first, size_t count) {
     const Prediction<Real> prediction = shared;  // a copy, which the stores below cannot change
     for (size_t line = first; line < first + count; line += kLineValues) {
-      HWY_UNROLL(8)
+#pragma GCC unroll 8
       for (const Real* strip : prediction.history) __builtin_prefetch(strip + line + kPrefetchValues);
-      for (size_t at = line; at < line + kLineValues; at += kLanes)
-        hn::Store(hn::BitCast(RealTag(), predict_at(prediction, at)), RealTag(), slot + at);
+      for (size_t at = line; at < line + kLineValues; at += kLanes) predict_at(prediction, slots, at);
     }
   }
 
-  static HWY_INLINE Vector predicted(const Real* slot) {
-    __builtin_prefetch(slot + 2 * kPrefetchValues);
-    return hn::BitCast(BitsTag(), hn::Load(RealTag(), slot));
+  static HWY_INLINE Vector predicted(Slots<Real> slots, size_t at) {
+    __builtin_prefetch(slots.strip + at + 2 * kPrefetchValues);
+    return ordered(from_history(hn::Load(RealTag(), slots.strip + at)));
   }
 
-  static void subtract(Real* slot, size_t count, const std::byte* values, uint32_t* residuals) {
+  static HWY_INLINE void remember(Slots<Real> slots, size_t at, Vector value) {
+    const RealTag tag;
+    const Reals scaled = to_history(value);
+    if (slots.second) {
+      __builtin_prefetch(slots.second + at + 2 * kPrefetchValues);
+      const Reals correction = hn::Mul(hn::Set(tag, slots.gain), hn::Sub(scaled, hn::Load(tag, slots.strip + at)));
+      hn::Store(hn::Add(hn::Load(tag, slots.second + at), correction), tag, slots.second + at);
+    }
+    hn::Store(scaled, tag, slots.strip + at);
+  }
+
+  static void subtract(Slots<Real> slots, size_t first, size_t count, const std::byte* values, uint32_t* residuals) {
     const auto* bytes = reinterpret_cast<const uint8_t*>(values);
-    for (const Real* end = slot + count; slot < end; slot += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
+    for (size_t tile = first; tile < first + count; tile += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
       for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
         const Vector value = hn::BitCast(BitsTag(), hn::LoadU(ByteTag(), bytes));
-        const Vector difference = hn::Sub(ordered(value), predicted(slot + lane));
+        const Vector difference = hn::Sub(ordered(value), predicted(slots, tile + lane));
         store_residuals(hn::Xor(hn::Add(difference, difference), sign_mask(difference)), residuals + lane);
-        remember(value, slot + lane);
+        remember(slots, tile + lane, value);
       }
     }
   }
 
-  static void add(Real* slot, size_t count, const uint32_t* residuals, std::byte* values) {
+  static void add(Slots<Real> slots, size_t first, size_t count, const uint32_t* residuals, std::byte* values) {
     auto* bytes = reinterpret_cast<uint8_t*>(values);
-    for (const Real* end = slot + count; slot < end; slot += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
+    for (size_t tile = first; tile < first + count; tile += kTileValues, residuals += kTileValues * sizeof(Real) / 4) {
       for (size_t lane = 0; lane < kTileValues; lane += kLanes, bytes += kLanes * sizeof(Real)) {
         const Vector word = load_residuals(residuals + lane);
         const Vector difference = hn::Xor(hn::ShiftRight<1>(word), hn::Sub(all(0), hn::And(word, all(1))));
-        const Vector value = ordered(hn::Add(predicted(slot + lane), difference));
+        const Vector value = ordered(hn::Add(predicted(slots, tile + lane), difference));
         __builtin_prefetch(bytes + 2 * kPrefetchValues * sizeof(Real), 1);
         hn::StoreU(hn::BitCast(ByteTag(), value), ByteTag(), bytes);
-        remember(value, slot + lane);
+        remember(slots, tile + lane, value);
       }
     }
   }
