@@ -23,7 +23,7 @@ class SlowHostPolicy : public testing::Test {
     for (HostIndex host = 0; host < hosts_; ++host) loads.try_emplace(host, usual);
     std::vector<HostIndex> moved;
     for (const Time end = now_ + span; now_ < end; now_ += kWindow) {
-      const std::optional<Policy::Finding> finding = policy_.review(loads, now_);
+      const std::optional<Policy::Finding> finding = policy_.review(loads, typical_load(loads), spares_, now_);
       if (!finding) continue;
       moved.push_back(finding->host);
       policy_.note_move(finding->host, now_);
@@ -33,6 +33,7 @@ class SlowHostPolicy : public testing::Test {
 
   using Moves = std::vector<HostIndex>;
   HostIndex hosts_ = 16;
+  size_t spares_ = 2;
   Time now_{1h};
   Policy policy_;
 };
@@ -90,6 +91,26 @@ TEST_F(SlowHostPolicy, MovesSeveralSlowHostsOneAtATimeAndTheSlowestFirst) {
   slower.speed = 0.8F;
   EXPECT_EQ(run(21s, {{2, kSharedWithAnotherProgram}, {9, slower}}), Moves{9});
   EXPECT_EQ(run(15s, {{2, kSharedWithAnotherProgram}}), Moves{2});
+}
+
+// Each host is as busy as its machine is slow.
+std::map<HostIndex, HostLoad> machines_from_half_to_full_speed(HostIndex hosts) {
+  std::map<HostIndex, HostLoad> loads;
+  for (HostIndex host = 0; host < hosts; ++host) {
+    const float speed = 0.5F + 0.5F * static_cast<float>(host) / static_cast<float>(hosts);
+    const float busy = 0.5F / speed;
+    loads[host] = {.busy = busy, .cpu = 2 * busy, .delay = 2 * busy, .speed = speed, .cores = 2, .threads = 4};
+  }
+  return loads;
+}
+
+TEST_F(SlowHostPolicy, MovesNothingIfMoreHostsAreAsSlowThanThereAreSpares) {
+  hosts_ = 960;
+  spares_ = 40;
+  std::map<HostIndex, HostLoad> loads = machines_from_half_to_full_speed(hosts_);
+  EXPECT_EQ(run(5min, loads), Moves());
+  loads[700] = {.busy = 1, .cpu = 2, .delay = 2, .speed = 0.3F, .cores = 2, .threads = 4};
+  EXPECT_EQ(run(1min, loads), Moves{700});
 }
 
 TEST_F(SlowHostPolicy, BacksOffIfMovingDoesNotHelp) {

@@ -112,6 +112,82 @@ TEST(Guests, AreSpreadOutAndStayWithinEachHostsMemory) {
   EXPECT_EQ(counts, (std::vector<size_t>{4, 0, 5, 6, 5}));
 }
 
+// So many of them are lost that the voters differ from one version to the next.
+TEST(PlacementAtScale, DuellingCoordinatorsNeverDisagreeWhenTheVotersAreASample) {
+  size_t changes = 0;
+  for (uint64_t seed = 0; seed < seeds(4); ++seed) {
+    World world(45, 100, seed, {.loss = 0.05, .longest_delay = seed % 2 ? 50ms : 200ms, .chaotic = true});
+    for (int spare = 0; spare < 10; ++spare) world.add_spare();
+    for (int round = 0; round < 60; ++round) {
+      for (World::Machine& machine : world.machines()) {
+        if (world.below(3) == 0) machine.cut_off = world.below(5) == 0;
+        if (machine.node.index() && world.below(20) == 0) machine.node.ask(Question::Kind::kStillHolder);
+      }
+      world.run(std::chrono::milliseconds(world.below(600)));
+    }
+    ASSERT_EQ(world.violation(), "") << "seed " << seed;
+    changes += world.latest().version() - kFirstVersion;
+  }
+  EXPECT_GT(changes, 2 * seeds(4));
+}
+
+TEST(PlacementAtScale, EveryRankRunsAgainWhetherOrNotItsHostVotes) {
+  for (uint64_t seed = 0; seed < seeds(4); ++seed) {
+    World world(70, 150, seed, {.loss = seed % 2 ? 0.1 : 0, .longest_delay = seed % 5 ? 5ms : 100ms});
+    for (uint64_t spare = 0; spare < seed % 3; ++spare) world.add_spare();
+    for (int fault = 0; fault < 5; ++fault) {
+      world.run(1s);
+      harm(world);
+      world.run(std::chrono::milliseconds(world.below(world.below(2) ? 4000 : 16000)));
+      heal(world);
+      ASSERT_TRUE(world.run_until_whole(30s)) << "seed " << seed << ", fault " << fault;
+    }
+    world.run(15s);
+    ASSERT_EQ(world.violation(), "") << "seed " << seed;
+    ASSERT_TRUE(world.latest().snapshot().guests.empty()) << "seed " << seed;
+  }
+}
+
+TEST(PlacementAtScale, NoRunOfTwoFifthsOfTheHostsHoldsHalfOfTheVotes) {
+  for (const HostIndex hosts : {33, 64, 100, 128, 200, 256, 500, 960, 1000, 1024}) {
+    const JobOptions options{.ranks = static_cast<Rank>(4 * hosts), .hosts = hosts};
+    Snapshot snapshot;
+    for (HostIndex host = 0; host < hosts; ++host) snapshot.holders.push_back({Token{100} + host});
+    const Placement placement(options, kFirstVersion, snapshot);
+    for (HostIndex first = 0; first < hosts; ++first) {
+      size_t votes_left = 0;
+      for (const HostIndex voter : placement.voters())
+        if ((voter + hosts - first) % hosts >= hosts * 2 / 5) votes_left += placement.votes_of(voter);
+      ASSERT_TRUE(placement.is_majority(votes_left)) << hosts << " hosts, from " << first;
+    }
+  }
+}
+
+TEST(PlacementAtScale, GuestsGoToAHostEachAndFindTheOnlyOneWithRoom) {
+  World world(200, 800, 1, {});
+  for (HostIndex host = 0; host < 20; ++host) world.holder_of(host)->up = false;
+  ASSERT_TRUE(world.run_until_whole(15s));
+  for (HostIndex host = 0; host < 200; ++host) EXPECT_LE(world.latest().ranks_on(host).size(), 5U);
+
+  for (World::Machine& machine : world.machines()) machine.free_bytes = 0;
+  HostIndex roomy = 100;
+  while (world.latest().is_voter(roomy)) ++roomy;
+  world.holder_of(roomy)->free_bytes = 100'000;
+  world.holder_of(50)->up = false;
+  EXPECT_TRUE(world.run_until_whole(20s));
+}
+
+// The Commit goes to every launcher. All else is among the voters and the spares.
+TEST(PlacementAtScale, ATakeoverCostsLittleMoreThanOneMessageForEachHost) {
+  World world(1000, 4096, 1, {.longest_delay = 20ms});
+  for (int spare = 0; spare < 40; ++spare) world.add_spare();
+  world.run(1s);
+  const size_t before = world.messages();
+  world.holder_of(7)->up = false;
+  ASSERT_TRUE(world.run_until_whole(3300ms));
+  EXPECT_LT(world.messages() - before, 2000U);
+}
+
 TEST(PlacementAtScale, FortySparesTakeFortyOfAThousandHostsWithinASecondOfTheVerdicts) {
   World world(1000, 4096, 1, {.longest_delay = 20ms});
   for (int spare = 0; spare < 40; ++spare) world.add_spare();

@@ -137,8 +137,9 @@ void World::run_launcher(Machine& machine) {
     const auto envelope = std::make_shared<const Envelope>(std::move(outgoing.envelope));
     if (outgoing.to == kAnyHolder)
       outgoing.to = latest().holder(below(options_.hosts)).token;
-    else if (outgoing.to == kEveryone)
-      for (const Machine& other : machines_) post(machine.token, other.token, envelope);
+    else if (outgoing.to == kEveryone || outgoing.to == kEverySpare)
+      for (const Machine& other : machines_)
+        if (outgoing.to == kEveryone || !other.node.index()) post(machine.token, other.token, envelope);
     if (outgoing.to >= kFirstToken) post(machine.token, outgoing.to, envelope);
   }
 }

@@ -4,6 +4,7 @@
 
 #include "bootstrap/bootstrap.h"
 #include "detector/launcher_notices.h"
+#include "launcher/delta_code.h"
 #include "launcher/wording.h"
 
 namespace halyard::launcher {
@@ -45,10 +46,13 @@ std::vector<Rank> Admissions::ranks() const {
   return ranks;
 }
 
-void Admissions::enter(const rendezvous::RunningJob& job) {
+bool Admissions::enter(const rendezvous::RunningJob& job) {
+  std::vector<Endpoint> endpoints = delta_decode<Endpoint>(job.endpoints);
+  if (std::ssize(endpoints) != self_.options.ranks) return false;
   took_over_ = true;
-  rank_table_.emplace(job.job, job.endpoints);
+  rank_table_.emplace(job.job, std::move(endpoints));
   failure_timeout_ms_ = job.failure_timeout_ms;
+  return true;
 }
 
 void Admissions::forget_job() {
@@ -61,7 +65,7 @@ rendezvous::RunningJob Admissions::describe_job() const {
   if (!rank_table_) return {};
   return {.job = rank_table_->job(),
           .failure_timeout_ms = failure_timeout_ms_,
-          .endpoints = {rank_table_->endpoints().begin(), rank_table_->endpoints().end()}};
+          .endpoints = delta_encode(rank_table_->endpoints())};
 }
 
 std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const Fd& control) {
@@ -83,21 +87,19 @@ std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const 
 
   gathering_ = true;
   founders_.clear();
-  Bytes entries;
+  std::vector<Entry> entries;
   for (auto& [each_rank, each] : places_) {
     each.in_job = true;
-    const Entry entry{each_rank, each.failure_timeout_ms, each.endpoint.value_or(Endpoint{})};
-    std::ranges::copy(bytes_of(entry), std::back_inserter(entries));
+    entries.push_back({each_rank, each.failure_timeout_ms, each.endpoint.value_or(Endpoint{})});
   }
-  return entries;
+  return delta_encode<Entry>(entries);
 }
 
 void Admissions::admit(ByteView gathered) {
   const RankRange job{0, self_.options.ranks};
-  std::vector<Entry> entries(job.count);
-  if (gathered.size() != entries.size() * sizeof(Entry))
+  const std::vector<Entry> entries = delta_decode<Entry>(gathered);
+  if (std::ssize(entries) != job.count)
     return refuse(Error(HALYARD_LAUNCH_FAILED, "the hosts run different versions of Halyard"));
-  copy_bytes(gathered, std::as_writable_bytes(std::span(entries)));
   gathering_ = false;
   const Entry& first = entries.front();
   std::vector<Endpoint> endpoints(job.count);

@@ -25,7 +25,8 @@ class Admissions {
   std::vector<Rank> ranks() const;
   // This launcher has taken an index in a job that is running, or has lost its index and with it its knowledge of the
   // job.
-  void enter(const rendezvous::RunningJob& job);
+  // Returns false, and does nothing, if the description is malformed.
+  bool enter(const rendezvous::RunningJob& job);
   void forget_job();
   // What another launcher needs in order to do so, as far as it is known here.
   rendezvous::RunningJob describe_job() const;

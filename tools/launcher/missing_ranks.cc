@@ -1,5 +1,7 @@
 #include "launcher/missing_ranks.h"
 
+#include <bit>
+
 #include "launcher/wording.h"
 
 namespace halyard::launcher {
@@ -20,7 +22,10 @@ void MissingRanks::review() {
 }
 
 void MissingRanks::note_awaiting() {
-  if (!std::exchange(awaiting_, true)) next_reminder_ = now() + kVersionReminder;
+  if (!std::exchange(awaiting_, true)) {
+    next_reminder_ = now() + kVersionReminder;
+    reminders_ = 0;
+  }
   parts_.restarts.note_awaited();
   if (!timer_.pending()) timer_.set(kMissingRankReview, [this] { tick(); });
 }
@@ -63,16 +68,21 @@ bool MissingRanks::waits_for_network(const RankTable& table) {
   return true;
 }
 
-// A replacement for a rank that exited normally comes within the first interval, so this is seldom sent.
+// A replacement for a rank that exited normally comes within the first interval, so this is seldom sent. In a
+// large job every host would send it at once, so those whose indices are far from the receiver's send it less often.
 void MissingRanks::remind_launchers(const RankTable& table) {
   next_reminder_ = now() + kVersionReminder;
   if (!self_.placement) return;
   std::set<HostIndex> hosts;
   for (const auto& [rank, absence] : table.missing())
     if (absence.cause == HALYARD_CAUSE_EXITED && !given_up_.contains(rank)) hosts.insert(self_.host_of(rank));
-  for (const HostIndex host : hosts)
-    if (host != self_.host && self_.placement->held(host))
+  ++reminders_;
+  for (const HostIndex host : hosts) {
+    const HostIndex distance = (self_.host + self_.options.hosts - host) % self_.options.hosts;
+    const bool is_turn = reminders_ % (1 + std::bit_width(distance / kMostHostsOnSmallNetwork)) == 0;
+    if (is_turn && host != self_.host && self_.placement->held(host))
       parts_.rendezvous.send_to(self_.placement->holder(host).token, rendezvous::Awaited{});
+  }
 }
 
 void MissingRanks::expire(Rank rank) {

@@ -28,8 +28,8 @@ class PlacementService {
   void review();
 
   bool is_coordinator() const;
-  // Whether a spare is standing by. Only a coordinator knows.
-  bool spare_free() const { return node_.spares(now()) > 0; }
+  // How many spares are standing by, other than those of last resort. Only a coordinator knows.
+  size_t fresh_spares() const { return node_.fresh_spares(now()); }
   // Null if the job has no coordinator that this launcher knows of.
   const placement::Holder* first_coordinator() const;
 

@@ -134,10 +134,9 @@ void Takeover::ask_for_job() {
 }
 
 void Takeover::on_running_job(RunningJob& job) {
-  if (!asker_.pending() || std::ssize(job.endpoints) != self_.options.ranks) return;
+  if (!asker_.pending() || !parts_.admissions.enter(job)) return;
   asker_.cancel();
   parts_.output.events().record("endpoints");
-  parts_.admissions.enter(job);
   parts_.rendezvous.skip_to_round(Topic::kEndpoints, job.next_round);
   parts_.input.keep_copy(job.input);
   follow_placement();

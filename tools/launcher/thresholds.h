@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "base/ids.h"
 #include "base/time.h"
 
 namespace halyard::launcher {
@@ -51,6 +52,11 @@ constexpr Duration kSameEviction = 1s;
 
 // Agreeing on the placement.
 
+// Hosts that vote on a change. In a larger job they are a sample, so that a change costs the same at any size. With so
+// many, a partition that takes a third of the hosts at random takes half of the voters about once in 30 times.
+constexpr size_t kMostVoters = 32;
+// Hosts beyond the voters that are asked how much room they have, for each rank that may become a guest.
+constexpr size_t kHostsAskedForEachGuest = 2;
 // How many working coordinators each launcher stays connected to, so that losing one costs no new connection.
 constexpr size_t kCoordinators = 2;
 // How many it tries when they do not answer. In a half of the job, all of them are on the other side once in 4,096.
@@ -66,6 +72,8 @@ constexpr Duration kRoundResend = 400ms;
 // Between a spare's messages to the coordinators, and between those of a launcher that wants something.
 constexpr Duration kStandbyInterval = 500ms;
 constexpr Duration kAttentionInterval = 250ms;
+// A larger job has more spares, so for each so many hosts, a spare that is being answered waits one interval more.
+constexpr HostIndex kHostsPerStandbyInterval = 100;
 // A spare or a coordinator that has been silent for this long is not counted on. Three of its messages were due.
 constexpr Duration kPeerSilence = 1500ms;
 // Between broadcasts of the version, while a launcher that had missed a change could be holding the job up.
@@ -74,6 +82,9 @@ constexpr Duration kVersionReminder = 1s;
 constexpr Duration kPlacementTick = 20ms;
 // A backup hub that is no longer needed stays connected for this long, so that what was sent through it arrives.
 constexpr Duration kBackupHubLinger = 2s;
+// While another hub works, a large job's calls to a new backup hub are spread out by this much for each host. The new hub
+// shares its processor with ranks, and a thousand first packets at once can stall a machine's network for seconds.
+constexpr Duration kBackupHubCallGap = 10ms;
 
 // Guests and moves.
 

@@ -18,7 +18,8 @@ bool is_given_up(std::span<const FailedHost> failed, HostIndex host) {
 void Coordinator::restart(const Placement& placement, Time now) {
   round_.reset();
   due_since_ = kNever;
-  rest_until_ = attention_until_ = {};
+  rest_until_ = {};
+  callers_.clear();
   std::erase_if(spares_, [&](const auto& spare) { return placement.index_of(spare.first).has_value(); });
   for (HostIndex host = 0; host < placement.host_count(); ++host) {
     if (placement.holder(host).since == placement.version()) unanswered_since_.erase(host);
@@ -37,8 +38,9 @@ void Coordinator::handle(Token from, const Envelope& envelope, const Placement& 
   if (!host) return;
   unanswered_since_.erase(*host);
   outlived_ranks_.insert(*host);
-  if (std::holds_alternative<Attention>(body)) attention_until_ = now + 2 * kAttentionInterval;
+  if (std::holds_alternative<Attention>(body)) callers_[*host] = now;
   if (!round_) return;
+  if (callers_.contains(*host)) add_to_survey(placement, *host);
 
   if (const auto* promise = std::get_if<Promise>(&body); promise && promise->ballot == round_->ballot) {
     round_->promises[*host] = {*promise, now};
@@ -50,20 +52,53 @@ void Coordinator::handle(Token from, const Envelope& envelope, const Placement& 
   }
 }
 
-size_t Coordinator::spares(Time now) const {
-  return std::ranges::count_if(spares_, [&](const auto& spare) { return now - spare.second.heard_at < kPeerSilence; });
+size_t Coordinator::count_spares(Time now, bool last_resort_too) const {
+  return std::ranges::count_if(spares_, [&](const auto& spare) {
+    return is_recent(spare.second, now) && (last_resort_too || !spare.second.standby.last_resort);
+  });
+}
+
+bool Coordinator::is_recent(const Spare& spare, Time now) const {
+  return now - spare.heard_at < standby_interval_ - kStandbyInterval + kPeerSilence;
+}
+
+bool Coordinator::has_callers(Time now) const {
+  return std::ranges::any_of(callers_, [&](const auto& caller) { return now - caller.second < 2 * kAttentionInterval; });
+}
+
+// Besides the voters, a round needs the hosts that are accused or want something. If the spares may not cover those, it
+// needs some that could take guests, and all of them once an earlier sample has had too little room.
+std::set<HostIndex> Coordinator::hosts_to_survey(const Placement& placement, std::span<const FailedHost> failed,
+                                                 Time now) const {
+  std::set<HostIndex> hosts(placement.voters().begin(), placement.voters().end());
+  for (const FailedHost& each : failed)
+    if (placement.held(each.host)) hosts.insert(each.host);
+  size_t guests = 0;
+  const bool has_enough_spares = count_spares(now, true) >= callers_.size();
+  for (const auto& [host, called_at] : callers_) {
+    hosts.insert(host);
+    if (!has_enough_spares) guests += placement.ranks_on(host).size();
+  }
+  for (const auto& [host, since] : waiting_since_) {
+    if (now - since < timeouts_.for_spare || is_given_up(failed, host)) continue;
+    guests += guests_tried_at_ - since >= timeouts_.for_spare ? placement.host_count() : placement.ranks_on(host).size();
+  }
+  const size_t wanted = hosts.size() + kHostsAskedForEachGuest * guests;
+  for (const HostIndex host : scattered_order(placement.host_count(), mix(self_, highest_number_, placement.version())))
+    if (hosts.size() < wanted && placement.held(host)) hosts.insert(host);
+  return hosts;
 }
 
 bool Coordinator::has_work(const Placement& placement, std::span<const FailedHost> failed, size_t position,
                            Time now) const {
-  if (attention_until_ > now) return true;
+  if (has_callers(now)) return true;
   if (position >= kCoordinators) return false;
   // A launcher that is alive and replacing its ranks needs only an occasional look.
   for (const FailedHost& each : failed) {
     const bool answers = outlived_ranks_.contains(each.host) && !unanswered_since_.contains(each.host);
     if (placement.held(each.host) && !each.given_up && (!answers || now >= rest_until_ + kStandbyInterval)) return true;
   }
-  const bool any_spare = spares(now) > 0;
+  const bool any_spare = count_spares(now, true) > 0;
   for (HostIndex host = 0; any_spare && host < placement.host_count(); ++host)
     if (!placement.held(host) && !is_given_up(failed, host)) return true;
   return now - guests_tried_at_ >= kGuestRetry && std::ranges::any_of(waiting_since_, [&](const auto& entry) {
@@ -80,21 +115,30 @@ void Coordinator::advance(const Placement& placement, std::span<const FailedHost
     due_since_ = has_work(placement, failed, position, now) ? std::min(due_since_, now) : kNever;
     if (due_since_ == kNever || now < rest_until_) return;
     if (now - due_since_ < kCoordinatorStagger * static_cast<int>(std::min(position, kCoordinators))) return;
-    round_ = Round{.ballot = {std::max(highest_number_, highest.number) + 1, self_}, .began_at = now};
+    round_ = Round{.ballot = {std::max(highest_number_, highest.number) + 1, self_}, .began_at = now, .surveyed = hosts_to_survey(placement, failed, now)};
     highest_number_ = round_->ballot.number;
     return broadcast_round(placement, now);
   }
 
+  // A host that is accused during a round is asked at once, and has the whole window in which to answer.
+  for (const FailedHost& each : failed)
+    if (placement.held(each.host) && add_to_survey(placement, each.host)) round_->majority_at = kNever;
   if (!round_->change) review_promises(placement, failed, now);
   if (!round_) return;
   size_t votes = 0;
   for (const HostIndex host : round_->accepted_by) votes += placement.votes_of(host);
   if (round_->change && placement.is_majority(votes)) {
-    send(kEveryone, placement, Commit{*round_->change});
+    commit(placement, *round_->change);
     end_round(kRoundInterval, now);
   } else if (now - round_->sent_at >= kRoundResend) {
     broadcast_round(placement, now);
   }
+}
+
+bool Coordinator::add_to_survey(const Placement& placement, HostIndex host) {
+  if (!round_ || round_->change || !round_->surveyed.insert(host).second) return false;
+  send(placement.holder(host).token, placement, Prepare{round_->ballot});
+  return true;
 }
 
 void Coordinator::send(Token to, const Placement& placement, Body body) {
@@ -104,10 +148,27 @@ void Coordinator::send(Token to, const Placement& placement, Body body) {
 void Coordinator::broadcast_round(const Placement& placement, Time now) {
   if (!round_) return;
   round_->sent_at = now;
-  if (round_->change)
-    send(kEveryone, placement, Accept{round_->ballot, *round_->change});
-  else
-    send(kEveryone, placement, Prepare{round_->ballot});
+  if (round_->change) {
+    for (const HostIndex host : placement.voters())
+      send(placement.holder(host).token, placement, Accept{round_->ballot, *round_->change});
+    return;
+  }
+  send(kEverySpare, placement, Prepare{round_->ballot});
+  for (const HostIndex host : round_->surveyed) send(placement.holder(host).token, placement, Prepare{round_->ballot});
+}
+
+// A hub takes its time over a message to everyone, so the launchers that have ranks to start get copies of their own.
+void Coordinator::commit(const Placement& placement, const Change& change) {
+  std::set<Token> concerned;
+  for (const auto& [host, holder] : change.holders) concerned.insert(holder.token);
+  const auto add_holder_of = [&](HostIndex host) {
+    if (host < placement.host_count()) concerned.insert(placement.holder(host).token);
+  };
+  for (const auto& [rank, host] : change.ranks) add_holder_of(host);
+  for (const auto& [host, question] : change.confirmations) add_holder_of(host);
+  for (const Token token : concerned)
+    if (token != 0) send(token, placement, Commit{change});
+  send(kEveryone, placement, Commit{change});
 }
 
 // Paxos would be safe with promises of any age, but the reports in them would be out of date.
@@ -123,7 +184,7 @@ void Coordinator::review_promises(const Placement& placement, std::span<const Fa
     return;
   }
   round.majority_at = std::min(round.majority_at, now);
-  if (now - round.majority_at < kAnswerWindow && !everyone_answered(placement, round, now)) return;
+  if (now - round.majority_at < kAnswerWindow && !everyone_answered(round, now)) return;
 
   // A change that some holder has accepted may have been chosen already, so it must be finished first.
   const auto latest =
@@ -136,18 +197,17 @@ void Coordinator::review_promises(const Placement& placement, std::span<const Fa
       for (const auto& [id, kind] : report.questions)
         if (kind != Question::Kind::kStillHolder)
           send(placement.holder(host).token, placement, Answer{id, answer(placement, survey, host, kind)});
-    attention_until_ = {};
+    callers_.clear();
   }
   if (change.empty()) return end_round(kRoundInterval, now);
   round.change = std::move(change);
   broadcast_round(placement, now);
 }
 
-bool Coordinator::everyone_answered(const Placement& placement, const Round& round, Time now) const {
-  for (HostIndex host = 0; host < placement.host_count(); ++host)
-    if (placement.held(host) && !round.promises.contains(host)) return false;
+bool Coordinator::everyone_answered(const Round& round, Time now) const {
+  if (!std::ranges::all_of(round.surveyed, [&](HostIndex host) { return round.promises.contains(host); })) return false;
   return std::ranges::none_of(spares_, [&](const auto& spare) {
-    return spare.second.heard_at < round.began_at && now - spare.second.heard_at < kPeerSilence;
+    return spare.second.heard_at < round.began_at && is_recent(spare.second, now);
   });
 }
 
@@ -170,7 +230,7 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
   }
   for (const auto& [host, went_silent, given_up] : failed) {
     if (given_up) survey.given_up.insert(host);
-    if (!placement.held(host) || round.promises.contains(host)) continue;
+    if (!round.surveyed.contains(host) || round.promises.contains(host)) continue;
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
     const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
     if ((machine_gone || now - since >= timeouts_.for_holder) &&

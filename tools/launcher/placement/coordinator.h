@@ -1,5 +1,5 @@
 // The proposer in Paxos. When a host has failed, a spare can be used or a holder wants something, it runs a round: it
-// surveys every launcher, plans a change, and has a majority accept it. Any holder may do this at any time, and safety
+// surveys the voters and the launchers concerned, plans a change, and has a majority accept it. Any holder may do this at any time, and safety
 // does not depend on there being only one. They merely take turns, so as not to interrupt each other.
 #pragma once
 
@@ -23,8 +23,8 @@ struct Timeouts {
 
 class Coordinator {
  public:
-  Coordinator(Token self, Timeouts timeouts, std::vector<Outgoing>& outgoing)
-      : self_(self), timeouts_(timeouts), outgoing_(outgoing) {}
+  Coordinator(Token self, Timeouts timeouts, Duration standby_interval, std::vector<Outgoing>& outgoing)
+      : self_(self), timeouts_(timeouts), standby_interval_(standby_interval), outgoing_(outgoing) {}
 
   // The placement has a new version, so any round for the old one is over.
   void restart(const Placement& placement, Time now);
@@ -35,9 +35,9 @@ class Coordinator {
                Time now);
 
   // In these two cases `advance` may have something to do even if no message comes and no rank fails.
-  bool in_demand(Time now) const { return round_ || due_since_ != kNever || attention_until_ > now; }
+  bool in_demand(Time now) const { return round_ || due_since_ != kNever || has_callers(now); }
   bool has_ranks_to_place() const { return !waiting_since_.empty(); }
-  size_t spares(Time now) const;
+  size_t count_spares(Time now, bool last_resort_too) const;
 
  private:
   struct Spare {
@@ -52,30 +52,38 @@ class Coordinator {
     Ballot ballot;
     Time began_at;
     Time sent_at;
+    std::set<HostIndex> surveyed;
     std::map<HostIndex, Vote> promises;
     Time majority_at = kNever;     // since when the promises have been a majority
     std::optional<Change> change;  // set in the second phase
     std::set<HostIndex> accepted_by;
   };
 
+  bool is_recent(const Spare& spare, Time now) const;
+  bool has_callers(Time now) const;
+  std::set<HostIndex> hosts_to_survey(const Placement& placement, std::span<const FailedHost> failed, Time now) const;
+  // Returns whether the host was asked only now.
+  bool add_to_survey(const Placement& placement, HostIndex host);
+  void commit(const Placement& placement, const Change& change);
   bool has_work(const Placement& placement, std::span<const FailedHost> failed, size_t position, Time now) const;
   void send(Token to, const Placement& placement, Body body);
   void broadcast_round(const Placement& placement, Time now);
   void review_promises(const Placement& placement, std::span<const FailedHost> failed, Time now);
-  bool everyone_answered(const Placement& placement, const Round& round, Time now) const;
+  bool everyone_answered(const Round& round, Time now) const;
   Survey take_survey(const Placement& placement, const Round& round, std::span<const FailedHost> failed, Time now);
   void end_round(Duration pause, Time now);
 
   Token self_;
   Timeouts timeouts_;
+  Duration standby_interval_;
   std::vector<Outgoing>& outgoing_;
   std::optional<Round> round_;
   uint64_t highest_number_ = 0;  // of any ballot that has beaten one of ours
   Time due_since_ = kNever;      // since when there has been work that no round here has taken up
   Time rest_until_{};
-  Time attention_until_{};
   Time guests_tried_at_{};
   std::map<Token, Spare> spares_;
+  std::map<HostIndex, Time> callers_;  // when each holder that wants attention last said so
   std::map<HostIndex, Time> unanswered_since_;  // for failed hosts, counted only while a majority does answer
   std::set<HostIndex> outlived_ranks_;          // failed hosts whose launchers have been heard from since
   std::map<HostIndex, Time> waiting_since_;     // for indices that have ranks but no holder

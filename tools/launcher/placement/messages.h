@@ -1,5 +1,5 @@
 // What launchers say to each other to agree on the placement. Each change is one instance of Paxos, in which the
-// holders of the version before it vote. Any message may be lost, repeated or overtaken.
+// voters of the version before it take part. Any message may be lost, repeated or overtaken.
 #pragma once
 
 #include <limits>
@@ -13,6 +13,7 @@ constexpr HostIndex kNoHost = std::numeric_limits<HostIndex>::max();
 // Addresses that stand for more than one launcher. No launcher's token is this small.
 constexpr Token kEveryone = 0;
 constexpr Token kAnyHolder = 1;
+constexpr Token kEverySpare = 2;
 
 // Orders the attempts to make one change. The proposer's token breaks ties.
 struct Ballot {
@@ -41,7 +42,7 @@ struct Capacity {
   uint64_t most_guests = 0;         // more than it has now, whatever their size
 };
 
-// From a spare to the coordinators, twice a second and in answer to a Prepare.
+// From a spare to the coordinators, regularly and in answer to a Prepare.
 struct Standby {
   Holder as_holder;
   HostIndex preferred = kNoHost;  // the index that it was started with, or last held
@@ -64,7 +65,8 @@ struct WantSnapshot {
   HALYARD_FIELDS()
 };
 
-// From a coordinator to everyone. Besides being the first phase of Paxos, it finds out who is alive and what they know.
+// From a coordinator to the voters, as the first phase of Paxos. It also finds out who is alive and what they know, so it
+// goes to the spares too, and to the other holders that the change may concern.
 struct Prepare {
   Ballot ballot;
   HALYARD_FIELDS(ballot)
@@ -90,7 +92,7 @@ struct Promise {
   HALYARD_FIELDS(ballot, accepted_in, accepted, report)
 };
 
-// From a coordinator to everyone: the second phase of Paxos.
+// From a coordinator to the voters: the second phase of Paxos.
 struct Accept {
   Ballot ballot;
   Change change;

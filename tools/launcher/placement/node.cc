@@ -1,25 +1,20 @@
 #include "launcher/placement/node.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "launcher/thresholds.h"
 
 namespace halyard::launcher::placement {
 namespace {
 
-// The hosts take turns as coordinator in an order that every launcher can work out. It starts far from host 0, which
-// usually serves the rendezvous, and it steps by about 0.38 of the job, so that no two in a row are neighbours.
-HostIndex stride_for(HostIndex hosts) {
-  HostIndex stride = std::max<HostIndex>(1, hosts * 38 / 100);
-  while (std::gcd(stride, hosts) != 1) ++stride;
-  return stride;
+Duration standby_interval(HostIndex hosts) {
+  return kStandbyInterval * std::max<HostIndex>(1, hosts / kHostsPerStandbyInterval);
 }
 
 }  // namespace
 
 Node::Node(const JobOptions& options, Token self, Timeouts timeouts, Host& host)
-    : options_(options), self_(self), host_(host), coordinator_(self, timeouts, outgoing_) {}
+    : options_(options), self_(self), host_(host), coordinator_(self, timeouts, standby_interval(options.hosts), outgoing_) {}
 
 void Node::found(std::vector<Holder> holders, Time now) {
   if (!placement_) adopt(Placement(options_, kFirstVersion, {.holders = std::move(holders)}), now);
@@ -36,7 +31,7 @@ void Node::adopt(Placement placement, Time now) {
   const Placement& adopted = placement_.emplace(std::move(placement));
   acceptor_ = {};
   coordinator_.restart(adopted, now);
-  next_call_at_ = {};
+  next_call_at_ = called_at_ = {};
   next_reminder_at_ = now + kVersionReminder;
   if (!before || before == index()) return;
   if (standby_) standby_->preferred = *before;
@@ -123,17 +118,14 @@ void Node::advance(Time now) {
   deliver_to_self(now);
 }
 
-// The list takes holders in order until it has enough that seem to work. Those that do not stay on it, since the fault
+// The list takes voters in order until it has enough that seem to work. Those that do not stay on it, since the fault
 // may be at this end. Returns how many working ones come before this launcher, or kCoordinators if it is not listed.
 size_t Node::choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now) {
-  const HostIndex hosts = placement.host_count();
-  const HostIndex stride = stride_for(hosts);
   size_t working = 0;
   size_t position = kCoordinators;
   coordinators_.clear();
-  for (HostIndex step = 0, host = hosts / 2; step < hosts; ++step, host = (host + stride) % hosts) {
+  for (const HostIndex host : placement.voters()) {
     if (working == kCoordinators || coordinators_.size() == kMostCoordinators) break;
-    if (!placement.held(host)) continue;
     const Token token = placement.holder(host).token;
     const auto called = called_since_.find(token);
     const bool silent = called != called_since_.end() && now - called->second > kPeerSilence;
@@ -158,6 +150,9 @@ void Node::call_coordinators(Time now) {
     return;
   }
   if (now < next_call_at_) return;
+  const bool is_answered = placement_ && offers_itself() && called_since_.empty();
+  if (is_answered && now < called_at_ + standby_interval(options_.hosts)) return;
+  called_at_ = now;
   next_call_at_ = now + (placement_ && offers_itself() ? kStandbyInterval : kAttentionInterval);
   unanswered_since_ = std::min(unanswered_since_, now);
   if (!placement_) return send(kAnyHolder, WantSnapshot{});

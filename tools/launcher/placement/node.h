@@ -54,8 +54,8 @@ class Node {
   const std::vector<HostIndex>& coordinators() const { return coordinators_; }
   // Since when this launcher has been calling the coordinators with no answer from any; kNever if it has not.
   Time unanswered_since() const { return unanswered_since_; }
-  // How many spares are standing by. Only a coordinator knows.
-  size_t spares(Time now) const { return coordinator_.spares(now); }
+  // How many spares are standing by, other than those of last resort. Only a coordinator knows.
+  size_t fresh_spares(Time now) const { return coordinator_.count_spares(now, false); }
 
  private:
   void adopt(Placement placement, Time now);
@@ -91,6 +91,7 @@ class Node {
   std::vector<HostIndex> coordinators_;
   std::map<Token, Time> called_since_;  // for each coordinator that has not answered since it was first called
   Time unanswered_since_ = kNever;
+  Time called_at_{};
   Time next_call_at_{};
   Time next_snapshot_request_at_{};
   Time next_reminder_at_{};

@@ -1,8 +1,19 @@
 #include "launcher/placement/placement.h"
 
+#include <numeric>
+
 #include "base/assert.h"
+#include "launcher/thresholds.h"
 
 namespace halyard::launcher::placement {
+
+std::vector<HostIndex> scattered_order(HostIndex hosts, HostIndex first) {
+  HostIndex stride = std::max<HostIndex>(1, hosts * 382 / 1000);
+  while (std::gcd(stride, hosts) != 1) ++stride;
+  std::vector<HostIndex> order;
+  for (HostIndex host = first % hosts; order.size() < hosts; host = (host + stride) % hosts) order.push_back(host);
+  return order;
+}
 
 Placement::Placement(const JobOptions& options, Version version, const Snapshot& snapshot)
     : options_(&options), version_(version), holders_(snapshot.holders) {
@@ -32,12 +43,24 @@ void Placement::move(std::span<const RankMove> moves) {
     if (host_of(rank) != home_of(rank)) guests_.push_back({rank, host_of(rank)});
   }
   index_of_.clear();
-  total_votes_ = 0;
   for (HostIndex host = 0; host < host_count(); ++host) {
     if (!held(host)) continue;
     HALYARD_ASSERT(!index_of_.contains(holders_[host].token));  // a launcher holds one index at most
     index_of_[holders_[host].token] = host;
-    total_votes_ += votes_of(host);
+  }
+  choose_voters();
+}
+
+// The order starts far from host 0, which usually serves the rendezvous.
+void Placement::choose_voters() {
+  voters_.clear();
+  total_votes_ = 0;
+  size_t with_votes = 0;
+  for (const HostIndex host : scattered_order(host_count(), host_count() / 2)) {
+    if (!held(host)) continue;
+    voters_.push_back(host);
+    total_votes_ += ranks_on_[host].size();
+    if (runs_ranks(host) && ++with_votes == kMostVoters) break;
   }
 }
 

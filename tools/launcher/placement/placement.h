@@ -2,6 +2,7 @@
 // It changes only by numbered steps that the launchers have agreed on, so two copies of one version are equal.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <unordered_map>
@@ -67,6 +68,10 @@ struct Snapshot {
   HALYARD_FIELDS(holders, guests)
 };
 
+// Every host index once, starting from `first`. It steps by the golden section of the job, so that no two in a row are
+// neighbours, and any number of them are spread evenly.
+std::vector<HostIndex> scattered_order(HostIndex hosts, HostIndex first);
+
 // A rank's *home* is the host that it started on. On any other host it is a *guest*.
 class Placement {
  public:
@@ -89,12 +94,19 @@ class Placement {
   bool can_go_home(Rank rank) const { return host_of(rank) != home_of(rank) && held(home_of(rank)); }
   bool any_can_go_home() const;
 
-  // A holder has one vote for each of its ranks, which is also how the ranks count their own majority.
-  size_t votes_of(HostIndex host) const { return held(host) ? ranks_on_[host].size() : 0; }
+  bool runs_ranks(HostIndex host) const { return held(host) && !ranks_on_[host].empty(); }
+
+  // The holders that vote on the next change, in the order in which they take turns as coordinator. In a small job they
+  // are all the holders, and in a large one a sample that is spread evenly over the indices.
+  std::span<const HostIndex> voters() const { return voters_; }
+  bool is_voter(HostIndex host) const { return std::ranges::count(voters_, host) > 0; }
+  // A voter has one vote for each of its ranks, which is also how the ranks count their own majority.
+  size_t votes_of(HostIndex host) const { return is_voter(host) ? ranks_on_[host].size() : 0; }
   bool is_majority(size_t votes, size_t abstentions = 0) const { return 2 * votes > total_votes_ - abstentions; }
 
  private:
   void move(std::span<const RankMove> moves);
+  void choose_voters();
 
   const JobOptions* options_;
   Version version_;
@@ -105,6 +117,7 @@ class Placement {
   std::vector<std::vector<Rank>> ranks_on_;
   std::unordered_map<Token, HostIndex> index_of_;
   std::vector<RankMove> guests_;
+  std::vector<HostIndex> voters_;
   size_t total_votes_ = 0;
 };
 

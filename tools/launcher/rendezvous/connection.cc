@@ -12,7 +12,7 @@
 
 namespace halyard::launcher::rendezvous {
 Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
-    : socket_(std::move(socket)), watch_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake) {
+    : socket_(std::move(socket)), watch_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake), flusher_(loop) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (handshake_.wants_to_write()) watch_.await(EPOLLOUT);
 }
@@ -57,9 +57,12 @@ size_t Connection::receive(ByteSpan space) {
 }
 
 void Connection::send(Encoded bytes) {
-  if (finishing_) return;
-  outbox_.push_back(std::move(bytes));
-  flush();
+  hold(std::move(bytes));
+  if (!flusher_.pending()) flusher_.set(0s, [this] { flush(); });
+}
+
+void Connection::hold(Encoded bytes) {
+  if (!finishing_) outbox_.push_back(std::move(bytes));
 }
 
 void Connection::finish() {
@@ -71,7 +74,7 @@ void Connection::finish() {
 void Connection::flush() {
   while (!outbox_.empty()) {
     const ByteView rest = ByteView(*outbox_.front()).subspan(sent_);
-    const ssize_t count = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+    const ssize_t count = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL | (outbox_.size() > 1 ? MSG_MORE : 0));
     if (count < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
     if (count < 0) break;
     sent_ += count;

@@ -21,7 +21,11 @@ class Connection {
   // Moves what bytes it can, and returns the messages that are now whole. The connection may be closed afterwards.
   std::vector<Message> pump();
   // These may be called only once the connection is proven.
+  // What is sent in one pass of the loop leaves in as few packets as it can.
   void send(Encoded bytes);
+  // The bytes keep their place in the order, but nothing is done to send them until `flush` or the next `send`.
+  void hold(Encoded bytes);
+  void flush();
   void send(Message message) { send(std::make_shared<Bytes>(encode(std::move(message)))); }
   // Closes this end once everything is sent. The other end then closes its own.
   void finish();
@@ -41,11 +45,11 @@ class Connection {
  private:
   size_t receive(ByteSpan space);
   void shake_hands();
-  void flush();
 
   Fd socket_;
   FdWatch watch_;
   HandshakePump handshake_;
+  Timer flusher_;
   Bytes inbox_;
   std::deque<Encoded> outbox_;
   size_t sent_ = 0;  // of the first in the outbox

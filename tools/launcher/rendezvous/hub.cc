@@ -33,7 +33,8 @@ std::string misfit(const Join& hub, const Join& caller) {
 
 }  // namespace
 
-Hub::Hub(const Self& self) : self_(self) { reset(0); }
+// Each hub asks different holders, so that a request through all of them does not depend on one.
+Hub::Hub(const Self& self) : self_(self), next_asked_(self.token % self.options.hosts) { reset(0); }
 
 void Hub::reset(SessionId id) {
   session_ = {.id = id, .slots = std::vector<Slot>(self_.options.hosts, {.ticks_left = kTicksToFindNewHub})};
@@ -155,7 +156,7 @@ bool Hub::is_deposed(const Join& join) const {
 }
 
 // Such a host has no part to give and nothing to finish, so nobody waits for it.
-bool Hub::has_no_ranks(HostIndex host) const { return self_.placement && self_.placement->votes_of(host) == 0; }
+bool Hub::has_no_ranks(HostIndex host) const { return self_.placement && !self_.placement->runs_ranks(host); }
 
 void Hub::take_slot(ConnectionId id, HostIndex host) {
   Slot& slot = session_.slots[host];
@@ -226,6 +227,12 @@ void Hub::route(ConnectionId id, Routed& routed) {
   if (sender == callers_.end() || session_.id == 0 || sender->second.token != routed.from) return;
   if (!in_session(id) && (sender->second.session != 0 || is_ending())) return;
   if (routed.to == placement::kEveryone) return broadcast(std::move(routed), id);
+  if (routed.to == placement::kEverySpare) {
+    Delivery& delivery = deliveries_.emplace_back(Delivery{.message = std::move(routed)});
+    for (const auto& [other, caller] : callers_)
+      if (in_session(other) && !has_slot(other)) delivery.to.push_back(other);
+    return;
+  }
   if (const auto receiver = connection_of_.find(routed.to); receiver != connection_of_.end())
     return send(receiver->second, std::move(routed));
   if (routed.to != placement::kAnyHolder) return;
@@ -302,6 +309,7 @@ void Hub::on(ConnectionId /*id*/, HasSubgroups& news) {
 
 HubStatus Hub::status() const {
   HubStatus status{self_.token, self_.host, address_, session_.id};
+  if (self_.placement) status.version = self_.placement->version();
   if (session_.id != 0) return status;
   status.missing = self_.options.hosts - session_.taken;
   for (HostIndex host = 0; host < self_.options.hosts && status.first_missing.size() < kMostNamed; ++host)
@@ -311,7 +319,7 @@ HubStatus Hub::status() const {
 }
 
 void Hub::broadcast(Message message, std::optional<ConnectionId> except) {
-  Delivery& delivery = deliveries_.emplace_back(Delivery{.message = std::move(message)});
+  Delivery& delivery = deliveries_.emplace_back(Delivery{.message = std::move(message), .is_broadcast = true});
   for (const auto& [id, caller] : callers_)
     if (id != except && in_session(id)) delivery.to.push_back(id);
 }

@@ -18,6 +18,7 @@ using ConnectionId = uint64_t;
 struct Delivery {
   std::vector<ConnectionId> to;
   Message message;
+  bool is_broadcast = false;  // it need not reach everyone at once
 };
 
 class Hub {
@@ -111,7 +112,7 @@ class Hub {
   Session session_;
   std::string last_refusal_;
   int ticks_ = 0;  // since the first caller came; it stops counting once that no longer matters
-  HostIndex next_asked_ = 0;
+  HostIndex next_asked_;
   std::vector<Delivery> deliveries_;
 };
 

@@ -42,11 +42,16 @@ HubClient::HubClient(Loop& loop, HubAddress hub_address, Kind kind, const Secret
       owner_(owner),
       serves_from_(kind == Kind::kBackup ? kNever : now() + (self.host == 0 ? 0s : kHeadStart)),
       trouble_(fmt::format("nothing answers at {}", hub_address_.text())) {
-  timer_.set(0s, [this] { connect(); });
+  call_first_after(0s);
+}
+
+void HubClient::call_first_after(Duration delay) {
+  if (!has_called_) timer_.set(delay, [this] { connect(); });
 }
 
 // The name is looked up afresh each time, since a replacement machine may have a new address.
 void HubClient::connect() {
+  has_called_ = true;
   if (!reconnecting_) return;
   address_ = hub_address_.resolve();
   await_address();

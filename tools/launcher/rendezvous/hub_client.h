@@ -28,6 +28,8 @@ class HubClient {
   enum class Kind { kListed, kBackup };
   HubClient(Loop& loop, HubAddress hub_address, Kind kind, const Secret& secret, const Self& self, Owner& owner);
 
+  // Puts off the first call, or with a shorter delay brings it forward. It does nothing once that call has been made.
+  void call_first_after(Duration delay);
   // Dropped if there is no connection.
   void send(const Message& message);
   void send(const Encoded& bytes);
@@ -41,6 +43,7 @@ class HubClient {
   void hang_up();
 
   bool connected() const { return connection_ && connection_->proven(); }
+  bool seems_well() const { return connected() && !doubted_for_; }
   // It has a hub, or had one a moment ago.
   bool attached() const { return attached_; }
   const std::optional<HubStatus>& hub_status() const { return hub_status_; }
@@ -81,6 +84,7 @@ class HubClient {
   std::optional<Connection> connection_;
   Duration backoff_{};
   unsigned ticks_ = 0;
+  bool has_called_ = false;
   bool reconnecting_ = true;
   bool urgent_ = false;
   bool refused_ = false;

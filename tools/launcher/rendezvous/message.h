@@ -41,10 +41,11 @@ struct HubStatus {
   HostIndex hub_host = 0;
   IpAddress address;  // at which other machines reach it, if any has
   SessionId session = 0;
+  placement::Version version = 0;  // of its own launcher's placement
   uint32_t missing = 0;
   std::vector<HostIndex> first_missing;
   std::string refusal;  // why it last refused a host, which may be one of those
-  HALYARD_FIELDS(hub, hub_host, address, session, missing, first_missing, refusal)
+  HALYARD_FIELDS(hub, hub_host, address, session, version, missing, first_missing, refusal)
 };
 
 // From the hub: it will not accept this launcher.
@@ -127,7 +128,7 @@ struct HasSubgroups {
   HALYARD_FIELDS()
 };
 
-// From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone or kAnyHolder.
+// From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone, kEverySpare or kAnyHolder.
 struct Routed {
   Token to = 0;
   Token from = 0;

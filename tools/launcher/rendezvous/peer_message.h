@@ -18,7 +18,7 @@ struct RunningJob {
   JobId job = 0;
   Round next_round = 0;  // of endpoints
   uint32_t failure_timeout_ms = 0;
-  std::vector<Endpoint> endpoints;
+  Bytes endpoints;  // in the code of launcher/delta_code.h
   Bytes input;  // a copy of rank 0's standard input, if there is one
   HALYARD_FIELDS(job, next_round, failure_timeout_ms, endpoints, input)
 };
@@ -50,9 +50,15 @@ struct DrainReply {
   HALYARD_FIELDS(host, state)
 };
 
-// From the first coordinator to every launcher, while a spare is free: report your load since the last such message.
+// From the first coordinator to the voters, while a spare is free: report your load since the last such message.
 struct WantLoad {
   HALYARD_FIELDS()
+};
+
+// From the same to the other hosts: for the next few windows, report your load if your machine is slower than this.
+struct WatchLoad {
+  slow_hosts::TypicalLoad typical;
+  HALYARD_FIELDS(typical)
 };
 
 struct LoadReport {
@@ -61,6 +67,6 @@ struct LoadReport {
 };
 
 using PeerMessage =
-    std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport>;
+    std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport, WatchLoad>;
 
 }  // namespace halyard::launcher::rendezvous

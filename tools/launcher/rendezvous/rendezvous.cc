@@ -74,6 +74,11 @@ void Rendezvous::on_message(HubClient& client, Message& message) {
   } else if (const HubStatus* status = std::get_if<HubStatus>(&message)) {
     if (session_ == 0 && status->session != 0 && !search_.pending())
       search_.set(0s, [this] { look_for_running_job(); });
+    // A launcher that has missed a change finds that out here, and asks the hub's own launcher for the placement.
+    if (status->session == session_ && self_.placement && status->version > self_.placement->version()) {
+      Routed news{self_.token, status->hub, 0, placement::Envelope{status->version, placement::Status{}}};
+      deliver(client, news);
+    }
   } else if (const Begin* start = std::get_if<Begin>(&message)) {
     begin(client, start->session, self_.host != kNoHost);
   } else if (Routed* routed = std::get_if<Routed>(&message)) {
@@ -104,6 +109,7 @@ void Rendezvous::on_message(HubClient& client, Message& message) {
 
 void Rendezvous::on_changed() {
   if (session_ != 0) {
+    call_backup_hubs_if_alone();
     advertise_backup_hub();
     return listener_.on_hosts_lost();
   }
@@ -204,19 +210,31 @@ void Rendezvous::use_backup_hubs(std::span<const placement::Holder> holders) {
     if (!wanted && !backup_cleaner_.pending())
       backup_cleaner_.set(kBackupHubLinger, [this] { drop_unwanted_backup_hubs(); });
   }
+  const bool is_coordinator = std::ranges::count(holders, self_.token, &placement::Holder::token) > 0;
   for (const placement::Holder& holder : holders) {
     if (holder.hub_port == 0 || !reconnecting_ || backup_hubs_.contains(holder.token)) continue;
     HubAddress address{address_text(holder.hub_address), static_cast<uint16_t>(holder.hub_port)};
     backup_hubs_[holder.token].client =
         clients_.emplace(clients_.end(), loop_, std::move(address), HubClient::Kind::kBackup, secret_, self_,
                          static_cast<Owner&>(*this));
+    // The delay is the same for every hub, so that launchers which have called one new hub have it in common.
+    if (const HostIndex hosts = self_.options.hosts; hosts > kMostHostsOnSmallNetwork && !is_coordinator)
+      clients_.back().call_first_after(kBackupHubCallGap * (self_.token % hosts));
   }
+  call_backup_hubs_if_alone();
 }
 
+void Rendezvous::call_backup_hubs_if_alone() {
+  if (std::ranges::any_of(clients_, &HubClient::seems_well)) return;
+  for (HubClient& client : clients_) client.call_first_after(0s);
+}
+
+// While no hub answers, this launcher's placement may be out of date, and so may its idea of which hubs are wanted.
 void Rendezvous::drop_unwanted_backup_hubs() {
+  const bool is_in_touch = std::ranges::any_of(clients_, &HubClient::seems_well);
   for (auto hub = backup_hubs_.begin(); hub != backup_hubs_.end();) {
     const Time since = hub->second.unwanted_since;
-    if (since != kNever && now() - since >= kBackupHubLinger) {
+    if (since != kNever && now() - since >= kBackupHubLinger && is_in_touch) {
       clients_.erase(hub->second.client);
       hub = backup_hubs_.erase(hub);
       continue;

@@ -49,7 +49,7 @@ class Rendezvous final : HubClient::Owner {
   // A rank for want of which the topic's present round can never complete.
   std::optional<Rank> absent(Topic topic) const;
 
-  // To one launcher, or to placement::kEveryone (but this one) or kAnyHolder.
+  // To one launcher, or to placement::kEveryone (but this one), kEverySpare or kAnyHolder.
   void send_to(Token to, PeerMessage body);
   // From within a handler: answers through the one hub that brought the request. It is for answers that are large.
   void reply(Token to, PeerMessage body) { delivering_->send(Routed{to, self_.token, 0, std::move(body)}); }
@@ -115,6 +115,7 @@ class Rendezvous final : HubClient::Owner {
   void watch_for_silence(Time heard_at);
   void deliver(HubClient& client, Routed& routed);
   void advertise_backup_hub();
+  void call_backup_hubs_if_alone();
   void drop_unwanted_backup_hubs();
   void complete(const Gather& whole);
   bool note(const Absence& absence);

@@ -14,9 +14,11 @@ namespace {
 constexpr int kTicksToProve = 10s / Hub::kTick;
 constexpr int kTicksOfCallersSilence = 30s / Hub::kTick;
 
-// The table for 4,096 ranks, sent to 1,000 hosts, is about 300 MB. Sent at once it would overflow the first queue on
-// the way, and leave each connection to its retransmit timer.
-constexpr size_t kBurst = kMiB;
+// A broadcast leaves in bursts of at most so many bytes and connections. The table for 4,096 ranks, sent to 1,000 hosts
+// at once, would overflow the first queue on the way, and leave each connection to its retransmit timer. And a thousand
+// small packets take about 0.1 s of a processor that ranks and more urgent messages need too.
+constexpr size_t kBurstBytes = kMiB;
+constexpr size_t kBurstConnections = 64;
 constexpr Duration kBurstGap = 10ms;
 
 // How many unproven connections to allow. Every launcher may call at once, and each is unproven at first.
@@ -97,19 +99,28 @@ void Server::tick() {
 void Server::deliver() {
   for (Delivery& delivery : hub_.take_deliveries()) {
     const Encoded bytes = std::make_shared<Bytes>(encode(std::move(delivery.message)));
-    for (const ConnectionId id : delivery.to) queue_.push_back({id, bytes});
-  }
-  for (size_t sent = 0; !queue_.empty() && !pacer_.pending(); queue_.pop_front()) {
-    const auto& [id, bytes] = queue_.front();
-    const auto found = connections_.find(id);
-    if (found == connections_.end()) continue;
-    if (!bytes) {
-      found->second.finish();
-      continue;
+    for (const ConnectionId id : delivery.to) {
+      const auto found = connections_.find(id);
+      if (found == connections_.end()) continue;
+      if (!delivery.is_broadcast) {
+        found->second.send(bytes);
+        continue;
+      }
+      found->second.hold(bytes);
+      if (std::exchange(held_bytes_[id], held_bytes_[id] + bytes->size()) == 0) unflushed_.push_back(id);
     }
-    found->second.send(bytes);
-    sent += bytes->size();
-    if (sent >= kBurst) pacer_.set(kBurstGap, [this] { deliver(); });
+  }
+  if (!unflushed_.empty() && !pacer_.pending()) pacer_.set(0s, [this] { send_burst(); });
+}
+
+void Server::send_burst() {
+  size_t bytes = 0;
+  size_t connections = 0;
+  for (; !unflushed_.empty(); unflushed_.pop_front()) {
+    if (bytes >= kBurstBytes || connections++ == kBurstConnections)
+      return pacer_.set(kBurstGap, [this] { send_burst(); });
+    bytes += held_bytes_.extract(unflushed_.front()).mapped();
+    if (const auto found = connections_.find(unflushed_.front()); found != connections_.end()) found->second.flush();
   }
 }
 
@@ -123,8 +134,8 @@ void Server::stop_listening() {
 }
 
 void Server::finish() {
-  for (const auto& [id, connection] : connections_) queue_.push_back({id, nullptr});
   deliver();
+  for (auto& [id, connection] : connections_) connection.finish();
 }
 
 }  // namespace halyard::launcher::rendezvous

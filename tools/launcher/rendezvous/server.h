@@ -20,17 +20,13 @@ class Server {
   bool idle() const { return connections_.empty(); }
 
  private:
-  struct Queued {
-    ConnectionId to;
-    Encoded bytes;  // null to finish the connection
-  };
-
   void accept_some();
   bool evict_stranger();
   void serve(ConnectionId id);
   void drop(ConnectionId id);
   void tick();
   void deliver();
+  void send_burst();
 
   Loop& loop_;
   const Secret& secret_;
@@ -42,7 +38,9 @@ class Server {
   ConnectionId next_id_ = 0;
   std::set<ConnectionId> mute_;      // strangers that have not sent a whole hello, oldest first
   std::set<ConnectionId> unproven_;  // those that have
-  std::deque<Queued> queue_;
+  // The connections that hold a broadcast, oldest first, and how many bytes each holds.
+  std::deque<ConnectionId> unflushed_;
+  std::map<ConnectionId, size_t> held_bytes_;
   Timer ticker_{loop_};
   Timer pacer_{loop_};
 };

@@ -25,4 +25,11 @@ struct HostLoad {
   }
 };
 
+// The medians of the hosts' loads. It too crosses the network as it is.
+struct TypicalLoad {
+  float busy = 0;
+  float speed = 0;  // that is delivered
+  uint32_t cores = 0;
+};
+
 }  // namespace halyard::launcher::slow_hosts

@@ -9,7 +9,7 @@ namespace {
 
 // The median. Of two middle values it takes the first in `order`, so that of two hosts the healthy one is typical.
 template <typename Order>
-double typical(const std::map<HostIndex, HostLoad>& loads, Order order,
+double median(const std::map<HostIndex, HostLoad>& loads, Order order,
                const std::function<double(const HostLoad&)>& measure) {
   std::vector<double> values;
   values.reserve(loads.size());
@@ -38,23 +38,35 @@ double delivered_speed(const HostLoad& load, uint32_t typical_cores) {
   return load.speed * (1 - load.stopped) * load.cpu / wanted;
 }
 
-std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad>& loads, Time now) {
+TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads) {
+  const auto cores = static_cast<uint32_t>(median(loads, std::greater(), &HostLoad::cores));
+  const double speed = median(loads, std::greater(), [&](const HostLoad& load) { return delivered_speed(load, cores); });
+  return {static_cast<float>(median(loads, std::less(), &HostLoad::busy)), static_cast<float>(speed), cores};
+}
+
+double relative_speed(const HostLoad& load, const TypicalLoad& typical) {
+  return delivered_speed(load, typical.cores) / typical.speed;
+}
+
+std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad>& loads, const TypicalLoad& typical,
+                                              size_t spares, Time now) {
   for (auto& [host, history] : hosts_) history.slow <<= 1;
-  if (loads.size() < 2) return std::nullopt;
-  const auto cores = static_cast<uint32_t>(typical(loads, std::greater(), &HostLoad::cores));
-  const auto speed_of = [&](const HostLoad& load) { return delivered_speed(load, cores); };
-  const double typical_speed = typical(loads, std::greater(), speed_of);
-  const double typical_busy = typical(loads, std::less(), &HostLoad::busy);
+  std::vector<Finding> slow;
+  for (const auto& [host, load] : loads) {
+    const bool holds_job_back = load.busy >= std::max(typical.busy * kBusyRatio, typical.busy + kLeastGain);
+    const double speed = relative_speed(load, typical);
+    if (holds_job_back && is_limited_by_machine(load) && speed <= kSlowShare) slow.push_back({host, speed});
+  }
+  std::ranges::sort(slow, {}, &Finding::relative_speed);
+  const double next_slowest = spares < slow.size() ? slow[spares].relative_speed : 1;
 
   std::optional<Finding> slowest;
-  for (const auto& [host, load] : loads) {
-    const bool holds_job_back = load.busy >= std::max(typical_busy * kBusyRatio, typical_busy + kLeastGain);
-    const double relative_speed = speed_of(load) / typical_speed;
-    if (!(holds_job_back && is_limited_by_machine(load) && relative_speed <= kSlowShare)) continue;
-    History& history = hosts_[host];
+  for (const Finding& each : slow) {
+    if (each.relative_speed > kShareOfNextSlowest * next_slowest) break;
+    History& history = hosts_[each.host];
     history.slow.set(0);
     const bool due = history.slow.count() >= kSlowWindows && now >= std::max(history.movable_from, next_move_at_);
-    if (due && (!slowest || relative_speed < slowest->relative_speed)) slowest = {host, relative_speed};
+    if (due && !slowest) slowest = each;
   }
   return slowest;
 }

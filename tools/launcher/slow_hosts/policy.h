@@ -18,6 +18,11 @@ namespace halyard::launcher::slow_hosts {
 // is.
 double delivered_speed(const HostLoad& load, uint32_t typical_cores);
 
+// Of a sample of the hosts, which must not be empty.
+TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads);
+// The delivered speed, as a share of a typical machine's.
+double relative_speed(const HostLoad& load, const TypicalLoad& typical);
+
 class Policy {
  public:
   struct Finding {
@@ -25,8 +30,10 @@ class Policy {
     double relative_speed;  // of its machine, against a typical one
   };
 
-  // Takes one window's reports, and returns the slowest of the hosts that are due to be moved.
-  std::optional<Finding> review(const std::map<HostIndex, HostLoad>& loads, Time now);
+  // Takes one window's reports, which include those of all slow machines, and the number of spares that could replace
+  // one. Returns the slowest of the hosts that are due to be moved.
+  std::optional<Finding> review(const std::map<HostIndex, HostLoad>& loads, const TypicalLoad& typical, size_t spares,
+                                Time now);
   // The host has been moved.
   void note_move(HostIndex host, Time now);
   // The index has passed to another machine.

@@ -6,11 +6,17 @@ namespace halyard::launcher::slow_hosts {
 
 using rendezvous::LoadReport;
 using rendezvous::WantLoad;
+using rendezvous::WatchLoad;
 
 Service::Service(Loop& loop, const Self& self, const Parts& parts)
-    : self_(self), parts_(parts), random_(self.token), sample_timer_(loop), window_timer_(loop), review_timer_(loop) {
+    : self_(self), parts_(parts), random_(self.token), sample_timer_(loop), watch_timer_(loop), window_timer_(loop), review_timer_(loop) {
   if (!self.settings.move_slow_hosts || self.options.hosts == 1) return;
-  parts.rendezvous.subscribe<WantLoad>([this](Token from, WantLoad&) { report_load(from); });
+  parts.rendezvous.subscribe<WantLoad>([this](Token from, WantLoad&) {
+    if (const std::optional<HostLoad> load = end_window()) parts_.rendezvous.send_to(from, LoadReport{*load});
+  });
+  parts.rendezvous.subscribe<WatchLoad>([this](Token from, WatchLoad& request) {
+    if (self_.placement && self_.host != kNoHost) watch(from, request.typical, kWindowsPerWatch);
+  });
   parts.rendezvous.subscribe<LoadReport>([this](Token from, LoadReport& report) {
     const std::optional<HostIndex> host = self_.placement ? self_.placement->index_of(from) : std::nullopt;
     if (host && report.load.is_plausible()) loads_[*host] = report.load;
@@ -29,15 +35,26 @@ std::vector<pid_t> Service::movable_ranks() {
   return pids;
 }
 
-void Service::report_load(Token coordinator) {
+std::optional<HostLoad> Service::end_window() {
   asked_at_ = now();
   std::vector<pid_t> pids = movable_ranks();
-  if (pids.empty()) return meter_.reset();
-  if (!meter_ || meter_->ranks() != pids) {
-    meter_.emplace(std::move(pids));
-    return sample();
-  }
-  if (const std::optional<HostLoad> load = meter_->take()) parts_.rendezvous.send_to(coordinator, LoadReport{*load});
+  if (meter_ && meter_->ranks() == pids) return meter_->take();
+  meter_.reset();
+  if (pids.empty()) return std::nullopt;
+  meter_.emplace(std::move(pids));
+  sample();
+  return std::nullopt;
+}
+
+// A renewal does not cut short the window that is under way.
+void Service::watch(Token coordinator, const TypicalLoad& typical, int windows_left) {
+  if (self_.placement->is_voter(self_.host)) return;
+  const Duration rest_of_window = asked_at_ + kWindow - now();
+  watch_timer_.set(rest_of_window, [=, this] {
+    const std::optional<HostLoad> load = end_window();
+    if (load && relative_speed(*load, typical) <= kSlowShare) parts_.rendezvous.send_to(coordinator, LoadReport{*load});
+    if (windows_left > 0) watch(coordinator, typical, windows_left - 1);
+  });
 }
 
 // The gaps are random, so that the samples cannot fall into step with a periodic disturbance.
@@ -49,18 +66,36 @@ void Service::sample() {
 
 void Service::ask_for_loads() {
   window_timer_.set(kWindow, [this] { ask_for_loads(); });
-  loads_.clear();
   review_timer_.set(kTimeForReports, [this] { review_loads(); });
   const placement::Holder* coordinator = parts_.placement.first_coordinator();
-  if (!coordinator || coordinator->token != self_.token || !parts_.placement.spare_free()) return;
-  parts_.rendezvous.send_to(placement::kEveryone, WantLoad{});
-  report_load(self_.token);
+  if (!coordinator || coordinator->token != self_.token || parts_.placement.fresh_spares() == 0) return;
+  if (const std::optional<HostLoad> load = end_window()) loads_[self_.host] = *load;
+  for (const HostIndex host : self_.placement->voters())
+    if (host != self_.host) parts_.rendezvous.send_to(self_.placement->holder(host).token, WantLoad{});
 }
 
-// With reports from only a few hosts, the median says little about a typical one.
+void Service::renew_watch(const TypicalLoad& typical, size_t slow_reports) {
+  const size_t watches = 1 + slow_reports / kReportsPerWatchSkipped;
+  if (slow_reports > 0) windows_between_watches_ = kWindowsPerWatch * watches;
+  if (windows_since_watch_ && ++*windows_since_watch_ < windows_between_watches_) return;
+  windows_since_watch_ = 0;
+  windows_between_watches_ = kWindowsPerWatch;
+  if (self_.options.hosts > kMostVoters) parts_.rendezvous.send_to(placement::kEveryone, WatchLoad{typical});
+}
+
+// With reports from only a few of the voters, their median says little about a typical host.
 void Service::review_loads() {
-  if (2 * loads_.size() <= self_.options.hosts) loads_.clear();
-  const std::optional<Policy::Finding> finding = policy_.review(loads_, now());
+  std::map<HostIndex, HostLoad> loads = std::exchange(loads_, {});
+  std::map<HostIndex, HostLoad> sample = loads;
+  std::erase_if(sample, [&](const auto& entry) { return !self_.placement->is_voter(entry.first); });
+  TypicalLoad typical;
+  if (!sample.empty() && 2 * sample.size() > self_.placement->voters().size()) {
+    typical = typical_load(sample);
+    renew_watch(typical, loads.size() - sample.size());
+  } else {
+    loads.clear();
+  }
+  const std::optional<Policy::Finding> finding = policy_.review(loads, typical, parts_.placement.fresh_spares(), now());
   if (!finding) return;
   if (std::exchange(moving_, finding).value_or(Policy::Finding{kNoHost, 0}).host != finding->host)
     parts_.output.say(fmt::format("host {} holds the job back: its machine runs at {:.0f}% of a typical host's speed",

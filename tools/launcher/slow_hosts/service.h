@@ -1,5 +1,6 @@
-// Moves a host that persistently holds the job back. While a spare is free, the first coordinator asks every launcher
-// for its load once in each window, and drains the host that the policy names. Otherwise nothing is measured.
+// Moves a host that persistently holds the job back. While a spare is free, the first coordinator asks the voters for
+// their loads once in each window, and drains the host that the policy names. In a large job it tells the other hosts
+// what is typical, and they report only if they are slower. With no spare, nothing is measured.
 #pragma once
 
 #include <random>
@@ -27,13 +28,16 @@ class Service {
 
  private:
   // On every host.
-  void report_load(Token coordinator);
+  // Begins the next window, and returns the load in the last if all of it was measured.
+  std::optional<HostLoad> end_window();
+  void watch(Token coordinator, const TypicalLoad& typical, int windows_left);
   std::vector<pid_t> movable_ranks();
   void sample();
 
   // On the first coordinator.
   void ask_for_loads();
   void review_loads();
+  void renew_watch(const TypicalLoad& typical, size_t slow_reports);
 
   const Self& self_;
   Parts parts_;
@@ -42,11 +46,14 @@ class Service {
   Time asked_at_{};
   std::minstd_rand random_;
   Timer sample_timer_;
+  Timer watch_timer_;
 
   Policy policy_;
   std::map<HostIndex, HostLoad> loads_;
   std::vector<Token> holders_;             // by host, as of the last placement
   std::optional<Policy::Finding> moving_;  // the host that was last asked to drain, until it has moved
+  std::optional<size_t> windows_since_watch_;
+  size_t windows_between_watches_ = kWindowsPerWatch;
   Timer window_timer_;
   Timer review_timer_;
 };

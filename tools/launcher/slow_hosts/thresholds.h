@@ -11,6 +11,10 @@ namespace halyard::launcher::slow_hosts {
 constexpr Duration kWindow = 3s;
 // For the reports to reach the coordinator, before it reviews those that have.
 constexpr Duration kTimeForReports = 500ms;
+// In a large job only the voters report every window. The others are asked to watch their own load for so many windows.
+constexpr int kWindowsPerWatch = 10;
+// The next watch is put off by the length of one for each so many of them that report, which bounds the hubs' work.
+constexpr size_t kReportsPerWatchSkipped = 32;
 // The mean time between samples of the processor's speed, and of whether a rank is stopped.
 constexpr Duration kSamplePeriod = 100ms;
 // Dependent multiplications in one sample of the speed. They take about 0.1 ms, which is 0.1% of one core.
@@ -26,6 +30,9 @@ constexpr double kBusyRatio = 1.25;
 constexpr double kLeastGain = 0.10;
 // Its machine is to blame if that delivers at most this share of a typical machine's speed.
 constexpr double kSlowShare = 0.75;
+// It must also deliver at most this share of the speed of the slowest machine that would remain, if every spare were
+// used. Otherwise that one would set nearly the same pace, and the move would only cost a recovery.
+constexpr double kShareOfNextSlowest = 0.9;
 // The machine's speed matters only if the ranks want a core for this share of their busy time, and do not mostly sleep
 // or wait for files, or else if they are stopped for enough of the time to make it slow.
 constexpr double kLeastProcessorShare = 0.5;
