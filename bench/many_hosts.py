@@ -4,9 +4,10 @@
 usage: BINARIES=build/bin PYTHONPATH=tests bench/many_hosts.py --hosts 200 --ranks 800 [FAULT...] [-- PROGRAM...]
 
 The faults are `host` (one is switched off), `host0`, `coordinator`, `cut` (a share of the hosts is cut off at once, for
-good) and `spreading` (the same cut, which the machines begin to apply one by one over 5 s). The default program is
-tests/checkpoint/workload.cc, which checks every strip and every restored state. It is paced, because the hosts share
-this machine's cores. For the same reason the launchers' own costs are counted, which carry over to real machines.
+good), `spreading` (the same cut, which the machines begin to apply one by one over 5 s) and `pause` (that share of the
+hosts is stopped for 4 s, and comes back). The default program is tests/checkpoint/workload.cc, which checks every strip
+and every restored state. It is paced, because the hosts share this machine's cores. For the same reason the launchers'
+own costs are counted, which carry over to real machines.
 """
 import argparse
 import json
@@ -26,7 +27,9 @@ import timeline
 from harness import Job, send_signal, test_program
 from harness.network import Network, Nftables, enter_private_namespaces, feed
 
+FAULTS = {"host", "host0", "coordinator", "cut", "spreading", "pause"}
 SPREADING_SECONDS = 5
+PAUSE_SECONDS = 4
 IDLE_SECONDS = 12  # the longest gap between a launcher's pings
 
 
@@ -118,7 +121,7 @@ class Climb:
     def holders(self):
         """The machine that holds each host index."""
         return {int(host): machine for machine in self.job.launchers
-                for host in re.findall(r" holding (\d+)", self.log_of(machine).read_text())[-1:]}
+                for host in re.findall(r" holding (\d+)| is no longer host", self.log_of(machine).read_text())[-1:] if host}
 
     def await_stepping(self, since):
         """Waits until every rank has stepped since the last verdict, and nothing has then happened for a while."""
@@ -151,16 +154,20 @@ class Climb:
         holders, hosts = self.holders(), self.options.hosts
         chosen = {"host0": [0], "coordinator": [hosts // 2]}.get(fault) or self.random.sample(
             sorted(holders), 1 if fault == "host" else round(self.options.share * hosts))
-        launchers = [self.job.launchers.pop(holders[host]) for host in chosen]
         victims = [self.router[holders[host]] for host in chosen]
         others = [machine for machine in self.router if machine not in victims]
         self.random.shuffle(others)
-        doomed = [] if fault in ("cut", "spreading") else Network.processes(victims)
+        pids = Network.processes(victims)
         began = time.time()
-        self.router.cut_slowly(victims, others) if fault == "spreading" else self.router.add("gone", victims)
-        send_signal(doomed, signal.SIGKILL)
-        for launcher in launchers if doomed else []:
-            launcher.wait()
+        if fault == "pause":
+            send_signal(pids, signal.SIGSTOP)
+            time.sleep(PAUSE_SECONDS)
+            send_signal(pids, signal.SIGCONT)
+        else:
+            self.router.cut_slowly(victims, others) if fault == "spreading" else self.router.add("gone", victims)
+            send_signal([] if fault in ("cut", "spreading") else pids, signal.SIGKILL)
+            for host in chosen:
+                del self.job.launchers[holders[host]]
         with open(self.folder / "faults.events", "a") as file:
             print(f"{began:.3f} fault {fault}", *chosen, file=file)
         return began
@@ -198,7 +205,7 @@ def main():
     options = parser.parse_args(sys.argv[1:split])
     options.program = sys.argv[split + 1:]
     options.spares = options.hosts * 4 // 100 if options.spares is None else options.spares
-    if unknown := set(options.faults) - {"host", "host0", "coordinator", "cut", "spreading"}:
+    if unknown := set(options.faults) - FAULTS:
         parser.error(f"no such fault: {unknown.pop()}")
 
     enter_private_namespaces()

@@ -13,6 +13,7 @@
 
 #include "base/proc.h"
 #include "bootstrap/control.h"
+#include "bootstrap/report_queue.h"
 #include "bootstrap/sources.h"
 #include "path/interfaces.h"
 #include "path/sockets.h"
@@ -110,18 +111,18 @@ class Launched final : public Bootstrap {
 
   bool replaces_ranks() const override { return replaces_ranks_; }
 
-  // These may be lost: every rank hears every verdict, and the failure detector must not wait for a stopped launcher.
+  // These are queued, since the failure detector must not wait for a stopped launcher.
   void report_joined(Rank rank, const Endpoint& endpoint) override {
-    try_report({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
+    queue_.send({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
   }
   void report_verdict(const Verdict& verdict) override {
-    if (verdict.cause != HALYARD_CAUSE_LEFT) try_report({.kind = Report::Kind::kVerdict, .verdict = verdict});
+    if (verdict.cause != HALYARD_CAUSE_LEFT) queue_.send({.kind = Report::Kind::kVerdict, .verdict = verdict});
   }
   void report_eviction(const Eviction& eviction) override {
-    try_report({.kind = Report::Kind::kEviction, .eviction = eviction});
+    queue_.send({.kind = Report::Kind::kEviction, .eviction = eviction});
   }
   void report_milestone(Milestone milestone, uint64_t step) override {
-    try_report({.kind = Report::Kind::kMilestone, .milestone = milestone, .step = step});
+    queue_.send({.kind = Report::Kind::kMilestone, .milestone = milestone, .step = step});
   }
 
   void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
@@ -149,7 +150,7 @@ class Launched final : public Bootstrap {
   }
   void report_ready_to_move() override { report_reliably({.kind = Report::Kind::kReadyToMove}); }
 
-  void report_awaiting_replacement() override { try_report({.kind = Report::Kind::kAwaitingReplacement}); }
+  void report_awaiting_replacement() override { queue_.send({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
   void report_dependency_lost() override { report_reliably({.kind = Report::Kind::kDependencyLost}); }
   void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
@@ -163,12 +164,12 @@ class Launched final : public Bootstrap {
            (reinterpret_cast<const RankFlags*>(flags_.data())[rank].load(std::memory_order_acquire) & flag) != 0;
   }
 
-  bool try_report(const Report& report) { return send_packet(control_, bytes_of(report)); }
-
   void report_reliably(const Report& report, const Fd* attachment = nullptr) {
     if (attachment && send_packet(control_, bytes_of(report), attachment)) return;
     const Time deadline = now() + kLauncherTimeout;
-    while (!try_report(report) && errno == EAGAIN && await_socket(control_.get(), POLLOUT, deadline)) continue;
+    while (!send_packet(control_, bytes_of(report)) && errno == EAGAIN &&
+           await_socket(control_.get(), POLLOUT, deadline))
+      continue;
   }
 
   Welcome await_welcome(Time deadline) {
@@ -199,6 +200,7 @@ class Launched final : public Bootstrap {
   Secret secret_;
   AddressList addresses_;
   Fd control_;
+  ReportQueue queue_{control_};
   Duration failure_timeout_;
   Mapping table_;
   Mapping flags_;

@@ -27,7 +27,8 @@ TEST(Reports, AllArriveInOrderThoughTheLauncherReadsNoneForAWhile) {
   const auto next = [&] {
     Report report;
     Fd attachment;
-    if (await_socket(launcher.get(), POLLIN, now() + 10s)) receive_packet(launcher, writable_bytes_of(report), attachment);
+    if (await_socket(launcher.get(), POLLIN, now() + 10s))
+      receive_packet(launcher, writable_bytes_of(report), attachment);
     return report;
   };
   ASSERT_EQ(next().kind, Report::Kind::kStarting);

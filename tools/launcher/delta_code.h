@@ -1,5 +1,5 @@
-// A delta code for lists of records in which each differs little from the one before, as the endpoints of a host's ranks
-// do. After a count, each eight bytes become a mask and the bytes that differ from those of the previous record.
+// A delta code for lists of records in which each differs little from the one before, as the endpoints of a host's
+// ranks do. After a count, each eight bytes become a mask and the bytes that differ from those of the previous record.
 #pragma once
 
 #include <span>

@@ -57,7 +57,7 @@ class MissingRanks {
   bool awaiting_ = false;
   Time next_reminder_{};
   unsigned reminders_ = 0;  // that have been due since a rank here began to wait
-  Time counted_from_{};  // no deadline counts the time before this, during which the launcher was cut off
+  Time counted_from_{};     // no deadline counts the time before this, during which the launcher was cut off
   Timer timer_;
 };
 

@@ -82,8 +82,8 @@ constexpr Duration kVersionReminder = 1s;
 constexpr Duration kPlacementTick = 20ms;
 // A backup hub that is no longer needed stays connected for this long, so that what was sent through it arrives.
 constexpr Duration kBackupHubLinger = 2s;
-// While another hub works, a large job's calls to a new backup hub are spread out by this much for each host. The new hub
-// shares its processor with ranks, and a thousand first packets at once can stall a machine's network for seconds.
+// While another hub works, a large job's calls to a new backup hub are spread out by this much for each host. The new
+// hub shares its processor with ranks, and a thousand first packets at once can stall a machine's network for seconds.
 constexpr Duration kBackupHubCallGap = 10ms;
 
 // Guests and moves.

@@ -63,7 +63,8 @@ bool Coordinator::is_recent(const Spare& spare, Time now) const {
 }
 
 bool Coordinator::has_callers(Time now) const {
-  return std::ranges::any_of(callers_, [&](const auto& caller) { return now - caller.second < 2 * kAttentionInterval; });
+  return std::ranges::any_of(callers_,
+                             [&](const auto& caller) { return now - caller.second < 2 * kAttentionInterval; });
 }
 
 // Besides the voters, a round needs the hosts that are accused or want something. If the spares may not cover those, it
@@ -81,7 +82,8 @@ std::set<HostIndex> Coordinator::hosts_to_survey(const Placement& placement, std
   }
   for (const auto& [host, since] : waiting_since_) {
     if (now - since < timeouts_.for_spare || is_given_up(failed, host)) continue;
-    guests += guests_tried_at_ - since >= timeouts_.for_spare ? placement.host_count() : placement.ranks_on(host).size();
+    guests +=
+        guests_tried_at_ - since >= timeouts_.for_spare ? placement.host_count() : placement.ranks_on(host).size();
   }
   const size_t wanted = hosts.size() + kHostsAskedForEachGuest * guests;
   for (const HostIndex host : scattered_order(placement.host_count(), mix(self_, highest_number_, placement.version())))
@@ -115,7 +117,9 @@ void Coordinator::advance(const Placement& placement, std::span<const FailedHost
     due_since_ = has_work(placement, failed, position, now) ? std::min(due_since_, now) : kNever;
     if (due_since_ == kNever || now < rest_until_) return;
     if (now - due_since_ < kCoordinatorStagger * static_cast<int>(std::min(position, kCoordinators))) return;
-    round_ = Round{.ballot = {std::max(highest_number_, highest.number) + 1, self_}, .began_at = now, .surveyed = hosts_to_survey(placement, failed, now)};
+    round_ = Round{.ballot = {std::max(highest_number_, highest.number) + 1, self_},
+                   .began_at = now,
+                   .surveyed = hosts_to_survey(placement, failed, now)};
     highest_number_ = round_->ballot.number;
     return broadcast_round(placement, now);
   }

@@ -1,6 +1,7 @@
 // The proposer in Paxos. When a host has failed, a spare can be used or a holder wants something, it runs a round: it
-// surveys the voters and the launchers concerned, plans a change, and has a majority accept it. Any holder may do this at any time, and safety
-// does not depend on there being only one. They merely take turns, so as not to interrupt each other.
+// surveys the voters and the launchers concerned, plans a change, and has a majority accept it. Any holder may do this
+// at any time, and safety does not depend on there being only one. They merely take turns, so as not to interrupt each
+// other.
 #pragma once
 
 #include "base/time.h"
@@ -83,7 +84,7 @@ class Coordinator {
   Time rest_until_{};
   Time guests_tried_at_{};
   std::map<Token, Spare> spares_;
-  std::map<HostIndex, Time> callers_;  // when each holder that wants attention last said so
+  std::map<HostIndex, Time> callers_;           // when each holder that wants attention last said so
   std::map<HostIndex, Time> unanswered_since_;  // for failed hosts, counted only while a majority does answer
   std::set<HostIndex> outlived_ranks_;          // failed hosts whose launchers have been heard from since
   std::map<HostIndex, Time> waiting_since_;     // for indices that have ranks but no holder

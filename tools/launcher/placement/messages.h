@@ -65,8 +65,8 @@ struct WantSnapshot {
   HALYARD_FIELDS()
 };
 
-// From a coordinator to the voters, as the first phase of Paxos. It also finds out who is alive and what they know, so it
-// goes to the spares too, and to the other holders that the change may concern.
+// From a coordinator to the voters, as the first phase of Paxos. It also finds out who is alive and what they know, so
+// it goes to the spares too, and to the other holders that the change may concern.
 struct Prepare {
   Ballot ballot;
   HALYARD_FIELDS(ballot)

@@ -14,7 +14,10 @@ Duration standby_interval(HostIndex hosts) {
 }  // namespace
 
 Node::Node(const JobOptions& options, Token self, Timeouts timeouts, Host& host)
-    : options_(options), self_(self), host_(host), coordinator_(self, timeouts, standby_interval(options.hosts), outgoing_) {}
+    : options_(options),
+      self_(self),
+      host_(host),
+      coordinator_(self, timeouts, standby_interval(options.hosts), outgoing_) {}
 
 void Node::found(std::vector<Holder> holders, Time now) {
   if (!placement_) adopt(Placement(options_, kFirstVersion, {.holders = std::move(holders)}), now);

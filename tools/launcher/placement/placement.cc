@@ -7,9 +7,26 @@
 
 namespace halyard::launcher::placement {
 
+namespace {
+
+// Whether steps of `stride` reach every host, and put no two voters closer than half of their mean distance.
+bool scatters_well(HostIndex hosts, HostIndex stride) {
+  for (HostIndex steps = 1; steps < kMostVoters; ++steps)
+    if (const HostIndex gap = steps * stride % hosts; std::min(gap, hosts - gap) < hosts / (2 * kMostVoters))
+      return false;
+  return std::gcd(stride, hosts) == 1;
+}
+
+HostIndex stride_for(HostIndex hosts) {
+  for (HostIndex stride = std::max<HostIndex>(1, hosts * 38 / 100); stride < hosts; ++stride)
+    if (scatters_well(hosts, stride)) return stride;
+  return 1;
+}
+
+}  // namespace
+
 std::vector<HostIndex> scattered_order(HostIndex hosts, HostIndex first) {
-  HostIndex stride = std::max<HostIndex>(1, hosts * 382 / 1000);
-  while (std::gcd(stride, hosts) != 1) ++stride;
+  const HostIndex stride = stride_for(hosts);
   std::vector<HostIndex> order;
   for (HostIndex host = first % hosts; order.size() < hosts; host = (host + stride) % hosts) order.push_back(host);
   return order;

@@ -68,8 +68,8 @@ struct Snapshot {
   HALYARD_FIELDS(holders, guests)
 };
 
-// Every host index once, starting from `first`. It steps by the golden section of the job, so that no two in a row are
-// neighbours, and any number of them are spread evenly.
+// Every host index once, starting from `first`. It steps by about the golden section of the job, so that no two in a
+// row are neighbours, and the first few dozen are spread evenly.
 std::vector<HostIndex> scattered_order(HostIndex hosts, HostIndex first);
 
 // A rank's *home* is the host that it started on. On any other host it is a *guest*.

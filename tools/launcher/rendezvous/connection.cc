@@ -12,7 +12,10 @@
 
 namespace halyard::launcher::rendezvous {
 Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
-    : socket_(std::move(socket)), watch_(loop, socket_.get(), std::move(on_ready)), handshake_(handshake), flusher_(loop) {
+    : socket_(std::move(socket)),
+      watch_(loop, socket_.get(), std::move(on_ready)),
+      handshake_(handshake),
+      flusher_(loop) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (handshake_.wants_to_write()) watch_.await(EPOLLOUT);
 }
@@ -74,7 +77,8 @@ void Connection::finish() {
 void Connection::flush() {
   while (!outbox_.empty()) {
     const ByteView rest = ByteView(*outbox_.front()).subspan(sent_);
-    const ssize_t count = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL | (outbox_.size() > 1 ? MSG_MORE : 0));
+    const ssize_t count =
+        ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL | (outbox_.size() > 1 ? MSG_MORE : 0));
     if (count < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
     if (count < 0) break;
     sent_ += count;

@@ -128,7 +128,8 @@ struct HasSubgroups {
   HALYARD_FIELDS()
 };
 
-// From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone, kEverySpare or kAnyHolder.
+// From one launcher to another, which the hub only forwards. `to` may be placement::kEveryone, kEverySpare or
+// kAnyHolder.
 struct Routed {
   Token to = 0;
   Token from = 0;

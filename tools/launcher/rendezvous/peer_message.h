@@ -19,7 +19,7 @@ struct RunningJob {
   Round next_round = 0;  // of endpoints
   uint32_t failure_timeout_ms = 0;
   Bytes endpoints;  // in the code of launcher/delta_code.h
-  Bytes input;  // a copy of rank 0's standard input, if there is one
+  Bytes input;      // a copy of rank 0's standard input, if there is one
   HALYARD_FIELDS(job, next_round, failure_timeout_ms, endpoints, input)
 };
 
@@ -66,7 +66,7 @@ struct LoadReport {
   HALYARD_FIELDS(load)
 };
 
-using PeerMessage =
-    std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad, LoadReport, WatchLoad>;
+using PeerMessage = std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, WantLoad,
+                                 LoadReport, WatchLoad>;
 
 }  // namespace halyard::launcher::rendezvous

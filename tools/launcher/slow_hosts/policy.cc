@@ -10,7 +10,7 @@ namespace {
 // The median. Of two middle values it takes the first in `order`, so that of two hosts the healthy one is typical.
 template <typename Order>
 double median(const std::map<HostIndex, HostLoad>& loads, Order order,
-               const std::function<double(const HostLoad&)>& measure) {
+              const std::function<double(const HostLoad&)>& measure) {
   std::vector<double> values;
   values.reserve(loads.size());
   for (const auto& [host, load] : loads) values.push_back(measure(load));
@@ -40,7 +40,8 @@ double delivered_speed(const HostLoad& load, uint32_t typical_cores) {
 
 TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads) {
   const auto cores = static_cast<uint32_t>(median(loads, std::greater(), &HostLoad::cores));
-  const double speed = median(loads, std::greater(), [&](const HostLoad& load) { return delivered_speed(load, cores); });
+  const double speed =
+      median(loads, std::greater(), [&](const HostLoad& load) { return delivered_speed(load, cores); });
   return {static_cast<float>(median(loads, std::less(), &HostLoad::busy)), static_cast<float>(speed), cores};
 }
 

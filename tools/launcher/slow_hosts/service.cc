@@ -9,7 +9,13 @@ using rendezvous::WantLoad;
 using rendezvous::WatchLoad;
 
 Service::Service(Loop& loop, const Self& self, const Parts& parts)
-    : self_(self), parts_(parts), random_(self.token), sample_timer_(loop), watch_timer_(loop), window_timer_(loop), review_timer_(loop) {
+    : self_(self),
+      parts_(parts),
+      random_(self.token),
+      sample_timer_(loop),
+      watch_timer_(loop),
+      window_timer_(loop),
+      review_timer_(loop) {
   if (!self.settings.move_slow_hosts || self.options.hosts == 1) return;
   parts.rendezvous.subscribe<WantLoad>([this](Token from, WantLoad&) {
     if (const std::optional<HostLoad> load = end_window()) parts_.rendezvous.send_to(from, LoadReport{*load});
