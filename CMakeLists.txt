@@ -5,7 +5,7 @@ option(HALYARD_TESTS "Build the tests" ON)
 option(HALYARD_EXAMPLES "Build halyard-seismic, which needs libpng and segyio" ON)
 option(HALYARD_WITH_LIBURING "Send a step's strips in one system call, if liburing is found" ON)
 option(HALYARD_WITH_PMIX "Start under Open MPI's mpirun and srun --mpi=pmix, if PMIx is found" ON)
-option(HALYARD_UNITY_BUILD "Compile the files of each layer and tool in batches" ON)
+option(HALYARD_UNITY_BUILD "Compile the files of each folder in batches" ON)
 option(HALYARD_WERROR "Treat warnings as errors" OFF)
 set(HALYARD_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 

@@ -11,7 +11,6 @@ add_library(seismic_physics STATIC ${seismic_serial})
 target_include_directories(seismic_physics PUBLIC seismic ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(seismic_physics PUBLIC fmt::fmt PRIVATE CLI11::CLI11 PNG::PNG ${segyio_library})
 target_compile_definitions(seismic_physics PRIVATE XXH_INLINE_ALL)
-halyard_precompile_headers(seismic_physics fmt/core.h)
 # A fused multiply-add rounds differently, and a compiler may use it for some cells and not for others.
 target_compile_options(seismic_physics PRIVATE -ffp-contract=off)
 # The stencil must vectorise. It runs on one thread, and the thread sanitizer would only make it a hundred times slower.
@@ -22,4 +21,5 @@ set_source_files_properties(seismic/survey.cc PROPERTIES COMPILE_OPTIONS "$<$<NO
 
 add_executable(halyard-seismic ${seismic_parallel})
 target_link_libraries(halyard-seismic PRIVATE halyard seismic_physics)
+set_target_properties(seismic_physics halyard-seismic PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNITY_BUILD_BATCH_SIZE 0)
 install(TARGETS halyard-seismic)

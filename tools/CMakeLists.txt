@@ -31,7 +31,6 @@ file(GLOB command_sources CONFIGURE_DEPENDS cli/*.cc)
 add_executable(halyard_command ${command_sources})
 set_target_properties(halyard_command PROPERTIES OUTPUT_NAME halyard)
 target_link_libraries(halyard_command PRIVATE halyard_bench halyard_check CLI11::CLI11)
-halyard_precompile_headers(halyard_command CLI/CLI.hpp fmt/format.h)
 
 # A folder's files share large templates, such as CLI11's and the launchers' messages, so they are compiled in batches.
 # Their private names must therefore differ from file to file.
