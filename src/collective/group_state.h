@@ -45,6 +45,10 @@ class GroupState {
 
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
+  // Breaks the group unless it is broken already. Without this, the other members would wait for this one for ever.
+  void break_after_own_error() {
+    if (!fault()) request_recovery();
+  }
   // Marks the group as broken in this process, until `restore`.
   void suspend();
   void close_round(uint64_t round);

@@ -65,7 +65,7 @@ void Halo::start(Pack pack) {
     send_strips(pack);
   } catch (...) {
     phase_ = Phase::kStarted;
-    if (!group_.state().fault()) group_.state().request_recovery();  // or the other members would wait for ever
+    group_.state().break_after_own_error();
     throw;
   }
   phase_ = Phase::kStarted;
@@ -130,7 +130,7 @@ bool Halo::complete(bool block) {
   try {
     for (const size_t edge : send_order_) accept_strip(edge);
   } catch (...) {
-    if (!group_.state().fault()) group_.state().request_recovery();  // or members further away would wait for ever
+    group_.state().break_after_own_error();
     throw;
   }
   for (Edge& edge : edges_) {
