@@ -96,7 +96,7 @@ HALYARD_API int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_s
 /* Every member calls this before each step, when its memory holds the state from which `step` is computed. If a
  * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, which
  * moves its ranks to other hosts, the call saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have
- * gone.
+ * gone. The first call must be for the step that the loop or the restore gave.
  *
  * HALYARD_NO_RESOURCES at every member means that an earlier checkpoint could not be written to the directory. It was
  * saved in memory, the older files are whole, and the program may go on. */

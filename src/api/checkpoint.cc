@@ -72,7 +72,8 @@ halyard_status halyard_checkpoint_create(halyard_group handle, const halyard_che
     halyard_checkpoint& result = required(checkpoint, "checkpoint");
     if (replaces_ranks(self.agent()) && !self.agent().settings().set_up_despite_failure)
       fail(HALYARD_INVALID_ARGUMENT,
-           "call halyard_init_resilient in place of halyard_init, or a failure during set-up would end the job");
+           "call halyard_init_resilient in place of halyard_init (in Python, init(resilient=True)), or a failure "
+           "during set-up would end the job");
     auto made = std::make_shared<CheckpointObject>(group, checked_options(options, group));
     result = make_handle<halyard_checkpoint>(*made, &group);
     self.own_until_finalize(std::move(made));

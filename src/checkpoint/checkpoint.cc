@@ -84,7 +84,8 @@ std::optional<uint64_t> Checkpoint::restore() {
     });
   }
   if (is_restored) report(Milestone::kRestored, latest_step_);
-  return is_restored ? std::optional(latest_step_) : std::nullopt;
+  restored_step_ = is_restored ? std::optional(latest_step_) : std::nullopt;
+  return restored_step_;
 }
 
 bool Checkpoint::apply(halyard_origin origin) {
@@ -98,8 +99,15 @@ bool Checkpoint::apply(halyard_origin origin) {
 }
 
 void Checkpoint::step(uint64_t step) {
+  // A program that goes on from any other step would repeat or skip steps, and give a wrong result with no sign of it.
+  if (is_open_ && schedule_.steps() == 0 && step != restored_step_.value_or(step))
+    fail(HALYARD_INVALID_ARGUMENT,
+         "the state is that of step {0}, but the first step given is {1}; go on from step {0}, and tell the checkpoint "
+         "before each step how many are complete",
+         *restored_step_, step);
   DiskError agreed_error;
   in_session([&] {
+    for (const StepObserver& observer : step_observers_) observer(step, schedule_.steps());
     const bool polls = schedule_.on_step();
     present_step_ = step;
     if (schedule_.steps() == 2) report(Milestone::kStepping, step);

@@ -23,6 +23,9 @@ class Checkpoint {
   KeptMemory& memory_to_add_to();
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
+  // `observer` runs at each `step`, before any snapshot, with the steps made since the latest restore.
+  using StepObserver = std::function<void(uint64_t step, uint64_t steps_since_restore)>;
+  void add_step_observer(StepObserver observer) { step_observers_.push_back(std::move(observer)); }
 
   // Copies the memory as it stands. From then on, a restore that finds that nothing has been saved goes back to it.
   void keep_initial_state();
@@ -82,16 +85,18 @@ class Checkpoint {
   Schedule schedule_;
   uint64_t recovery_round_;  // the group's round of recovery at the latest restore
   std::vector<std::function<void(const KeptMemory&)>> checks_;
+  std::vector<StepObserver> step_observers_;
   std::optional<InitialState> initial_;
   bool has_begun_ = false;
   bool is_checkpointing_ = false;  // as the launcher has been told
   halyard_checkpoint_info info_{};
 
   std::shared_ptr<Session> session_;
-  bool is_open_ = false;                  // the session's restore has succeeded, and the saving has not been ended
-  bool is_moving_ = false;                // the next failure is a drain
-  uint64_t latest_step_ = 0;              // that was saved or restored
-  std::optional<uint64_t> present_step_;  // the last that the program has begun since the restore
+  bool is_open_ = false;                   // the session's restore has succeeded, and the saving has not been ended
+  bool is_moving_ = false;                 // the next failure is a drain
+  uint64_t latest_step_ = 0;               // that was saved or restored
+  std::optional<uint64_t> present_step_;   // the last that the program has begun since the restore
+  std::optional<uint64_t> restored_step_;  // that the latest restore gave
   Duration snapshot_time_{};
   DiskError disk_error_;           // the latest that this member knows of
   DiskError reported_disk_error_;  // the same at every member

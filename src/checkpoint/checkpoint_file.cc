@@ -63,6 +63,25 @@ class SizeCheck {
   uint64_t left_;
 };
 
+// Removes the first array from a KeptMemory::layout, and returns its name and size.
+std::string_view take_array(std::string_view& layout) {
+  if (layout.empty()) return "nothing more";
+  constexpr std::string_view kEnd = " bytes)";
+  const size_t end = layout.find(kEnd);
+  const std::string_view array = layout.substr(0, end == std::string_view::npos ? end : end + kEnd.size());
+  layout.remove_prefix(std::min(layout.size(), array.size() + std::string_view(", ").size()));
+  return array;
+}
+
+std::string describe_first_difference(std::string_view found, std::string_view wanted) {
+  for (;;) {
+    const std::string_view held = take_array(found);
+    const std::string_view kept = take_array(wanted);
+    if (held != kept || (found.empty() && wanted.empty()))
+      return fmt::format("holds {}, and this member keeps {}", held, kept);
+  }
+}
+
 }  // namespace
 
 std::string describe_difference(const Provenance& found, const Provenance& wanted) {
@@ -73,7 +92,7 @@ std::string describe_difference(const Provenance& found, const Provenance& wante
   if (found.description != wanted.description)
     return fmt::format("is of '{}', and this run is of '{}'", found.description, wanted.description);
   if (found.member != wanted.member) return fmt::format("belongs to member {}", found.member);
-  return fmt::format("holds {}, and this member keeps {}", found.layout, wanted.layout);
+  return describe_first_difference(found.layout, wanted.layout);
 }
 
 void write_checkpoint_file(const Fd& file, const Provenance& provenance, const Generation& generation,

@@ -109,8 +109,10 @@ bool Directory::inspect(std::span<const Entry> entries) const {
     if (entry.is_temporary) continue;
     const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
     if (file && !is_ours(file->provenance()))
-      fail(HALYARD_MISMATCH, "the checkpoint {} {}; give another directory, or empty this one", entry.path.c_str(),
-           describe_difference(file->provenance(), provenance_));
+      fail(HALYARD_MISMATCH,
+           "the checkpoint {} {}; to resume, run the same job with the same numbers of ranks and hosts; to start "
+           "afresh, give another directory",
+           entry.path.c_str(), describe_difference(file->provenance(), provenance_));
     was_whole |= !file || file->has_predecessor();  // an interrupted write never leaves a damaged file under this name
   }
   return was_whole;

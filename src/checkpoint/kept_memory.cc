@@ -24,12 +24,18 @@ bool is_zero(ByteView page) {
   return std::memcmp(page.data(), kZeros.data(), page.size()) == 0;
 }
 
+// It wraps around if `address` lies before `span`.
+size_t distance_into(ByteSpan span, const std::byte* address) {
+  return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(span.data());
+}
+
 }  // namespace
 
 void KeptMemory::add(std::string_view name, const std::vector<ByteSpan>& spans) {
   size_t bytes = 0;
+  auto place = std::ranges::find_if(parts_, &Part::pointer);
   for (const ByteSpan span : spans) {
-    if (!span.empty()) parts_.push_back({span});
+    if (!span.empty()) place = std::next(parts_.insert(place, {span}));
     bytes += span.size();
   }
   describe(name, bytes);
@@ -61,9 +67,18 @@ std::vector<ByteSpan> KeptMemory::spans() const {
 }
 
 bool KeptMemory::contains(const std::byte* address) const {
-  return std::ranges::any_of(spans(), [&](ByteSpan span) {
-    return reinterpret_cast<uintptr_t>(address) - reinterpret_cast<uintptr_t>(span.data()) < span.size();
-  });
+  return std::ranges::any_of(spans(), [&](ByteSpan span) { return distance_into(span, address) < span.size(); });
+}
+
+std::optional<size_t> KeptMemory::fixed_offset_of(const std::byte* address) const {
+  if (!parts_.empty() && parts_.back().pointer) return std::nullopt;
+  size_t offset = 0;
+  for (const Part& part : parts_) {
+    if (const size_t distance = distance_into(part.memory, address); distance < part.memory.size())
+      return offset + distance;
+    offset += part.memory.size();
+  }
+  return std::nullopt;
 }
 
 void KeptMemory::copy_to(ByteSpan packed) const {

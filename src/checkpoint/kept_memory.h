@@ -1,6 +1,7 @@
 // The program's memory that makes up one member's state.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,6 +21,9 @@ class KeptMemory {
   // the same layout.
   const std::string& layout() const { return layout_; }
   bool contains(const std::byte* address) const;
+  // Where `address` lies in the packed state, if it is kept. It is empty too if any part follows a pointer, since the
+  // place of an address then changes from step to step.
+  std::optional<size_t> fixed_offset_of(const std::byte* address) const;
 
   // Each copies the first `bytes()` of `packed`.
   void copy_to(ByteSpan packed) const;
@@ -36,6 +40,8 @@ class KeptMemory {
 
   void describe(std::string_view name, size_t bytes);
 
+  // Those that follow pointers come last, and so are restored last. A pointer may lead to an array that is also kept by
+  // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
   std::vector<Part> parts_;
   size_t bytes_ = 0;
   std::string layout_;

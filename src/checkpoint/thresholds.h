@@ -41,6 +41,9 @@ constexpr Duration kPollPeriod = 250ms;
 // The factor by which the number of steps between two agreements may grow, in case the first steps are unusually quick.
 constexpr uint64_t kMaxPollGrowth = 4;
 
+// The steps for which a field's binding is remembered. They show two whole turns of up to four time levels.
+constexpr size_t kRotationSteps = 8;
+
 // The chosen interval until a checkpoint's cost has been measured.
 constexpr Duration kFirstInterval = 500ms;
 // The chosen interval is at least this many times as long as a save, which leaves undisturbed steps to compare with.

@@ -64,8 +64,10 @@ std::optional<Verdict> GroupState::find_fault() const {
 void GroupState::throw_fault(const Verdict& verdict) const {
   agent_.view().check_not_evicted();
   if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw agent_.view().error_for(verdict);
-  throw Error(verdict, incarnations() ? "the group cannot be used until halyard_recover has succeeded on it"
-                                      : "a replacement cannot use a group until it has called halyard_recover on it");
+  throw Error(verdict, incarnations()
+                           ? "the group cannot be used until halyard_recover has succeeded on it"
+                           : "a replacement cannot use a group until it has recovered it; move collective calls and "
+                             "exchanges from the set-up into the checkpoint loop, or after halyard_recover");
 }
 
 }  // namespace halyard

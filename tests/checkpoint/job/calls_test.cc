@@ -101,6 +101,19 @@ TEST_F(Checkpoint, FollowsPointersThatSwap) {
   EXPECT_EQ(*previous, 2);
 }
 
+TEST_F(Checkpoint, APointerDecidesWhatIsRestoredToAnArrayThatIsAlsoKeptByItsAddress) {
+  std::array<uint64_t, 2> levels{1, 2};
+  uint64_t* current = levels.data();
+  create();
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current, 8));
+  ASSERT_OK(halyard_checkpoint_add(checkpoint_, "as a grid's field is", &levels[1], 8));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  current = &levels[1];
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(*current, 1);
+}
+
 TEST_F(Checkpoint, TheLoopGoesBackToTheInitialStateAndThenToTheLatestCheckpoint) {
   create({.interval_steps = 10});
   std::vector<uint64_t> starts;
@@ -212,6 +225,77 @@ TEST_F(MemberThatLeavesTheLoopEarly, DoesNotMatchTheOthersCollectiveCall) {
     EXPECT_THAT(message_, HasSubstr("halyard_checkpoint_loop at the end of its steps"));
   }
   EXPECT_THAT(status_, testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
+}
+
+TEST_F(Checkpoint, ABodyThatIgnoresTheRestoredStepIsRefused) {
+  create();
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 20));
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_STATUS(halyard_checkpoint_step(checkpoint_, 0), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), HasSubstr("is that of step 20, but the first step given is 0"));
+  EXPECT_OK(halyard_checkpoint_step(checkpoint_, 20));
+}
+
+TEST_F(Checkpoint, ABodyThatCountsFromOneIsRefusedBeforeAnyFailure) {
+  create();
+  ASSERT_TRUE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
+  EXPECT_STATUS(halyard_checkpoint_step(checkpoint_, step_ + 1), HALYARD_INVALID_ARGUMENT);
+}
+
+// Three time levels rotate under one field. The loop is interrupted at step 12, and goes back to step 10.
+class RotatingLevels : public Checkpoint {
+ protected:
+  enum class Choice { kByStep, kBySwapping, kBySwappingFollowedPointers };
+
+  // Returns what the library wrote to the standard error.
+  std::string run(Choice choice) {
+    std::array<std::array<double, 6>, 3> levels{};
+    std::array roles{levels[0].data(), levels[1].data(), levels[2].data()};
+    const halyard_grid_options options{.size = sizeof options, .dimensions = 1, .cells = {4L * job_size()}};
+    const halyard_field field{
+        .size = sizeof field, .name = "p", .type = HALYARD_FIELD_DOUBLE, .ghost = {{1, 1}}, .data = roles[0]};
+    halyard_grid grid = nullptr;
+    EXPECT_OK(halyard_grid_create(group_, &options, &grid));
+    EXPECT_OK(halyard_grid_add_field(grid, &field, nullptr));
+    EXPECT_OK(halyard_grid_commit(grid));
+    create({.interval_steps = 10});
+    EXPECT_OK(halyard_checkpoint_add_grid(checkpoint_, grid));
+    if (choice == Choice::kBySwappingFollowedPointers) {
+      for (double*& role : roles)
+        EXPECT_OK(halyard_checkpoint_add_pointer(checkpoint_, "a role", &role, sizeof levels[0]));
+    } else {
+      EXPECT_OK(halyard_checkpoint_add(checkpoint_, "other levels", &levels[1], 2 * sizeof levels[0]));
+    }
+
+    testing::internal::CaptureStderr();
+    for (uint64_t end = 12; halyard_checkpoint_loop(checkpoint_, &status_, &step_); end = 15) {
+      for (; step_ < end; ++step_) {
+        EXPECT_OK(halyard_checkpoint_step(checkpoint_, step_));
+        EXPECT_OK(halyard_grid_bind(grid, 0, choice == Choice::kByStep ? levels[step_ % 3].data() : roles[0], 0));
+        EXPECT_OK(halyard_grid_exchange(grid, nullptr, 0));
+        std::ranges::rotate(roles, roles.begin() + 1);
+      }
+      if (end == 15) continue;
+      EXPECT_OK(halyard_checkpoint_wait(checkpoint_));
+      interrupt();
+      status_ = HALYARD_PEER_FAILED;
+    }
+    EXPECT_OK(status_);
+    EXPECT_OK(halyard_grid_destroy(grid));
+    return testing::internal::GetCapturedStderr();
+  }
+};
+
+TEST_F(RotatingLevels, ChosenByTheStepGiveNoWarning) { EXPECT_EQ(run(Choice::kByStep), ""); }
+
+TEST_F(RotatingLevels, SwappedThroughPointersThatAreFollowedGiveNoWarning) {
+  EXPECT_EQ(run(Choice::kBySwappingFollowedPointers), "");
+}
+
+TEST_F(RotatingLevels, SwappedThroughPointersThatAreNotFollowedGiveAWarning) {
+  EXPECT_THAT(run(Choice::kBySwapping),
+              HasSubstr("after the restore of step 10, field 'p' is bound to another time level"));
 }
 
 TEST_F(Checkpoint, RefusesMisuse) {

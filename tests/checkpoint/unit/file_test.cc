@@ -68,5 +68,15 @@ TEST_F(File, IsRefusedIfItIsCutShortOrExtended) {
   EXPECT_FALSE(load(bytes_));
 }
 
+TEST(Difference, NamesOnlyTheFirstArrayThatDiffers) {
+  const auto between = [](const char* found, const char* wanted) {
+    return describe_difference({"wave", "", found, 4, 1}, {"wave", "", wanted, 4, 1});
+  };
+  EXPECT_EQ(between("a[2, 2] (4 bytes), b (8 bytes), c (1 bytes)", "a[2, 2] (4 bytes), b (9 bytes), c (2 bytes)"),
+            "holds b (8 bytes), and this member keeps b (9 bytes)");
+  EXPECT_EQ(between("a (4 bytes)", "a (4 bytes), b (8 bytes)"),
+            "holds nothing more, and this member keeps b (8 bytes)");
+}
+
 }  // namespace
 }  // namespace halyard::checkpoint
