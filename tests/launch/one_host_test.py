@@ -96,6 +96,7 @@ class Running(LaunchTest):
         self.expect(self.run_job(0, *touch), 1, "-n must be")
         self.expect(self.run_job(500, *touch, before=["prlimit", "--nofile=1000"]), 1, "raise ulimit -Hn")
         self.expect(self.run_job(2, "no-such-program"), 1, "cannot find no-such-program")
+        self.expect(self.run_job(2, "script.py"), 1, "try python3 script.py")
         self.expect(self.run_job(30, self.folder), 1, "rank 0: cannot start")
         self.expect(self.host(2, 2, 2, *touch), 1, "--host-index must be")
         self.expect(self.host(0, 3, 2, *touch), 1, "--hosts must be")

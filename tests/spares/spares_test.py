@@ -60,6 +60,13 @@ class Takeover(ClusterTest):
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost|here until")
         job.finish()
 
+    def test_host_0_says_that_another_host_has_been_replaced(self):
+        job = self.cluster(spares=[5])
+        job.power_off(3)
+        job.launchers[0].wait_for("host 3 has left the job, and a spare has taken its ranks")
+        self.settled()
+        job.finish()
+
     def test_a_spare_can_join_after_the_rendezvous_has_gone_at_an_address_that_the_job_prints(self):
         job = self.cluster()
         job.power_off(0)

@@ -68,7 +68,10 @@ std::string find_program(const std::string& name) {
     std::string candidate = fmt::format("{}/{}", folder.empty() ? "." : folder, name);
     if (is_program(candidate)) return candidate;
   }
-  fail(HALYARD_LAUNCH_FAILED, "cannot find {} in PATH{}", name, is_program(name) ? "; try ./" + name : "");
+  const std::string advice = is_program(name)        ? "; try ./" + name
+                             : name.ends_with(".py") ? "; try python3 " + name
+                                                     : "";
+  fail(HALYARD_LAUNCH_FAILED, "cannot find {} in PATH{}", name, advice);
 }
 
 // Returns the limit as it was.

@@ -82,8 +82,20 @@ void Takeover::on_placement_changed() {
     take_index(*index, held_since);
     parts_.rendezvous.rejoin();
   }
+  report_departures();
   note_former_owners();
   if (placement.version() > placement::kFirstVersion) follow_placement();
+}
+
+// Only host 0 reports them: its output is the one that people watch, and a scheduler merges the output of all hosts.
+void Takeover::report_departures() {
+  const placement::Placement& placement = *self_.placement;
+  const placement::Version previous = std::exchange(reported_version_, placement.version());
+  if (self_.host != 0 || previous == placement::kNoVersion) return;
+  for (HostIndex host = 1; host < placement.host_count(); ++host)
+    if (placement.holder(host).since > previous)
+      parts_.output.say(fmt::format("host {} has left the job, and {} spare has taken its ranks", host,
+                                    placement.held(host) ? "a" : "no"));
 }
 
 void Takeover::take_index(HostIndex host, placement::Version since) {

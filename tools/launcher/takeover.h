@@ -37,6 +37,7 @@ class Takeover {
   placement::Capacity capacity() const;
 
  private:
+  void report_departures();
   void take_index(HostIndex host, placement::Version since);
   void lose_index();
   void follow_placement();
@@ -50,6 +51,7 @@ class Takeover {
   Parts parts_;
   IpAddress address_;
   placement::Version held_since_ = placement::kNoVersion;  // the version in which this launcher got its index
+  placement::Version reported_version_ = placement::kNoVersion;
   std::optional<inspect::Server> status_server_;
   std::vector<uint32_t> owners_;  // for each rank, the id of the launcher that is to run it
   std::set<std::pair<Rank, uint32_t>> former_owners_;
