@@ -39,7 +39,8 @@ test-quick: test-programs
 install: all
 	@mkdir -p $(DESTDIR)$(PREFIX) 2>/dev/null && test -w $(DESTDIR)$(PREFIX) || \
 	  { echo "Cannot write to $(PREFIX). Use sudo, or: make install PREFIX=~/.local" >&2; false; }
-	@cmake --install $(BUILD) --prefix $(PREFIX)
+	@cmake --install $(BUILD) --prefix $(PREFIX) >$(BUILD)/install.log
+	@scripts/say-how-to-use $(PREFIX) $(BUILD)/install_manifest.txt
 
 docs: all
 	@scripts/install-packages docs

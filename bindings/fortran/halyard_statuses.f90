@@ -47,6 +47,7 @@ contains
       stat = status
     else if (status /= HALYARD_OK) then
       write (error_unit, '(2a)') 'halyard: ', halyard_message(status)
+      if (status == HALYARD_PEER_FAILED) write (error_unit, '(a)') 'halyard: stopping, since the call has no stat= argument'
       stop 1, quiet=.true.
     end if
   end subroutine

@@ -182,6 +182,16 @@ class Recovery(WithFolder):
             stop.touch()
             self.assertEqual((job.finish(), job.count("right"), job.count("wrong")), (0, 6, 0), job)
 
+    def test_a_newcomers_mistakes_are_explained_in_pythons_own_terms(self):
+        for text, advice in (
+                ("halyard.init(); halyard.Checkpoint({})", "init(resilient=True)"),
+                ("halyard.init(resilient=True); halyard.Checkpoint({'time': 0.0})", "an array of one element"),
+                ("halyard.init(resilient=True); halyard.world.barrier(); os._exit(1)",
+                 "from the set-up into the checkpoint loop")):
+            with self.subTest(advice), start(1, script(text), restarts=1) as job:
+                self.assertEqual(job.finish(), 1, job)
+                self.assertIn(advice, "".join(job.errors))
+
     def test_a_new_job_resumes_from_a_directory_only_with_the_same_blocks_and_types(self):
         def run(placement="last_fastest", dtype="float64"):
             with start(4, script(f"""

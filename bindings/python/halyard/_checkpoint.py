@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import dataclasses
+import numbers
 import os
 import sys
 from types import SimpleNamespace
@@ -165,6 +166,8 @@ class Checkpoint:
 
 
 def _layout(key: str, array: Any) -> tuple[Any, ...]:
+    if isinstance(array, numbers.Number):
+        raise TypeError(f"the state's {key!r} is a number, which cannot be restored in place; keep it in an array of one element")
     if not checked(array, f"the state's {key!r}", writable=True).flags.forc:
         raise ValueError(f"the state's {key!r} must be contiguous; give the whole array, with its ghost cells")
     return array.shape, array.flags.c_contiguous, array.dtype
