@@ -71,6 +71,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [openshmem-recovery](openshmem-recovery.md) | How are locks and teams recovered? |
 | [fortran-arrays](fortran-arrays.md) | How does Fortran pass any section of any array? |
 | [python](python.md) | Why is the Python package not compiled, and how does Ctrl-C end a collective call? |
+| [newcomer-port](newcomer-port.md) | What tripped a programmer who had only the manual, and which mistakes can the library notice? |
 | [seismic-files](seismic-files.md) | How does the example avoid misreading a model, or destroying a file? |
 
 | Checkpoints | |

@@ -24,7 +24,17 @@ No default can know how many peers a rank will write to. So a peer that would le
 ## A CPU quota
 
 Under a quota a yield frees nothing: the spinning ranks use up the period, and the kernel stops the busy ones too. So if the quota is less than a core for each of the host's ranks, a wait goes from a 4 µs spin
-straight to sleep. The tests read made-up cgroup trees. **The gain has not been measured under a real quota.**
+straight to sleep. The tests read made-up cgroup trees.
+
+Under a real quota of 2 cores, in a version 1 cgroup, eight ranks exchanged a 512 x 512 grid from Python, and rank 0 also computed for 0.3 ms a step. For comparison the same quota was
+hidden from the library, by a mount over the cgroup's folder. These are four runs of each, in turn, on a machine whose 32 cores had a load average of about 100.
+
+| The quota is | Steps a second | Processor time for a step, all ranks | Periods throttled in 6,000 steps |
+|---|---|---|---|
+| Seen | 2,467 to 2,671 | 0.68 to 0.74 ms | 15 to 18 |
+| Hidden | 1,225 to 1,890 | 1.06 to 1.62 ms | 46 to 61 |
+
+A version 2 quota has been read only from a made-up tree.
 
 ## Core files and Valgrind
 

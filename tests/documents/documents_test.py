@@ -120,6 +120,17 @@ class Pages(unittest.TestCase):
         declared = set(re.findall(r"^HALYARD_API [^(]*?(halyard_\w+)\(", headers, re.M))
         self.assertEqual(set(re.findall(r"`(halyard_\w+)`", (ROOT / "docs/api.md").read_text())), declared)
 
+    def test_the_fortran_page_lists_every_call_with_its_arguments(self):
+        page = (ROOT / "docs/fortran.md").read_text()
+        source = re.sub(r"&\n *", "", "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard_*.f90")))
+        public = set(re.findall(r"halyard_\w+", " ".join(re.findall(r"(?m)^ *public :: (.*)", source))))
+        rows = dict(re.findall(r"(?m)^\| `(halyard_\w+)(\(.*)", page.replace(", a function", "")))
+        self.assertEqual(set(rows), public - {"halyard_checkpoint_info", "halyard_edge"})  # two types
+        for name, arguments in re.findall(r"(?:subroutine|function) (halyard_\w+)\((.*?)\)", source):
+            if name in rows:
+                with self.subTest(name):
+                    self.assertEqual(*(set(re.findall(r"\w+", text)) - {"stat"} for text in (rows[name], arguments)))
+
 
 if __name__ == "__main__":
     unittest.main()
