@@ -35,6 +35,9 @@ equalled the serial code's checksum, once the program kept the manual's rules. N
 Mending these showed one more. A program that swaps pointers may also add its grid, so that files from another placement are refused. The field's first
 array is then kept twice, by address and by role, and whichever was added last won the restore. Now the role always does.
 
+Valgrind reported the manual's own pattern, since the loop's first call read a status that the program had not set. Its test had covered only OpenSHMEM, and now
+runs a grid and a checkpoint loop too.
+
 ## Noticing swapped pointers
 
 | Option | Why not |

@@ -85,9 +85,13 @@ contains
     outcome = stat
     status = stat
     goes_on = c_checkpoint_loop(checkpoint%handle, status, c_step) /= 0
-    if (goes_on) step = int(c_step)
-    ! If the loop has ended with the body's own failure, that failure's message is the one to keep.
-    if (status /= outcome .or. status == HALYARD_PEER_FAILED) call report(status, stat)
+    if (goes_on) then
+      step = int(c_step)
+      stat = HALYARD_OK
+    else if (status /= outcome .or. status == HALYARD_PEER_FAILED) then
+      ! If the loop has ended with the body's own failure, that failure's message is the one to keep.
+      call report(status, stat)
+    end if
   end function
 
   subroutine halyard_checkpoint_step(checkpoint, step, stat)

@@ -15,9 +15,10 @@ void fail_no_checkpoint(halyard_origin origin) {
 std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> recover) {
   if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
   const bool was_in_body = std::exchange(is_in_body_, false);
+  if (!was_in_body) outcome = HALYARD_OK;  // the program need not have set it
   // A failure that has not broken the group is that of a rank outside it, and would only be met again.
   const bool is_curable = outcome == HALYARD_PEER_FAILED && checkpoint_.is_interrupted();
-  if (was_in_body && outcome != HALYARD_OK && !is_curable) {
+  if (outcome != HALYARD_OK && !is_curable) {
     checkpoint_.group().state().note_mismatch();  // or the others would take its finalizing for the end of the work
     checkpoint_.abandon();
     return std::nullopt;
