@@ -100,7 +100,7 @@ bool Checkpoint::apply(halyard_origin origin) {
 
 void Checkpoint::step(uint64_t step) {
   // A program that goes on from any other step would repeat or skip steps, and give a wrong result with no sign of it.
-  if (is_open_ && schedule_.steps() == 0 && step != restored_step_.value_or(step))
+  if (is_open_ && schedule_.steps() == 0 && step != restored_step_.value_or(step) && !is_interrupted())
     fail(HALYARD_INVALID_ARGUMENT,
          "the state is that of step {0}, but the first step given is {1}; go on from step {0}, and tell the checkpoint "
          "before each step how many are complete",

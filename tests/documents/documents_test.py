@@ -122,7 +122,7 @@ class Pages(unittest.TestCase):
 
     def test_the_fortran_page_lists_every_call_with_its_arguments(self):
         page = (ROOT / "docs/fortran.md").read_text()
-        source = re.sub(r"&\n *", "", "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard_*.f90")))
+        source = re.sub(r"&\n *", "", "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard_*.[fF]90")))
         public = set(re.findall(r"halyard_\w+", " ".join(re.findall(r"(?m)^ *public :: (.*)", source))))
         rows = dict(re.findall(r"(?m)^\| `(halyard_\w+)(\(.*)", page.replace(", a function", "")))
         self.assertEqual(set(rows), public - {"halyard_checkpoint_info", "halyard_edge"})  # two types
