@@ -36,7 +36,8 @@ void set_option(const Fd& socket, int level, int name, int value) {
 }
 
 LocalName::LocalName(uint64_t token, std::string_view use) {
-  const char* end = fmt::format_to(address_.sun_path + 1, "halyard-{:016x}-{}", token, use);
+  const std::string name = fmt::format("halyard-{:016x}-{}", token, use);
+  const char* end = std::ranges::copy(name, address_.sun_path + 1).out;
   size_ = end - reinterpret_cast<const char*>(&address_);
 }
 
