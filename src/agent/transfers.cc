@@ -133,10 +133,13 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
     guard.after_sending(present);
   };
   try {
-    for (const auto& [rank, target, source, signal] : puts) {
+    for (const auto& [rank, target, source, signal, step] : puts) {
       core_.recorder.note_put(rank, target, source.size(), &signal.word);
       context.touch(rank);
       Operation operation = framed_put(target, source, &signal, Buffer::kBorrowed);
+      // TCP acknowledges two packets in a row with a packet of its own, and a peer that is a step ahead sends two. So
+      // the two ends swap paths at every step, and each strip carries the acknowledgement of the last one on its path.
+      operation.use_second_path = (step % 2 == 0) == (core_.self.rank < rank);
       sender_.prepare(guard, context, rank, operation);
       guard.network().add_to_batch(rank, context.stream(), operation, present);
     }

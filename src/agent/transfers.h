@@ -35,6 +35,7 @@ struct BorrowedPut {
   Address target;
   ByteView source;
   Signal signal;
+  uint64_t step = 0;  // of an exchange, in which the peer too sends at every step
 };
 
 // `target` is always an address at `rank`, which may be this process's own. The caller has checked every argument.

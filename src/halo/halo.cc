@@ -104,7 +104,7 @@ BorrowedPut Halo::finish_strip(size_t index) {
     else
       header_of(edge.buffers.outgoing(set)) = header;
   }
-  return {edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}};
+  return {edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
 }
 
 void Halo::wait() {

@@ -16,6 +16,8 @@ Link::Link(Transport& transport, Target& target, LinkShared& shared, Sequence fi
 
 OperationId Link::issue(StreamId stream, Operation operation, Time now) {
   operation.halve = is_worth_halving(operation);
+  // TCP notices a lost packet soonest if the next one follows it on the same path.
+  operation.use_second_path &= !operation.halve && !shared_.loss.any();
   return send_queue_.issue(stream, operation, [&](Fragment& fragment) { transmit(fragment, now); });
 }
 

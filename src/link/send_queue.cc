@@ -105,8 +105,8 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   Fragment& fragment = window_.push(header, stream, operation.operation_id);
   stream.end = window_.end();
   fragment.source = operation.source.data();
-  fragment.use_second_path = std::exchange(operation.halve, false);
-  operation.ordered |= fragment.use_second_path && operation.header.width != 0;
+  fragment.use_second_path = operation.use_second_path || operation.halve;
+  operation.ordered |= std::exchange(operation.halve, false) && operation.header.width != 0;
   // A staging buffer is filled before the send, since the kernel sends from it.
   if (operation.exceeds_cache && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
