@@ -22,9 +22,9 @@ class HandoffDelay {
 
   void on_needed(Time now) { short_until_ = std::max(short_until_, now + thresholds::kHandoffMemory); }
 
-  // The delay has run out, and between these times the background thread has applied data that was waiting.
+  // The delay has run out, and between these times the background thread has applied data that was waiting. That alone
+  // does not shorten the delay: on a shared core a short one would run out at every step, and so never grow again.
   void on_late_delivery(Time began, Time ended) {
-    on_needed(ended);
     const bool was_away = began - called_at_ >= thresholds::kShortHandoff / 2;
     if (was_away) delivered_at_ = ended;
     // A program that is still sending could not take the lock meanwhile. With many peers a poll takes long, since each

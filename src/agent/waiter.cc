@@ -48,7 +48,7 @@ class Waiter::Wait {
     waiter_.counters_.waited_ns.add((last_clock_ - began_).count());
   }
 
-  bool run(Time deadline) {
+  bool run(Time deadline, IdleWork idle_work) {
     plan();
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
@@ -56,7 +56,7 @@ class Waiter::Wait {
         leader_.emplace(waiter_.loop_);
       // A sleep looks for events itself. But a wait that times out without sleeping restarts the hand-off delay, so it
       // must look, or a loop of such waits would keep everything out.
-      const bool busy = leading() && poll(last_clock_ < sleep_at_ || last_clock_ >= deadline);
+      const bool busy = leading() && poll(idle_work || last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
         spin_state.sleep_at = sleep_at_;
@@ -65,7 +65,9 @@ class Waiter::Wait {
         return false;
       }
       if (busy && last_clock_ < sleep_at_) continue;
-      if (last_clock_ < yield_at_) {
+      if (idle_work) {
+        if (!(*idle_work)()) idle_work.reset();
+      } else if (last_clock_ < yield_at_) {
         if (!leading() && spin()) return true;
       } else if (last_clock_ < sleep_at_) {
         yield();
@@ -165,11 +167,11 @@ class Waiter::Wait {
 };
 
 bool Waiter::wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check,
-                  WaitRecorder& wait_recorder, Time deadline) {
+                  WaitRecorder& wait_recorder, Time deadline, IdleWork idle_work) {
   send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
-  return done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline);
+  return done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline, idle_work);
 }
 
 bool Waiter::poll_network(Time now) {

@@ -1,6 +1,8 @@
 // How a thread waits: it spins, then yields, then sleeps. While frames are flowing it also runs the event loop.
 #pragma once
 
+#include <optional>
+
 #include "agent/loop.h"
 #include "agent/membership_view.h"
 #include "agent/network.h"
@@ -14,6 +16,9 @@ namespace halyard {
 // not at all while that view's generation is zero.
 using AbortCheck = FunctionRef<void()>;
 inline constexpr auto kNoAbortCheck = [] {};
+// Does a piece of work that the waiting thread would otherwise do later. Returns false if there was none left. The
+// thread keeps the event loop meanwhile, so that the background thread is not woken.
+using IdleWork = std::optional<FunctionRef<bool()>>;
 
 class Waiter {
  public:
@@ -29,7 +34,7 @@ class Waiter {
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
-            Time deadline);
+            Time deadline, IdleWork idle_work = {});
   // Sends the small operations that are being held in batches, since the program may be about to wait for an answer.
   void send_batches() {
     network_.end_burst();

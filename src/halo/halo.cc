@@ -1,8 +1,6 @@
 // The steps of a halo object.
 #include "halo/halo.h"
 
-#include <sched.h>
-
 #include <algorithm>
 
 #include "base/digest.h"
@@ -126,7 +124,7 @@ bool Halo::test() {
 
 bool Halo::complete(bool block) {
   const Time began = compression_ ? now() : Time();
-  if (!(block && compression_ && arrive_while_working()) && !await_strips(block)) return false;
+  if (!await_strips(block)) return false;
   try {
     for (const size_t edge : send_order_) accept_strip(edge);
   } catch (...) {
@@ -142,26 +140,18 @@ bool Halo::complete(bool block) {
   return true;
 }
 
-// Predictions that are made while the strips travel are off the critical path of this step and the next. Other ranks on
-// this core may still have strips to send, so they go first.
-bool Halo::arrive_while_working() {
-  if (!compression_->is_compressing()) return false;
-  do {
-    sched_yield();
-    if (await_strips(false)) return true;
-  } while (compression_->work_ahead(selection_));
-  return false;
-}
-
 // The counter's low bits count strips, and its high bits count notices of departure.
 bool Halo::await_strips(bool block) {
   Waits& waits = group_.agent().waits();
   const WaitReason reason{Activity::kHalo, neighbours_, {topic_, step_ + 1}, number_};
   const uint64_t strips = (step_ / 2 + 1) * send_order_.size();
+  // Predictions that are made while the strips travel are off the critical path of this step and the next.
+  const auto predict = [&] { return compression_->work_ahead(selection_); };
+  const IdleWork idle_work = compression_ && compression_->is_compressing() ? IdleWork(predict) : std::nullopt;
   for (uint64_t departures = 0;;) {
     const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
-    const std::optional<Waits::Met> met = block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason)
-                                                : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+    const std::optional<Waits::Met> met = block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason, kNever, idle_work)
+ : waits.test_any({&condition, 1}, group_.abort_check(), reason);
     if (!met) return false;
     if (met->value % kDepartureSignal >= strips) return true;
     check_departures();

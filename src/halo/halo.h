@@ -94,7 +94,6 @@ class Halo final : public Attachment {
   // halo.cc
   void send_strips(Pack pack);
   BorrowedPut finish_strip(size_t edge);
-  bool arrive_while_working();
   bool await_strips(bool block);
   void check_departures() const;
   bool complete(bool block);

@@ -33,7 +33,7 @@ TEST(HandoffDelay, IsKeptForAProgramThatGoesOnComputing) {
   delay.on_call(kStart);
   delay.on_late_delivery(kStart + 990us, kStart + 1ms);
   delay.on_call(kStart + 3ms);
-  EXPECT_EQ(delay.length(kStart + 3ms), kShortHandoff);
+  EXPECT_EQ(delay.length(kStart + 3ms), kLongHandoff);
 }
 
 TEST(HandoffDelay, IsKeptForAProgramThatNeverStopsSending) {
@@ -41,12 +41,13 @@ TEST(HandoffDelay, IsKeptForAProgramThatNeverStopsSending) {
   delay.on_call(kStart);
   delay.on_late_delivery(kStart + 40us, kStart + 50us);
   delay.on_call(kStart + 60us);
-  EXPECT_EQ(delay.length(kStart + 60us), kShortHandoff);
+  EXPECT_EQ(delay.length(kStart + 60us), kLongHandoff);
 }
 
 TEST(HandoffDelay, GrowsWithTheTimeForWhichASenderWasLockedOutUntilItsNextWait) {
   HandoffDelay delay;
   delay.on_call(kStart);
+  delay.on_needed(kStart);  // as a held batch does
   delay.on_late_delivery(kStart + 10us, kStart + 710us);
   delay.on_call(kStart + 720us);
   EXPECT_EQ(delay.length(kStart + 720us), 700us * thresholds::kSendingPerPoll);
