@@ -74,7 +74,8 @@ class Waiter::Wait {
  private:
   // A thread whose waits are far apart sleeps at once: a wake-up is then a small part of its cycle, and the kernel's
   // network code needs the core. A look for frames is a system call already, so a yield after each adds little, and it
-  // suits a shared core as well as a free one. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
+  // suits a shared core as well as a free one. Under a CPU quota a yield frees nothing, so a thread goes from spinning
+  // to sleeping.
   void plan() {
     const bool frames = waiter_.frames_are_flowing(began_);
     const bool frequent = frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely();

@@ -102,7 +102,8 @@ BorrowedPut Halo::finish_strip(size_t index) {
     else
       header_of(edge.buffers.outgoing(set)) = header;
   }
-  return {edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
+  return {
+      edge.rank, edge.destination.inbox[set], strip, {edge.destination.arrivals[set], 1, HALYARD_SIGNAL_ADD}, step_};
 }
 
 void Halo::wait() {
@@ -150,8 +151,9 @@ bool Halo::await_strips(bool block) {
   const IdleWork idle_work = compression_ && compression_->is_compressing() ? IdleWork(predict) : std::nullopt;
   for (uint64_t departures = 0;;) {
     const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
-    const std::optional<Waits::Met> met = block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason, kNever, idle_work)
- : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+    const std::optional<Waits::Met> met =
+        block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason, kNever, idle_work)
+              : waits.test_any({&condition, 1}, group_.abort_check(), reason);
     if (!met) return false;
     if (met->value % kDepartureSignal >= strips) return true;
     check_departures();

@@ -85,6 +85,7 @@ Operation ContractChecker::prepare(Record& record) {
 
   Operation operation{.source = record.source, .copy = record.blocking, .ordered = record.ordered};
   operation.epoch = record.epoch;
+  operation.use_second_path = record.use_second_path;
   operation.exceeds_cache = record.id % 2 == 0;
   if (is_request(record)) operation.destination = {record.place, length};
   if (is_request(record) && !record.blocking) operation.owner_thread = record.id + 1;

@@ -31,6 +31,7 @@ struct Intent {
   bool fetch = false;
   bool blocking = false;
   bool ordered = false;  // behind the one before it, as the signal of a strided put is
+  bool use_second_path = false;
 };
 
 // An operation, and how far it has got.
