@@ -137,8 +137,7 @@ void Connection::service(Time now) {
 
 Time Connection::due() const {
   const Time batch = holds_batch() ? held_since_ + thresholds::kLongestBatchHold : kNever;
-  return std::min({link_.due(), shared_.settings.impairment.any() ? paths_.due() : kNever, batch,
-                   wants_path_ ? connect_at_ : kNever});
+  return std::min({link_.due(), paths_.due(), batch, wants_path_ ? connect_at_ : kNever});
 }
 
 Time Connection::host_last_heard(Time now) const {

@@ -65,8 +65,9 @@ Network::Entry& Network::activate(Connection& connection) {
 void Network::used(Connection& connection) {
   activate(connection);
   due_ = std::min(due_, connection.due());
-  // Under loss the link's timers are shorter than the long hand-off delay, and must not wait for it.
-  link_shared_.urgent |= connection.backlogged() || connection.holds_batch() || link_shared_.loss.any();
+  // Under loss a near peer's timers are much shorter than the long hand-off delay, and must not wait for it.
+  link_shared_.urgent |= connection.backlogged() || connection.holds_batch() ||
+                         connection.link().recovery().first_timeout() < thresholds::kUrgentTimeout;
   if (!connection.holds_batch()) return;
   needs_service(connection);
   holds_batch_.store(true, std::memory_order_relaxed);

@@ -17,8 +17,9 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
 
   path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
   const PathStats first = path.stats();
-  link.set_packet_bytes(first.min_round_trip > kMinRoundTripToHalve ? first.packet_bytes : 0);
-  slot->emplace(Slot{std::move(path), order, now});
+  const size_t packet_bytes = first.min_round_trip > kMinRoundTripToSavePackets ? first.packet_bytes : 0;
+  link.set_packet_bytes(packet_bytes);
+  slot->emplace(Slot{std::move(path), order, now, {packet_bytes, first.min_round_trip}});
   open_.add(id);
   ++path_shared_.open_paths;
   path_shared_.counters.paths_opened.add();
@@ -42,10 +43,13 @@ void PathSet::release(PathId path) {
 
 void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
   for (const PathId path : open_) {
-    if (slots_[path]->path.socket().get() != descriptor) continue;
-    if (events & EPOLLOUT) slots_[path]->path.flush();
+    Slot& slot = *slots_[path];
+    if (slot.path.socket().get() != descriptor) continue;
+    if (events & EPOLLOUT) slot.path.flush();
+    if (!(events & ~EPOLLOUT) || slot.read_delay.should_wait([&] { return slot.path.readable(); }, now)) return;
     try {
-      if (events & ~EPOLLOUT) read(path, link, now);
+      const bool within_frame = link.payload_to_come(path) != 0;
+      slot.read_delay.on_read(read(path, link, now), within_frame);
     } catch (const MalformedFrame&) {
       path_shared_.counters.rejected.add();
       close(path, link);
@@ -54,13 +58,14 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
   }
 }
 
-void PathSet::read(PathId id, Link& link, Time now) {
+size_t PathSet::read(PathId id, Link& link, Time now) {
   Path& path = slots_[id]->path;
   // The first read takes one frame that is not worth placing directly, and little of one that is.
   size_t read_bytes = thresholds::kDirectReadMinBytes + sizeof(Header);
   Header header;
   if (std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
+  size_t total = 0;
   for (int reads = 0; reads < thresholds::kMaxReadsPerPoll; ++reads) {
     const ByteSpan place = link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
                                ? (++path_shared_.direct_reads, link.direct_target(id, path.readable()))
@@ -68,16 +73,18 @@ void PathSet::read(PathId id, Link& link, Time now) {
     const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : thresholds::kReadAfterDirectBytes);
     const size_t count = place.empty() ? path.receive(scratch) : path.receive(place, scratch);
     if (path_shared_.direct_reads.load(std::memory_order_relaxed) % 2) ++path_shared_.direct_reads;
-    if (count == 0) return;
+    if (count == 0) break;
 
+    total += count;
     last_heard_ = slots_[id]->last_used = now;
     const size_t placed = std::min(count, place.size());
     slots_[id]->last_read_was_bulk |= placed != 0 || count == scratch.size();
     if (placed != 0) link.on_placed(id, placed);
     link.on_bytes(id, scratch.first(count - placed), now);
-    if (count < place.size() + scratch.size()) return;
+    if (count < place.size() + scratch.size()) break;
     read_bytes = thresholds::kReadBufferBytes;
   }
+  return total;
 }
 
 void PathSet::send(PathId path, const Header& header, ByteView payload) {
@@ -136,16 +143,28 @@ bool PathSet::flush(Link& link, Time now) {
     if (slot.path.broken()) {
       close(id, link);
       closed = true;
-    } else if (std::exchange(slot.awaits_room, slot.path.blocked()) != slot.path.blocked()) {
-      path_shared_.poller.watch(slot.path.socket(), slot.awaits_room ? EPOLLIN | EPOLLOUT : EPOLLIN, handler_);
+    } else {
+      update_events(slot, now);
     }
   }
   return closed;
 }
 
+// While its read is delayed, a socket is reported only when more arrives. Afterwards it is reported again if it holds
+// anything, so no byte can be overlooked.
+void PathSet::update_events(Slot& slot, Time now) {
+  uint32_t events = EPOLLIN;
+  if (slot.path.blocked()) events |= EPOLLOUT;
+  if (slot.read_delay.is_waiting(now)) events |= EPOLLET;
+  if (std::exchange(slot.events, events) != events) path_shared_.poller.watch(slot.path.socket(), events, handler_);
+}
+
 Time PathSet::due() const {
   Time due = kNever;
-  for (const PathId path : open_) due = std::min(due, slots_[path]->path.due());
+  for (const PathId path : open_) {
+    const Slot& slot = *slots_[path];
+    due = std::min({due, slot.path.due(), slot.events & EPOLLET ? slot.read_delay.due() : kNever});
+  }
   return due;
 }
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "agent/read_delay.h"
 #include "agent/thresholds.h"
 #include "link/link.h"
 #include "path/path.h"
@@ -66,12 +67,15 @@ class PathSet final : public Transport {
     Path path;
     uint32_t order;
     Time last_used;
-    bool awaits_room = false;
-    bool last_read_was_bulk =
-        false;  // so the next frame's header is peeked at, in case its payload can be read to its place
+    ReadDelay read_delay;
+    uint32_t events = EPOLLIN;  // that the poller watches for
+    // If so, the next frame's header is peeked at, in case its payload can be read to its place.
+    bool last_read_was_bulk = false;
   };
 
-  void read(PathId path, Link& link, Time now);
+  // Returns how many bytes it read.
+  size_t read(PathId path, Link& link, Time now);
+  void update_events(Slot& slot, Time now);
   void release(PathId path);
 
   PathShared& path_shared_;

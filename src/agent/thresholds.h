@@ -45,6 +45,8 @@ constexpr size_t kLargestCombinedPutBytes = 1 * kKiB;
 constexpr Duration kLongHandoff = 8ms;
 // The short delay covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
 constexpr Duration kShortHandoff = 1ms;
+// A link whose probe timeout is below this needs the short delay. The long one at most triples any other timeout.
+constexpr Duration kUrgentTimeout = kLongHandoff / 2;
 // A program that never stops sending gets this many times as long as the background thread took, up to kLongHandoff.
 constexpr int kSendingPerPoll = 6;
 // How long a shorter delay is kept before the longer one is tried again. A wrong try then costs a polling program 2%.
@@ -112,6 +114,11 @@ constexpr size_t kDirectReadMinBytes = 32 * kKiB;
 constexpr size_t kReadAfterDirectBytes = 2 * kKiB;
 // The buffer for all other reads. It stays in the L2 cache.
 constexpr size_t kReadBufferBytes = 64 * kKiB;
+// A burst of packets is left unread for at most this long, and until it is this large, so that a stream keeps flowing.
+constexpr Duration kLongestReadDelay = 1ms;
+constexpr size_t kMaxDelayedReadBytes = 96 * kKiB;
+// With smaller packets a strip often exceeds the congestion window, and its sender needs the acknowledgements.
+constexpr size_t kMinPacketBytesToDelayRead = 4 * kKiB;
 // Reads from one path in one poll, so that one busy peer cannot starve the others.
 constexpr int kMaxReadsPerPoll = 8;
 

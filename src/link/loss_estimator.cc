@@ -17,15 +17,6 @@ void LossEstimator::raise_to_report(Level level, Time now) {
   update();
 }
 
-// This counts only while no loss is estimated. Loss shortens the timeouts, which then sometimes take a healthy path for
-// dead, and counting that as more loss would keep them short for ever.
-void LossEstimator::on_dead_path(Time now) {
-  advance(now);
-  if (any()) return;
-  reported_rate_ = kDeadPathLossRate;
-  update();
-}
-
 void LossEstimator::decay(Time now) {
   const double kept = std::exp(-in_seconds(now - decayed_at_) / in_seconds(kLossMemory));
   decayed_at_ = now;

@@ -19,8 +19,6 @@ class LossEstimator {
   void on_report(Level level, Time now) {
     if (level > level_ + 1) raise_to_report(level, now);
   }
-  // A path has stopped delivering while another works. TCP's counts never confirm such a loss.
-  void on_dead_path(Time now);
   // Lets the estimate decay. The accessors below are as of the latest call that gave the time.
   void advance(Time now) {
     if (now - decayed_at_ >= kLossDecayPeriod) decay(now);

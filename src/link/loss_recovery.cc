@@ -166,7 +166,6 @@ void LossRecovery::hedge(PathId path, Time sent_before, Time now) {
     if (within_budget && fragment.header.length > hedge_budget_) return;
     hedge_budget_ -= std::min<size_t>(hedge_budget_, fragment.header.length);
     shared_.counters.hedges.add();
-    shared_.loss.on_dead_path(now);
     window_.mark_due(fragment);
   }
 }

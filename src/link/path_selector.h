@@ -27,6 +27,11 @@ class PathSelector {
   void clear(PathId path) { paths_[path].suspect_since = kNever; }
   Time suspect_since(PathId path) const { return paths_[path].suspect_since; }
   bool is_suspect(PathId path) const { return suspect_since(path) != kNever; }
+  bool any_suspect() const {
+    for (const PathId path : up_)
+      if (is_suspect(path)) return true;
+    return false;
+  }
 
   // The best path with no backlog. If all have one, it returns the best of them if `must`, and otherwise none.
   std::optional<PathId> pick(const Transport& transport, bool must) const {

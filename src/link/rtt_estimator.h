@@ -24,6 +24,7 @@ class RttEstimator {
     sampled_ = true;
   }
 
+  Duration minimum() const { return minimum_; }
   Duration smoothed() const { return smoothed_; }
   // The longest round trip that is not unusual. With kDeviations it is RFC 9002's probe timeout.
   Duration upper_bound(double deviations = kDeviations) const {

@@ -26,8 +26,11 @@ constexpr Duration kTimerGranularity = 100us;
 constexpr Duration kMaxTimeout = 200ms;
 // A round trip is late when it exceeds the smoothed time by this many mean deviations, as in RFC 9002.
 constexpr double kDeviations = 4;
-// Under loss a probe leaves sooner. About one strip in ten then draws one, and more would cost more than they save.
+// Under loss a probe leaves sooner, and does not wait out a held acknowledgement.
 constexpr double kDeviationsUnderLoss = 3;
+// It waits these minimum round trips more if the peer may be holding one. On a far path the peer's next strip mostly
+// brings it in that time. Without them, up to three strips in ten drew a probe.
+constexpr double kSpareRoundTripsUnderLoss = 4;
 // It leaves sooner still as more of the fragments meet a loss, until this share of them does. By then the estimate
 // itself is full of retransmission delays, and one probe is little beside a fragment's many packets.
 constexpr double kCommonLossShare = 0.2;
@@ -46,8 +49,6 @@ constexpr Duration kLossDecayPeriod = 10ms;
 constexpr double kMinLossSamplePackets = 500;
 // A lower rate counts as none, because early probes would then cost more than the losses do.
 constexpr double kNegligibleLossRate = 1.0 / 8192;
-// A dead path counts as this rate, which lasts about 3 s. The peer hears of it, and so leaves that path sooner too.
-constexpr double kDeadPathLossRate = 0.001;
 // From here until the rate is negligible again, loss is heavy, and sockets are tuned for it. Below it the usual
 // settings are faster.
 constexpr double kHeavyLossRate = 0.004;
@@ -80,7 +81,7 @@ constexpr size_t kMaxBytesPerRefill = 512 * kKiB;
 constexpr size_t kMaxPooledBytes = 16 * kMiB;
 // A put is halved only where packets hold this much. Smaller packets leave in bursts, which halving would break up.
 constexpr size_t kMinPacketBytesToHalve = 32 * kKiB;
-// Nor is it halved for a peer as near as this, where a second system call costs more than a third packet.
-constexpr Duration kMinRoundTripToHalve = 100us;
+// For a peer as near as this, a system call costs more than a packet. So no put is halved, and no read is delayed.
+constexpr Duration kMinRoundTripToSavePackets = 100us;
 
 }  // namespace halyard

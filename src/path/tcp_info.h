@@ -20,8 +20,9 @@ struct TcpInfo : tcp_info {
   bool connecting() const { return tcpi_state == 2; }
   // Before the first sample the kernel's minimum is the largest integer, and its smoothed time is zero.
   Duration min_round_trip() const { return std::min(tcpi_min_rtt, tcpi_rtt) * 1us; }
-  // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IP's and TCP's headers.
-  size_t packet_bytes() const { return tcpi_pmtu - std::min(tcpi_pmtu, 52U); }
+  // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IPv4's and TCP's
+  // headers, and the advertised MSS allows for IPv6's.
+  size_t packet_bytes() const { return std::min(tcpi_pmtu - std::min(tcpi_pmtu, 52U), tcpi_advmss); }
   // The retransmit timer has fired for the oldest bytes, and they have still not been acknowledged.
   bool timing_out() const { return established() && tcpi_retransmits != 0; }
   // The connection's packets wait in a long queue, and some of them are dropped. Random loss shows only the drops, and

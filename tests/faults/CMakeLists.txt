@@ -41,6 +41,7 @@ halyard_fault_test(dead_path calm --cause dead-path --seconds 5 --hosts 4 --rank
 halyard_fault_test(rate_limited rate-limited)
 halyard_fault_test(loss_comes_and_goes loss-comes-and-goes)
 halyard_fault_test(no_new_connections_after_loss no-new-connections-after-loss)
+halyard_fault_test(strips_of_full_packets strips-of-full-packets)
 halyard_fault_test(halved_strips halved-strips)
 halyard_fault_test(two_interfaces two-interfaces)
 halyard_fault_test(lossy lossy --percent 5 --seconds 5 --hosts 4 --ranks 8)

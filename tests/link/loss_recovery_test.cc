@@ -103,6 +103,20 @@ TEST_P(Exchange, ADeadPathDoesNotCostEachEndALongTimeoutInTurn) {
   EXPECT_LT(world.now - began, 90ms);
 }
 
+TEST_P(Exchange, TheNextStripExposesTheFirstLossAfterACleanSpell) {
+  connect({});
+  run_for(5s);
+  const Time began = world.now;
+  world.tcp(0).lose_until[0] = world.now + 1ns;  // every packet of one strip, so that none shows the loss of another
+  const Record& lost = left.issue(kStream, 0, kStrip);
+  const Record& back = right.issue(kStream, 0, kStrip);
+  EXPECT_TRUE(world.run([&] { return back.updated; }, began + 10s));
+  left.issue(kStream, 0, kStrip);
+  EXPECT_TRUE(world.run([&] { return lost.updated; }, began + 10s));
+  EXPECT_LT(world.now - began, 2 * kRoundTrip + 100us);
+  EXPECT_EQ(left.counters().probes.get(), 0U);
+}
+
 // One sender, on paths whose faults are staged by hand.
 class LossTimers : public testing::Test {
  protected:
@@ -137,29 +151,38 @@ class LossTimers : public testing::Test {
   Process& sender = world.side(0);
 };
 
-TEST_F(LossTimers, WithoutLossAProbeWaitsOutTheAcknowledgementDelay) {
+// These bounds are literal, so that a longer delay in thresholds.h cannot loosen them.
+TEST_F(LossTimers, WithoutLossAProbeWaitsOutTheAcknowledgementDelayAndNoLonger) {
   const Duration took = time_to_probe(world.open({}, 0));
-  EXPECT_GT(took, kMaxAckDelay);
-  EXPECT_LT(took, kMaxAckDelay + 1ms);
+  EXPECT_GT(took, 40ms);
+  EXPECT_LT(took, 40200us);
+}
+
+TEST_F(LossTimers, OldProgressDoesNotDelayTheFirstProbeInALongWhile) {
+  const PathId path = world.open({}, 0);
+  for (int step = 0; step < 50; ++step) send_strip([] {});
+  const Duration took = time_to_probe(path);  // a quiet is expected, so the strip asks for its acknowledgement
+  EXPECT_GT(took, 8ms);
+  EXPECT_LT(took, 8200us);
 }
 
 TEST_F(LossTimers, AQuietDoesNotWaitOutTheAcknowledgementDelay) {
   const PathId path = world.open({.latency = 2ms}, 0);
   for (int step = 0; step < 50; ++step) send_strip([] {});
-  EXPECT_LT(time_to_probe(path, true), 15ms);
+  EXPECT_LT(time_to_probe(path, true), 12200us);  // a round trip, and 8 ms for the peer to read
 }
 
 TEST_F(LossTimers, LossOnOneLinkShortensTheTimerOfAnother) {
   const PathId path = world.open({}, 0);
   observe_loss();
-  EXPECT_LT(time_to_probe(path), 1ms);
+  EXPECT_LT(time_to_probe(path), 350us);
 }
 
 TEST_F(LossTimers, LossThatThePeerReportsShortensTheTimer) {
   const PathId path = world.open({}, 0);
   world.side(1).loss().add(1000, 10, world.now);
   send_strip([] {});
-  EXPECT_LT(time_to_probe(path), 1ms);
+  EXPECT_LT(time_to_probe(path), 350us);
 }
 
 TEST_F(LossTimers, AnAcknowledgementThatWasHeldIsNotTakenForALongRoundTrip) {
@@ -184,7 +207,27 @@ TEST_F(LossTimers, APeerThatIsOftenBusyDelaysTheRepairOfALossByNoMoreThanItself)
   const PathId path = world.open({.jitter = 1ns}, 0);
   observe_loss();
   for (int step = 0; step < 40; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
-  EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 5ms);
+  EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 4400us);
+}
+
+TEST_F(LossTimers, APeerThatIsNoLongerBusySoonStopsDelayingTheRepairOfALoss) {
+  const PathId path = world.open({.jitter = 1ns}, 0);
+  observe_loss();
+  for (int step = 0; step < 40; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
+  for (int step = 0; step < 35; ++step) send_strip([] {});
+  EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 1ms);
+}
+
+TEST_F(LossTimers, AStallThatEndsOnOnePathBeforeTheOtherIsNotTakenForLoss) {
+  const PathId path = world.open({}, 0);
+  const PathId other = world.open({}, 1);
+  send_strip([&] {
+    world.pipe(other, 0).stalled_until = world.now + 100ms;
+    world.pipe(path, 0).stalled_until = world.now + 101ms;
+  });
+  ASSERT_EQ(sender.counters().hedges.get(), 1U);
+  EXPECT_FALSE(sender.loss().any() || world.side(1).loss().any());
+  EXPECT_GT(time_to_probe(path), 8ms);
 }
 
 TEST_F(LossTimers, APathThatReordersIsNotTakenForOneThatLoses) {

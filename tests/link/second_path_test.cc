@@ -30,7 +30,7 @@ TEST_F(SecondPath, CarriesOnlyThePutsThatAskForIt) {
 }
 
 TEST_F(SecondPath, IsNotUsedWhilePacketsAreBeingLost) {
-  world.side(0).loss().on_dead_path(world.now);
+  world.side(0).loss().add(1000, 1, world.now);
   send(kOnSecond);
   EXPECT_FALSE(carries_something(second));
 }

@@ -117,6 +117,21 @@ def no_new_connections_after_loss(setting, paths=2, hosts=3):
 
 
 @scenario()
+def strips_of_full_packets(setting, hosts=3, steps=600):
+    """A strip that fills its last packet looks unfinished, so its read is delayed. The delay must end by itself, and not
+    only when a probe comes."""
+    network = Network(hosts, whole_packets=True, mtu=9000)
+    job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_IMPAIR": "delay=100us"})  # which makes each peer far
+    strip = 2 * (9000 - 52) - 64  # two packets, less their headers and the frame's
+    for host in range(hosts):
+        job.launch(host, "bench", "halo", "--json", "--stamp", "--grid", f"{hosts}x1x1", "--bytes", strip, "--steps", steps)
+    job.await_exit(120)
+    report = report_of(job.launchers[0].out)
+    expect(report["wrong"] == 0 and report["probes"] < steps / 4, f"bytes were wrong, or many steps drew a probe: {report}")
+    return report
+
+
+@scenario()
 def halved_strips(setting, hosts=4):
     """Where packets are large, and a queue makes host 0 far, both paths to a peer carry strips, and outlive resets."""
     network = Network(hosts, mtu=60000)
