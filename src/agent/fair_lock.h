@@ -4,8 +4,8 @@
 #include <mutex>
 #include <thread>
 
+#include "agent/thresholds.h"
 #include "base/function_ref.h"
-#include "base/time.h"
 
 namespace halyard {
 
@@ -16,7 +16,7 @@ class FairLock {
   void lock() {
     if (mutex_.try_lock()) return;
     ++asked_;
-    mutex_.lock();
+    if (!spin_for_lock()) mutex_.lock();
     ++granted_;
   }
   void unlock() { mutex_.unlock(); }
@@ -39,6 +39,12 @@ class FairLock {
   }
 
  private:
+  [[gnu::noinline]] bool spin_for_lock() {
+    for (const Time end = now() + thresholds::kLockSpin; now() < end;)
+      if (mutex_.try_lock()) return true;
+    return false;
+  }
+
   std::mutex mutex_;
   std::atomic<uint64_t> asked_{0};
   std::atomic<uint64_t> granted_{0};

@@ -15,8 +15,9 @@ namespace halyard {
 //   zero    for a while after the program has turned out to be polling its own memory, with no call to the library
 class HandoffDelay {
  public:
+  bool program_polls(Time now) const { return now < zero_until_; }
   Duration length(Time now) const {
-    if (now < zero_until_) return {};
+    if (program_polls(now)) return {};
     return now < short_until_ ? short_ : thresholds::kLongHandoff;
   }
 

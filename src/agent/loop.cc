@@ -1,5 +1,6 @@
 #include "agent/loop.h"
 
+#include <sched.h>
 #include <sys/timerfd.h>
 
 #include "base/error.h"
@@ -74,8 +75,9 @@ void Loop::on_ready(int /*descriptor*/, uint32_t /*events*/) { doorbell_.silence
 
 void Loop::run_in_background() {
   ask_for_prompt_wakeups();  // the program may be computing on every core
+  Time awake_until{};
   for (Poller::Events storage;;) {
-    if (epoll_wait(background_epoll_.get(), storage.data(), 2, -1) <= 0) continue;
+    if (epoll_wait(background_epoll_.get(), storage.data(), 2, now() < awake_until ? 0 : -1) <= 0) continue;
     lock_.yield_to_waiters();
     const std::lock_guard guard(lock_);
     if (stopping_) return;
@@ -87,12 +89,17 @@ void Loop::run_in_background() {
     due_ = work_.poll(events);
     if (!listening_ && !events.empty()) handoff_delay_.on_late_delivery(began, now());
     hand_over();
+    // A program that polls its memory is about to answer, and the next frame follows one round trip later. On that
+    // program's own core, staying awake would only keep it from running.
+    if (!events.empty() && handoff_delay_.program_polls(began) && sched_getcpu() != program_core_)
+      awake_until = now() + thresholds::kStayAwakeForPoller;
   }
 }
 
 void Loop::note_call(Time now) {
   if (left_at_ != kNever) absence_ = now - std::exchange(left_at_, kNever);
   handoff_delay_.on_call(now);
+  if (handoff_delay_.program_polls(now)) program_core_ = sched_getcpu();
 }
 
 void Loop::hand_over() {

@@ -90,6 +90,7 @@ class Loop final : private Poller::Handler {
   bool has_leader_ = false;
   bool listening_ = false;
   bool stopping_ = false;
+  int program_core_ = -1;  // where a program that polls its memory made its last call
   Duration absence_{};     // from the end of the last leader's wait to the program's next call
   Time left_at_ = kNever;  // when the last leader left, until that call
   // These are written with the lock held. The leader reads them without it, and is woken if `due_` becomes earlier.

@@ -53,6 +53,10 @@ constexpr int kSendingPerPoll = 6;
 constexpr Duration kHandoffMemory = 50ms;
 // A program that calls this soon after a late delivery was polling for it. It allows for a wait for the lock.
 constexpr Duration kPromptReturn = 100us;
+// After a delivery to such a program the background thread stays awake this long: a round trip to a peer that slept.
+constexpr Duration kStayAwakeForPoller = 60us;
+// A thread spins this long for the lock before it sleeps. That covers the system calls with which a delivery ends.
+constexpr Duration kLockSpin = 10us;
 
 // Waiting
 
