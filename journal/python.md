@@ -32,6 +32,9 @@ isolated build would first try to download them.
 The wrong guess was that cffi's calls would dominate. The time went to our own helper functions, each checking one argument. `put` now tries the usual
 case in one expression, and leaves every diagnosis to the general path. One TCP run still missed the target, by 4%.
 
+Four later runs over shared memory, at a load average of 60 to 240 on 32 cores, gave 11 to 14 µs for the grid object, 27 to 48 for the halo object, and 36 to 43 for puts.
+So on a machine that crowded, only the grid object meets the target.
+
 ## Ctrl-C
 
 Python runs a signal's handler only when the main thread comes back from C.
