@@ -28,9 +28,12 @@ constexpr Duration kMaxTimeout = 200ms;
 constexpr double kDeviations = 4;
 // Under loss a probe leaves sooner, and does not wait out a held acknowledgement.
 constexpr double kDeviationsUnderLoss = 3;
-// It waits these minimum round trips more if the peer may be holding one. On a far path the peer's next strip mostly
-// brings it in that time. Without them, up to three strips in ten drew a probe.
-constexpr double kSpareRoundTripsUnderLoss = 4;
+// TCP acknowledges a fragment of this many packets at once, so the kernel can tell whether it has arrived. Two would
+// do, but the measured mean includes probes and retransmissions.
+constexpr double kPacketsForPromptAck = 3;
+// For a shorter fragment a probe waits these minimum round trips more, in which a far peer's next strip mostly brings
+// the acknowledgement. Without them, three strips in ten drew a probe.
+constexpr int kSpareRoundTripsUnderLoss = 4;
 // It leaves sooner still as more of the fragments meet a loss, until this share of them does. By then the estimate
 // itself is full of retransmission delays, and one probe is little beside a fragment's many packets.
 constexpr double kCommonLossShare = 0.2;

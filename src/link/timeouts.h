@@ -20,9 +20,9 @@ class Timeouts {
   Duration probe(bool prompt) const {
     if (!lossy_) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
     const double commonness = std::min(loss_.rate() * packets_per_fragment_ / kCommonLossShare, 1.0);
-    const auto slack = (prompt ? 0 : kSpareRoundTripsUnderLoss * (1 - commonness)) * rtt_.minimum();
+    const bool ack_is_held = !prompt && packets_per_fragment_ < kPacketsForPromptAck;
     return rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness)) +
-           std::chrono::duration_cast<Duration>(slack);
+           (ack_is_held ? kSpareRoundTripsUnderLoss : 0) * rtt_.minimum();
   }
 
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.

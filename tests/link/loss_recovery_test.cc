@@ -185,6 +185,14 @@ TEST_F(LossTimers, LossThatThePeerReportsShortensTheTimer) {
   EXPECT_LT(time_to_probe(path), 350us);
 }
 
+TEST_F(LossTimers, UnderLossAFarPeerThatAnswersAFewRoundTripsLateIsNotProbed) {
+  const PathId path = world.open({.latency = 1ms}, 0);
+  observe_loss();
+  const Duration took = time_to_probe(path);
+  EXPECT_GT(took, 10ms);
+  EXPECT_LT(took, 14ms);
+}
+
 TEST_F(LossTimers, AnAcknowledgementThatWasHeldIsNotTakenForALongRoundTrip) {
   world.open({.latency = 1ms}, 0);
   for (int step = 0; step < 30; ++step) {
