@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "link/trial.h"
 
 namespace halyard {
 
