@@ -167,7 +167,7 @@ void Network::throttle_if_overloaded(Time now) {
   for_each_active([&](const Connection& each) {
     if (overflowing < thresholds::kOverflowingForOverload && stuck(each) && each.overflowing()) ++overflowing;
   });
-  if (TRIAL(THROTTLE, 1) && overflowing == thresholds::kOverflowingForOverload) overloaded_until_ = now + thresholds::kOverloadMemory;
+  if (overflowing == thresholds::kOverflowingForOverload) overloaded_until_ = now + thresholds::kOverloadMemory;
   for_each_active([&](Connection& each) {
     if (each.throttle(now < overloaded_until_ && stuck(each))) needs_service(each);
   });

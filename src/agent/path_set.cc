@@ -46,7 +46,7 @@ void PathSet::on_ready(int descriptor, uint32_t events, Link& link, Time now) {
     Slot& slot = *slots_[path];
     if (slot.path.socket().get() != descriptor) continue;
     if (events & EPOLLOUT) slot.path.flush();
-    if (!(events & ~EPOLLOUT) || (TRIAL(WHOLE, 1) && slot.read_delay.should_wait([&] { return slot.path.readable(); }, now))) return;
+    if (!(events & ~EPOLLOUT) || slot.read_delay.should_wait([&] { return slot.path.readable(); }, now)) return;
     try {
       const bool within_frame = link.payload_to_come(path) != 0;
       slot.read_delay.on_read(read(path, link, now), within_frame);
@@ -63,11 +63,11 @@ size_t PathSet::read(PathId id, Link& link, Time now) {
   // The first read takes one frame that is not worth placing directly, and little of one that is.
   size_t read_bytes = thresholds::kDirectReadMinBytes + sizeof(Header);
   Header header;
-  if (TRIAL(DIRECT, 1) && std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
+  if (std::exchange(slots_[id]->last_read_was_bulk, false) && link.payload_to_come(id) == 0)
     link.on_bytes(id, bytes_of(header).first(path.peek(writable_bytes_of(header))), now);
   size_t total = 0;
   for (int reads = 0; reads < thresholds::kMaxReadsPerPoll; ++reads) {
-    const ByteSpan place = TRIAL(DIRECT, 1) && link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
+    const ByteSpan place = link.payload_to_come(id) >= thresholds::kDirectReadMinBytes
                                ? (++path_shared_.direct_reads, link.direct_target(id, path.readable()))
                                : ByteSpan();
     const ByteSpan scratch(path_shared_.scratch.get(), place.empty() ? read_bytes : thresholds::kReadAfterDirectBytes);

@@ -26,7 +26,7 @@ OperationId Link::issue(StreamId stream, Operation operation, Time now) {
 bool Link::is_worth_halving(const Operation& operation) const {
   const size_t bytes = operation.source.size();
   const bool needs_two = bytes + sizeof(Header) > packet_bytes_ && bytes / 2 + 2 * sizeof(Header) <= packet_bytes_;
-  if (!TRIAL(HALVE, 1) || !needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
+  if (!needs_two || packet_bytes_ < kMinPacketBytesToHalve || operation.header.kind != FrameKind::kWrite) return false;
   const auto path = selector_.pick(transport_, false);
   return window_.bytes() <= bytes && path && selector_.second_best(transport_, *path);
 }
@@ -76,7 +76,7 @@ void Link::service(Time now) {
 // Slow start after a busy path has closed: kRestartFlightFragments may be in flight, and one more for each that is
 // applied. A whole window at once could break every new path before its first fragment had arrived.
 size_t Link::flight_room() const {
-  if (!TRIAL(RESTART, 1) || !restarted_at_) return kWindowFragments;
+  if (!restarted_at_) return kWindowFragments;
   const size_t limit = kRestartFlightFragments + (window_.begin() - *restarted_at_);
   return limit - std::min(limit, window_.sent());
 }
@@ -139,9 +139,6 @@ void Link::send_probe(PathId path, Time now) {
   Header probe{.kind = FrameKind::kProbe,
                .flags = recovery_.quiet_pending() || shared_.loss.any() ? Header::kAckNow : uint8_t{0},
                .operand = static_cast<uint64_t>(now.time_since_epoch().count())};
-  if (TRIAL(NUDGE, 0) && !recovery_.quiet_pending() && recovery_.timeouts_on(path) <= (window_.sent_on(path) != 0)) {
-    if (window_.sent_on(path) != 0) probe = {.kind = FrameKind::kAck};
-  }
   send_frame(path, probe, {}, now);
   shared_.counters.probes.add();
 }
@@ -160,16 +157,6 @@ void Link::send_ack(PathId path, std::optional<uint64_t> probe, Time now) {
 }
 
 void Link::send_acks(Time now) {
-  if (!receiver_.missing_half || receiver_.missing_half == nacked_ || !TRIAL(NACK, 0) || !(TRIAL(ALWAYS, 0) || shared_.loss.any())) {
-    nack_due_ = kNever;
-  } else if (nack_due_ == kNever) {
-    nack_due_ = now + std::chrono::microseconds(static_cast<int>(TRIAL(US, 1000)));
-  } else if (nack_due_ <= now) {
-    nack_due_ = kNever;
-    nacked_ = *receiver_.missing_half;
-    Header nack{.kind = FrameKind::kAck, .flags = Header::kNack, .operand = nacked_};
-    if (selector_.up().has(last_read_path_)) send_frame(last_read_path_, nack, {}, now);
-  }
   for (const PathId path : std::exchange(probed_, {})) send_ack(path, parsers_[path].probe, now);
 
   if (receiver_.owes_ack_now() || ack_due_ <= now) {

@@ -10,7 +10,6 @@
 #include "link/path_selector.h"
 #include "link/receiver.h"
 #include "link/send_queue.h"
-#include "link/trial.h"
 
 namespace halyard {
 
@@ -45,7 +44,7 @@ class Link final : private Receiver::Replies {
 
   // Sends whatever has become due. Call it after a batch of the calls above, when a path drains, and at `due()`.
   void service(Time now);
-  Time due() const { return send_queue_.paused() ? Time() : std::min({ack_due_, nack_due_, recovery_.due()}); }
+  Time due() const { return send_queue_.paused() ? Time() : std::min(ack_due_, recovery_.due()); }
 
   // Whether the peer has yet to acknowledge something.
   bool in_flight() const { return !window_.empty(); }
@@ -98,8 +97,6 @@ class Link final : private Receiver::Replies {
   Sequence ack_ = 0;        // the cumulative acknowledgement that frames carry
   Time ack_advanced_at_{};  // when it took that value
   Time ack_due_ = kNever;
-  Time nack_due_ = kNever;
-  Sequence nacked_ = -1;
   std::optional<Sequence> restarted_at_;  // the oldest fragment, when a busy path last broke
   std::array<FrameParser, kMaxPaths> parsers_;
 };

@@ -94,17 +94,6 @@ void Link::measure_round_trip(const Header& header, Time now) {
 
 void Link::on_ack(PathId path, const Header& header, ByteView bitmap, Time now) {
   window_.acknowledge(header.ack, bitmap);
-  if (header.flags & Header::kNack && window_.holds(header.operand)) {
-    Fragment& lost = window_[header.operand];
-    if (lost.state == Fragment::State::kSent && lost.transmissions == 1) {
-      if (static_cast<int>(TRIAL(NACK, 0)) & 1) send_probe(lost.path, now);
-      if (static_cast<int>(TRIAL(NACK, 0)) & 2) {
-        lost.use_second_path = selector_.pick(transport_, true) == lost.path;
-        shared_.counters.hedges.add();
-        window_.mark_due(lost);
-      }
-    }
-  }
   if (!(header.flags & Header::kProbeAck)) return;
   if (header.operand > static_cast<uint64_t>(now.time_since_epoch().count())) throw MalformedFrame{"answers no probe"};
   recovery_.on_probe_ack(path, Time(Duration(header.operand)), now);

@@ -131,11 +131,11 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
   state.recheck_at = kNever;
   const bool probe_all = state.timeouts >= kTimeoutsToProbeAllPaths && window_.sent_on(path) != 0;
   for (const PathId each : selector_.up())
-    if (each == path || (TRIAL(HEDGE, 1) && probe_all)) send_probe(each);
+    if (each == path || probe_all) send_probe(each);
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
   const bool cannot_deliver = stats.retransmitting || (stats.in_flight && now - state.first_timeout > kMaxAckDelay);
-  needs_new_path_ |= TRIAL(REDIAL, 1) && probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
+  needs_new_path_ |= probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
   all_paths_silent_ |= probe_all;
   schedule(state, now + timeouts().backoff(state.timeouts));
 }

@@ -158,11 +158,6 @@ void Receiver::record(const Header& header) {
   ack_now_ |= (header.flags & Header::kAckNow) != 0;
 
   window_.mark_arrived(header.sequence);
-  if (missing_half == header.sequence) missing_half.reset();
-  if (header.flags & (Header::kFirstHalf | Header::kSecondHalf)) {
-    const Sequence other = header.sequence + (header.flags & Header::kFirstHalf ? 1 : -1);
-    if (!missing_half && !window_.has_arrived(other)) missing_half = other;
-  }
   while (window_.advance()) {
     while (!held_behind_fence_.empty() && window_.fence_passed(held_behind_fence_.begin()->second.header())) {
       const auto released = held_behind_fence_.extract(held_behind_fence_.begin());

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <utility>
 #include <vector>
 
@@ -49,8 +48,6 @@ class Receiver {
     return ack_now_ || unacked_fragments_ >= kWindowFragments / 4 || unacked_bytes_ >= kWindowBytes / 4;
   }
   void on_ack_sent() { unacked_fragments_ = unacked_bytes_ = 0, ack_now_ = false; }
-
- std::optional<Sequence> missing_half;
 
  private:
   bool is_wanted(const Header& header);

@@ -34,7 +34,7 @@ OperationId SendQueue::issue(StreamId id, Operation& operation, Offer offer) {
   Stream& own = stream(id);
   operation.operation_id = next_operation_id_++;
   if (own.unfinished == 0) own.oldest_epoch = operation.epoch;
-  if (TRIAL(PREDICT, 1) && ++own.since_quiet == own.between_quiets && own.between_quiets <= kMaxOperationsBeforePredictedQuiet)
+  if (++own.since_quiet == own.between_quiets && own.between_quiets <= kMaxOperationsBeforePredictedQuiet)
     operation.header.flags |= Header::kAckNow;
   operation.halve &= !(operation.header.flags & Header::kAckNow);  // that acknowledgement costs the saved packet
 
@@ -102,14 +102,13 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   const Sequence fence = operation.ordered || (operation.split && !data_only) ? stream.end : stream.fence;
   if (window_.holds(fence - 1)) header.behind = window_.end() - (fence - 1);
 
-  if (operation.halve) header.flags |= Header::kFirstHalf, operation.header.flags |= Header::kSecondHalf;
   Fragment& fragment = window_.push(header, stream, operation.operation_id);
   stream.end = window_.end();
   fragment.source = operation.source.data();
   fragment.use_second_path = operation.use_second_path || operation.halve;
   operation.ordered |= std::exchange(operation.halve, false) && operation.header.width != 0;
   // A staging buffer is filled before the send, since the kernel sends from it.
-  if (TRIAL(STAGE, 1) && operation.exceeds_cache && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
+  if (operation.exceeds_cache && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
   if (copy_first) copy_payload(fragment);
   offer(fragment);

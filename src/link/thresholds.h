@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
-#include "link/trial.h"
 
 namespace halyard {
 

@@ -18,11 +18,11 @@ class Timeouts {
   // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. Under
   // loss it is worth some needless probes to repair a loss sooner.
   Duration probe(bool prompt) const {
-    if (!lossy_ || !TRIAL(EARLY, 1)) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
+    if (!lossy_) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
     const double commonness = std::min(loss_.rate() * packets_per_fragment_ / kCommonLossShare, 1.0);
     const bool ack_is_held = !prompt && packets_per_fragment_ < kPacketsForPromptAck;
     return rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness)) +
-           (ack_is_held ? static_cast<int>(TRIAL(SPARE, kSpareRoundTripsUnderLoss)) : 0) * rtt_.minimum();
+           (ack_is_held ? kSpareRoundTripsUnderLoss : 0) * rtt_.minimum();
   }
 
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.

@@ -39,7 +39,6 @@ TcpSupport try_options(const Fd& socket) {
     else
       support.bbr_error = errno;
   }
-  if (getenv("TRIAL_NOBBR")) support.with_loss = "";
   if (bbr_by_default && set_congestion_control(socket, "reno")) support.without_loss = "reno";
 
   // The kernel refuses less than two of its ticks, which last from 1 to 10 ms.
