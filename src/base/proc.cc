@@ -1,5 +1,6 @@
 #include "base/proc.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sys/wait.h>
@@ -7,6 +8,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <memory>
 
 #include "base/handles.h"
 #include "base/text.h"
@@ -38,6 +40,14 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   return KernelStatus{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
                       Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
                       static_cast<uint64_t>(number(kStartTicks))};
+}
+
+std::vector<pid_t> threads_of(pid_t pid) {
+  std::vector<pid_t> threads;
+  const std::unique_ptr<DIR, int (*)(DIR*)> folder(opendir(fmt::format("/proc/{}/task", pid).c_str()), closedir);
+  while (const dirent* entry = folder ? readdir(folder.get()) : nullptr)
+    if (entry->d_name[0] != '.') threads.push_back(std::atoi(entry->d_name));
+  return threads;
 }
 
 // The last field of /proc/PID/stat is the wait status that the process will have.

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 
@@ -24,6 +25,9 @@ std::string read_proc_file(pid_t pid, const char* name);
 
 // From /proc/PID/stat, which a process has until it has been reaped. Nothing if that cannot be read.
 std::optional<KernelStatus> kernel_status_of(pid_t pid);
+
+// Empty if the process has gone.
+std::vector<pid_t> threads_of(pid_t pid);
 
 // The signal that has killed the process, while the kernel is writing its core dump. Otherwise 0.
 int signal_being_dumped(pid_t pid);

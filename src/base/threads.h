@@ -5,6 +5,8 @@
 #include <functional>
 #include <thread>
 
+#include "base/time.h"
+
 namespace halyard {
 
 // Blocks all of this thread's signals, and returns the mask that it had.
@@ -26,5 +28,8 @@ class SignalsBlocked {
 std::jthread start_thread(const char* name, std::function<void()> body);
 // Asks the kernel to let the calling thread, which works in short bursts, preempt a computing thread when it wakes.
 void ask_for_prompt_wakeups();
+
+// For how long the calling thread has run.
+Duration thread_processor_time();
 
 }  // namespace halyard

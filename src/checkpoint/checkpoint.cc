@@ -4,6 +4,7 @@
 #include <system_error>
 
 #include "base/digest.h"
+#include "base/threads.h"
 
 namespace halyard::checkpoint {
 
@@ -239,13 +240,13 @@ std::optional<Checkpoint::Poll::Words> Checkpoint::finish_poll() {
 void Checkpoint::take_snapshot(uint64_t step, std::vector<bool> leaving) {
   finish_save();
   schedule_.on_save_began(now());
-  const Duration began = thread_time();
+  const Duration began = thread_processor_time();
   const KeptMemory& memory = store_.memory;
   for (const auto& check : checks_) check(memory);
   const Label label{.step = step, .bytes = memory.bytes(), .layout = digest(std::as_bytes(std::span(memory.layout())))};
   Generation generation = Generation::with_snapshot(label, store_.private_pool);
   memory.copy_to(generation.state());
-  snapshot_time_ = thread_time() - began;
+  snapshot_time_ = thread_processor_time() - began;
   latest_step_ = step;
   start_save(std::move(generation), std::move(leaving));
 }

@@ -1,15 +1,10 @@
 #include "checkpoint/save.h"
 
 #include "base/digest.h"
+#include "base/threads.h"
 #include "checkpoint/shard_exchange.h"
 
 namespace halyard::checkpoint {
-
-Duration thread_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-}
 
 // Where each host has a directory of its own, a disk is lost with its host, so the files hold the shards too.
 Save::Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving)
@@ -45,7 +40,7 @@ void Save::run(Messenger& messenger) {
 
   outcome_.disk_error = vote.disk_error;
   if (store_.directory) remove_obsolete_files(messenger.session());
-  outcome_.processor_time = thread_time();
+  outcome_.processor_time = thread_processor_time();
 }
 
 void Save::spread(Messenger& messenger) {

@@ -54,7 +54,4 @@ class Save {
   BackgroundTask task_;  // last, since it starts the thread
 };
 
-// The processor time that the calling thread has used.
-Duration thread_time();
-
 }  // namespace halyard::checkpoint

@@ -4,41 +4,26 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 
 #include "base/proc.h"
+#include "base/threads.h"
 #include "launcher/slow_hosts/thresholds.h"
 #include "status/search.h"
 
 namespace halyard::launcher::slow_hosts {
 namespace {
 
-std::vector<pid_t> threads_of(pid_t process) {
-  std::vector<pid_t> threads;
-  std::error_code error;
-  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/task", process), error), end;
-       !error && entry != end; entry.increment(error))
-    threads.push_back(std::stoi(entry->path().filename()));
-  return threads;
-}
-
-Duration thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 // Each step needs the result of the last, so the time depends on the clock rate. It hardly depends on what the ranks do
 // with the caches or with the core's other hardware thread, which would make a busy host look slow.
 Duration time_fixed_calculation() {
   static volatile uint64_t result = 1;
-  const Duration began = thread_cpu_time();
+  const Duration began = thread_processor_time();
   uint64_t value = result;
   for (int step = 0; step < kSpeedSampleSteps; ++step) value = (value ^ value >> 29) * 0xbf58476d1ce4e5b9;
   result = value;
-  return thread_cpu_time() - began;
+  return thread_processor_time() - began;
 }
 
 }  // namespace
