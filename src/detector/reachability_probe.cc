@@ -25,7 +25,19 @@ void ReachabilityProbe::proceed(bool full_size, Time now) {
   if (due_ != kNever) return;
   keep_newest(0);
   findings_.began = due_ = now;
-  sent_ = in_a_row_ = connected_ = full_size_tried_ = full_size_sent_ = 0;
+  sent_ = connected_ = full_size_tried_ = full_size_sent_ = 0;
+  ++machine_.series;
+}
+
+void ReachabilityProbe::pause() {
+  if (std::exchange(due_, kNever) == kNever) return;
+  run_.clear();
+  if (--machine_.series == 0) machine_.run.clear();
+}
+
+bool ReachabilityProbe::many_lost() const {
+  return lost() != 0 && connected_ == 0 && full_size_tried_ != 0 &&
+         full_size_tried_ + std::max(machine_.run.length() - lost(), 0) >= kLostPingsForOneWayCut;
 }
 
 const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
@@ -43,18 +55,13 @@ const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
   return findings_;
 }
 
-Time ReachabilityProbe::start_of_run(int length) const {
-  return lost() < length || sent_at_.empty() ? kNever : sent_at_[std::max(length - 1, 0)];
-}
-
 // The rate of pings grows exponentially with time. Most series end early and cost little, and the rest send enough.
 void ReachabilityProbe::ping(Duration least_gap, Time now) {
   const Duration gap = std::max(first_ping_gap(timeout_) / (sent_ + 1), least_gap);
   due_ = now + jittered(gap, random_word());
   const int number = sent_++;
-  ++in_a_row_;
-  sent_at_.push_front(now);
-  if (sent_at_.size() > kLostPingsForSeverelyCongestedCut) sent_at_.pop_back();
+  run_.note_sent(now);
+  if (machine_.run.last_sent() != now) machine_.run.note_sent(now);  // a full queue drops a burst as one
   full_size_tried_ += full_size_;
   try {
     Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.addresses.size()], endpoint_.stream_port);
@@ -83,12 +90,14 @@ void ReachabilityProbe::on_ready(int descriptor, uint32_t /*events*/) {
 }
 
 void ReachabilityProbe::on_connected(Ping& ping, const TcpInfo& facts, Time now) {
-  findings_.answered = now;
-  if (std::exchange(in_a_row_, 0) >= kLostPingsForSevereCongestion) findings_.severely_congested = now;
+  findings_.answered = machine_.connected = now;
+  if (std::max(lost(), machine_.run.length()) >= kLostPingsForSevereCongestion) findings_.severely_congested = now;
+  run_.clear();
+  machine_.run.clear();
   ++connected_;
-  const int lost = ping.number + 1 - connected_;
+  const int missing = ping.number + 1 - connected_;
   const bool slow = std::chrono::microseconds(facts.tcpi_rtt) > slow_ping(timeout_);
-  if (slow || (lost >= kLostPingsForCongestion && 2 * lost > connected_)) findings_.congested = now;
+  if (slow || (missing >= kLostPingsForCongestion && 2 * missing > connected_)) findings_.congested = now;
   ping.full_size = full_size_ && send_noise(ping.socket, facts.tcpi_snd_mss);
   full_size_sent_ += ping.full_size;
 }

@@ -6,12 +6,23 @@
 #include <deque>
 
 #include "base/endpoint.h"
-#include "detector/thresholds.h"
+#include "detector/loss_run.h"
 #include "path/poller.h"
 
 namespace halyard {
 
 struct TcpInfo;
+
+// What the probes of all the peers on one machine have found together. A cut usually takes the whole machine, and then
+// a lost ping to one peer is as good evidence as a lost ping to another.
+struct MachineFindings {
+  LossRun run;
+  Time connected{};  // when a ping last did
+  int series = 0;    // that are under way
+
+  // The peers on a silent machine share one rate of pings.
+  bool is_silent() const { return run.length() > thresholds::kLongRunOfLostPings; }
+};
 
 class ReachabilityProbe final : private Poller::Handler {
  public:
@@ -24,30 +35,31 @@ class ReachabilityProbe final : private Poller::Handler {
     Time carried{};             // the peer's machine acknowledged a full-size packet
   };
 
-  ReachabilityProbe(const Endpoint& endpoint, Duration failure_timeout, Poller& poller)
-      : endpoint_(endpoint), timeout_(failure_timeout), poller_(poller) {}
+  ReachabilityProbe(const Endpoint& endpoint, MachineFindings& machine, Duration failure_timeout, Poller& poller)
+      : endpoint_(endpoint), machine_(machine), timeout_(failure_timeout), poller_(poller) {}
   ReachabilityProbe(const ReachabilityProbe&) = delete;
-  ~ReachabilityProbe() { keep_newest(0); }
+  ~ReachabilityProbe() {
+    pause();
+    keep_newest(0);
+  }
 
   // Begins a series, unless one is under way. If `full_size`, a ping that connects then sends a full-size packet.
   void proceed(bool full_size, Time now);
   // Ends the series. Pings that are in flight may still be answered.
-  void pause() { due_ = kNever; }
+  void pause();
   // The peer's machine was heard in some other way.
   void note_answer(Time when) { findings_.answered = std::max(findings_.answered, when); }
   const Findings& look(Time now);
   // How many pings of the latest series have connected and sent a full-size packet.
   int full_size_sent() const { return full_size_sent_; }
-  // Whether the present series has tried many full-size pings, and none of its pings has connected.
-  bool many_lost() const {
-    return lost() != 0 && connected_ == 0 && full_size_tried_ >= thresholds::kLostPingsForOneWayCut;
-  }
+  // Whether the present series has tried full-size pings, none of its pings has connected, and many have been lost.
+  bool many_lost() const;
 
   Time due() const { return due_; }
   // How many pings the present series has sent since one last connected. Zero if no series is under way.
-  int lost() const { return due_ == kNever ? 0 : in_a_row_; }
-  // When the earliest of the last `length` of those was sent, or kNever if there are fewer.
-  Time start_of_run(int length) const;
+  int lost() const { return run_.length(); }
+  const LossRun& run() const { return run_; }
+  const MachineFindings& machine() const { return machine_; }
   void ping(Duration least_gap, Time now);
 
   size_t sockets() const { return pings_.size(); }
@@ -65,6 +77,7 @@ class ReachabilityProbe final : private Poller::Handler {
   void on_connected(Ping& ping, const TcpInfo& facts, Time now);
 
   Endpoint endpoint_;
+  MachineFindings& machine_;
   Duration timeout_;
   Poller& poller_;
   std::deque<Ping> pings_;
@@ -74,8 +87,7 @@ class ReachabilityProbe final : private Poller::Handler {
   bool full_size_ = false;
   Time due_ = kNever;
   int sent_ = 0;
-  int in_a_row_ = 0;
-  std::deque<Time> sent_at_;  // of the latest pings, newest first
+  LossRun run_;
   int connected_ = 0;
   int full_size_tried_ = 0;
   int full_size_sent_ = 0;

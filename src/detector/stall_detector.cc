@@ -18,7 +18,8 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   }
   if (same_machine(backlog.endpoint, mine_)) return owed > hopeless ? Stall() : Stall{owed, now};
 
-  ReachabilityProbe& probe = probes_.try_emplace(rank, backlog.endpoint, timeout, poller_).first->second;
+  MachineFindings& machine = machines_[{backlog.endpoint.host, backlog.endpoint.launcher_id}];
+  ReachabilityProbe& probe = probes_.try_emplace(rank, backlog.endpoint, machine, timeout, poller_).first->second;
   probe.note_answer(backlog.machine_last_heard);
   const ReachabilityProbe::Findings& found = probe.look(now);
   congested_ = std::max(congested_, found.congested);
@@ -46,25 +47,34 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   // Elapsed time alone is not evidence, since this process may have had too little processor time to send pings.
   const Time asked = found.began - silence_before_pings(timeout);
   if (probe.full_size_sent() >= kPingsForLargePacketCut && !full) return {std::max(carried, asked), now};
-  const Time proven = proven_from(probe, now);
-  return {std::max({heard, asked, proven == kNever ? now - timeout : Time()}), proven};
+  if (const Time proven = proven_from(probe.run(), now); proven != kNever) return {std::max(heard, asked), proven};
+  const Time proven = proven_from(machine.run, now);
+  return {std::max({heard, asked, proven == kNever ? now - timeout : machine.connected}), proven};
 }
 
-Time StallDetector::proven_from(const ReachabilityProbe& probe, Time now) const {
+void StallDetector::forget(Rank rank) {
+  probes_.erase(rank);
+  if (probes_.empty()) machines_.clear();
+}
+
+Time StallDetector::proven_from(const LossRun& run, Time now) const {
   if (is_congested(now))
-    return probe.start_of_run(now < severely_congested_ + memory() ? kLostPingsForSeverelyCongestedCut
-                                                                   : kLostPingsForCongestedCut);
-  return probe.start_of_run(lost_ >= kLostPingsForCutOfMany ? std::min(probe.lost(), kLostPingsForCut)
-                                                            : kLostPingsForCut);
+    return run.start_of_last(now < severely_congested_ + memory() ? kLostPingsForSeverelyCongestedCut
+                                                                  : kLostPingsForCongestedCut);
+  return run.start_of_last(lost_ >= kLostPingsForCutOfMany ? std::min(run.length(), kLostPingsForCut)
+                                                           : kLostPingsForCut);
 }
 
-// The shortest gap between pings to one peer. It grows when many peers are lost at once, so as not to starve this
-// machine.
+// The shortest gap between pings to one peer, or to one silent machine. It grows when many are lost at once, so as not
+// to starve this machine.
 Duration StallDetector::least_gap(Time now) const {
   const bool full = is_congested(now);
-  const auto competes = [&](const auto& entry) { return entry.second.lost() > (full ? kLongRunOfLostPings : 0); };
-  return least_ping_gap(settings_.failure_timeout, full) *
-         (1 + std::ranges::count_if(probes_, competes) / kPeersAtFullPingRate);
+  const auto competes = [&](const auto& entry) {
+    return !entry.second.machine().is_silent() && entry.second.lost() > (full ? kLongRunOfLostPings : 0);
+  };
+  const auto is_silent = [](const auto& entry) { return entry.second.is_silent(); };
+  const auto competitors = std::ranges::count_if(probes_, competes) + std::ranges::count_if(machines_, is_silent);
+  return least_ping_gap(settings_.failure_timeout, full) * (1 + competitors / kPeersAtFullPingRate);
 }
 
 void StallDetector::on_timer(Time now) {
@@ -83,8 +93,9 @@ void StallDetector::on_timer(Time now) {
   due_ = kNever;
   lost_ = 0;
   for (ReachabilityProbe* probe : in_turn) {
+    const MachineFindings& machine = probe->machine();
     lost_ += probe->lost();
-    if (probe->due() <= now) probe->ping(gap, now);
+    if (probe->due() <= now) probe->ping(machine.is_silent() ? gap * machine.series : gap, now);
     if (sockets >= max_sockets_) probe->keep_newest(std::max<size_t>(max_sockets_ / holders, 1));
     due_ = std::min(due_, probe->due());
   }

@@ -18,14 +18,14 @@ class StallDetector {
 
   // Called about ten times a second for each backlog. Starts or stops the pings to that peer.
   Stall examine(const Backlog& backlog, Time now);
-  void forget(Rank rank) { probes_.erase(rank); }
+  void forget(Rank rank);
   Time congested_until() const { return congested_ + memory(); }
 
   Time due() const { return due_; }
   void on_timer(Time now);
 
  private:
-  Time proven_from(const ReachabilityProbe& probe, Time now) const;
+  Time proven_from(const LossRun& run, Time now) const;
   Duration least_gap(Time now) const;
   Duration memory() const { return thresholds::congestion_memory(settings_.failure_timeout); }
   bool is_congested(Time now) const { return now < congested_until(); }
@@ -34,10 +34,11 @@ class StallDetector {
   Endpoint mine_;
   Poller& poller_;
   size_t max_sockets_;
-  std::map<Rank, ReachabilityProbe> probes_;  // one for each backlog
-  Time congested_{};                          // when any probe last found congestion
-  Time severely_congested_{};                 // when any probe last found severe congestion
-  int lost_ = 0;                              // the sum of the probes' present runs of lost pings
+  std::map<std::pair<HostIndex, uint32_t>, MachineFindings> machines_;  // by host and launcher
+  std::map<Rank, ReachabilityProbe> probes_;                            // one for each backlog
+  Time congested_{};                                                    // when any probe last found congestion
+  Time severely_congested_{};                                           // when any probe last found severe congestion
+  int lost_ = 0;  // the sum of the probes' present runs of lost pings
   Time due_ = kNever;
 };
 

@@ -33,6 +33,7 @@ constexpr size_t kMostProbeSockets = 2048;
 // starve this machine.
 constexpr int kPeersAtFullPingRate = 8;
 // Under congestion a peer counts among those only after this many losses in a row, because short runs are then common.
+// After this many among all its peers, a machine is pinged as if it were one peer.
 constexpr int kLongRunOfLostPings = 25;
 // If this many full-size pings are sent and none connects, data from the peer no longer rules out a cut, which may be
 // one-way.

@@ -15,6 +15,7 @@ namespace {
 
 halyard::Time present(std::chrono::hours(1));
 bool queue_has_room = false;  // for one ping
+int connects = 0;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ int clock_gettime(clockid_t /*clock*/, timespec* time) noexcept {
 }
 
 int connect(int socket, const sockaddr* address, socklen_t size) {
+  ++connects;
   if (std::exchange(queue_has_room, false)) return static_cast<int>(syscall(SYS_connect, socket, address, size));
   errno = ENETUNREACH;
   return -1;
@@ -50,10 +52,12 @@ struct Conditions {
 class Pings : public testing::Test {
  protected:
   // Each owes an acknowledgement from the start.
-  void add_peers(Rank count) {
+  void add_peers(Rank count, HostIndex hosts = 1) {
     Endpoint endpoint = machine_.endpoint;
-    endpoint.host = 1;
-    for (Rank rank = 1; rank <= count; ++rank) peers_.push_back({{rank, 0}, endpoint, start_});
+    for (Rank rank = 1; rank <= count; ++rank) {
+      endpoint.host = 1 + rank % hosts;
+      peers_.push_back({{rank, 0}, endpoint, start_});
+    }
   }
 
   bool stalls_within(Duration span, const Conditions& conditions = {}) {
@@ -99,6 +103,19 @@ INSTANTIATE_TEST_SUITE_P(, PingsToSoManyPeers, testing::Values(1, 7, 8, 15, 56, 
 TEST_P(PingsToSoManyPeers, ThatAreAllLostMakeAStallInTime) {
   add_peers(GetParam());
   EXPECT_TRUE(stalls_within(2800ms));
+}
+
+TEST_P(PingsToSoManyPeers, OnAsManyMachinesMakeAStallInTimeToo) {
+  add_peers(GetParam(), GetParam());
+  EXPECT_TRUE(stalls_within(2800ms));
+}
+
+TEST_F(Pings, ToManyPeersOnOneMachineShareOneRateAndOneCountOfLosses) {
+  add_peers(32);
+  EXPECT_FALSE(stalls_within(5s, {.room_every = 45}));
+  connects = 0;
+  EXPECT_TRUE(stalls_within(2800ms));
+  EXPECT_LT(connects, 1500);
 }
 
 // The link may only just have filled.
