@@ -166,7 +166,9 @@ bool SendQueue::copy_sources(Stream& stream, OperationId end, SourceCopies& copi
     Fragment& fragment = window_[at];
     if (fragment.stream != &stream || fragment.operation_id >= end || fragment.state == Fragment::State::kApplied)
       continue;
-    if (!fragment.copy) copy_payload(fragment);
+    if (fragment.copy || !fragment.source) continue;
+    fragment.copy = copies.share(fragment.payload());
+    fragment.source = fragment.copy.get();
   }
   return true;
 }

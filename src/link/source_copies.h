@@ -7,6 +7,8 @@
 #include <memory>
 
 #include "base/bytes.h"
+#include "base/pooled_buffer.h"
+#include "wire/frame.h"
 
 namespace halyard {
 
@@ -30,7 +32,21 @@ class SourceCopies {
     return {memory, memory.get() + source.size() - unsent};
   }
 
+  // The same for a fragment's payload, which is copied in one slice.
+  PooledBuffer share(ByteView payload) {
+    static_assert(kMaxPayload <= kSlice);
+    auto* share = new Share(advance(payload, payload.size()));
+    return {const_cast<std::byte*>(share->copy.get()), {share, payload.size()}};
+  }
+
  private:
+  // Keeps a copy alive for as long as one fragment needs it.
+  struct Share final : BufferPoolOwner {
+    explicit Share(std::shared_ptr<const std::byte> shared) : copy(std::move(shared)) {}
+    void give_back(std::byte* /*block*/, size_t /*bytes*/) override { delete this; }
+
+    std::shared_ptr<const std::byte> copy;
+  };
   struct Copy {
     std::shared_ptr<std::byte[]> memory;
     size_t copied = 0;

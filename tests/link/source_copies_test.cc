@@ -21,5 +21,18 @@ TEST(SourceCopies, OfOneSourceAreSharedHoweverMuchOfItEachPeerHasBeenSent) {
   EXPECT_EQ(copy(7), end);
 }
 
+TEST(SourceCopies, OfOnePayloadAreSharedByItsFragmentsUntilTheLastIsGone) {
+  const ByteView payload = noise().first(64 * kKiB);
+  PooledBuffer last;
+  {
+    SourceCopies copies;
+    const PooledBuffer first = copies.share(payload);
+    last = copies.share(payload);
+    EXPECT_EQ(first.get(), last.get());
+  }
+  EXPECT_NE(last.get(), payload.data());
+  EXPECT_TRUE(std::ranges::equal(ByteView(last.get(), payload.size()), payload));
+}
+
 }  // namespace
 }  // namespace halyard::sim
