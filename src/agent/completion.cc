@@ -11,6 +11,15 @@ Connection* connection_to(Progress::Locked& locked, Identity peer) {
   return connection && connection->peer() == peer ? connection : nullptr;
 }
 
+bool throws(AbortCheck abort_check) {
+  try {
+    abort_check();
+    return false;
+  } catch (const Error&) {
+    return true;
+  }
+}
+
 bool has_operations(Progress::Locked& locked, const Context& context) {
   bool any = false;
   locked.network().for_each_active([&](const Connection& connection) {
@@ -177,11 +186,14 @@ void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline
 // Flushes, unless `abort_check` throws. That error is passed on as soon as the caller's buffers are free, so that a
 // slow peer does not delay the report of a failed one. Returns a peer that failed during the flush, if any did.
 std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
+  std::optional<FairLock::Priority> priority;
+  if (view_.generation() != 0 && throws(abort_check)) priority.emplace();
   PendingFlush flush =
       start_flush([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
   try {
     wait(flush, abort_check);
   } catch (const Error& failure) {
+    priority.emplace();
     detach(context, flush, failure);
     take_cancelled(context, chosen);
     throw;

@@ -4,48 +4,54 @@
 #include <mutex>
 #include <thread>
 
-#include "agent/thresholds.h"
 #include "base/function_ref.h"
+#include "base/time.h"
 
 namespace halyard {
 
-// A mutex whose holder can let waiting threads go first. A thread that releases a plain mutex and takes it again at
-// once gets it back before any waiter has woken, and so can starve the waiters for as long as its work lasts.
+// A mutex that bounds the wait for it on an overloaded core, where a thread that has been woken can take 100 ms to run.
+//
+// A thread that releases a plain mutex and takes it again at once gets it back before any waiter has woken. And a plain
+// mutex wakes its waiters one after another, so the last of them waits for every other to be scheduled.
 class FairLock {
  public:
+  // While one of these lives, its thread gets any FairLock before the threads that have none. It is for a thread that
+  // is reporting a failure, and so has a deadline.
+  class Priority {
+   public:
+    Priority();
+    Priority(const Priority&) = delete;
+    ~Priority();
+
+    // Whether any thread has one. If so, whoever holds a lock should do only a little before letting go of it.
+    static bool exists() { return count_.load(std::memory_order_relaxed) != 0; }
+
+   private:
+    static inline std::atomic<int> count_{0};
+  };
+
   void lock() {
-    if (mutex_.try_lock()) return;
-    ++asked_;
-    if (!spin_for_lock()) mutex_.lock();
-    ++granted_;
+    if (has_priority_waiter() || !mutex_.try_lock()) wait_for_lock();
   }
   void unlock() { mutex_.unlock(); }
+  bool has_priority_waiter() const { return priority_waiters_.load(std::memory_order_relaxed) != 0; }
 
   // Returns when as many threads have had the lock as are waiting for it now.
   void yield_to_waiters() const {
     for (const uint64_t asked = asked_; granted_ < asked;) std::this_thread::yield();
   }
 
-  // Calls `step` under the lock until it returns true. It yields to waiters only after each `slice`, since on an
-  // overloaded core passing the lock on takes far longer than a step.
-  void run_in_slices(Duration slice, FunctionRef<bool()> step) {
-    for (;; yield_to_waiters()) {
-      const std::lock_guard guard(*this);
-      const Time end = now() + slice;
-      do {
-        if (step()) return;
-      } while (now() < end);
-    }
-  }
+  // Calls `step` under the lock until it returns true. It yields to waiters only after each `slice` of this thread's
+  // processor time, since on an overloaded core passing the lock on takes far longer than a step.
+  void run_in_slices(Duration slice, FunctionRef<bool()> step);
 
  private:
-  [[gnu::noinline]] bool spin_for_lock() {
-    for (const Time end = now() + thresholds::kLockSpin; now() < end;)
-      if (mutex_.try_lock()) return true;
-    return false;
-  }
+  void wait_for_lock();
+  bool spin_for_lock();
+  bool try_lock_briefly();
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
+  std::atomic<int> priority_waiters_{0};  // it only orders the waiters, and guards no data
   std::atomic<uint64_t> asked_{0};
   std::atomic<uint64_t> granted_{0};
 };

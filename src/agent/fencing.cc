@@ -19,6 +19,7 @@ void Fencing::on_verdict(const Verdict& verdict) {
     Progress::Guard guard(progress_);
     return resign(guard, error);
   }
+  const FairLock::Priority priority;
   Progress::Guard guard(progress_);
   if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
     LocalPeer* peer = disconnect(guard, rank);
@@ -32,6 +33,7 @@ void Fencing::on_verdict(const Verdict& verdict) {
 
 void Fencing::on_joined(Rank rank, const Endpoint& endpoint) {
   core_.bootstrap->report_joined(rank, endpoint);
+  const FairLock::Priority priority;
   Progress::Guard guard(progress_);
   if (rank == core_.job.rank) return;
   core_.recorder.note_host(endpoint);
@@ -45,6 +47,7 @@ void Fencing::on_excluded(const Verdict& reason) {
   core_.recorder.note_verdict(reason, true);
   core_.bootstrap->report_evicted(reason);
   guard_table_.revoke_all();
+  const FairLock::Priority priority;
   Progress::Guard guard(progress_);
   stop(guard, view_.error_for(reason));
 }

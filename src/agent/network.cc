@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 #include <xxhash.h>
 
+#include "agent/fair_lock.h"
 #include "agent/thresholds.h"
 #include "detector/thresholds.h"
 
@@ -108,7 +109,9 @@ void Network::drop(Rank rank) {
 
 void Network::poll(std::span<const epoll_event> events) {
   poll_began_ = now();
-  setup_.poller.dispatch(events);
+  const auto must_stop = [](size_t handled) { return handled != 0 && FairLock::Priority::exists(); };
+  for (size_t index = 0; index < events.size() && !must_stop(index); ++index)
+    setup_.poller.dispatch(events.subspan(index, 1));  // epoll reports the others again
   const Time present = events.empty() ? poll_began_ : now();
   if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
   if (review_at_ <= present) review(present);
@@ -119,6 +122,11 @@ void Network::poll(std::span<const epoll_event> events) {
       if (each.due() <= present) needs_service(each);
     });
   for (size_t index = 0; index < queued_.size(); ++index) {  // serving one may close another's paths, and so queue it
+    if (must_stop(index)) {
+      queued_.erase(queued_.begin(), queued_.begin() + static_cast<ptrdiff_t>(index));
+      due_ = present;
+      return;
+    }
     Entry& entry = *queued_[index];
     entry.queued = false;
     entry.connection.service(present);

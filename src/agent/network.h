@@ -61,6 +61,8 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void attach(Identity owner);
   bool attaching(Rank rank) const { return attaching_.contains(rank); }
 
+  // Handles the events, and then the timers. While some thread has priority for the lock, it handles one of each, and
+  // leaves the rest to the next poll.
   void poll(std::span<const epoll_event> events);
   // Whether, since this was last asked, a peer has had to wait for this process to read or to send.
   bool take_urgent() { return std::exchange(link_shared_.urgent, false); }

@@ -46,6 +46,7 @@ class Waiter::Wait {
     plan();
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
+      check_for_failure();  // before a poll, which can take long on an overloaded core
       if (!leading() && (wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         leader_.emplace(waiter_.loop_);
       // A sleep looks for events itself. But a wait that times out without sleeping restarts the hand-off delay, so it
@@ -107,9 +108,20 @@ class Waiter::Wait {
     return true;
   }
 
-  bool over() {
-    if (const uint64_t generation = waiter_.view_.generation(); std::exchange(generation_, generation) != generation)
+  void check_for_failure() {
+    if (const uint64_t generation = waiter_.view_.generation(); std::exchange(generation_, generation) == generation)
+      return;
+    try {
       abort_check_();
+    } catch (const Error&) {
+      const FairLock::Priority priority;
+      leader_.reset();  // this needs the lock
+      throw;
+    }
+  }
+
+  bool over() {
+    check_for_failure();
     if (done_()) return true;
     if (wake_on_.kind == WakeCondition::Kind::kWord && !leading()) back_off();
     return false;

@@ -63,9 +63,23 @@ int step_after_hand_over(Duration shift, int steps) {
   return step;
 }
 
+TEST(LoopLock, GoesToAThreadWithPriorityBeforeThoseThatAskedEarlier) {
+  FairLock lock;
+  lock.lock();
+  Asker first(lock);
+  Asker second(lock);
+  const std::jthread detector([&] {
+    const FairLock::Priority priority;
+    const std::lock_guard guard(lock);
+    EXPECT_FALSE(first.served || second.served);
+  });
+  while (!lock.has_priority_waiter()) std::this_thread::yield();
+  lock.unlock();
+}
+
 TEST(LoopLock, IsKeptThroughAShiftOfShortSteps) { EXPECT_EQ(step_after_hand_over(1h, 100), 100); }
 
-TEST(LoopLock, GoesToWhoeverHasWaitedThroughAShift) { EXPECT_EQ(step_after_hand_over(1ms, 100), 1); }
+TEST(LoopLock, GoesToWhoeverHasWaitedThroughAShift) { EXPECT_EQ(step_after_hand_over(0ms, 100), 1); }
 
 }  // namespace
 }  // namespace halyard
