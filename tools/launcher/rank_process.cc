@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 
@@ -121,7 +122,21 @@ void RankProcess::dismiss() {
 }
 
 void RankProcess::kill_soon() {
-  if (!killer_.pending()) killer_.set(kTimeToReportError, [this] { kill(); });
+  if (killer_.pending()) return;
+  killer_.set(kTimeToReportError,
+              [this, allowance = processor_time() + kProcessorTimeToReportError,
+               latest = now() + kLongestTimeToReportError] { kill_unless_starved(allowance, latest); });
 }
+
+// On an overloaded machine the process may not have run since its verdict, and so has not seen the error yet.
+void RankProcess::kill_unless_starved(Duration allowance, Time latest) {
+  const auto is_runnable = [](pid_t thread) { return kernel_status_of(thread).value_or(KernelStatus()).state == 'R'; };
+  if (wait_status_ || now() >= latest || processor_time() >= allowance ||
+      std::ranges::none_of(threads_of(member_pid()), is_runnable))
+    return kill();
+  killer_.set(kStarvationCheck, [=, this] { kill_unless_starved(allowance, latest); });
+}
+
+Duration RankProcess::processor_time() const { return kernel_status_of(member_pid()).value_or(KernelStatus()).cpu; }
 
 }  // namespace halyard::launcher
