@@ -106,8 +106,8 @@ class Judge:
         earlier = self.hitting([process.rank], process.started, start)
         if process.events[-1]["at"] < start and any("kill" in other["kind"] for other in earlier):
             return  # It had been killed, and nobody had said so yet.
-        # One that is itself cut off meanwhile has 3 s from its own cut.
-        start = max([start] + [other["at"] for other in own])
+        # One that is itself cut off meanwhile has 3 s from its first such cut. A cut from one host keeps no verdict out.
+        start = max(start, min((other["at"] for other in own if other["fails"] != "some"), default=start))
         error = process.first("told", fault["at"] - self.skew) or {"at": math.inf, "since": 0}
         told = error["at"]
         if told == math.inf and own and self.replaced_while_passive(process, start + ANSWER):
