@@ -123,20 +123,35 @@ bool Evaluator::rank_is_silent(const PeerState& peer, Time now) const {
          !host_confirms_alive(peer.id.rank, last_heard);
 }
 
+// A stall counts only if it was still being reported when it reached the limit.
+bool Evaluator::has_stalled_for(Duration limit, const PeerState& peer, Time now) const {
+  return stalled_since(peer, now) <= peer.stall_reported - limit;
+}
+
+// No short pause explains such a stall unless a link is congested too. So it is enough whether or not the peer's host
+// is still heard, which matters when the cut goes on to take one of the two hosts from everyone.
+bool Evaluator::stall_is_conclusive(const PeerState& peer, Time now) const {
+  return peer.suspicion && has_stalled_for(timing_.stalled_after, peer, now) && !vector_.congested(now) &&
+         needs(peer, now);
+}
+
+bool Evaluator::has_conclusive_stall(Time now) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) { return stall_is_conclusive(entry.second, now); });
+}
+
 bool Evaluator::partition_is_confirmed(const PeerState& peer, Time now) const {
+  if (stall_is_conclusive(peer, now)) return true;
   if (!peer.suspicion || peer.suspicion->partitioned > now - timing_.round_trip) return false;
   // The peer must have been alive while it was being probed. One that has paused since could not have answered.
   if (last_alive(peer) < std::max(now - timing_.recent, peer.suspicion->partitioned + timing_.least_probing))
     return false;
   const Time quiet = peer.evictably_quiet_since();
   const bool long_quiet = quiet <= now - timing_.evict_after && peer.unanswered >= thresholds::kLeastUnanswered;
-  // A stall counts only if it was still being reported when it reached the limit.
-  const bool long_stalled = stalled_since(peer, now) <= peer.stall_reported - timing_.stalled_after;
-  if (!vector_.congested(now)) return long_quiet || long_stalled;
+  if (!vector_.congested(now)) return long_quiet;
 
   const Time probed_from = std::max(quiet + timing_.partition_after, peer.suspicion->reappeared);
   return (long_quiet && last_alive(peer) >= probed_from + timing_.congested_probing) ||
-         (long_stalled && last_alive(peer) >= peer.suspicion->run.until);
+         (has_stalled_for(timing_.congested_stalled_after, peer, now) && last_alive(peer) >= peer.suspicion->run.until);
 }
 
 Evaluator::Decision Evaluator::decide(Time now) const {
@@ -163,8 +178,8 @@ Evaluator::Decision Evaluator::decide(Time now) const {
 void Evaluator::note_reports(const Datagram& heartbeat) {
   const Tick sent = clock_.tick_of(heartbeat.header.stamp);
   for (const PartitionReport& report : heartbeat.reports)
-    if (!report.settled && reports_.is_current(report) && report.target != report.reporter &&
-        view_.host_of(report.target) != view_.host_of(own_rank_))
+    if (report.kind == PartitionReport::Kind::kUnreachable && reports_.is_current(report) &&
+        report.target != report.reporter && view_.host_of(report.target) != view_.host_of(own_rank_))
       pending_.note_report(report.target, clock_.start_of(sent - report.made));
 }
 

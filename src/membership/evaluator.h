@@ -34,6 +34,8 @@ class Evaluator {
 
   // Whether some peer has been silent or stalled for at least this long.
   bool troubled_for(Duration span, Time now) const;
+  // Whether some stall calls for an eviction now.
+  bool has_conclusive_stall(Time now) const;
   // If no majority has been heard from within `span`, despite an alert, one of the processes that have not been heard.
   std::optional<Identity> missing_from_quorum(Duration span, Time now) const;
   // If a verdict is overdue and this process has stopped hearing the job, the process that the verdict is about.
@@ -61,6 +63,8 @@ class Evaluator {
   bool host_confirms_alive(Rank rank, Time last_heard) const;
   bool host_is_silent(const PeerState& peer, Time now) const;
   bool rank_is_silent(const PeerState& peer, Time now) const;
+  bool has_stalled_for(Duration limit, const PeerState& peer, Time now) const;
+  bool stall_is_conclusive(const PeerState& peer, Time now) const;
   bool partition_is_confirmed(const PeerState& peer, Time now) const;
 
   const Timing& timing_;

@@ -38,6 +38,9 @@ class HeartbeatVector {
   Time rank_alive(Rank rank) const;  // known only while the rank is being probed indirectly
   // Whether the hosts heard from since that time, with this one, hold more than half of the living ranks.
   bool quorum_since(Time since) const;
+  // Whether nobody has heard from the host for a while, though a majority has been heard. If this process hears nothing
+  // itself, no host has fallen silent.
+  bool has_fallen_silent(HostIndex host) const { return quorum_since(host_alive(host) + timing_.round_trip); }
 
   void merge(const Datagram& datagram);
   void forget_old(Time now);

@@ -37,6 +37,7 @@ Membership::Membership(const Setup& setup, Time now)
       limiter_(timing_, view_.ranks_on(mine_.host).size()),
       vector_(timing_, view_, clock_, setup.rank),
       reports_(timing_, view_, clock_, vector_),
+      witnesses_(timing_, view_, peers_, vector_, setup.rank),
       evaluator_(timing_, view_, clock_, peers_, vector_, reports_, setup.rank),
       barrier_(view_, clock_),
       formed_(setup.replacement),
@@ -201,7 +202,9 @@ void Membership::evaluate_suspicions(Time now) {
   }
   // While the job is still starting, a majority may not have started yet.
   if (!is_member() || !(formed_ || evaluator_.troubled_for(timing_.no_quorum_after, now))) return;
-  std::optional<Identity> silent = evaluator_.missing_from_quorum(timing_.no_quorum_after, now);
+  // A stall that is still conclusive has had no verdict for want of a majority, and its caller is due an answer.
+  const Duration span = evaluator_.has_conclusive_stall(now) ? timing_.recent : timing_.no_quorum_after;
+  std::optional<Identity> silent = evaluator_.missing_from_quorum(span, now);
   if (!silent) silent = evaluator_.verdict_out_of_reach(now);
   if (silent) exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
 }

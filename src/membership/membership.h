@@ -17,6 +17,7 @@
 #include "membership/final_barrier.h"
 #include "membership/gossip_limiter.h"
 #include "membership/joiner.h"
+#include "membership/witnesses.h"
 
 namespace halyard {
 
@@ -135,6 +136,7 @@ class Membership {
   void repeat_outgoing();
   void send_fast_probes(Time now);
   void send_makeup_probes(Time now);
+  void probe_witnesses(Time now);
   bool lacks_barrier_bits(const PeerState& peer, Time now) const;
   void send_due(bool heartbeat, bool urgent, Time now);
   void send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data, Time now);
@@ -159,6 +161,7 @@ class Membership {
   GossipLimiter limiter_;
   HeartbeatVector vector_;
   PartitionReports reports_;
+  Witnesses witnesses_;
   Evaluator evaluator_;
   FenceBarrier barrier_;
   FinalBarrier final_barrier_{view_};

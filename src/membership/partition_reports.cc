@@ -12,13 +12,28 @@ void PartitionReports::note(Rank reporter, Rank target, Tick made) {
   const uint32_t one = are_hosts ? view_.host_of(reporter) : reporter;
   const uint32_t other = are_hosts ? view_.host_of(target) : target;
   const Parties parties{are_hosts, std::min(one, other), std::max(one, other)};
+  const auto found = reports_.find(parties);
+  if (found != reports_.end() && made <= found->second.made) return;
   const Report report{reporter, target, made, incarnation_of(target), evictions_on(parties)};
-  if (const auto found = reports_.find(parties); found != reports_.end()) {
+  if (found != reports_.end()) {
     if (found->second.evictions != report.evictions) settle(parties, found->second);
-    if (made > found->second.made) found->second = report;
+    found->second = report;
   } else if (reports_.size() < thresholds::kMostReports + (are_hosts ? 0 : thresholds::kMoreReportsWithinHosts)) {
     reports_.emplace(parties, report);
   }
+}
+
+void PartitionReports::note_witnesses(const MissedWitnesses& missed) {
+  MissedWitnesses& known = witnesses_.try_emplace(view_.host_of(missed.reporter), missed).first->second;
+  if (missed.made > known.made) known = missed;
+}
+
+// Whether one host has missed more witnesses than the other by over a standard deviation of such counts. Random loss
+// and slow routes affect both alike.
+bool PartitionReports::misses_clearly_more(HostIndex one, HostIndex other) const {
+  const auto missed_by = [&](HostIndex host) { return witnesses_.contains(host) ? witnesses_.at(host).count : 0; };
+  const int lead = missed_by(one) - missed_by(other);
+  return lead > 0 && lead * lead > missed_by(one) + missed_by(other);
 }
 
 uint32_t PartitionReports::evictions_on(const Parties& parties) const {
@@ -42,9 +57,11 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
 
 // Evicting a set of parties ends every partial partition if the set is a vertex cover of the broken pairs. The smallest
 // is too costly to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
-// explains, and repeat. Whichever of the two is taken first loses.
+// explains, and repeat. Whichever of the two is taken first loses, unless it was a close call and the witnesses point
+// to the other.
 Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const bool among_hosts = view_.host_of(one) != view_.host_of(other);
+  if (among_hosts && vector_.has_fallen_silent(view_.host_of(other))) return other;
   const auto party_of = [&](Rank rank) { return among_hosts ? view_.host_of(rank) : static_cast<uint32_t>(rank); };
   std::map<uint32_t, std::set<uint32_t>> broken;
   const auto add_pair = [&](uint32_t a, uint32_t b) { broken[a].insert(b), broken[b].insert(a); };
@@ -61,11 +78,16 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
     const bool no_quorum = among_hosts && lacks_quorum(party, now);
     return std::tuple(no_quorum, unreachable.size(), among_hosts ? -view_.living_on(party) : 0, party);
   };
+  const auto overrules = [&](Rank second, Rank first) {
+    return among_hosts && !lacks_quorum(party_of(first), now) &&
+           broken.at(party_of(first)).size() < broken.at(party_of(second)).size() + thresholds::kClearLeadInPairs &&
+           misses_clearly_more(party_of(second), party_of(first));
+  };
   for (;;) {
     const auto worst = std::ranges::max_element(broken, {}, blame);
     HALYARD_ASSERT(worst != broken.end());
-    if (worst->first == party_of(one)) return one;
-    if (worst->first == party_of(other)) return other;
+    if (worst->first == party_of(one)) return overrules(other, one) ? other : one;
+    if (worst->first == party_of(other)) return overrules(one, other) ? one : other;
     for (const uint32_t explained : worst->second) broken.at(explained).erase(worst->first);
     broken.erase(worst);
   }
@@ -82,11 +104,14 @@ bool PartitionReports::any_within(HostIndex host) const {
 void PartitionReports::merge(const Datagram& datagram, Time now) {
   for (const PartitionReport& report : datagram.reports) {
     const Tick made = clock_.tick_of(datagram.header.stamp) - report.made;
-    if (report.settled) {
+    if (report.kind == PartitionReport::Kind::kSettled) {
       const auto [lower, higher] = std::minmax({view_.host_of(report.reporter), view_.host_of(report.target)});
       settle({true, lower, higher}, {report.reporter, report.target, made});
     } else if (is_current(report) && both_alive(report.reporter, report.target, now - timing_.suspect_after)) {
-      note(report.reporter, report.target, made);
+      if (report.kind == PartitionReport::Kind::kWitnesses)
+        note_witnesses({report.reporter, report.missed, made});
+      else
+        note(report.reporter, report.target, made);
     }
   }
 }
@@ -98,18 +123,24 @@ void PartitionReports::forget_old(Time now) {
     return [this, oldest = now - age](const auto& entry) { return clock_.start_of(entry.second.made) < oldest; };
   };
   std::erase_if(reports_, older_than(timing_.recent));
+  std::erase_if(witnesses_, older_than(timing_.recent));
+  std::erase_if(witnesses_, [&](const auto& entry) { return !view_.living(entry.second.reporter); });
   std::erase_if(settled_, older_than(timing_.pair_memory));
 }
 
 void PartitionReports::copy_to(std::vector<Datagram>& datagrams, const Datagram& blank) const {
   const Tick reference = clock_.tick_of(blank.header.stamp);
-  const auto copy = [&](const Report& report, bool settled) {
-    with_room(datagrams, blank, sizeof(PartitionReport))
-        .reports.push_back(
-            {report.reporter, report.target, age_at(reference, report.made), report.incarnation, settled});
+  const auto add = [&](const PartitionReport& report) {
+    with_room(datagrams, blank, sizeof report).reports.push_back(report);
   };
-  for (const auto& [parties, report] : reports_) copy(report, false);
-  for (const auto& [parties, report] : settled_) copy(report, true);
+  const auto copy = [&](const Report& report, PartitionReport::Kind kind) {
+    add({report.reporter, report.target, age_at(reference, report.made), report.incarnation, kind});
+  };
+  for (const auto& [parties, report] : reports_) copy(report, PartitionReport::Kind::kUnreachable);
+  for (const auto& [parties, report] : settled_) copy(report, PartitionReport::Kind::kSettled);
+  for (const auto& [host, missed] : witnesses_)
+    add({missed.reporter, missed.reporter, age_at(reference, missed.made), incarnation_of(missed.reporter),
+         PartitionReport::Kind::kWitnesses, static_cast<uint8_t>(missed.count)});
 }
 
 }  // namespace halyard

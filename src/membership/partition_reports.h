@@ -15,10 +15,12 @@ class PartitionReports {
 
   void report_unreachable(Rank reporter, Rank target, Time now) { note(reporter, target, clock_.tick_of(now)); }
   void report_no_quorum(Rank rank, Time now) { report_unreachable(rank, rank, now); }
+  void report_missed_witnesses(Rank rank, int missed, Time now) { note_witnesses({rank, missed, clock_.tick_of(now)}); }
 
-  // Which of two ranks to evict. Where a few hosts explain all the broken pairs, it is the rank on one of those. Hosts
-  // that hear no majority go first, then those in more broken pairs, then those with fewer living ranks, then the
-  // higher index. Two ranks of one host are compared in the same way, by the broken pairs within that host.
+  // Which of two ranks to evict, of which `one` is this process. Where a few hosts explain all the broken pairs, it is
+  // the rank on one of those. In order, the loser is the one whose host has fallen silent, hears no majority, is in
+  // clearly more broken pairs, misses clearly more witnesses, is in more pairs, has fewer living ranks, or has the
+  // higher index. Two ranks of one host are compared by the broken pairs within that host, and then by index.
   Rank loser(Rank one, Rank other, Time now) const;
 
   // Whether either of two hosts has lately reported the other.
@@ -53,7 +55,15 @@ class PartitionReports {
     uint32_t evictions;   // on the two hosts, when it was made
   };
 
+  struct MissedWitnesses {
+    Rank reporter;
+    int count;
+    Tick made;
+  };
+
   void note(Rank reporter, Rank target, Tick made);
+  void note_witnesses(const MissedWitnesses& missed);
+  bool misses_clearly_more(HostIndex one, HostIndex other) const;
   uint8_t incarnation_of(Rank rank) const { return static_cast<uint8_t>(view_.holder(rank).incarnation); }
   uint32_t evictions_on(const Parties& parties) const;
   void settle(const Parties& parties, const Report& report);
@@ -68,6 +78,7 @@ class PartitionReports {
   // Pairs of hosts that have led to an eviction, which ends their reports. When a cut spreads slowly, they show which
   // host the pairs have in common.
   std::map<Parties, Report> settled_;
+  std::map<HostIndex, MissedWitnesses> witnesses_;  // each host's latest count
 };
 
 }  // namespace halyard

@@ -45,6 +45,7 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) vector_.discount(jump, now);
   vector_.note_alive(from.rank, header.stamp);
   vector_.note_congestion(header.congested_until);
+  witnesses_.note_heard(from.rank, now);
 
   PeerState* peer = datagram.has(Datagram::kWantsGossip) ? &peers_.to(from.rank, now) : peers_.find(from);
   if (!peer) {

@@ -72,6 +72,13 @@ void Membership::send_makeup_probes(Time now) {
   }
 }
 
+void Membership::probe_witnesses(Time now) {
+  witnesses_.update(now);
+  const std::vector<Rank> ranks = witnesses_.ranks();
+  for (const Rank rank : ranks) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
+  if (!ranks.empty()) reports_.report_missed_witnesses(self_.rank, witnesses_.missed(now), now);
+}
+
 // Whether the FenceBarrier's bitmap has bits that have not been sent to this peer. A peer with another view would
 // ignore the bitmap, so it gets the updates first, and its answer shows its new view.
 bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
@@ -81,6 +88,7 @@ bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
 
 void Membership::send_due(bool heartbeat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
+  if (heartbeat) probe_witnesses(now);
   const std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
   std::vector<Datagram> with_bitmap = alert_data;
   if (barrier_.active(now)) barrier_.copy_to(with_bitmap, draft(Kind::kHeartbeat, now));

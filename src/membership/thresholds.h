@@ -39,6 +39,13 @@ constexpr int kMostExtraPartners = 8;
 // losses would otherwise look like a cut.
 constexpr int kLeastUnanswered = 8;
 
+// Hosts that each end of a broken pair probes. A host that has lost a third of the job misses fewer than three of them
+// about once in 3,000 times.
+constexpr size_t kWitnesses = 32;
+// Broken pairs by which one end must lead the other for witnesses not to matter. They are the weaker evidence, because
+// a route that is slow to open looks like a cut.
+constexpr size_t kClearLeadInPairs = 2;
+
 // Gossip.
 
 // Log entries in flight to one peer: ten datagrams of verdicts.
@@ -120,6 +127,9 @@ struct Timing {
   Duration makeup_probe = timeout / 64;       // ...every 31 ms, until it is heard or suspected
   Duration pause_gap = percent(30);           // 0.6 s: a peer that nobody hears for this long may have paused
   Duration congested_probing = percent(45);   // 0.9 s of fast probes, with no such gap, before an eviction
+  // 2.1 s: a stall evicts sooner than otherwise, because its verdict is slower to spread. It needs no margin for a
+  // pause, since the peer must have been heard all through the run of lost pings.
+  Duration congested_stalled_after = percent(105);
 
  private:
   Duration percent(int share) const { return timeout / 100 * share; }

@@ -14,6 +14,7 @@ View::View(std::span<const Endpoint> endpoints, Rank own_rank)
       own_rank_(own_rank),
       by_home_(endpoints.size()),
       living_(endpoints.size(), true),
+      replaced_(endpoints.size()),
       living_count_(size()) {
   for (const Endpoint& endpoint : endpoints) {
     living_on_.resize(std::max<size_t>({living_on_.size(), endpoint.home() + 1, endpoint.host + 1}));
@@ -47,11 +48,6 @@ std::span<const Rank> View::ranks_on(HostIndex host) const {
 Rank View::votes_of(HostIndex host) const {
   const auto found = split_host_votes_.find(host);
   return found == split_host_votes_.end() ? living_on_[host] : found->second;
-}
-
-Identity View::holder(Rank rank) const {
-  const auto found = records_.find(rank);
-  return {rank, found == records_.end() ? 0 : found->second.endpoint.incarnation};
 }
 
 const Endpoint& View::endpoint(Rank rank) const {
@@ -126,6 +122,7 @@ void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool
 
   digest_ ^= digest_of(rank);
   living_[rank] = living;
+  replaced_[rank] = endpoint.incarnation != 0;
   records_[rank] = {endpoint, cause, log_size()};
   digest_ ^= digest_of(rank);
   log_.push_back({false, static_cast<uint64_t>(rank)});

@@ -39,7 +39,8 @@ class View {
   // How many of the host's processes have been evicted to end a partial partition.
   uint32_t evictions_on(HostIndex host) const { return evictions_.contains(host) ? evictions_.at(host) : 0; }
   bool on_one_machine(HostIndex host) const { return votes_of(host) == living_on(host); }
-  Identity holder(Rank rank) const;  // the newest incarnation, alive or not
+  // The newest incarnation, alive or not.
+  Identity holder(Rank rank) const { return {rank, replaced_[rank] ? records_.at(rank).endpoint.incarnation : 0}; }
   const Endpoint& endpoint(Rank rank) const;
   const Endpoint& first_endpoint(Rank rank) const {
     return endpoints_[rank];
@@ -98,6 +99,7 @@ class View {
 
   std::unordered_map<HostIndex, uint32_t> evictions_;
   std::vector<bool> living_;
+  std::vector<bool> replaced_;  // by rank; it saves a look-up in `records_` for each report that is gossiped
   std::vector<Rank> living_on_;
   Rank living_count_;
   std::unordered_map<Rank, Record> records_;  // only of ranks that have ever failed

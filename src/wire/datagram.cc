@@ -47,7 +47,9 @@ struct Limits {
   bool allow(const Verdict& verdict) const { return allow(verdict.process) && is_cause(verdict.cause); }
   bool allow(const EpochBroadcast& broadcast) const { return allow(broadcast.author); }
   bool allow(const IndirectProbe& probe) const { return allow(probe.rank); }
-  bool allow(const PartitionReport& report) const { return allow(report.reporter) && allow(report.target); }
+  bool allow(const PartitionReport& report) const {
+    return allow(report.reporter) && allow(report.target) && report.kind <= PartitionReport::Kind::kWitnesses;
+  }
   bool allow(const Admission& admission) const {
     return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
            admission.endpoint.host < hosts && admission.endpoint.home() < hosts;

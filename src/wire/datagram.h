@@ -39,14 +39,19 @@ struct IndirectProbe {
   uint16_t unused = 0;
 };
 
-// "`reporter` cannot reach `target`." If the two are the same rank, it cannot reach a majority.
 struct PartitionReport {
+  enum class Kind : uint8_t {
+    kUnreachable,  // `reporter` cannot reach `target`; if the two are the same rank, it cannot reach a majority
+    kSettled,      // such a report that has already led to an eviction, and is kept only as history
+    kWitnesses,    // `reporter`, which is also the `target`, cannot reach `missed` of the hosts that it is sampling
+  };
+
   Rank reporter = kNoRank;
   Rank target = kNoRank;
   Age made = 0;
   uint8_t incarnation = 0;  // the low byte of the target's, so that its replacement does not inherit the report
-  uint8_t settled = 0;      // 1 if the report has already led to an eviction, and is kept only as history
-  uint8_t unused = 0;
+  Kind kind = Kind::kUnreachable;
+  uint8_t missed = 0;
 };
 
 struct Datagram {
@@ -67,7 +72,7 @@ struct Datagram {
   };
 
   struct Header {
-    uint8_t version = 2;
+    uint8_t version = 3;
     Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
     uint8_t depth = 0;        // every process fewer than this many hops from the sender has started, and has its view

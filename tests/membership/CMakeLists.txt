@@ -2,7 +2,7 @@ add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/
                                     sim/large_losses.cc)
 target_link_libraries(membership_world PUBLIC halyard_layers)
 
-add_executable(membership_sim sim/main.cc)
+add_executable(membership_sim sim/main.cc sim/losses_command.cc)
 target_link_libraries(membership_sim PRIVATE membership_world)
 
 halyard_unit_tests(membership)

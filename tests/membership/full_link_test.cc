@@ -156,6 +156,17 @@ TEST(FullLink, DoesNotDelayTheAnswerForACutOfDataAlone) {
   });
 }
 
+TEST(FullLink, LeavesTheVerdictOnACutOfDataTimeToSpreadOnOverloadedCores) {
+  for_each_seed([](Crowded& job) {
+    job.lose(0.3, 0.3);
+    job.world.run_for(1s);
+    job.fault({&job.near(), &job.far()});
+    job.stall();
+    job.world.run_for(2400ms);
+    job.expect_either_end_out();
+  });
+}
+
 TEST(FullLink, MakesNoFailureOfAShortPause) {
   for_each_seed([](Crowded& job) {
     job.lose(0.5, 0.5);

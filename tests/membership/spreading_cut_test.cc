@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "membership/observer_graph.h"
-#include "membership/sim/trial.h"
+#include "membership/sim/large_losses.h"
 
 namespace halyard::sim {
 namespace {
@@ -60,6 +60,68 @@ TEST_P(SpreadingCut, AnObserverWhoseQuestionNeverGotOutCallsNobodySilent) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SpreadingCut, testing::Range(1, 7));
+
+// Two hosts of a large job exchange data, and observe each other. The parameter says which of them is being cut off.
+class FirstPairOfASpreadingCut : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr HostIndex kHosts = 64;  // of one rank each
+
+  FirstPairOfASpreadingCut() {
+    world_.conditions = {.delay = 1ms, .jitter = 2ms, .lag = 5ms};
+    trial_.start_job();
+    world_.start_flow(faulty_, healthy_);
+    world_.run_for(500ms);
+    trial_.fault({&faulty_});
+  }
+
+  std::vector<Rank> observers_of(Rank rank) const {
+    return fixed_observers(View(world_.first_endpoints(), rank), rank);
+  }
+  void expect_only_the_faulty_host_lost_in_time() {
+    trial_.await_answers();
+    trial_.expect_told(trial_.all_but({&faulty_}), {&faulty_});
+    trial_.expect_out({&faulty_});
+    trial_.expect_no_false_verdicts();
+    EXPECT_EQ(world_.violations, std::vector<std::string>());
+  }
+
+  Trial trial_{1, even_placement(kHosts, 1)};
+  World& world_ = trial_.world;
+  Process& faulty_ = world_.processes[GetParam() ? 0 : observers_of(0).back()];
+  Process& healthy_ = world_.processes[GetParam() ? observers_of(0).back() : 0];
+};
+INSTANTIATE_TEST_SUITE_P(EitherEnd, FirstPairOfASpreadingCut, testing::Bool());
+
+TEST_P(FirstPairOfASpreadingCut, LosesTheEndThatHasAlsoLostHostsWhichAreNotItsPeers) {
+  const std::vector<Rank> observers = observers_of(faulty_.rank);
+  world_.is_cut = [&](Machine from, Machine to) {
+    const bool lost_stranger = from % 3 == 0 && std::ranges::count(observers, from) == 0;
+    return to == faulty_.machine() && (from == healthy_.machine() || lost_stranger);
+  };
+  expect_only_the_faulty_host_lost_in_time();
+}
+
+TEST_P(FirstPairOfASpreadingCut, IsAnsweredInTimeThoughOneEndLosesEveryoneASecondLater) {
+  const Time complete = world_.now() + 1s;
+  world_.is_cut = [&](Machine from, Machine to) {
+    if (from != faulty_.machine() && to != faulty_.machine()) return false;
+    return from == healthy_.machine() || world_.now() >= complete;
+  };
+  expect_only_the_faulty_host_lost_in_time();
+}
+
+class HaloJobLosingHosts : public testing::TestWithParam<LargeLoss::Filters> {};
+INSTANTIATE_TEST_SUITE_P(, HaloJobLosingHosts,
+                         testing::Values(LargeLoss::Filters::kOfTheLost, LargeLoss::Filters::kOutgoing,
+                                         LargeLoss::Filters::kIncoming, LargeLoss::Filters::kBothWays));
+
+TEST_P(HaloJobLosingHosts, OverFiveSecondsLosesNoOtherAndIsAnsweredInTime) {
+  EXPECT_TRUE(HaloJob(1, {.hosts = 48, .lost = 2, .spread = 5s, .filters = GetParam()}).suffer_loss().is_flawless());
+}
+
+TEST(Takeover, EvictsNobodyThoughEveryNewRouteTakesSecondsToOpen) {
+  EXPECT_TRUE(HaloJob(1, {.hosts = 48, .lost = 2, .first_contact = 6s, .lag = 60ms}).suffer_loss().is_flawless());
+}
 
 // Host 0 loses the others one at a time, so slowly that each pair is alone when it is due. Nothing tells the ends of
 // the first pair apart. After that, host 0 explains all the pairs, though the first has since been evicted and

@@ -1,73 +1,153 @@
-// Many hosts of a large halo exchange are cut off, at once or over seconds, and spares take over.
 #include "membership/sim/large_losses.h"
 
 #include <algorithm>
+#include <cmath>
+#include <ranges>
 
 namespace halyard::sim {
 namespace {
 
 constexpr int kRanksEach = 4;
+constexpr Duration kSparePeriod = 20ms;
 
-// The hosts form a periodic cube. Each rank exchanges data with the rank in its own place on six other hosts.
-void start_halo_exchange(Trial& trial, int side) {
-  for (int host = 0; host < trial.host_count(); ++host) {
-    for (const int stride : {1, side, side * side}) {
-      const int next = host / stride % side == side - 1 ? host - stride * (side - 1) : host + stride;
-      for (int place = 0; place < kRanksEach; ++place)
-        trial.world.start_flow(trial.world.processes[host * kRanksEach + place],
-                               trial.world.processes[next * kRanksEach + place]);
-    }
-  }
-  trial.world.run_for(500ms);
+// The largest divisor of `number` that is at most its `degree`th root.
+int divisor_near_root(int number, int degree) {
+  int divisor = static_cast<int>(std::pow(number + 0.5, 1.0 / degree));
+  while (number % divisor != 0) --divisor;
+  return divisor;
 }
 
 }  // namespace
 
-LargeLossOutcome run_large_loss(uint64_t seed, const LargeLoss& loss) {
-  const int hosts = loss.side * loss.side * loss.side;
-  Trial trial(seed, even_placement(hosts, kRanksEach));
-  World& world = trial.world;
-  world.conditions = {.loss = 0.001, .delay = 1ms, .jitter = 4ms, .lag = 20ms, .fencing = 1ms};
-  trial.start_job();
-  start_halo_exchange(trial, loss.side);
+HaloJob::HaloJob(uint64_t seed, const LargeLoss& loss)
+    : loss_(loss), trial_(seed, even_placement(loss.hosts, kRanksEach)), holders_(trial_.everyone()) {
+  world().conditions = {.loss = 0.001, .delay = 1ms, .jitter = 4ms, .lag = loss.lag, .fencing = 1ms};
+  trial_.start_job();
+  for (Process* process : holders_)
+    for (const HostIndex host : neighbours_of(process->endpoint.host))
+      if (host > process->endpoint.host)
+        world().start_flow(*process, *first_ranks_on(host)[process->rank % kRanksEach]);
+  world().run_for(500ms);
+  world().conditions.cold_hold = loss.first_contact;
+}
 
-  std::set<HostIndex> lost_hosts;
-  for (const int host : trial.dice.some(loss.hosts, loss.adjacent ? loss.hosts : hosts)) lost_hosts.insert(host);
-  const Processes lost = trial.on_hosts(lost_hosts);
-  trial.fault(lost);
-  // Spares, which have higher numbers, drop nothing themselves.
-  const Time began = world.now();
-  std::vector<Time> starts_dropping(hosts);
-  for (Time& when : starts_dropping) when = began + trial.dice.up_to(loss.spread);
-  const auto drops = [&](Machine at) { return at < Machine(hosts) && world.now() >= starts_dropping[at]; };
-  world.is_cut = [&](Machine from, Machine to) {
-    if (lost_hosts.contains(from) == lost_hosts.contains(to)) return false;
-    if (std::max(from, to) >= Machine(hosts)) return true;
-    return loss.made_by_every_host ? drops(from) : drops(lost_hosts.contains(from) ? from : to);
+std::vector<HostIndex> HaloJob::neighbours_of(HostIndex host) const {
+  const int x = divisor_near_root(loss_.hosts, 3);
+  const int y = divisor_near_root(loss_.hosts / x, 2);
+  std::vector<HostIndex> neighbours;
+  int stride = 1;
+  for (const int side : {x, y, loss_.hosts / x / y}) {
+    const int place = static_cast<int>(host) / stride % side;
+    for (const int step : {1, side - 1}) neighbours.push_back(host + ((place + step) % side - place) * stride);
+    stride *= side;
+  }
+  return neighbours;
+}
+
+Processes HaloJob::first_ranks_on(HostIndex host) {
+  Processes ranks;
+  for (int place = 0; place < kRanksEach; ++place) ranks.push_back(&world().processes[host * kRanksEach + place]);
+  return ranks;
+}
+
+// When packets stop passing in that direction.
+Time HaloJob::cut_from(Machine from, Machine to) const {
+  if (lost_hosts_.contains(from) == lost_hosts_.contains(to)) return kNever;
+  if (std::max(from, to) >= filter_starts_.size()) return began_;
+  switch (loss_.filters) {
+    case LargeLoss::Filters::kOfTheLost:
+      return filter_starts_[lost_hosts_.contains(from) ? from : to];
+    case LargeLoss::Filters::kOutgoing:
+      return filter_starts_[from];
+    case LargeLoss::Filters::kIncoming:
+      return filter_starts_[to];
+    case LargeLoss::Filters::kBothWays:
+      break;
+  }
+  return std::min(filter_starts_[from], filter_starts_[to]);
+}
+
+Time HaloJob::data_cut_from(HostIndex host) const {
+  Time first = filter_starts_[host];
+  for (const HostIndex other : neighbours_of(host))
+    first = std::min({first, cut_from(host, other), cut_from(other, host)});
+  return first;
+}
+
+LargeLossOutcome HaloJob::suffer_loss() {
+  for (const int host : trial_.dice.some(loss_.lost, loss_.adjacent ? loss_.lost : loss_.hosts))
+    lost_hosts_.insert(host);
+  const Processes lost = trial_.on_hosts(lost_hosts_);
+  began_ = world().now();
+  filter_starts_.resize(loss_.hosts);
+  for (Time& when : filter_starts_) when = began_ + trial_.dice.up_to(loss_.spread);
+  world().is_cut = [this](Machine from, Machine to) { return world().now() >= cut_from(from, to); };
+
+  LargeLossOutcome outcome;
+  if (loss_.spares) {
+    outcome.all_joined = start_spares(began_ + loss_.spread + 10s + 10 * loss_.first_contact);
+    if (loss_.first_contact > Duration::zero()) resume_exchange();
+  }
+  const auto is_settled = [&](const Process* process) { return process->out && has_verdict(*process); };
+  while (world().now() < began_ + loss_.spread + 3s && !std::ranges::all_of(lost, is_settled)) world().run_for(100ms);
+  world().run_for(500ms);
+  time_answers(outcome);
+  for (const Process& process : world().processes)
+    outcome.healthy_ranks_lost += process.out && !lost_hosts_.contains(process.machine());
+  outcome.violations = world().violations;
+  return outcome;
+}
+
+bool HaloJob::has_verdict(const Process& lost) const {
+  const auto is_healthy = [&](const Process* process) {
+    return process->in_job() && !lost_hosts_.contains(process->machine());
   };
+  const auto healthy = std::ranges::find_if(holders_.rbegin(), holders_.rend(), is_healthy);
+  return healthy != holders_.rend() && (*healthy)->told_of(lost.identity()) != kNever;
+}
 
-  // A spare starts a host's ranks when the job has given up on all of them.
-  const Process& observer = *trial.all_but(lost).back();
-  const auto has_failed = [&](const Process* process) { return observer.told_of(process->identity()) != kNever; };
+// A spare starts a host's ranks when the job has given up on all of them. Returns when all are in the job.
+Duration HaloJob::start_spares(Time end) {
+  const auto has_failed = [&](const Process* process) { return has_verdict(*process); };
   Processes joiners;
-  std::set<HostIndex> waiting = lost_hosts;
-  const auto done = [&] { return waiting.empty() && std::ranges::all_of(joiners, &Process::in_job); };
-  for (const Time end = began + loss.spread + 10s; world.now() < end && !done(); world.run_for(20ms)) {
+  for (std::set<HostIndex> waiting = lost_hosts_; world().now() < end; world().run_for(kSparePeriod)) {
+    if (waiting.empty() && std::ranges::all_of(joiners, &Process::in_job)) return world().now() - began_;
     std::erase_if(waiting, [&](HostIndex host) {
-      Processes ranks;
-      for (int place = 0; place < kRanksEach; ++place) ranks.push_back(&world.processes[host * kRanksEach + place]);
+      const Processes ranks = first_ranks_on(host);
       if (!std::ranges::all_of(ranks, has_failed)) return false;
-      const Site spare{host, world.add_machine()};
-      for (const Process* process : ranks)
-        joiners.push_back(&world.start_replacement(process->rank, {}, world.first_endpoints(), spare));
+      const Site spare{host, world().add_machine()};
+      for (const Process* process : ranks) {
+        joiners.push_back(&world().start_replacement(process->rank, {}, world().first_endpoints(), spare));
+        holders_[process->rank] = joiners.back();
+      }
       return true;
     });
   }
+  return Duration::max();
+}
 
-  LargeLossOutcome outcome{.all_joined = done() ? world.now() - began : Duration::max(),
-                           .violations = world.violations};
-  for (const Process* process : trial.all_but(lost)) outcome.healthy_ranks_lost += process->out.has_value();
-  return outcome;
+// The spares' data takes new routes too. This runs until the slowest has opened, and any verdict on it would have come.
+void HaloJob::resume_exchange() {
+  for (const HostIndex host : lost_hosts_)
+    for (const HostIndex other : neighbours_of(host))
+      for (int place = 0; place < kRanksEach && (other > host || !lost_hosts_.contains(other)); ++place)
+        world().start_flow(*holders_[host * kRanksEach + place], *holders_[other * kRanksEach + place],
+                           World::Route::kMayBeCold);
+  world().run_for(loss_.first_contact + 3s);
+}
+
+void HaloJob::time_answers(LargeLossOutcome& outcome) {
+  const auto since = [](Time start, Time end) { return end == kNever ? Duration::max() : end - start; };
+  for (const HostIndex host : lost_hosts_) {
+    const Time cut = data_cut_from(host);
+    for (const Process* lost : first_ranks_on(host)) {
+      outcome.slowest_exclusion =
+          std::max(outcome.slowest_exclusion, since(filter_starts_[host], lost->out ? lost->out->when : kNever));
+      for (const Process& process : world().processes | std::views::take(trial_.size()))
+        if (process.in_job() && !lost_hosts_.contains(process.machine()))
+          outcome.slowest_answer = std::max(outcome.slowest_answer, since(cut, process.told_of(lost->identity())));
+    }
+  }
 }
 
 }  // namespace halyard::sim

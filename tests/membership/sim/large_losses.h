@@ -1,3 +1,4 @@
+// Hosts of a large halo exchange are cut off, at once or over seconds, and spares take over.
 #pragma once
 
 #include "membership/sim/trial.h"
@@ -5,21 +6,65 @@
 namespace halyard::sim {
 
 struct LargeLoss {
-  int side = 10;  // the job has this many hosts cubed, with four ranks on each
-  int hosts = 1;  // that are cut off
+  // Each machine has a filter, which starts to drop packets that cross the cut at a moment of its own.
+  enum class Filters {
+    kOfTheLost,  // only the lost machines have one, for both directions
+    kOutgoing,   // every machine has one, as when a firewall rule is rolled out
+    kIncoming,
+    kBothWays,
+  };
+
+  int hosts = 1000;  // with four ranks on each
+  int lost = 1;
   bool adjacent = false;
-  Duration spread{};  // each machine starts to drop packets at its own moment within this time
-  // Every machine stops sending across the cut, as when a firewall rule is rolled out. Otherwise each of the lost
-  // machines drops both directions.
-  bool made_by_every_host = false;
+  Duration spread{};  // of the filters' moments
+  Filters filters = Filters::kOfTheLost;
+  Duration first_contact{};  // a route that is first used after start-up holds its packets for up to this long
+  Duration lag = 20ms;       // see Conditions
+  bool spares = true;
 };
 
 struct LargeLossOutcome {
-  Duration all_joined;  // from the start of the cut until every replacement has been admitted and is ready
   int healthy_ranks_lost = 0;
+  // From when data first fails to pass to or from a lost host, until every healthy rank has been told of all its ranks.
+  Duration slowest_answer{};
+  // From when a lost host's own filter starts, until its ranks know that they are excluded.
+  Duration slowest_exclusion{};
+  Duration all_joined{};  // from the start of the cut until every replacement is ready
   std::vector<std::string> violations;
+
+  bool is_flawless() const {
+    return healthy_ranks_lost == 0 && std::max(slowest_answer, slowest_exclusion) <= 3s &&
+           all_joined != Duration::max() && violations.empty();
+  }
 };
 
-LargeLossOutcome run_large_loss(uint64_t seed, const LargeLoss& loss);
+// A job in which the hosts form a periodic grid, and each rank exchanges data with the rank in its own place on six
+// other hosts.
+class HaloJob {
+ public:
+  HaloJob(uint64_t seed, const LargeLoss& loss);
+
+  World& world() { return trial_.world; }
+  // Makes the cut, and runs until it has been answered and any spares have exchanged data for a while.
+  LargeLossOutcome suffer_loss();
+
+ private:
+  std::vector<HostIndex> neighbours_of(HostIndex host) const;
+  Processes first_ranks_on(HostIndex host);
+  Time cut_from(Machine from, Machine to) const;
+  Time data_cut_from(HostIndex host) const;
+  bool has_verdict(const Process& lost) const;
+  Duration start_spares(Time end);
+  void resume_exchange();
+  void time_answers(LargeLossOutcome& outcome);
+
+  LargeLoss loss_;
+  Trial trial_;
+  std::set<HostIndex> lost_hosts_;
+  Time began_ = kNever;
+  std::vector<Time> filter_starts_;  // by machine; spares have no filters
+  Processes holders_;                // by rank
+};
 
 }  // namespace halyard::sim

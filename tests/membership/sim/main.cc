@@ -1,13 +1,14 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
-//        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks on 1,000
-//        hosts membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
-//        membership_sim losses [SEED]  how long spares take, and who else is lost, when up to a tenth of 1,000 hosts go
+//        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
+//        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks
+//        membership_sim losses ...     cuts off hosts of a large halo exchange; --help lists the options
 #include <cmath>
 #include <string>
 
 #include "membership/observer_graph.h"
-#include "membership/sim/large_losses.h"
+#include "membership/sim/losses_command.h"
+#include "membership/sim/trial.h"
 
 namespace halyard::sim {
 namespace {
@@ -98,25 +99,6 @@ int run_scale() {
   return !holds;
 }
 
-int run_large_losses(uint64_t seed) {
-  fmt::print("lost hosts adjacent spread/s cut made by  all joined/s healthy ranks lost\n");
-  bool holds = true;
-  for (const LargeLoss& loss : std::vector<LargeLoss>{{.hosts = 1},
-                                                      {.hosts = 20},
-                                                      {.hosts = 20, .spread = 5s},
-                                                      {.hosts = 20, .spread = 5s, .made_by_every_host = true},
-                                                      {.hosts = 100, .spread = 5s, .made_by_every_host = true},
-                                                      {10, 100, true, 5s, true}}) {
-    const LargeLossOutcome outcome = run_large_loss(seed, loss);
-    fmt::print("{:10} {:8} {:8.0f} {:12} {:12.2f} {:18}\n", loss.hosts, loss.adjacent, in_seconds(loss.spread),
-               loss.made_by_every_host ? "every host" : "the lost", in_seconds(outcome.all_joined),
-               outcome.healthy_ranks_lost);
-    if (!outcome.violations.empty()) fmt::print("{}\n", outcome.violations.front());
-    holds = holds && outcome.violations.empty() && outcome.all_joined < loss.spread + 5s;
-  }
-  return !holds;
-}
-
 }  // namespace
 }  // namespace halyard::sim
 
@@ -124,12 +106,12 @@ int main(int count, char** arguments) {
   using namespace halyard::sim;
   std::vector<std::string> words(arguments + 1, arguments + count);
   if (words == std::vector<std::string>{"scale"}) return run_scale();
-  if (!words.empty() && words[0] == "losses") return run_large_losses(words.size() > 1 ? std::stoull(words[1]) : 1);
+  if (!words.empty() && words[0] == "losses") return run_losses_command(count - 1, arguments + 1);
   const bool spares = !words.empty() && words[0] == "spares";
   if (spares) words.erase(words.begin());
   const std::vector<Scenario> scenarios = spares ? spare_scenarios() : all_scenarios();
   if (words.size() == 1) return run_seeds(scenarios, std::stoull(words[0]), 1, true);
   if (words.size() == 2) return run_seeds(scenarios, std::stoull(words[0]), std::stoull(words[1]), false);
-  fmt::print(stderr, "usage: membership_sim [spares] FIRST COUNT | [spares] SEED | scale | losses [SEED]\n");
+  fmt::print(stderr, "usage: membership_sim [spares] FIRST COUNT | [spares] SEED | scale | losses [OPTIONS]\n");
   return 2;
 }

@@ -175,14 +175,19 @@ void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoin
     const auto kind = static_cast<Datagram::Kind>(datagram[offsetof(Datagram::Header, kind)]);
     if (is_cut(from, to.launcher_id) || (kind == Datagram::Kind::kHeartbeat && loses_heartbeats(from, to.launcher_id)))
       return;
-    const auto [keep_warm, is_new] = warm_from_.try_emplace(pair_of(from, to.launcher_id));
-    if (is_new) keep_warm->second = now_ + dice_.up_to(conditions.cold_hold);
-    leaves = std::max(now_, keep_warm->second) + queueing(from, to.launcher_id);
+    leaves = route_opens(from, to.launcher_id) + queueing(from, to.launcher_id);
   }
   if (dice_.chance(conditions.loss)) return;
   for (int copies = dice_.chance(conditions.duplication) ? 2 : 1; copies > 0; --copies)
     schedule(leaves + conditions.delay + dice_.up_to(conditions.jitter),
              {.process = &processes[to.pid], .packet = {&source, datagram, urgent}});
+}
+
+// When a packet that is sent now can leave. The first between two machines starts to open their route.
+Time World::route_opens(Machine one, Machine other) {
+  const auto [route, is_new] = warm_from_.try_emplace(pair_of(one, other));
+  if (is_new) route->second = now_ + dice_.up_to(conditions.cold_hold);
+  return std::max(now_, route->second);
 }
 
 void World::deliver(Process& process, Packet packet) {
@@ -235,10 +240,10 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
              event);
 }
 
-// The route between the two is warm, as it is after a set-up call.
-void World::start_flow(Process& one, Process& other) {
-  flows_.push_back({&one, &other, now_});
-  if (one.machine() != other.machine()) warm_from_[pair_of(one.machine(), other.machine())] = now_;
+void World::start_flow(Process& one, Process& other, Route route) {
+  const bool local = one.machine() == other.machine();
+  if (!local && route == Route::kWarm) warm_from_[pair_of(one.machine(), other.machine())] = now_;
+  flows_.push_back({&one, &other, now_, local ? now_ : route_opens(one.machine(), other.machine())});
 }
 
 // Fewer than agent/stall_detector.cc sends.
@@ -263,7 +268,7 @@ void World::report_flows() {
     Process& other = *flow.other;
     const HostIndex here = one.machine();
     const HostIndex there = other.machine();
-    const bool open = !black_holes.contains(std::minmax(one.rank, other.rank)) &&
+    const bool open = now_ >= flow.opens_at && !black_holes.contains(std::minmax(one.rank, other.rank)) &&
                       (here == there || (!is_cut(here, there) && !is_cut(there, here)));
     const bool backs_off = backed_off.contains(std::minmax(one.rank, other.rank));
     const bool flows = runs(one) && runs(other) && open && !backs_off;

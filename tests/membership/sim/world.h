@@ -112,8 +112,9 @@ class World {
   void pause(Process& process, Duration span, bool keeps_packets = true);
   void leave(Process& process);
   void broadcast_epoch(Process& process, const EpochBroadcast& broadcast);
-  // Keeps data flowing between two processes, as their agents would report it.
-  void start_flow(Process& one, Process& other);
+  // Keeps data flowing between two processes, as their agents would report it. A set-up call leaves their route warm.
+  enum class Route { kWarm, kMayBeCold };
+  void start_flow(Process& one, Process& other, Route route = Route::kWarm);
 
   Conditions conditions;
   std::function<bool(Machine from, Machine to)> is_cut = [](HostIndex, HostIndex) { return false; };
@@ -134,6 +135,7 @@ class World {
     Process* one;
     Process* other;
     Time flowed_at;
+    Time opens_at;
     Time answered_at = kLongAgo;  // a ping
     bool monitored = false;
   };
@@ -148,6 +150,7 @@ class World {
   void wake(Process& process, Time when);
   void run(Process& process);
   void transmit(const Endpoint& source, const Membership::Outgoing& outgoing);
+  Time route_opens(Machine one, Machine other);
   void deliver(Process& process, Packet packet);
   void record(Process& process, const Membership::Event& event, Time when);
   void ping(size_t index);
