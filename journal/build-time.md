@@ -16,7 +16,16 @@ other builds. The same file's time varied by up to a third between runs, so smal
 | The same at cbd8f70 | 476 |
 | The rest of `tools/` in batches too | 459 |
 
-The command is now 6.8 MB. The margin under 480 s is thin, and the library's 141 files, at 171 s, are the largest part left.
+The command is now 6.8 MB. That margin under 480 s was too thin, and the library's 141 files were the largest part left. So each layer is now compiled
+as one file. These two figures are for the whole of `make demo`, one run each, with 32 jobs on an otherwise idle machine:
+
+| Step | CPU-seconds | Seconds |
+|---|--:|--:|
+| Before (869063f) | 629 | 77 |
+| Each layer of the library as one file (cc560a4) | 373 | 48 |
+
+The first is well above the 459 of nearly the same code, so a figure depends on how it is taken, and only those of one table can be compared. The link-time optimisation
+of the library, at about 45 s, is now the largest single step. [One event loop](one-event-loop.md) has the library's speed before and after.
 
 ## The choices
 
@@ -27,11 +36,13 @@ The command is now 6.8 MB. The margin under 480 s is thin, and the library's 141
 - **Precompiled headers** hide missing includes, and clang-tidy cannot read GCC's. So `make tidy` configures a tree without them, which checks the includes too.
   They are off under a compiler cache, which cannot store such compilations.
 - **Batches** (a unity build) gain most where files share large templates. Compiled as one file, `tools/inspect` took 10 s and not 18, and `tools/check` 30 s and not 40.
-  The launcher had taken 102 s and the command line 48 s. We did not try the library: private names would then have to differ across each layer.
+  The launcher had taken 102 s and the command line 48 s. We put off the library for fear of clashing private names. There were two, and two
+  headers of the system that cannot be included together. Its objects went from 235 s to 92 s.
   The batches are on in every build, so that a clash of names shows at once, and not only in a user's.
 
 ## Wrong guesses
 
+- That compiling `tools/check/record.cc`, which holds the JSON parser, apart and at `-O1` would save time. It parsed its headers again, and the folder took 62 s and not 43.
 - That one precompiled header could serve `-O1` and `-O2` targets. GCC accepts it, and then crashes in an optimisation pass. A source with options of its own is
   now left out of its target's header automatically.
 - That a header costs nothing to precompile. Each takes 4 to 8 s, so small targets share one.
