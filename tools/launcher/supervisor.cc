@@ -9,7 +9,7 @@ namespace halyard::launcher {
 namespace {
 
 // An ending that is known only from a verdict, and not from the failed rank's own launcher.
-Ending second_hand(const Verdict& verdict, const RankTable* table, int exit_status = 1) {
+Ending ending_from_verdict(const Verdict& verdict, const RankTable* table, int exit_status = 1) {
   const Rank rank = verdict.process.rank;
   const std::string_view what = verdict.cause == HALYARD_CAUSE_EXITED ? "exited early" : describe(verdict.cause);
   return {.firsthand = false,
@@ -144,7 +144,7 @@ void Supervisor::on_verdict(const Verdict& verdict, Rank witness) {
     if (!exited) process->fault = describe(verdict.cause);
     if (admissions.replaces_ranks() && !exited) process->kill_soon();
   }
-  if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(second_hand(verdict, table), Tell::kNobody);
+  if (!admissions.replaces_ranks() && !exited) parts_.shutdown.end(ending_from_verdict(verdict, table), Tell::kNobody);
   on_hosts_lost();
   parts_.missing_ranks.review();
   parts_.placement.review();
@@ -284,7 +284,7 @@ void Supervisor::on_failure(RankProcess& process, const Failure& failure, bool r
   if (process.heard && !parts_.admissions.replaces_ranks()) {
     if (process.heard->cause == HALYARD_CAUSE_EXITED && !parts_.admissions.owns(process.heard->process.rank))
       parts_.shutdown.expect_exit_status();
-    parts_.shutdown.end(second_hand(*process.heard, parts_.admissions.rank_table(), failure.exit_status), tell);
+    parts_.shutdown.end(ending_from_verdict(*process.heard, parts_.admissions.rank_table(), failure.exit_status), tell);
   }
   parts_.shutdown.end({.rank = rank,
                        .exit_status = failure.exit_status,

@@ -17,7 +17,7 @@ constexpr size_t kMostNamed = 8;
 std::string name_of(const Join& join) { return join.host == kNoHost ? "a spare" : fmt::format("host {}", join.host); }
 
 // Why two launchers cannot be of one job. Empty if they can.
-std::string misfit(const Join& hub, const Join& caller) {
+std::string describe_mismatch(const Join& hub, const Join& caller) {
   if (caller.ranks != hub.ranks || caller.hosts != hub.hosts || (caller.host >= hub.hosts && caller.host != kNoHost))
     return fmt::format("{} was started with -n {} --hosts {}, and this one with -n {} --hosts {}", name_of(hub),
                        hub.ranks, hub.hosts, caller.ranks, caller.hosts);
@@ -74,8 +74,8 @@ void Hub::hang_up(ConnectionId id) {
 
 void Hub::admit(ConnectionId id, const Join& join) {
   forget(id);
-  if (const std::string reason = misfit(join_of(self_, 0), join); !reason.empty())
-    return refuse_misfit(id, join, reason);
+  if (const std::string reason = describe_mismatch(join_of(self_, 0), join); !reason.empty())
+    return refuse_mismatch(id, join, reason);
   // Only a holder shows that a job is running. A spare may have outlived its job.
   if (join.session != 0 && join.host != kNoHost && session_.id == 0) reset(join.session);
   if (join.session != 0 && session_.id != 0 && join.session != session_.id)
@@ -98,10 +98,10 @@ void Hub::admit(ConnectionId id, const Join& join) {
 
 // A caller with another command may belong to the job before or after this one, so it can try again. One that differs
 // only in a setting was meant for this job. If it is the caller whose job is running, the mistake is at this end.
-void Hub::refuse_misfit(ConnectionId id, const Join& join, const std::string& reason) {
+void Hub::refuse_mismatch(ConnectionId id, const Join& join, const std::string& reason) {
   Join corrected = join;
   corrected.failure_timeout = self_.settings.failure_timeout.count();
-  const bool only_a_setting = misfit(join_of(self_, 0), corrected).empty();
+  const bool only_a_setting = describe_mismatch(join_of(self_, 0), corrected).empty();
   if (join.session == 0) last_refusal_ = reason;
   if (const auto own = connection_of_.find(self_.token); own != connection_of_.end())
     if (only_a_setting && join.session != 0 && callers_.at(own->second).session == 0) refuse(own->second, true, reason);

@@ -74,7 +74,7 @@ class Hub {
 
   void reset(SessionId id);
   void admit(ConnectionId id, const Join& join);
-  void refuse_misfit(ConnectionId id, const Join& join, const std::string& reason);
+  void refuse_mismatch(ConnectionId id, const Join& join, const std::string& reason);
   void add_founder(ConnectionId id, const Join& join);
   void add_spare(ConnectionId id);
   void claim_slot(ConnectionId id, const Join& join);
