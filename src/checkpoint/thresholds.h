@@ -52,8 +52,9 @@ constexpr int kMinIntervalInSaves = 3;
 constexpr uint64_t kCostSamples = 4;
 // The assumed time between failures, until some have been seen.
 constexpr Duration kDefaultTimeBetweenFailures = 600s;
-// How many observed failures the assumption is worth. It is low, so that the first failures shorten the interval at
-// once: an interval that is half the best costs little, and so does being wrong about a single early failure.
+// The weight of the assumed time between failures, counted in observed failures. It is low, so that the first failures
+// shorten the interval at once: an interval that is half the best costs little, and so does being wrong about a single
+// early failure.
 constexpr double kAssumptionWeight = 0.1;
 
 }  // namespace halyard::checkpoint
