@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kQuietWait = 10s;  // before telling the user why nothing has started
 constexpr Duration kLinger = 1s;      // for each of the two steps of leaving
+constexpr Duration kTimeForHubsToLoseHosts = 35s;  // a server drops a caller after 30 s of silence
 
 }  // namespace
 
@@ -160,11 +161,19 @@ void Rendezvous::watch_for_silence(Time heard_at) {
   deadline_.set(1s, [this, heard_at] { watch_for_silence(heard_at); });
 }
 
+bool Rendezvous::hears_half_of_job() const {
+  if (!self_.placement || std::ranges::none_of(clients_, &HubClient::attached)) return false;
+  size_t lost_ranks = 0;
+  for (const HostIndex host : hosts_lost()) lost_ranks += self_.placement->ranks_on(host).size();
+  return std::cmp_less_equal(2 * lost_ranks, self_.options.ranks);
+}
+
 bool Rendezvous::may_be_cut_off(Time out_of_touch_since) {
   const Duration patience = self_.settings.rejoin_timeout;
   if (now() - out_of_touch_since >= patience || std::ranges::all_of(clients_, &HubClient::connected) ||
       std::ranges::any_of(clients_, &HubClient::refused))
     return false;
+  if (now() - out_of_touch_since > kTimeForHubsToLoseHosts && hears_half_of_job()) return false;
   if (std::exchange(remarked_on_cut_, out_of_touch_since) != out_of_touch_since)
     listener_.on_remark(fmt::format(
         "this machine is cut off from the job, and waits up to {:g}s (HALYARD_REJOIN_TIMEOUT) for the network",

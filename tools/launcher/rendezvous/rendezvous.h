@@ -69,9 +69,9 @@ class Rendezvous final : HubClient::Owner {
 
   // Those that no hub hears from. It is no verdict: their ranks may be well.
   std::vector<HostIndex> hosts_lost() const;
-  // Whether the job may be running on without this launcher, beyond a cut in the network: a hub is silent, and none
-  // has refused it. `out_of_touch_since` is when it last had a part in the job. The answer is false once that is
-  // HALYARD_REJOIN_TIMEOUT ago.
+  // Whether the job may be running on without this launcher, beyond a cut in the network: a hub is silent, none has
+  // refused it, and most ranks are on hosts that are out of reach. `out_of_touch_since` is when it last had a part in
+  // the job. The answer is false once that is HALYARD_REJOIN_TIMEOUT ago.
   bool may_be_cut_off(Time out_of_touch_since);
   // A rank here has heard this. The rank's own launcher may need telling, and a hub there may have failed too.
   void note_verdict(JobId job, const Verdict& verdict, Identity witness);
@@ -112,6 +112,7 @@ class Rendezvous final : HubClient::Owner {
 
   void begin(const HubClient& client, SessionId session, bool founder);
   void look_for_running_job();
+  bool hears_half_of_job() const;
   void watch_for_silence(Time heard_at);
   void deliver(HubClient& client, Routed& routed);
   void advertise_backup_hub();
