@@ -139,6 +139,10 @@ class Losses(Test):
                          environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=30ms"}).finish()
         self.assert_restored(job, 2)
 
+    def test_a_job_that_a_failure_in_its_set_up_would_end_is_refused(self):
+        job = self.start(1, restarts=1, steps=1, plain_init=1)
+        self.assertIn("call halyard_init_resilient in place of halyard_init", job.fail()[0])
+
     def test_every_member_is_told_when_too_much_is_lost(self):
         job = self.start(6, restarts=3, every=20, step_us=500)
         job.await_save_after(0)

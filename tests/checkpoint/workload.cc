@@ -197,7 +197,7 @@ class Workload {
 };
 
 halyard_status join() {
-  TRY(halyard_init_resilient(nullptr));
+  TRY(text("plain_init") ? halyard_init(nullptr) : halyard_init_resilient(nullptr));
   TRY(halyard_rank(&rank));
   TRY(halyard_size(&ranks));
   return halyard_incarnation(&incarnation);

@@ -11,8 +11,8 @@
 namespace halyard::launcher::rendezvous {
 namespace {
 
-constexpr Duration kQuietWait = 10s;  // before telling the user why nothing has started
-constexpr Duration kLinger = 1s;      // for each of the two steps of leaving
+constexpr Duration kQuietWait = 10s;               // before telling the user why nothing has started
+constexpr Duration kLinger = 1s;                   // for each of the two steps of leaving
 constexpr Duration kTimeForHubsToLoseHosts = 35s;  // a server drops a caller after 30 s of silence
 
 }  // namespace
