@@ -269,9 +269,10 @@ static long report(void) {
     cpu_seconds += m->cpu_seconds, wrong += m->wrong;
   }
   printf(
-      "{\"steps_per_s\":%.1f,\"p50_us\":%.0f,\"p99_us\":%.0f,\"max_us\":%.0f,\"cpu_us_per_step\":%.0f,\"wrong\":%ld}\n",
-      steps / seconds, step_micros[samples / 2], step_micros[samples * 99 / 100], step_micros[samples - 1],
-      cpu_seconds * 1e6 / samples, wrong);
+      "{\"steps_per_s\":%.1f,\"p50_us\":%.0f,\"p99_us\":%.0f,\"p999_us\":%.0f,"
+      "\"max_us\":%.0f,\"cpu_us_per_step\":%.0f,\"wrong\":%ld}\n",
+      steps / seconds, step_micros[samples / 2], step_micros[samples * 99 / 100], step_micros[samples * 999 / 1000],
+      step_micros[samples - 1], cpu_seconds * 1e6 / samples, wrong);
   return wrong;
 }
 
