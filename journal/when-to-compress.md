@@ -24,7 +24,8 @@ Only the last was built; the others fail on the reasoning given. Ranks merge wha
   way in use, which is free to measure, brings one forward.
 - **One stall must not decide.** Single steps on those machines take up to four times the mean. The two longest are dropped, a narrow win must be repeated, and every change is checked again 256 steps later.
   In `tests/halo/policy_test.cc`, with each step's time varying by 50%, 40 runs spend over 94% of their steps on the better way.
-- **Noise is the sender's own affair.** A section that shrinks by under a tenth is sent raw for 64 strips, then 256, up to 4,096.
+- **Noise is the sender's own affair.** A section that shrinks by under a tenth is sent raw for 64 strips, then 256, up to 4,096. At first one such strip was enough, and a single
+  jump in the data cost 64 raw strips. We saw it on 125 machines, where `auto` had a ratio of 2.5 over 700 steps against 2.9 for `on`: the benchmark's wave starts afresh after its warm-up. A section that has shrunk now has sixteen strips to recover.
 
 ## What it costs
 

@@ -90,14 +90,19 @@ ByteView EdgeCodec::encode(size_t set, Selection selection, StripHeader header, 
 size_t EdgeCodec::encode_section(Stream& stream, ByteView section, ByteSpan output) {
   const bool warm = stream.encoder->is_warm();
   const size_t length = stream.encoder->encode(section, output);
-  if (!skips_noise_ || !warm) return length;
-  uint32_t& pause = stream.backoff.last_pause;
-  pause = length <= thresholds::kNoiseShare * section.size()
-              ? 0
-              : std::clamp(pause * thresholds::kNoisePauseGrowth, thresholds::kFirstNoisePauseStrips,
-                           thresholds::kLongestNoisePauseStrips);
-  stream.backoff.strips_left = pause;
+  if (skips_noise_ && warm) stream.backoff.note(length <= thresholds::kNoiseShare * section.size());
   return length;
+}
+
+void EdgeCodec::NoiseBackoff::note(bool shrank) {
+  if (shrank) {
+    *this = {.failures_allowed = thresholds::kStripsToRecoverFromAJump};
+  } else if (failures_allowed > 0) {
+    --failures_allowed;
+  } else {
+    strips_left = last_pause = std::clamp(last_pause * thresholds::kNoisePauseGrowth,
+                                          thresholds::kFirstNoisePauseStrips, thresholds::kLongestNoisePauseStrips);
+  }
 }
 
 bool EdgeCodec::decode(size_t set, Selection selection) {

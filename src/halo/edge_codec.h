@@ -39,6 +39,10 @@ class EdgeCodec {
  private:
   // Stops compressing a section that turns out to be noise, and tries again after ever longer pauses.
   struct NoiseBackoff {
+    // For each strip that was predicted from a full history.
+    void note(bool shrank);
+
+    uint32_t failures_allowed = 0;
     uint32_t strips_left = 0;
     uint32_t last_pause = 0;
   };

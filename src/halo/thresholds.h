@@ -33,6 +33,9 @@ constexpr size_t kSmallestCompressedBytes = 2048;
 constexpr size_t kShallowestHistory = 2;
 // A section counts as noise if compression leaves more than this share of its bytes.
 constexpr double kNoiseShare = 0.9;
+// A section that has shrunk may fail to for this many strips in a row. A jump in the data takes seven strips to leave
+// the history, and the fit about as many to settle.
+constexpr uint32_t kStripsToRecoverFromAJump = 16;
 // Noise is sent as it is for this many strips. Each further failure multiplies the pause, up to the limit.
 constexpr uint32_t kFirstNoisePauseStrips = 64;
 constexpr uint32_t kNoisePauseGrowth = 4;

@@ -176,6 +176,14 @@ TEST(Automatic, NoiseIsSoonSentAsItIs) {
   EXPECT_EQ(ring.run(19, Kind::kNoise), 1);
 }
 
+TEST(Automatic, AJumpInTheDataIsNotTakenForNoise) {
+  TypedRing ring;
+  ring.run(9, Kind::kWave);
+  ring.run(1, Kind::kNoise);
+  ring.run(10, Kind::kWave);
+  EXPECT_GT(ring.run(8, Kind::kWave), 1.3);
+}
+
 // HALYARD_COMPRESS is auto.
 TEST(OneHost, NothingIsCompressed) { EXPECT_EQ(TypedRing().run(10, Kind::kWave), 0); }
 
