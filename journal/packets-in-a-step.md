@@ -83,7 +83,9 @@ The reports and the unanswered probe are in commit `6fa2577`, moved there from t
 ## A stall was taken for loss
 
 One clean run in three sent 1,700 probes and not 10. A machine that has stalled answers all its probes at once, and the answer on one path comes first. The other path then looked dead, which raised the loss estimate of that
-process and of those up to three hops away, for 3 s. Now a frame only says that its sender suspects a path. That shortens the timeout of this one link, and only while the suspicion lasts.
+process and of those up to three hops away, for 3 s. We first made that warning local: a frame said that its sender suspected a path, which shortened the timeout of that one link.
+But strips now take two paths in turn, so the two ends meet a dead path one after the other, and on a busy machine `black-hole` failed three times in seven, with steps of 140 ms.
+Now a frame asks the peer to use the path that it came on, and the second end needs no timeout at all.
 
 ## The first loss after a clean spell
 

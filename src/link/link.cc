@@ -93,7 +93,8 @@ void Link::send_frame(PathId path, Header& header, ByteView payload, Time now) {
   header.ack = ack_;
   header.ack_delay = std::clamp<int64_t>((now - ack_advanced_at_) / kAckDelayUnit, 0, Header::kUnknownAckDelay);
   header.loss_level = shared_.loss.level();
-  header.flags = (header.flags & ~Header::kSuspicion) | (selector_.any_suspect() ? Header::kSuspicion : 0);
+  header.flags &= ~Header::kUseThisPath;
+  if (selector_.any_suspect() && !selector_.is_suspect(path)) header.flags |= Header::kUseThisPath;
   HALYARD_SLOW_ASSERT(well_formed(header));
   transport_.send(path, header, payload);
 }

@@ -48,7 +48,9 @@ ByteView Link::read_header(PathId path, ByteView bytes, Time now) {
   measure_round_trip(header, now);
   window_.acknowledge(header.ack);
   shared_.loss.on_report(header.loss_level, now);
-  recovery_.on_report(header.flags & Header::kSuspicion);
+  // A probe is ignored here, since it may have come over a suspect path that is dead only in the other direction.
+  if (header.kind != FrameKind::kProbe)
+    selector_.recommend(header.flags & Header::kUseThisPath ? std::optional(path) : std::nullopt);
   // The sender waits for a reply or an acknowledgement, or is sending so much that it will soon wait for its window.
   shared_.urgent |= header.is_request() || (header.flags & Header::kAckNow) || header.length >= kMaxPayload / 2;
 

@@ -32,8 +32,6 @@ class LossRecovery {
   void on_path_down(PathId path);
   void on_sent(const Fragment& fragment, Time now);
   void on_round_trip(Duration sample) { rtt_.add(std::min(sample, timeouts().longest_sample())); }
-  // Every frame from the peer says whether the peer suspects one of the paths.
-  void on_report(bool peer_suspects_path) { peer_suspects_path_ = peer_suspects_path; }
   // The probe that left on `path` at `probed_at` has been answered, and the window has taken in that answer.
   void on_probe_ack(PathId path, Time probed_at, Time now);
   // A quiet has begun to wait for everything that has been sent so far.
@@ -67,7 +65,7 @@ class LossRecovery {
     uint64_t fragments_since_sample = 0;
   };
 
-  Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_, peer_suspects_path_}; }
+  Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_}; }
   Duration probe_timeout(const PathState& state) const;
   void sample(PathId path, Time now);
   void check(PathId path, Time now, SendProbe send_probe);
@@ -88,7 +86,6 @@ class LossRecovery {
   size_t hedge_budget_ = kMaxPayload;
   bool all_paths_silent_ = false;  // every path has been probed, and since then none has answered or come up
   bool needs_new_path_ = false;
-  bool peer_suspects_path_ = false;
   std::array<PathState, kMaxPaths> paths_;
 };
 

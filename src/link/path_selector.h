@@ -3,6 +3,7 @@
 
 #include <array>
 #include <optional>
+#include <tuple>
 
 #include "link/environment.h"
 
@@ -19,6 +20,7 @@ class PathSelector {
   void remove(PathId path) {
     up_.remove(path);
     paths_[path] = {};
+    if (recommended_ == path) recommended_.reset();
   }
   PathMask up() const { return up_; }
 
@@ -32,6 +34,8 @@ class PathSelector {
       if (is_suspect(path)) return true;
     return false;
   }
+  // The peer suspects some other path than this one. Following its advice spares this end a timeout of its own.
+  void recommend(std::optional<PathId> path) { recommended_ = path; }
 
   // The best path with no backlog. If all have one, it returns the best of them if `must`, and otherwise none.
   std::optional<PathId> pick(const Transport& transport, bool must) const {
@@ -42,8 +46,9 @@ class PathSelector {
     return other || !must ? other : first;
   }
 
-  // The best path other than `first` that is neither suspect nor backlogged.
+  // The best path other than `first` that is neither suspect nor backlogged. There is none while the peer recommends one.
   std::optional<PathId> second_best(const Transport& transport, PathId first) const {
+    if (recommended_) return std::nullopt;
     return best([&](PathId path) { return path != first && !is_suspect(path) && transport.ready(path); });
   }
 
@@ -55,17 +60,15 @@ class PathSelector {
 
   template <typename Allowed>
   std::optional<PathId> best(const Allowed& allowed) const {
+    const auto rank = [&](PathId path) { return std::tuple(is_suspect(path), path != recommended_, paths_[path].order); };
     std::optional<PathId> found;
-    for (const PathId path : up_) {
-      if (!allowed(path)) continue;
-      if (!found ||
-          std::pair(is_suspect(path), paths_[path].order) < std::pair(is_suspect(*found), paths_[*found].order))
-        found = path;
-    }
+    for (const PathId path : up_)
+      if (allowed(path) && (!found || rank(path) < rank(*found))) found = path;
     return found;
   }
 
   PathMask up_;
+  std::optional<PathId> recommended_;
   std::array<Entry, kMaxPaths> paths_;
 };
 

@@ -10,15 +10,14 @@ namespace halyard {
 
 class Timeouts {
  public:
-  // `peer_suspects_path` counts as loss, since a path that is dead in one direction is probably dead in the other.
-  Timeouts(const RttEstimator& rtt, const LossEstimator& loss, double packets_per_fragment, bool peer_suspects_path)
-      : rtt_(rtt), loss_(loss), packets_per_fragment_(packets_per_fragment), lossy_(loss.any() || peer_suspects_path) {}
+  Timeouts(const RttEstimator& rtt, const LossEstimator& loss, double packets_per_fragment)
+      : rtt_(rtt), loss_(loss), packets_per_fragment_(packets_per_fragment) {}
 
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
   // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. Under
   // loss it is worth some needless probes to repair a loss sooner.
   Duration probe(bool prompt) const {
-    if (!lossy_) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
+    if (!loss_.any()) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
     const double commonness = std::min(loss_.rate() * packets_per_fragment_ / kCommonLossShare, 1.0);
     const bool ack_is_held = !prompt && packets_per_fragment_ < kPacketsForPromptAck;
     return rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness)) +
@@ -49,7 +48,6 @@ class Timeouts {
   const RttEstimator& rtt_;
   const LossEstimator& loss_;
   double packets_per_fragment_;
-  bool lossy_;
 };
 
 }  // namespace halyard

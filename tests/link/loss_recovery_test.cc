@@ -103,6 +103,18 @@ TEST_P(Exchange, ADeadPathDoesNotCostEachEndALongTimeoutInTurn) {
   EXPECT_LT(world.now - began, 90ms);
 }
 
+TEST_P(Exchange, OnceOneEndHasFoundADeadPathTheOtherAvoidsIt) {
+  connect({});
+  run_for(100ms);
+  world.run_for(200ms);
+  world.tcp(0).lose_until = {kNever, kNever};
+  const Record& there = left.issue(kStream, 0, kStrip);
+  EXPECT_TRUE(world.run([&] { return there.updated; }, world.now + 10s));
+  const Record& back = right.issue(kStream, 0, kStrip);
+  EXPECT_TRUE(world.run([&] { return back.updated; }, world.now + 2 * kRoundTrip));
+  EXPECT_EQ(right.counters().hedges.get() + right.counters().probes.get(), 0U);
+}
+
 TEST_P(Exchange, TheNextStripExposesTheFirstLossAfterACleanSpell) {
   connect({});
   run_for(5s);
