@@ -46,7 +46,8 @@ class PathSelector {
     return other || !must ? other : first;
   }
 
-  // The best path other than `first` that is neither suspect nor backlogged. There is none while the peer recommends one.
+  // The best path other than `first` that is neither suspect nor backlogged. There is none while the peer recommends
+  // one.
   std::optional<PathId> second_best(const Transport& transport, PathId first) const {
     if (recommended_) return std::nullopt;
     return best([&](PathId path) { return path != first && !is_suspect(path) && transport.ready(path); });
@@ -60,7 +61,9 @@ class PathSelector {
 
   template <typename Allowed>
   std::optional<PathId> best(const Allowed& allowed) const {
-    const auto rank = [&](PathId path) { return std::tuple(is_suspect(path), path != recommended_, paths_[path].order); };
+    const auto rank = [&](PathId path) {
+      return std::tuple(is_suspect(path), path != recommended_, paths_[path].order);
+    };
     std::optional<PathId> found;
     for (const PathId path : up_)
       if (allowed(path) && (!found || rank(path) < rank(*found))) found = path;

@@ -36,7 +36,7 @@ enum class FrameKind : uint8_t {
 struct Header {
   static constexpr uint8_t kAckNow = 1;  // the sender is waiting, so read promptly and do not hold the acknowledgement
   static constexpr uint8_t kFetch = 2;   // kWrite: reply with the word's old value
-  static constexpr uint8_t kProbeAck = 4;   // kAck: `operand` is that of the probe that it answers
+  static constexpr uint8_t kProbeAck = 4;     // kAck: `operand` is that of the probe that it answers
   static constexpr uint8_t kUseThisPath = 8;  // in any frame: its sender suspects another of this link's paths
   static constexpr uint8_t kLastOp = 6;
   static constexpr uint16_t kUnknownAckDelay = UINT16_MAX;
