@@ -1,6 +1,7 @@
 // A process whose memory this one stores into directly: another on the same host, or itself.
 #pragma once
 
+#include <mutex>
 #include <optional>
 #include <system_error>
 
@@ -62,7 +63,11 @@ class LocalPeer {
   // After `detach`: frees the peer's pages, which its replacement may need. That can take seconds, so it has a thread.
   void release_in_background() {
     releasing_ = true;
+    // The thread must not end before it is detached. If the process exited just then, the thread sanitizer would report
+    // it as leaked.
+    const std::lock_guard starting(release_start_);
     const auto work = [this] {
+      { const std::lock_guard detached(release_start_); }
       // The release swaps the mapping of the writer guards for a private copy. A thread still inside the guard would
       // then record its exit in that copy, and a peer that was only paused would see the shared guard occupied for
       // ever.
@@ -99,6 +104,7 @@ class LocalPeer {
   CopyTrial trial_;
   uint32_t guard_index_ = 0;
   std::atomic<bool> releasing_{false};
+  std::mutex release_start_;
 };
 
 }  // namespace halyard
