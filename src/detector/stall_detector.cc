@@ -6,7 +6,7 @@ namespace halyard {
 
 using namespace thresholds;
 
-Stall StallDetector::examine(const Backlog& backlog, Time now) {
+Stall StallDetector::examine(const Backlog& backlog, bool may_have_paused, Time now) {
   const Time owed = backlog.owed_since;
   const Duration timeout = settings_.failure_timeout;
   const Time doubtful = now - ping_after(timeout);
@@ -19,6 +19,7 @@ Stall StallDetector::examine(const Backlog& backlog, Time now) {
   if (same_machine(backlog.endpoint, mine_)) return owed > hopeless ? Stall() : Stall{owed, now};
 
   MachineFindings& machine = machines_[{backlog.endpoint.host, backlog.endpoint.launcher_id}];
+  machine.may_have_paused = may_have_paused;
   ReachabilityProbe& probe = probes_.try_emplace(rank, backlog.endpoint, machine, timeout, poller_).first->second;
   probe.note_answer(backlog.machine_last_heard);
   const ReachabilityProbe::Findings& found = probe.look(now);
@@ -95,7 +96,9 @@ void StallDetector::on_timer(Time now) {
   for (ReachabilityProbe* probe : in_turn) {
     const MachineFindings& machine = probe->machine();
     lost_ += probe->lost();
-    if (probe->due() <= now) probe->ping(machine.is_silent() ? gap * machine.series : gap, now);
+    const Duration machine_gap =
+        machine.may_have_paused && is_congested(now) ? std::max(gap, idle_ping_gap(settings_.failure_timeout)) : gap;
+    if (probe->due() <= now) probe->ping(machine.is_silent() ? machine_gap * machine.series : machine_gap, now);
     if (sockets >= max_sockets_) probe->keep_newest(std::max<size_t>(max_sockets_ / holders, 1));
     due_ = std::min(due_, probe->due());
   }

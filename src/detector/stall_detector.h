@@ -17,7 +17,8 @@ class StallDetector {
       : settings_(settings), mine_(mine), poller_(poller), max_sockets_(max_sockets) {}
 
   // Called about ten times a second for each backlog. Starts or stops the pings to that peer.
-  Stall examine(const Backlog& backlog, Time now);
+  // `may_have_paused` is what Membership says of it.
+  Stall examine(const Backlog& backlog, bool may_have_paused, Time now);
   void forget(Rank rank);
   Time congested_until() const { return congested_ + memory(); }
 

@@ -49,7 +49,7 @@ void StallMonitor::review(Membership& membership, Time now) {
   });
   stalled_.clear();
   for (const Backlog& backlog : backlogs_) {
-    const Stall stall = detector_.examine(backlog, now);
+    const Stall stall = detector_.examine(backlog, membership.may_have_paused(backlog.peer.rank, now), now);
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);
     stalled_.insert(backlog.peer);

@@ -62,6 +62,8 @@ constexpr Duration ping_after(Duration timeout) { return timeout / 4; }
 constexpr Duration first_ping_gap(Duration timeout) { return timeout / 8; }
 // 10 ms between pings at the full rate, or 2.5 ms under congestion, where more losses are needed.
 constexpr Duration least_ping_gap(Duration timeout, bool congested) { return timeout / (congested ? 800 : 200); }
+// 25 ms between pings that can show only when a machine is back, since their loss would prove nothing.
+constexpr Duration idle_ping_gap(Duration timeout) { return timeout / 80; }
 // 0.6 s: how much of the silence before a series counts, since a starved process may have begun the series late.
 constexpr Duration silence_before_pings(Duration timeout) { return timeout * 3 / 10; }
 // 0.2 s: a ping that takes longer to connect has met a long queue.

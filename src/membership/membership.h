@@ -89,6 +89,12 @@ class Membership {
   // Local peers that this process has just begun to observe. They may have stopped together with their previous
   // observers, so the owner should report when each last ran.
   std::vector<Identity> liveness_stamps_to_read(Time now) const;
+  // Whether nobody seems to have heard from the rank's host for as long as a pause. Pings that are lost meanwhile show
+  // no cut on a congested network.
+  bool may_have_paused(Rank rank, Time now) const {
+    return vector_.listened(now) >= timing_.round_trip &&
+           vector_.host_alive(view_.host_of(rank)) < now - timing_.pause_gap;
+  }
   const View& view() const { return view_; }
 
  private:

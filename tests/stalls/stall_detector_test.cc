@@ -70,12 +70,13 @@ class Pings : public testing::Test {
   }
 
   Stall latest_;
+  bool may_have_paused_ = false;
 
  private:
   bool review() {
     review_at_ = present + kReviewPeriod;
     return std::ranges::any_of(peers_, [&](const Backlog& peer) {
-      latest_ = stalls_.examine(peer, present);
+      latest_ = stalls_.examine(peer, may_have_paused_, present);
       return latest_.since <= present - kVerdict;
     });
   }
@@ -116,6 +117,17 @@ TEST_F(Pings, ToManyPeersOnOneMachineShareOneRateAndOneCountOfLosses) {
   connects = 0;
   EXPECT_TRUE(stalls_within(2800ms));
   EXPECT_LT(connects, 1500);
+}
+
+TEST_F(Pings, BehindAFullLinkAreFewWhileNobodyHearsTheMachine) {
+  add_peers(8);
+  EXPECT_FALSE(stalls_within(5s, {.room_every = 45}));
+  may_have_paused_ = true;
+  connects = 0;
+  EXPECT_FALSE(stalls_within(2s));
+  EXPECT_LT(connects, 200);
+  may_have_paused_ = false;
+  EXPECT_TRUE(stalls_within(1500ms));
 }
 
 // The link may only just have filled.
