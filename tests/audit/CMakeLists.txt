@@ -12,6 +12,9 @@ add_executable(audit_mismatch_client mismatch_client.cc)
 target_link_libraries(audit_mismatch_client PRIVATE audit_shared)
 add_executable(audit_scripted_client scripted_client.cc)
 target_link_libraries(audit_scripted_client PRIVATE audit_shared)
+file(GLOB sources CONFIGURE_DEPENDS stencil_client/*.cc)
+add_executable(audit_stencil_client ${sources})
+target_link_libraries(audit_stencil_client PRIVATE audit_shared)
 
 # They hold the library to its 3 s, and read memory that failed processes may be writing.
 halyard_python_tests(audit audit_test.py ShortRun)

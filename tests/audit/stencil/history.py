@@ -1,0 +1,92 @@
+"""Arranges the stencil clients' records by group and epoch, and says which faults bear on which."""
+import collections
+import math
+
+import records
+
+LINGER = 3.0  # how long after its end a fault may still be answered
+
+
+class Share:
+    """One member's part of an epoch: its events from one restore to the next."""
+
+    def __init__(self, process, events):
+        self.process, self.events, self.restored = process, events, events[0]
+
+    def all(self, kind):
+        return [event for event in self.events if event["event"] == kind]
+
+
+class Epoch:
+    """One attempt of a group."""
+
+    def __init__(self, number):
+        self.number, self.shares = number, []
+
+    restored = property(lambda self: self.shares[0].restored)
+    began = property(lambda self: min(share.restored["at"] for share in self.shares))
+    job = property(lambda self: self.shares[0].process.job)
+
+    def all(self, kind):
+        return [event for share in self.shares for event in share.all(kind)]
+
+    def machine_of(self, rank):
+        return next((share.process.machine for share in self.shares if share.process.rank == rank), None)
+
+
+def shares_of(process):
+    starts = [place for place, event in enumerate(process.events) if event["event"] == "restored"]
+    return [Share(process, process.events[start:end]) for start, end in zip(starts, [*starts[1:], None])]
+
+
+class History:
+    def __init__(self, processes, faults, exits, skew=0.0):
+        self.processes, self.faults, self.exits, self.skew = processes, faults, exits, skew
+        epochs = collections.defaultdict(dict)
+        for process in processes:
+            placed = process.first("placed") or {"machine": None, "job": None}
+            process.machine, process.job = placed["machine"], placed["job"]
+            process.group = tuple(process.joined.get("ranks", ()))
+            for share in shares_of(process):
+                for running in share.all("running"):
+                    epochs[process.group].setdefault(running["epoch"], Epoch(running["epoch"])).shares.append(share)
+        self.groups = {group: [found[number] for number in sorted(found)] for group, found in epochs.items()}
+        self.members = [process for process in processes if process.joined]
+        self._lives = {process: (process.started, self._replaced(process)) for process in processes}
+        self._groups_hit = {id(fault): self._find_groups_hit(fault) for fault in faults}
+
+    @classmethod
+    def load(cls, folders, skew=0.0):
+        exits = [line for lines in records.read(folders, ".exits") for line in lines]
+        return cls(*records.load(folders), exits, skew)
+
+    def successor(self, process):
+        """The next process to join with its rank."""
+        return min((other for other in self.members if other.rank == process.rank and other is not process
+                    and other.joined["at"] > process.joined.get("at", process.started)),
+                   key=lambda other: other.joined["at"], default=None)
+
+    def _replaced(self, process):
+        successor = self.successor(process)
+        return successor.joined["at"] if successor else math.inf
+
+    def hits(self, fault, process):
+        born, replaced = self._lives[process]
+        return (fault["machine"] == process.machine and (fault["whole"] or process.rank in fault["ranks"])
+                and born <= fault["until"] + 0.5 and fault["at"] <= replaced)  # its first record may come late
+
+    def _find_groups_hit(self, fault):
+        def groups_on(machine):
+            ranks = {process.rank for process in self.processes if self.hits(fault | {"machine": machine}, process)}
+            return {group for group in self.groups if set(group) & ranks}
+        killed = set() if fault["whole"] else {group for group in self.groups if set(group) & set(fault["ranks"])}
+        return killed | groups_on(fault["machine"]) & groups_on(fault.get("other", fault["machine"]))
+
+    def hits_group(self, fault, group):
+        """A cut between two machines bears only on a group that is on both."""
+        return group in self._groups_hit[id(fault)]
+
+    def harm(self, group, start, end):
+        """The faults that may have broken the group between the two times."""
+        return [fault for fault in self.faults if fault["fails"] != "none" and self.hits_group(fault, group)
+                and fault["at"] - self.skew <= end and start <= fault["until"] + self.skew]

@@ -1,0 +1,225 @@
+"""Judges the stencil clients' records. It needs only the files, gathered from any number of machines."""
+import collections
+import itertools
+import json
+import math
+
+from stencil.history import LINGER, History
+
+ANSWER = 3.0
+HEALTHY_GAP = 5.0  # the longest that a group on healthy hosts may stand still, though it has lost a process
+RECOVERY_GAP = 15.0  # the same from the end of any other fault; it allows for the 10 s before there are guests
+PEER_FAILED, RECOVERING, NO_MAJORITY = 1, 7, 5
+START, MEMORY, DIRECTORY, LOST = range(4)
+
+
+class Judge:
+    def __init__(self, history, spares=0):
+        self.history, self.spares = history, spares
+        self.violations, self.seen, self.worst = [], collections.Counter(), collections.defaultdict(float)
+
+    def verdict(self, only_data=False):
+        checks = [self.data, self.restores, self.holders]
+        checks += [] if only_data else [self.saved, self.drains, self.takeovers, self.answers, self.disturbances,
+                                        self.stalls, self.endings]
+        for check in checks:
+            check()
+        faults = collections.Counter(kind for kind, _ in {(f["kind"], round(f["until"] / 2)) for f in self.history.faults})
+        return {"ranks": sum(map(len, self.history.groups)), "faults": faults, "seen": self.seen,
+                "worst_s": {name: round(seconds, 3) for name, seconds in self.worst.items()},
+                "violations": self.violations}
+
+    def require(self, holds, promise, text):
+        if not holds:
+            self.violations.append(f"{promise}: {text}")
+
+    def measure(self, name, seconds):
+        self.seen[name] += 1
+        self.worst[name] = max(self.worst[name], seconds)
+
+    def each(self, *kinds):
+        return ((process, event) for process in self.history.processes for event in process.all(*kinds))
+
+    def epochs(self):
+        return ((group, epoch) for group, epochs in self.history.groups.items() for epoch in epochs)
+
+    def successive_epochs(self):
+        return ((group, *pair) for group, epochs in self.history.groups.items() for pair in itertools.pairwise(epochs))
+
+    def data(self):
+        for process, wrong in self.each("wrong"):
+            self.require(False, wrong["promise"], f"{process} saw {wrong}")
+        for group, epoch in self.epochs():
+            stretches = collections.defaultdict(list)
+            for stretch in epoch.all("stepped"):
+                stretches[stretch["steps"]].append(stretch)
+                self.seen.update(exchanges=stretch["exchanges"], values=stretch["values"])
+            for steps, lines in stretches.items():
+                balance = sum(line["sent"] - line["got"] for line in lines) % 2**32
+                self.require(len(lines) < len(group) or balance == 0, "Exact",
+                             f"the strips before step {steps} of epoch {epoch.number} are not those that were sent")
+        for process in self.history.processes:
+            for stretch in process.all("stepped")[-1:]:
+                self.seen.update(dict(zip(("compressible bytes", "compressed bytes", "refetched"), stretch["codec"])))
+
+    def restores(self):
+        """Every member gets one step, and a state that some epoch of its group really reached."""
+        for process, restored in self.each("restored"):
+            self.seen["restores"] += restored["step"] > 0
+            self.require(restored["whole"] and restored["state"][0] == restored["step"], "Saved",
+                         f"{process} was given a state that is not whole: {restored}")
+        for group, epoch in self.epochs():
+            given = {(line["step"], line["origin"], *line["state"]) for line in epoch.all("restored")}
+            self.require(len(given) == 1, "Saved", f"the members of epoch {epoch.number} were given {given}")
+            step, author, lineage = epoch.restored["state"]
+            self.seen[f"epochs from {('the start', 'memory', 'a directory', 'a loss')[epoch.restored['origin']]}"] += 1
+            for earlier in (other for other in self.history.groups[group] if other.number == author):
+                first, _, inherited = earlier.restored["state"]
+                self.require(lineage == (inherited + author * (step - first)) % 2**64, "Saved",
+                             f"epoch {epoch.number} began with a state that was never computed")
+
+    def within_level(self, group, save, end):
+        """Whether the processes lost since the save began are few enough. A drained host counts as lost too."""
+        faults = self.history.harm(group, save["at"], end)
+        lost = {process for process in self.history.members if process.group == group
+                and any(self.history.hits(fault, process) for fault in faults)}
+        return (len({process.machine for process in lost}) <= save["hosts_lost"]
+                or len({process.rank for process in lost}) <= save["ranks_lost"])
+
+    def saved(self):
+        for group, epochs in self.history.groups.items():
+            saves = []  # since the group last had to go back
+            for epoch in epochs:
+                step, latest = epoch.restored["step"], max(saves, key=lambda save: (save["step"], save["at"]), default=None)
+                promised = max((save["step"] for save in saves if save["in_directory"]), default=0)
+                if latest and latest["job"] == epoch.job and self.within_level(group, latest, epoch.began):
+                    promised = latest["step"]
+                elif latest:
+                    self.seen["restores beyond the level"] += 1
+                self.require(step >= promised, "Saved",
+                             f"epoch {epoch.number} began with {epoch.restored}, though step {promised} was saved")
+                self.require(epoch.restored["origin"] != START or not latest or latest["step"] == 0, "Saved",
+                             f"epoch {epoch.number} was told that nothing had been saved")
+                saves = [save for save in saves if save["step"] <= step]
+                saves += [save | {"job": epoch.job} for save in epoch.all("saved")]
+                self.seen["saves"] += len({save["step"] for save in epoch.all("saved")})
+
+    def holders(self):
+        names = collections.Counter((process.job, str(process)) for process in self.history.members)
+        for name, count in names.items():
+            self.require(count == 1, "Spares", f"{count} processes joined as {name}")
+        for process in self.history.members:
+            successor, stretches = self.history.successor(process), process.all("stepped")
+            if successor and stretches and successor.job == process.job:
+                self.seen["replaced processes"] += 1
+                self.require(stretches[-1]["began"] <= successor.joined["at"] + self.history.skew, "Fencing",
+                             f"{process} made a step after {successor} had joined")
+        for _, epoch in self.epochs():
+            holders = {(share.restored["host"], share.process.machine) for share in epoch.shares}
+            self.require(len(holders) == len(dict(holders)), "Spares",
+                         f"two machines held one index in epoch {epoch.number}: {sorted(holders)}")
+            self.seen["epochs with guests"] += any(s.restored["host"] != s.process.joined["host"] for s in epoch.shares)
+
+    def drains(self):
+        for group, before, after in self.successive_epochs():
+            faults = self.history.harm(group, before.began, after.began)
+            if faults and all(fault["fails"] == "moved" for fault in faults):
+                self.seen["resumptions after a drain"] += 1
+                begun = max([line["begun"] for line in before.all("stopped")]
+                            + [line["steps"] for line in before.all("stepped")], default=0)
+                self.require(after.restored["step"] >= begun, "Drain",
+                             f"epoch {after.number} went back to step {after.restored['step']} from {begun}")
+
+    def takeovers(self):
+        """One host is lost while a spare is free. With few spares and many losses, that shows that hosts come back."""
+        for fault in self.history.faults:
+            others = [other for other in self.history.faults
+                      if other is not fault and other["at"] < fault["until"] and fault["at"] < other["until"]]
+            if fault["kind"] not in ("lost host", "killed launcher") or not fault["ranks"] or others or not self.spares:
+                continue
+            started = [process for process in self.history.processes if fault["at"] < process.started < fault["until"]]
+            self.require(len({process.machine for process in started}) == 1
+                         and {process.rank for process in started} == set(fault["ranks"]), "Spares",
+                         f"{[(process.rank, process.machine) for process in started]} were started after {fault}")
+            self.measure("takeover", max((process.started for process in started), default=math.inf) - fault["at"])
+
+    def answers(self):
+        for fault in (fault for fault in self.history.faults if fault["fails"] == "all"):
+            start = fault["at"]
+            for group, epoch in self.epochs():
+                if not epoch.began < start or not any(self.history.hits(fault, s.process) for s in epoch.shares):
+                    continue
+                for share in epoch.shares:
+                    self.answer(fault, group, share)
+
+    def answer(self, fault, group, share):
+        start, stretches = fault["at"], share.all("stepped")
+        told = min((line["at"] for line in share.all("told")), default=math.inf)
+        own = [other for other in self.history.faults if self.history.hits(other, share.process)
+               and other["at"] < start + ANSWER and other["until"] > share.restored["at"] and other["at"] < told]
+        running = share.all("running")[0]["at"] < start < told + self.history.skew
+        if not running or share.process.events[-1]["event"] == "finished" and told == math.inf and (
+                stretches[-1]["at"] < start) or not all(other.get("cut") for other in own):
+            return
+        start = max([start] + [other["at"] for other in own])
+        self.measure("answer when cut off" if own else "answer", told - start)
+        self.require(told <= start + ANSWER + self.history.skew, "Answer",
+                     f"{share.process} was told {told - start:.2f} s after {fault}")
+
+    def disturbances(self):
+        """Each error, and each lost process, must be explained by a fault in its own group."""
+        for process, told in self.each("told"):
+            began = max(line["at"] for line in process.all("restored") if line["at"] <= told["at"])
+            self.require(told["status"] == PEER_FAILED, "Recover", f"{process} got {told}")
+            self.require(self.history.harm(process.group, began - LINGER, told["at"]),
+                         "Apart" if len(self.history.groups) > 1 else "No false failure", f"{process} got {told}")
+        for process in self.history.members:
+            if not process.first("finished"):
+                last = process.events[-1]["at"]
+                self.require(any(self.history.hits(fault, process) and fault["fails"] != "none"
+                                 and last <= fault["until"] + 2 * LINGER + (60 if fault["fails"] == "all" else 0)
+                                 for fault in self.history.faults) or self.was_a_guest(process), "No false failure",
+                             f"{process} on machine {process.machine} ended with {process.events[-2:]}")
+
+    def was_a_guest(self, process):
+        """Guests move on when their index has a holder again."""
+        return any(line["host"] != process.joined["host"] for line in process.all("restored"))
+
+    def stalls(self):
+        for group, epochs in self.history.groups.items():
+            times = sorted(line["at"] for epoch in epochs for line in epoch.all("stepped"))
+            for start, end in itertools.pairwise(times):
+                if end - start > 0.5:
+                    self.stall(group, start, end)
+            self.seen["faults in other groups"] += sum(
+                fault["fails"] != "none" and not self.history.harm(group, fault["at"], fault["until"])
+                for fault in self.history.faults)
+
+    def stall(self, group, start, end):
+        faults = self.history.harm(group, start - 0.5, end)
+        healthy = all(not fault["whole"] for fault in faults)
+        since = max([start] + [fault["until"] for fault in faults if fault["until"] < end or healthy]
+                    + [end for fault in faults if fault["until"] >= end])
+        name = "stall" if not faults else "stall after a rank's fault" if healthy else "stall after a host's fault"
+        self.measure(name, end - since)
+        self.require(end - since <= (HEALTHY_GAP if healthy else RECOVERY_GAP), "Apart" if healthy else "Recover",
+                     f"the group of rank {group[0]} stood still from {start} to {end}, after {faults[-1:]}")
+
+    def endings(self):
+        for process, error in self.each("gave up"):
+            excused = not process.joined and any(self.history.hits(fault, process) for fault in self.history.faults)
+            self.require(excused, "Recover", f"{process} gave up: {error}")
+        finished = {process.rank for process, line in self.each("finished") if line["status"] == 0}
+        self.require(self.history.groups, "Recover", "no group ever ran")
+        for group in self.history.groups:
+            self.require(set(group) <= finished, "Recover", f"ranks {sorted(set(group) - finished)} did not finish")
+        for line in self.history.exits:
+            self.seen["exit statuses"] += line["expected"] is not None
+            self.require(line["expected"] in (None, line["status"]), "Exit status", line)
+
+
+def report(folders, spares, skew=0.0):
+    """Prints the verdict, and returns an exit status."""
+    verdict = Judge(History.load(folders, skew), spares).verdict()
+    print(*verdict["violations"][:40], json.dumps(verdict | {"violations": len(verdict["violations"])}), sep="\n")
+    return 1 if verdict["violations"] else 0
