@@ -19,4 +19,6 @@ target_link_libraries(audit_stencil_client PRIVATE audit_shared)
 # They hold the library to its 3 s, and read memory that failed processes may be writing.
 halyard_python_tests(audit audit_test.py ShortRun)
 halyard_python_tests(audit rare_calls_test.py RareCalls)
-set_tests_properties(audit.ShortRun audit.RareCalls PROPERTIES RUN_SERIAL ON LABELS unsanitized SKIP_RETURN_CODE 77)
+halyard_python_tests(audit stencil_test.py Stencil)
+set_tests_properties(audit.ShortRun audit.RareCalls audit.Stencil
+                     PROPERTIES RUN_SERIAL ON LABELS unsanitized SKIP_RETURN_CODE 77)

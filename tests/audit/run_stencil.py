@@ -35,6 +35,7 @@ def parser_for():
     parser.add_argument("--hosts", type=int, default=6)
     parser.add_argument("--ranks-per-host", type=int, default=2)
     parser.add_argument("--spares", type=int, default=2)
+    parser.add_argument("--restarts", type=int, default=10000)
     parser.add_argument("--max-guests", type=int)
     parser.add_argument("--compress", nargs="+", default=["on"], help="HALYARD_COMPRESS, for the machines in turn")
     parser.add_argument("--disks", help="where the machines' working directories are, if not among the records")
@@ -77,12 +78,16 @@ def on_this_machine(options):
 class LocalJob:
     def __init__(self, options):
         os.environ["HALYARD_SECRET"] = secrets.token_hex(16)
-        machines = [Machine() for _ in range(options.hosts + options.spares)]
+        self.machines = machines = [Machine() for _ in range(options.hosts + options.spares)]
         for machine in machines:
             machine.add_firewall(options.loss)
         addresses = [machine.address for machine in machines]
         self.operators = [Operator(options, number, addresses, each.enter) for number, each in enumerate(machines)]
         self.options, self.tail = options, records.Tail(options.records)
+
+    def close(self):
+        for machine in self.machines:
+            machine.remove()
 
     def everywhere(self, act):
         with ThreadPoolExecutor(len(self.operators)) as pool:

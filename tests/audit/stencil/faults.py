@@ -185,7 +185,7 @@ class Part:
 
     @lasts(13)
     def lose_three(self):
-        """This may be more than a checkpoint in memory survives."""
+        """This may be more than the level names, so it needs a shared directory, or start_again=1 and none."""
         self._lose("three lost hosts", self.victims[:3], 7)
 
     @lasts(23)

@@ -30,9 +30,6 @@ class Epoch:
     def all(self, kind):
         return [event for share in self.shares for event in share.all(kind)]
 
-    def machine_of(self, rank):
-        return next((share.process.machine for share in self.shares if share.process.rank == rank), None)
-
 
 def shares_of(process):
     starts = [place for place, event in enumerate(process.events) if event["event"] == "restored"]
@@ -69,6 +66,14 @@ class History:
     def _replaced(self, process):
         successor = self.successor(process)
         return successor.joined["at"] if successor else math.inf
+
+    def replaced_at(self, process):
+        return self._lives[process][1]
+
+    def was_a_guest(self, process):
+        """It came to a machine that ran another index's ranks. Guests are moved on when their index has a holder."""
+        return any(other.machine == process.machine and other.joined["host"] != process.joined["host"]
+                   and other.started < process.started < other.events[-1]["at"] for other in self.members)
 
     def hits(self, fault, process):
         born, replaced = self._lives[process]

@@ -9,7 +9,7 @@ from stencil.history import LINGER, History
 ANSWER = 3.0
 HEALTHY_GAP = 5.0  # the longest that a group on healthy hosts may stand still, though it has lost a process
 RECOVERY_GAP = 15.0  # the same from the end of any other fault; it allows for the 10 s before there are guests
-PEER_FAILED, RECOVERING, NO_MAJORITY = 1, 7, 5
+PEER_FAILED = 1
 START, MEMORY, DIRECTORY, LOST = range(4)
 
 
@@ -80,9 +80,11 @@ class Judge:
 
     def within_level(self, group, save, end):
         """Whether the processes lost since the save began are few enough. A drained host counts as lost too."""
-        faults = self.history.harm(group, save["at"], end)
+        faults = self.history.harm(group, 0, end)
         lost = {process for process in self.history.members if process.group == group
-                and any(self.history.hits(fault, process) for fault in faults)}
+                and self.history.replaced_at(process) > save["at"] and process.started < end
+                and any(self.history.hits(fault, process) for fault in faults
+                        if fault["until"] + LINGER > save["at"] or fault["fails"] != "any")}
         return (len({process.machine for process in lost}) <= save["hosts_lost"]
                 or len({process.rank for process in lost}) <= save["ranks_lost"])
 
@@ -122,7 +124,8 @@ class Judge:
 
     def drains(self):
         for group, before, after in self.successive_epochs():
-            faults = self.history.harm(group, before.began, after.began)
+            faults = [fault for fault in self.history.harm(group, before.began, after.began)
+                      if fault["at"] > before.began or fault["fails"] in ("any", "moved")]
             if faults and all(fault["fails"] == "moved" for fault in faults):
                 self.seen["resumptions after a drain"] += 1
                 begun = max([line["begun"] for line in before.all("stopped")]
@@ -145,26 +148,26 @@ class Judge:
 
     def answers(self):
         for fault in (fault for fault in self.history.faults if fault["fails"] == "all"):
-            start = fault["at"]
-            for group, epoch in self.epochs():
-                if not epoch.began < start or not any(self.history.hits(fault, s.process) for s in epoch.shares):
-                    continue
-                for share in epoch.shares:
-                    self.answer(fault, group, share)
+            for epochs in self.history.groups.values():
+                for epoch in [epoch for epoch in epochs if epoch.began < fault["at"]][-1:]:
+                    if any(self.history.hits(fault, share.process) for share in epoch.shares):
+                        for share in epoch.shares:
+                            self.answer(fault, share)
 
-    def answer(self, fault, group, share):
-        start, stretches = fault["at"], share.all("stepped")
+    def answer(self, fault, share):
+        """It is owed to each member that was at work, and was not itself killed, stopped or moved."""
+        start, process = fault["at"], share.process
         told = min((line["at"] for line in share.all("told")), default=math.inf)
-        own = [other for other in self.history.faults if self.history.hits(other, share.process)
-               and other["at"] < start + ANSWER and other["until"] > share.restored["at"] and other["at"] < told]
-        running = share.all("running")[0]["at"] < start < told + self.history.skew
-        if not running or share.process.events[-1]["event"] == "finished" and told == math.inf and (
-                stretches[-1]["at"] < start) or not all(other.get("cut") for other in own):
+        own = [other for other in self.history.faults if self.history.hits(other, process)
+               and other["at"] < min(start + ANSWER, told) and other["until"] > share.restored["at"]]
+        at_work = share.all("running")[0]["at"] < start < told
+        moved = told == math.inf and self.history.was_a_guest(process) and process.events[-1]["at"] < start
+        if not at_work or moved or not all(other.get("cut") for other in own):
             return
         start = max([start] + [other["at"] for other in own])
         self.measure("answer when cut off" if own else "answer", told - start)
         self.require(told <= start + ANSWER + self.history.skew, "Answer",
-                     f"{share.process} was told {told - start:.2f} s after {fault}")
+                     f"{process} was told {told - start:.2f} s after {fault}")
 
     def disturbances(self):
         """Each error, and each lost process, must be explained by a fault in its own group."""
@@ -178,12 +181,8 @@ class Judge:
                 last = process.events[-1]["at"]
                 self.require(any(self.history.hits(fault, process) and fault["fails"] != "none"
                                  and last <= fault["until"] + 2 * LINGER + (60 if fault["fails"] == "all" else 0)
-                                 for fault in self.history.faults) or self.was_a_guest(process), "No false failure",
-                             f"{process} on machine {process.machine} ended with {process.events[-2:]}")
-
-    def was_a_guest(self, process):
-        """Guests move on when their index has a holder again."""
-        return any(line["host"] != process.joined["host"] for line in process.all("restored"))
+                                 for fault in self.history.faults) or self.history.was_a_guest(process),
+                             "No false failure", f"{process} on machine {process.machine} ended with {process.events[-2:]}")
 
     def stalls(self):
         for group, epochs in self.history.groups.items():

@@ -22,8 +22,8 @@ class Operator:
         self.disk.mkdir(parents=True, exist_ok=True)
         self.usual_index = number if number < options.hosts else None
         self.job, self.launcher, self.blocked = options.first_job, None, []
-        for rule in ("add pref 100 lookup local", "del pref 0"):  # so that a rule can come before local delivery
-            self.run("ip", "rule", *rule.split())
+        if self.run("ip", "rule").stdout.startswith("0:"):  # make room for rules that come before local delivery
+            self.run("ip", "-batch", "-", input="rule add pref 100 lookup local\nrule del pref 0\n", check=True)
 
     def run(self, *command, **more):
         return subprocess.run([*self.enter, *map(str, command)], capture_output=True, text=True, **more)
@@ -40,8 +40,8 @@ class Operator:
         rendezvous = ",".join(f"{address}:{options.port}" for address in self.addresses[:RENDEZVOUS_HOSTS])
         guests = [] if options.max_guests is None else ["--max-guests", options.max_guests]
         command = [*self.enter, options.halyard, "run", "-n", options.hosts * options.ranks_per_host,
-                   "--hosts", options.hosts, *role, "--rendezvous", rendezvous, "--restarts", 10000, *guests, "--",
-                   *options.client.split(), self.folder, *options.arguments]
+                   "--hosts", options.hosts, *role, "--rendezvous", rendezvous, "--restarts", options.restarts,
+                   *guests, "--", *options.client.split(), self.folder, *options.arguments]
         self.log = self.folder / f"machine{self.number}.log"
         with open(self.log, "a") as log:
             print(f"--- started at {time.time():.2f} with {role}", file=log)
@@ -73,6 +73,7 @@ class Operator:
     def block(self, machines):
         """Silently drops what comes from these machines."""
         rules = [f"pref 10 iif {self.options.interface} from {self.addresses[other]} blackhole" for other in machines]
+        rules = [rule for rule in rules if rule not in self.blocked]
         self.blocked += rules
         self.run("ip", "-batch", "-", input="".join(f"rule add {rule}\n" for rule in rules), check=True)
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <functional>
 #include <numeric>
 
@@ -105,8 +106,9 @@ uint64_t Field::wrong_bytes(uint64_t step) {
 }
 
 uint64_t Field::digest(uint64_t start) const {
-  const size_t bytes = own_.back().offset + value_bytes_ - own_.front().offset;
-  for (const Array& array : levels_) start = digest_of(&array[own_.front().offset], bytes, start);
+  for (const Array& array : levels_) {
+    for (const Value& value : own_) start = (std::rotl(start, 23) ^ load(&array[value.offset], value_bytes_)) * 31;
+  }
   return start;
 }
 

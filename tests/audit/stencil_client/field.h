@@ -30,7 +30,7 @@ class Field {
   uint64_t wrong_bytes(uint64_t step);
   size_t ghost_values() const { return ghosts_.size(); }
 
-  // It covers every level, from the first of the block's own cells to the last.
+  // It covers the block's own cells in every level.
   uint64_t digest(uint64_t start) const;
   void spoil();
 

@@ -21,15 +21,23 @@ uint64_t real_bits(size_t bytes, uint64_t series, uint64_t place, Moment moment)
 
 inline uint64_t digest_of(const void* memory, size_t bytes, uint64_t start) { return mix(digest(memory, bytes), start); }
 
-// Writes the low bytes of `bits`.
-inline void store(void* memory, size_t bytes, uint64_t bits) {
+// Copies one value. The usual sizes are constants, for speed.
+inline void copy_value(void* to, const void* from, size_t bytes) {
   if (bytes == 8) {
-    std::memcpy(memory, &bits, 8);
+    std::memcpy(to, from, 8);
   } else if (bytes == 4) {
-    std::memcpy(memory, &bits, 4);
+    std::memcpy(to, from, 4);
   } else {
-    std::memcpy(memory, &bits, bytes);
+    std::memcpy(to, from, bytes);
   }
+}
+
+inline void store(void* memory, size_t bytes, uint64_t bits) { copy_value(memory, &bits, bytes); }
+
+inline uint64_t load(const void* memory, size_t bytes) {
+  uint64_t bits = 0;
+  copy_value(&bits, memory, bytes);
+  return bits;
 }
 
 // While it lives, the thread has one of the rounding modes, and may flush subnormals or trap on invalid operations.
