@@ -67,8 +67,9 @@ class Faults:
         return self._random.choice([self._random.uniform(2.02, 2.8)] * 3 + [4])
 
     def _cut(self, kind, host, fails, seconds, incoming, outgoing, others=()):
-        with self._noted(kind, self._job.ranks_on(host, *others), fails, cut=True):
+        with self._noted(kind, self._job.ranks_on(host, *others), fails, cut=True) as fault:
             self._job.machines[host].filter(incoming, outgoing)
+            fault["in_place"] = time.time()  # never judged, but it shows when the harness itself was slow
             time.sleep(seconds)
             self._job.machines[host].filter()
 
@@ -231,10 +232,11 @@ class Faults:
     def split(self):
         """Two hosts hear each other, and nobody else."""
         hosts = self._random.sample(range(self._job.options.hosts), 2)
-        with self._noted("split", self._job.ranks_on(*hosts), "all", cut=True):
+        with self._noted("split", self._job.ranks_on(*hosts), "all", cut=True) as fault:
             for host, other in (hosts, reversed(hosts)):
                 address = self._job.machines[other].address
                 self._job.machines[host].filter(f"ip saddr != {address} drop", f"ip daddr != {address} drop")
+            fault["in_place"] = time.time()
             time.sleep(self._random.uniform(3.5, 6))
             for host in hosts:
                 self._job.machines[host].filter()

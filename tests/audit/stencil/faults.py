@@ -50,8 +50,9 @@ class Part:
             self.me.block([] if is_heard else side)
             sleep_until(until)
             return self.me.heal()
-        with self.me.noted(kind, fails, cut=True, at=until - seconds):
+        with self.me.noted(kind, fails, cut=True, at=until - seconds) as fault:
             self.me.block([] if hears else set(self.victims) - set(side))
+            fault["in_place"] = time.time()
             sleep_until(until)
             self.me.heal()
 

@@ -78,7 +78,7 @@ class History:
     def hits(self, fault, process):
         born, replaced = self._lives[process]
         return (fault["machine"] == process.machine and (fault["whole"] or process.rank in fault["ranks"])
-                and born <= fault["until"] + 0.5 and fault["at"] <= replaced)  # its first record may come late
+                and born <= fault["until"] and fault["at"] <= replaced)
 
     def _find_groups_hit(self, fault):
         def groups_on(machine):

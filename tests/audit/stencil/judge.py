@@ -79,12 +79,9 @@ class Judge:
                              f"epoch {epoch.number} began with a state that was never computed")
 
     def within_level(self, group, save, end):
-        """Whether the processes lost since the save began are few enough. A drained host counts as lost too."""
-        faults = self.history.harm(group, 0, end)
-        lost = {process for process in self.history.members if process.group == group
-                and self.history.replaced_at(process) > save["at"] and process.started < end
-                and any(self.history.hits(fault, process) for fault in faults
-                        if fault["until"] + LINGER > save["at"] or fault["fails"] != "any")}
+        """Whether the processes that were replaced between the save and `end` are few enough."""
+        lost = [process for process in self.history.members
+                if process.group == group and save["at"] < self.history.replaced_at(process) <= end]
         return (len({process.machine for process in lost}) <= save["hosts_lost"]
                 or len({process.rank for process in lost}) <= save["ranks_lost"])
 
@@ -180,7 +177,7 @@ class Judge:
             if not process.first("finished"):
                 last = process.events[-1]["at"]
                 self.require(any(self.history.hits(fault, process) and fault["fails"] != "none"
-                                 and last <= fault["until"] + 2 * LINGER + (60 if fault["fails"] == "all" else 0)
+                                 and last <= fault["until"] + 2 * LINGER
                                  for fault in self.history.faults) or self.history.was_a_guest(process),
                              "No false failure", f"{process} on machine {process.machine} ended with {process.events[-2:]}")
 

@@ -15,7 +15,9 @@ constexpr std::array kRingDistances{1, -1, 3, -3};  // by tag; a tag and its opp
 
 size_t real_bytes(int tag) { return tag < 2 ? 4 : 8; }
 // A few members send much more than the rest.
-size_t strip_bytes(int sender, int tag) { return real_bytes(tag) * (sender % 5 == 0 ? 4099 : 600 + 37 * (sender % 7) + tag); }
+size_t strip_bytes(int sender, int tag) {
+  return real_bytes(tag) * (sender % 5 == 0 ? 4099 : 600 + 37 * (sender % 7) + tag);
+}
 
 }  // namespace
 

@@ -148,7 +148,8 @@ class Client {
     recorder_.note("stepped",
                    R"("steps":%)" PRIu64 R"(,"began":%.4f,"sent":%u,"got":%u,"exchanges":%)" PRIu64
                    R"(,"values":%)" PRIu64 R"(,"codec":%s)",
-                   steps_begun_, began, totals.sent, totals.got, totals.exchanges, totals.values, listed(codec).c_str());
+                   steps_begun_, began, totals.sent, totals.got, totals.exchanges, totals.values,
+                   listed(codec).c_str());
     int stop = asked_to_stop || enough ? 1 : 0;
     must(halyard_allreduce(group_, &stop, &stop, 1, HALYARD_INT32, HALYARD_MAX));
     return stop != 0;

@@ -49,12 +49,14 @@ uint64_t wave_bits(size_t bytes, uint64_t index) {
   static const std::vector<double> wave = make_wave();
   const auto bits = std::bit_cast<uint64_t>(wave[index % kWaveLength]);
   if (bytes == 8 || bits == 0) return bits;
-  return (bits >> 63 << 31) | ((((bits & kDouble.exponent) >> 52) - 1023 + 127) << 23) | (bits & kDouble.fraction) >> 29;
+  return (bits >> 63 << 31) | ((((bits & kDouble.exponent) >> 52) - 1023 + 127) << 23) |
+         (bits & kDouble.fraction) >> 29;
 }
 
 // The wave times the largest power of two that keeps it finite, or times so small a one that it is subnormal.
 uint64_t scaled(const Format& format, uint64_t bits, bool up) {
-  const uint64_t unit = format.fraction + 1, bias = format.exponent / unit / 2, exponent = (bits & format.exponent) / unit;
+  const uint64_t unit = format.fraction + 1, bias = format.exponent / unit / 2,
+                 exponent = (bits & format.exponent) / unit;
   if (up) return (bits & ~format.exponent) | std::min(exponent + bias, 2 * bias) * unit;
   return (bits & format.sign) | ((bits & format.fraction) | unit) >> std::min<uint64_t>(bias + 1 - exponent, 63);
 }

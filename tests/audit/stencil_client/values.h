@@ -19,7 +19,9 @@ struct Moment {
 // subnormals among it, becomes subnormal or nearly overflows as a whole, or gives way to noise or zeros.
 uint64_t real_bits(size_t bytes, uint64_t series, uint64_t place, Moment moment);
 
-inline uint64_t digest_of(const void* memory, size_t bytes, uint64_t start) { return mix(digest(memory, bytes), start); }
+inline uint64_t digest_of(const void* memory, size_t bytes, uint64_t start) {
+  return mix(digest(memory, bytes), start);
+}
 
 // Copies one value. The usual sizes are constants, for speed.
 inline void copy_value(void* to, const void* from, size_t bytes) {
