@@ -11,6 +11,7 @@ namespace halyard::checkpoint {
 Checkpoint::Poll::Poll(std::shared_ptr<Session> session, const Words& mine)
     : words(mine), task(std::move(session), "halyard-poll", [this](Messenger& messenger) {
         messenger.maximum(Topic::kPoll, words);
+        took = now() - began;
       }) {}
 
 Checkpoint::Checkpoint(Group& group, Options options)
@@ -231,6 +232,7 @@ void Checkpoint::start_poll(uint64_t step) {
 std::optional<Checkpoint::Poll::Words> Checkpoint::finish_poll() {
   if (!poll_) return std::nullopt;
   poll_->task.wait();
+  schedule_.on_poll_ended(poll_->took);
   const Poll::Words words = std::exchange(poll_, nullptr)->words;
   if (!words.position.holds())
     fail(HALYARD_MISMATCH, "the members are out of step: each must call halyard_checkpoint_step for the same steps");

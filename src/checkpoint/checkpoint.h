@@ -60,6 +60,8 @@ class Checkpoint {
     Poll(std::shared_ptr<Session> session, const Words& mine);
 
     Words words;
+    const Time began = now();
+    Duration took{};
     BackgroundTask task;
   };
 

@@ -1,5 +1,6 @@
 #include "checkpoint/schedule.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace halyard::checkpoint {
@@ -30,7 +31,10 @@ bool Schedule::on_poll(const Timings* merged, Time now) {
   if (merged) {
     // The merged timings are one poll old, so the length of a poll is added.
     is_due = Duration(merged->since_save + poll_steps_ * merged->step) >= choose_interval(*merged, assumed_);
-    const uint64_t fitting = merged->step == 0 ? 1 : kPollPeriod.count() / merged->step;
+    // A poll that outlasts its period delays the steps. Slower steps would then mean fewer of them between polls, until
+    // every step waited for one.
+    const Duration period = std::clamp(kPollPeriodInPolls * Duration(merged->poll), kPollPeriod, kLongestPollPeriod);
+    const uint64_t fitting = merged->step == 0 ? 1 : period.count() / merged->step;
     poll_steps_ = std::clamp<uint64_t>(fitting, 1, poll_steps_ * kMaxPollGrowth);
   }
   next_poll_ = steps_ + poll_steps_;

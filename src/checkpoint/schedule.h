@@ -12,6 +12,7 @@ namespace halyard::checkpoint {
 // What a member has measured, in nanoseconds. Members merge these by taking the maximum of each field.
 struct Timings {
   uint64_t step = 0;        // of one step, lately
+  uint64_t poll = 0;        // from the start of the latest poll until its result came
   uint64_t cost = 0;        // by which a checkpoint delays the program; 0 until one has been measured
   uint64_t samples = 0;     // how many measurements `cost` is the average of
   uint64_t save = 0;        // from the start of the latest checkpoint until it was saved
@@ -38,6 +39,8 @@ class Schedule {
   uint64_t steps() const { return steps_; }
   // Takes the result of the poll before, if there was one, and returns whether it makes a checkpoint due.
   bool on_poll(const Timings* merged, Time now);
+
+  void on_poll_ended(Duration took) { timings_.poll = took.count(); }
 
   void on_save_began(Time now);
   // `processor_time` is what the copy and the background thread took.

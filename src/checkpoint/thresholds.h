@@ -38,6 +38,10 @@ constexpr Duration kRebuildHeadStart = 500ms;
 // How often the members agree on whether to save. Each agreement has this long to cross the group before it delays a
 // step, and a drain waits for at most two of them.
 constexpr Duration kPollPeriod = 250ms;
+// In a large or crowded job an agreement takes longer, and the period is this many times what the latest one took. The
+// limit leaves a drain most of a preemption notice for its save.
+constexpr int kPollPeriodInPolls = 2;
+constexpr Duration kLongestPollPeriod = 4s;
 // The factor by which the number of steps between two agreements may grow, in case the first steps are unusually quick.
 constexpr uint64_t kMaxPollGrowth = 4;
 

@@ -21,6 +21,9 @@ class Simulation {
       if (time >= saved_at_) schedule.on_saved(1us, time), saved_at_ = kNever;
       if (!polls) continue;
       ++polls_made;
+      time = std::max(time, poll_ends_);
+      if (poll_) schedule.on_poll_ended(poll_time);
+      poll_ends_ = time + poll_time;
       if (schedule.on_poll(poll_ ? &*poll_ : nullptr, time) && saved_at_ == kNever) {
         schedule.on_save_began(time);
         ++saves;
@@ -33,6 +36,7 @@ class Simulation {
 
   Schedule schedule{600s};
   Time time{};
+  Duration poll_time{};
   int saves = 0;
   int polls_made = 0;
 
@@ -40,6 +44,7 @@ class Simulation {
   const Duration step_;
   const Duration cost_;
   Time saved_at_ = kNever;
+  Time poll_ends_{};
   std::optional<Timings> poll_;
 };
 
@@ -60,6 +65,13 @@ TEST(Schedule, SavesMoreOftenWhenFailuresComeMoreOften) {
   EXPECT_NEAR(interval(0), 6, 0.01);
   EXPECT_NEAR(interval(1), 6, 0.01);
   EXPECT_NEAR(interval(10), 1.98, 0.01);
+}
+
+TEST(Schedule, PollsThatAreSlowToCrossTheGroupDoNotSetThePace) {
+  Simulation simulation(20ms, 1ms);
+  simulation.poll_time = 400ms;
+  simulation.run_for(100s);
+  EXPECT_GT(simulation.schedule.steps(), 4800);  // of 5,000
 }
 
 TEST(Schedule, PollsAFewTimesASecondWhateverAStepTakes) {
