@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collective/grace_period.h"
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
@@ -27,6 +28,11 @@ void Agreement::maximum_of_each(std::span<uint64_t> words) { reduce(words, HALYA
 
 void Agreement::merge_bits(std::span<uint64_t> words) { reduce(words, HALYARD_SUM); }
 
+// The barrier may fail because of such an exit, but by then every member has entered it.
+void Agreement::wait_until_all_know() {
+  completes_without_failure([&] { barrier(group_); });
+}
+
 void Agreement::reduce(std::span<uint64_t> words, halyard_reduction reduction) {
   std::vector<uint64_t> with_error(words.begin(), words.end());
   with_error.push_back(error_.has_value());
@@ -49,6 +55,7 @@ void Agreement::throw_everywhere() {
     std::string_view(error_->what()).copy(shared.message.data(), shared.message.size() - 1);
   }
   broadcast(group_, writable_bytes_of(shared), root);
+  wait_until_all_know();
   const Rank rank = group_.members().rank_of(root);
   throw Error(shared.status, fmt::format("at rank {}, {}", rank, shared.message.data()),
               {rank, group_.agent().view().peer_status(rank).incarnation});

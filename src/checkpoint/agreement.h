@@ -21,6 +21,9 @@ class Agreement {
   void maximum_of_each(std::span<uint64_t> words);
   // For words of which no two members set the same bit.
   void merge_bits(std::span<uint64_t> words);
+  // Call it before a result that is likely to make the program exit. A member that exited at once could otherwise take
+  // the result with it, and the rest would report only that exit.
+  void wait_until_all_know();
 
  private:
   void reduce(std::span<uint64_t> words, halyard_reduction reduction);

@@ -81,6 +81,7 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
 
   agreement_.attempt([&] { apply(origin); });
   agreement_.maximum_of_each({});
+  if (origin == HALYARD_ORIGIN_LOST) agreement_.wait_until_all_know();
   store_.history.has_restored = 1;
   return {origin, summary.timings};
 }
@@ -118,6 +119,7 @@ void Restore::fail_different_options(uint64_t greatest) {
   std::array<uint64_t, 2> ranks{};
   ranks[digest_of(store_.options) == greatest] = group_.agent().self().rank;
   agreement_.maximum(ranks);
+  agreement_.wait_until_all_know();
   const auto [low, high] = std::minmax(ranks[0], ranks[1]);
   fail(HALYARD_MISMATCH,
        "ranks {} and {} gave halyard_checkpoint_create different descriptions or options; here it is '{}'", low, high,

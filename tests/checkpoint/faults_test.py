@@ -304,6 +304,15 @@ class Directories(Test):
                 self.assertRegex(error, rf"\[ranks disagree\] .*{self.saved}/\S+\.ckpt .*{re.escape(words)}")
         self.assertEqual({path: path.read_bytes() for path in self.saved.glob("*/*.ckpt")}, before)
 
+    def test_every_member_learns_why_a_restore_is_refused_though_the_first_to_know_exits_at_once(self):
+        self.resumed()
+        hasty = {"exit_at_once": 1, "environment": {"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=30ms"}}
+        for error in self.run_to(35, description="another", **hasty).fail():
+            self.assertIn("this run is of 'another'", error)
+        self.file(1, 30).unlink()
+        self.file(3, 20).unlink()
+        self.assertEqual({error.split("]")[0] for error in self.run_to(35, **hasty).fail()}, {"[no checkpoint"})
+
     def test_a_directory_that_cannot_be_made_is_an_error_everywhere(self):
         self.saved.parent.write_text("a file")
         for error in self.run_to(35).fail():

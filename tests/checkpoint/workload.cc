@@ -218,6 +218,7 @@ int main(int argc, char** argv) {
     std::printf("%d done\n", rank);
   else
     std::printf("%d error [%s] %s\n", rank, halyard_status_name(status), halyard_last_error()->message);
+  if (status != HALYARD_OK && text("exit_at_once")) std::_Exit(1);
   halyard_finalize();
   return status != HALYARD_OK;
 }
