@@ -82,7 +82,8 @@ class Cases:
         job.everywhere(lambda me: me.await_exit("a launcher", None, run_stencil.WAIT_SECONDS))
         job.close()
         history = History.load([job.options.records])
-        self.violations += [f"{text} ({name})" for text in Judge(history).verdict(only_data=True)["violations"]]
+        judge = Judge(history)
+        self.violations += [f"{text} ({name})" for text in judge.verdict(judge.exit_statuses)["violations"]]
         outcomes = [process.first("restored")["step"] if process.first("restored") else
                     STATUSES.get((process.first("gave up") or {}).get("status")) for process in history.processes]
         self.require(len(set(outcomes)) == 1 and outcomes[0] in allowed, name, f"{outcomes}, and not one of {allowed}")
@@ -205,7 +206,7 @@ class Cases:
 
     def judge_full_disk(self, history):
         judge = Judge(history)
-        self.violations += judge.verdict(only_data=True)["violations"]
+        self.violations += judge.verdict(judge.saved)["violations"]
         for _, before, after in judge.successive_epochs():
             self.require(after.restored["step"] >= max(line["step"] for line in before.all("saved")), "a full disk",
                          "the checkpoint in memory was lost")

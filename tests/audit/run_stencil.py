@@ -6,6 +6,7 @@ judge    judges the records, gathered under one folder.
 
 The first two need root. HALYARD_* settings are passed on."""
 import argparse
+import itertools
 import os
 import pathlib
 import random
@@ -20,7 +21,7 @@ from harness import Machine, TimedOut, enter_private_namespaces, sleep_until, un
 from stencil import faults, judge
 from stencil.machine import Operator
 
-RARE = ["lose_three", "lose_for_long", "restart_job"]  # these need other options
+RARE = ["lose_three", "lose_for_long", "restart_job", "restart_job_after_zombie"]  # these need other options
 WAIT_SECONDS = 75  # longer than the start-up deadline, so that the library gives up first
 
 
@@ -42,6 +43,7 @@ def parser_for():
     parser.add_argument("--shared", action="store_true", help="they all have the same working directory")
     parser.add_argument("--kinds", nargs="*", choices=faults.SECONDS,
                         default=[kind for kind in faults.SECONDS if kind not in RARE])
+    parser.add_argument("--every-pair", action="store_true", help="first deal pair_stays_cut to each pair of hosts")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--loss", type=float, default=0.002, help="here: the share of packets that is dropped")
@@ -58,6 +60,8 @@ def parser_for():
 def plan(options):
     """Yields each fault's kind, its seed, and the machines in the order in which it picks them."""
     draws, machines = random.Random(options.seed), range(options.hosts + options.spares)
+    for pair in itertools.combinations(range(options.hosts * options.every_pair), 2):
+        yield "pair_stays_cut", draws.getrandbits(32), [*pair, *(other for other in machines if other not in pair)]
     for _ in range(options.rounds):
         for kind in draws.sample(options.kinds, len(options.kinds)):
             yield kind, draws.getrandbits(32), draws.sample(machines, len(machines))

@@ -2,8 +2,6 @@
 
 So a job on real machines needs nothing but a common clock."""
 import random
-import shutil
-import subprocess
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -58,8 +56,7 @@ class Part:
 
     def _come_back(self):
         """With its old command and an empty disk."""
-        if not self.me.options.shared:
-            shutil.rmtree(self.me.disk / "checkpoints", ignore_errors=True)
+        self.me.empty_disk()
         self.me.start(self.me.usual_index)
 
     def _lose(self, kind, side, seconds):
@@ -88,12 +85,7 @@ class Part:
         if (index := self.me.index()) is None:
             return
         with self.me.noted("drain", "moved"):
-            try:
-                status = self.me.run(self.me.options.halyard, "drain", index, "--pid", self.me.launcher.process.pid,
-                                     env=self.me.environment(), timeout=60).returncode
-            except subprocess.TimeoutExpired:
-                status = None
-            self.me.note_exit("halyard drain", status, 0 if calm else None)
+            status = self.me.drain(index, 0 if calm else None)
             self.me.await_exit("a drained launcher", 0 if status == 0 else None, 10)
         self._come_back()
 
@@ -184,6 +176,10 @@ class Part:
     def lose_two(self):
         self._lose("two lost hosts", self.victims[:2], 7)
 
+    @lasts(12)
+    def lose_with_a_spare(self):
+        self._lose("host lost with a spare", [self.victims[0], self.victims[-1]], 7)
+
     @lasts(13)
     def lose_three(self):
         """This may be more than the level names, so it needs a shared directory, or start_again=1 and none."""
@@ -228,6 +224,31 @@ class Part:
                 self.me.kill()
                 self._come_back()
 
+    @lasts(12)
+    def pause_launcher(self):
+        """Its ranks run on, and one of them is killed."""
+        if self.first:
+            with self.me.noted("paused launcher", "any"):
+                self.me.launcher.process.send_signal(SIGSTOP)
+                self._at(1)
+                self._kill("kill", *sorted(self.me.ranks())[:1])
+                self._at(self.draws.uniform(2, 7))
+                self.me.launcher.process.send_signal(SIGCONT)
+
+    @lasts(8)
+    def drain_from_afar(self):
+        index = self.draws.randrange(self.me.options.hosts)
+        if self.me.index() == index:
+            with self.me.noted("drain", "moved"):
+                self._at(0.3)
+                if self.first:
+                    self.me.drain(index, 0)
+                self.me.await_exit("a drained launcher", 0, 30)
+            self._come_back()
+        elif self.first:
+            self._at(0.3)
+            self.me.drain(index, 0)
+
     @lasts(7)
     def drain(self):
         if self.first:
@@ -259,16 +280,30 @@ class Part:
         self._at(self.draws.uniform(0, 0.6))
         self._lose("host lost in a drain", self.victims[1:2], 6)
 
-    @lasts(12)
-    def restart_job(self):
-        """It needs a directory. The machines come back under other indices, and one with an empty disk."""
-        hosts, index = self.me.options.hosts, self.me.index()
-        shuffled = self.draws.sample(range(hosts), hosts)
-        self._at(0.5)
+    def _restart_job(self, index):
+        """The machines come back under other indices, and one with an empty disk."""
+        shuffled = self.draws.sample(range(self.me.options.hosts), self.me.options.hosts)
         with self.me.noted("whole job killed", "job"):
             self.me.kill()
-            self._at(3)
-            if self.first and not self.me.options.shared:
-                shutil.rmtree(self.me.disk / "checkpoints", ignore_errors=True)
+            time.sleep(2.5)
+            if self.first:
+                self.me.empty_disk()
             self.me.job += 1
             self.me.start(None if index is None else shuffled[index])
+
+    @lasts(12)
+    def restart_job(self):
+        """It needs a directory, as does the next."""
+        index = self.me.index()
+        self._at(0.5)
+        self._restart_job(index)
+
+    @lasts(20)
+    def restart_job_after_zombie(self):
+        """A host that has been replaced wakes, perhaps in the middle of a write, just before the job is killed."""
+        if self.first:
+            self._pause("host's long pause", self.me.pids(), 7)
+        self._at(6.5)
+        index = None if self.first else self.me.index()
+        self._at(self.draws.uniform(7.1, 7.5))
+        self._restart_job(index)

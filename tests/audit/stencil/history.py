@@ -57,6 +57,12 @@ class History:
         exits = [line for lines in records.read(folders, ".exits") for line in lines]
         return cls(*records.load(folders), exits, skew)
 
+    def keep_only(self, ranks):
+        """Forgets the other groups."""
+        self.processes = [process for process in self.processes if process.rank in ranks]
+        self.members = [process for process in self.members if process.rank in ranks]
+        self.groups = {group: epochs for group, epochs in self.groups.items() if group[0] in ranks}
+
     def successor(self, process):
         """The next process to join with its rank."""
         return min((other for other in self.members if other.rank == process.rank and other is not process

@@ -18,11 +18,11 @@ class Judge:
         self.history, self.spares = history, spares
         self.violations, self.seen, self.worst = [], collections.Counter(), collections.defaultdict(float)
 
-    def verdict(self, only_data=False):
-        checks = [self.data, self.restores, self.holders]
-        checks += [] if only_data else [self.saved, self.drains, self.takeovers, self.answers, self.disturbances,
-                                        self.stalls, self.endings]
-        for check in checks:
+    def verdict(self, *checks):
+        """Judges the data, and then makes the checks that are given, or all the rest."""
+        for check in (self.data, self.restores, self.holders, *(checks or (
+                self.saved, self.drains, self.takeovers, self.answers, self.disturbances, self.stalls, self.endings,
+                self.exit_statuses))):
             check()
         faults = collections.Counter(kind for kind, _ in {(f["kind"], round(f["until"] / 2)) for f in self.history.faults})
         return {"ranks": sum(map(len, self.history.groups)), "faults": faults, "seen": self.seen,
@@ -209,6 +209,8 @@ class Judge:
         self.require(self.history.groups, "Recover", "no group ever ran")
         for group in self.history.groups:
             self.require(set(group) <= finished, "Recover", f"ranks {sorted(set(group) - finished)} did not finish")
+
+    def exit_statuses(self):
         for line in self.history.exits:
             self.seen["exit statuses"] += line["expected"] is not None
             self.require(line["expected"] in (None, line["status"]), "Exit status", line)

@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import pathlib
+import shutil
 import signal
 import subprocess
 import time
@@ -69,6 +70,20 @@ class Operator:
         send_signal(pids, signal.SIGSTOP)
         send_signal(pids, signal.SIGKILL)
         self.launcher.close()
+
+    def empty_disk(self):
+        if not self.options.shared:
+            shutil.rmtree(self.disk / "checkpoints", ignore_errors=True)
+
+    def drain(self, index, expected):
+        """Returns the command's exit status, or None if it hung."""
+        try:
+            status = self.run(self.options.halyard, "drain", index, "--pid", self.launcher.process.pid,
+                              env=self.environment(), timeout=60).returncode
+        except subprocess.TimeoutExpired:
+            status = None
+        self.note_exit("halyard drain", status, expected)
+        return status
 
     def block(self, machines):
         """Silently drops what comes from these machines."""
