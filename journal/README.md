@@ -11,6 +11,8 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [one-sequence](one-sequence.md) | How is a fragment applied once, and a fence kept, over several paths? |
 | [same-host-writes](same-host-writes.md) | On one host: a direct store, a ring or a socket? |
 | [one-estimator](one-estimator.md) | How does every loss timer follow from one estimate of round trip and loss? |
+| [packets-in-a-step](packets-in-a-step.md) | Which acknowledgements and probes cost the exchange its time, and how are they saved? |
+| [lossy-networks](lossy-networks.md) | How does the exchange compare with bare sockets at each packet size and loss rate? |
 | [network-modes](network-modes.md) | Which of the network's seventeen modes earn their place? |
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |

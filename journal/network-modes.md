@@ -35,6 +35,26 @@ That leaves eleven: the two states of loss, and 6, 7, 8, 9, 10a, 12, 15, 16 and 
 
 Of the states that said "the network is bad", four have become the one loss estimate, and two per link have become one. The mark of an overloaded link remains, since a full queue and random loss need opposite answers.
 
+## The eleven again, on sixteen machines
+
+Single runs vary too much to show 3%. So at 1% loss and an MTU of 60,000 we made 32 runs, with each switch off in half of them. Their mean was 105 steps a second, and an effect's standard error is 4,
+since one run stalled. The switches are in commit `6fa2577`.
+
+| Switched off | The change in steps a second | Decision |
+|---|---|---|
+| Early probes under loss | From 99 to 87, and the p99 from 34 ms to 52, in three runs apart | Kept |
+| The short retransmit timeout | From 107 to 105, in four runs apart | Kept, as one mode with BBR |
+| BBR under heavy loss | −2 | Kept: it doubles the rate at an MTU of 1,500 |
+| 6. Hedging | From 99 to 97, and the p99 from 34 ms to 42, in three runs apart | Kept: it mends a dead path |
+| 7. A new connection | −7.5, and the two slowest runs | Kept |
+| 8, 10a, 12 and 15 together, none of which this job uses | −1 | 8 and 15 mend faults. 10a and 12 are kept for their gains on one machine, above. |
+| 9. Halving | −6; at 0.1% loss, from 119 to 107 | Kept |
+| 16. Batched sends | +2; but on 1-core machines with 64-byte strips, from 243 to 226 | Kept |
+| 17. Direct placement | −2.5 | Kept, for its gain on one machine |
+
+**So none was removed, and the aim of half is missed.** Two special cases went: a dead path no longer counts as loss, and loss no longer shortens the hand-off delay by itself.
+Two modes came: [delaying a read](packets-in-a-step.md) until its burst is whole, which gains 6% at an MTU of 9,000, and strips that take two paths in turn. That makes thirteen.
+
 ## Wrong guesses
 
 - That the peek was dead weight. A disturbed series showed no gain, and a quiet one showed 3 to 6% in each of three scenarios.

@@ -1,5 +1,7 @@
 # One estimate of round trip and loss
 
+[Later work](packets-in-a-step.md) traced the misses below, lengthened the timeout for short fragments, and stopped counting a dead path as loss. [The latest results](lossy-networks.md) replace those here.
+
 ## The problem
 
 On sixteen machines at 1% loss the exchange made 0.82x to 0.88x the rate of bare sockets, with twice their p99. After 2,000 steps of warm-up most of that

@@ -6,7 +6,7 @@ After [one estimator](one-estimator.md), 64 ranks on sixteen 2-core machines mad
 On these machines a tunnel carries every packet on the ranks' own cores, and processor time is rationed. So a packet costs time, however small it is.
 
 Figures are steps a second, with compression off, as medians of three to five runs in shuffled order. The machines slowed by a fifth during the hour, so compare only within a table.
-Every run is in [bench/results/packets.jsonl](../bench/results/packets.jsonl). [The results](lossy-networks.md) are apart.
+The machine that held these runs' records was taken back, so only the summaries here remain. Packets are that machine's. [The final results](lossy-networks.md) are apart.
 
 ## MTU 9,000: each read sends an acknowledgement
 
@@ -82,7 +82,7 @@ The reports and the unanswered probe are in commit `6fa2577`, moved there from t
 
 ## A stall was taken for loss
 
-One clean run in three sent 1,700 probes and not 10. A machine that has stalled answers all its probes at once, and the answer on one path comes first. The other path then looked dead, which raised the loss estimate of that
+Some clean runs sent 1,700 probes and not 10. A machine that has stalled answers all its probes at once, and the answer on one path comes first. The other path then looked dead, which raised the loss estimate of that
 process and of those up to three hops away, for 3 s. We first made that warning local: a frame said that its sender suspected a path, which shortened the timeout of that one link.
 But strips now take two paths in turn, so the two ends meet a dead path one after the other, and on a busy machine `black-hole` failed three times in seven, with steps of 140 ms.
 Now a frame asks the peer to use the path that it came on, and the second end needs no timeout at all. Its slowest steps were then 70 to 98 ms in five runs, and those of the code before this work 72 to 100.
