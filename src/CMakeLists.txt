@@ -6,7 +6,15 @@ file(GLOB inner_sources CONFIGURE_DEPENDS ${inner_layers})
 
 add_library(halyard_objects OBJECT ${inner_sources})
 target_include_directories(halyard_objects PUBLIC ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/include)
-target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL HALYARD_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(halyard_objects PUBLIC HALYARD_VERSION="${PROJECT_VERSION}")
+# The thread sanitizer checks unaligned accesses byte by byte, and hashes and a grid's short copies consist of those. The
+# system's xxHash is not instrumented.
+if(HALYARD_SANITIZE STREQUAL thread)
+  target_link_libraries(halyard_objects PUBLIC xxhash)
+  set_source_files_properties(halo/box_copy.cc PROPERTIES SKIP_PRECOMPILE_HEADERS ON COMPILE_OPTIONS -fno-sanitize=thread)
+else()
+  target_compile_definitions(halyard_objects PUBLIC XXH_INLINE_ALL)
+endif()
 target_link_libraries(halyard_objects PUBLIC fmt::fmt PkgConfig::isal PkgConfig::sodium Threads::Threads ${CMAKE_DL_LIBS})
 halyard_precompile_headers(halyard_objects fmt/core.h)
 

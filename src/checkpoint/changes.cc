@@ -6,9 +6,19 @@
 #include "base/assert.h"
 
 namespace halyard::checkpoint {
+namespace {
 
-// A parity byte depends on the byte at the same offset in every data shard. The comparison of a block that has changed
-// usually ends within its first bytes.
+// A block that has changed usually differs within its first bytes. A sanitizer checks all that memcmp is given, however
+// soon it stops, so those are compared first.
+bool differ(ByteView one, ByteView other) {
+  const size_t head = std::min(one.size(), kChangeHeadBytes);
+  return std::memcmp(one.data(), other.data(), head) != 0 ||
+         std::memcmp(one.data() + head, other.data() + head, one.size() - head) != 0;
+}
+
+}  // namespace
+
+// A parity byte depends on the byte at the same offset in every data shard.
 std::vector<ByteRange> changed_ranges(const ErasureCode& code, int index, size_t shard_bytes, ByteView before,
                                       ByteView now) {
   HALYARD_ASSERT(before.size() == now.size() && code.data * shard_bytes <= now.size());
@@ -19,7 +29,7 @@ std::vector<ByteRange> changed_ranges(const ErasureCode& code, int index, size_t
     const size_t bytes = std::min(kChangeBlockBytes, shard_bytes - offset);
     bool has_changed = false;
     for (int shard = first; shard < end && !has_changed; ++shard)
-      has_changed = std::memcmp(&before[shard * shard_bytes + offset], &now[shard * shard_bytes + offset], bytes) != 0;
+      has_changed = differ(before.subspan(shard * shard_bytes + offset, bytes), now.subspan(shard * shard_bytes + offset, bytes));
     if (!has_changed) continue;
     if (ranges.empty() || ranges.back().offset + ranges.back().bytes != offset) ranges.push_back({offset, 0});
     ranges.back().bytes += bytes;

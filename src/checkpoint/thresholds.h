@@ -17,6 +17,8 @@ constexpr int kMaxShards = kMaxDataShards + kMaxHostsLost - 1;
 // The unit in which a state is compared with the previous checkpoint's. A smaller one would spend more on a put's
 // system call than it saved in bytes.
 constexpr size_t kChangeBlockBytes = 16 * kKiB;
+// The part of a block that is compared first. It is longer than the ghost cells that may start a row.
+constexpr size_t kChangeHeadBytes = 512;
 
 // The bytes that a save may have unacknowledged while the program waits for it. It fills the link's send window, and
 // bounds what must be copied to release the buffers after a failure. In the background HALYARD_CHECKPOINT_WINDOW

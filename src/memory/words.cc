@@ -9,6 +9,8 @@
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
 #define HALYARD_WIDE_STORES
 #include <emmintrin.h>
+#elif defined(__SANITIZE_THREAD__)
+extern "C" void __tsan_read_range(void* address, long bytes);  // the compiler calls it, but no header declares it
 #endif
 
 namespace halyard {
@@ -30,22 +32,24 @@ void step_if_misaligned(std::byte*& to, ByteView& from) {
   if (reinterpret_cast<uintptr_t>(to) & sizeof(Word) && from.size() >= sizeof(Word)) step<Word>(to, from);
 }
 
+#ifdef __x86_64__
+// A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
+[[maybe_unused]] void move_string(std::byte*& to, ByteView& from, size_t words) {
+  const std::byte* source = from.data();
+  from = from.subspan(words * 8);
+  asm volatile("rep movsq" : "+D"(to), "+S"(source), "+c"(words) : : "memory");
+}
+#endif
+
 void store_aligned_words(std::byte*& to, ByteView& from) {
 #ifdef HALYARD_WIDE_STORES
-  // A string move writes each of its elements whole, and x86 keeps it in order with the stores around it.
-  if (from.size() >= thresholds::kLeastStringMoveBytes) {
-    const std::byte* source = from.data();
-    size_t words = from.size() / 8;
-    asm volatile("rep movsq" : "+D"(to), "+S"(source), "+c"(words) : : "memory");
-    from = from.last(from.size() % 8);
-  }
+  if (from.size() >= thresholds::kLeastStringMoveBytes) move_string(to, from, from.size() / 8);
 #elif defined(__x86_64__) && defined(__SANITIZE_THREAD__)
-  // The sanitizer keeps a vector clock for each word that is stored with a release, which makes a checkpoint's puts
-  // very slow. On x86 a relaxed store is the same instruction, so only the last page of a long range is given those.
-  for (; from.size() > 4 * kKiB; to += 8, from = from.subspan(8)) {
-    uint64_t value;
-    std::memcpy(&value, from.data(), sizeof value);
-    __atomic_store_n(reinterpret_cast<uint64_t*>(to), value, __ATOMIC_RELAXED);
+  // The sanitizer makes several calls for each word, and keeps a vector clock for each that is stored with a release.
+  // So it is shown the source of a long range at once, and only the stores of the last page.
+  if (from.size() > 4 * kKiB) {
+    __tsan_read_range(const_cast<std::byte*>(from.data()), from.size());
+    move_string(to, from, (from.size() - 4 * kKiB) / 8);
   }
 #endif
   while (from.size() >= 8) step<uint64_t>(to, from);
