@@ -324,6 +324,16 @@ class Restarting(LaunchTest):
         job.signal_rank(1, signal.SIGKILL)
         self.expect(job, 137, "rank 1 was killed by SIGKILL, and no replacement joined.*last attempt exited with status 5")
 
+    def test_ranks_that_await_a_replacement_are_told_when_the_restarts_have_run_out(self):
+        script = f'mkdir {self.folder}/$HALYARD_RANK 2>/dev/null && exec {MEMBER} steps {self.stop_file}'
+        job = self.run_job(3, "sh", "-c", f"{script}; exec {MEMBER} crash-replacement", options=["--restarts", 1], GRACE="600s",
+                           STARTUP_TIMEOUT="600s")
+        job.wait_for("is stepping", 3)
+        job.signal_rank(1, signal.SIGKILL)
+        self.expect(job, 137, "rank 1 was killed by SIGKILL, and no restarts are left")
+        for rank in 0, 2:
+            self.assertRegex(job.err, f"rank {rank}: .*no replacement came before the launchers gave the rank up")
+
     def test_groups_within_the_world_do_not_keep_a_job_alive_that_is_out_of_restarts(self):
         job = self.run_job(3, MEMBER, "nested", options=["--restarts", 1], GRACE="0")
         job.wait_for("is stepping", 3)

@@ -115,6 +115,10 @@ void Restarts::stop_replacing(Rank rank, const Failure& failure, const std::stri
   if (parts_.rendezvous.job_has_subgroups() && parts_.admissions.in_job(rank) &&
       (!may_be_isolated || parts_.admissions.any_member()))
     return parts_.give_up(rank, reason);
+  if (!may_be_isolated) {  // the ranks that wait for a replacement can then exit, and need not be killed
+    parts_.admissions.flags().set(rank, kGivenUp);
+    parts_.rendezvous.announce_given_up(rank);
+  }
   parts_.shutdown.end({.rank = rank, .exit_status = failure.exit_status, .text = reason},
                       may_be_isolated ? Tell::kNobody : Tell::kEveryHost);
 }
