@@ -44,6 +44,8 @@ its socket, and would apply them on waking. Only a lease much shorter than the f
 | **Evict again at once, count nothing, and give the rank up after 60 s of that** | Chosen. It is the rule for a replacement that cannot join, extended until its first recovery. |
 
 With a start-up timeout of 12 s, `faults.group_stays_cut` runs for 17 s in all, both ways or one way. Before, the job had not ended 27 s after the first eviction.
+With the default of 60 s, the job ended 68 s after the cut, having made 22 free attempts. Meanwhile another group lost a rank six times, and stepped again
+within 0.32 s each time.
 The fallback is still needed: only a process that has itself lost a machine's heartbeats knows that the cut is no slow first contact.
 
 ## Wrong guesses
@@ -52,3 +54,4 @@ The fallback is still needed: only a process that has itself lost a machine's he
   The test of the deadline passed all the same, by the fallback, and only the test of a cut that heals noticed.
 - That a rank whose replacements fail before `halyard_init` could be given up like any other. In a job of one group, that ended the survivors' waits before
   their own deadlines, and `CallingRecoverAgainDoesNotPutOffTheDeadline` failed.
+- That the deadline should hold in a job of one group too. Nobody waits for that group, so it would only have ended jobs that their restarts could save.

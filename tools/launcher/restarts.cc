@@ -83,13 +83,12 @@ void Restarts::review() {
 void Restarts::start_or_end(Rank rank, const Failure& failure) {
   const std::string what = fmt::format("rank {} {}", rank, failure.account);
   const unsigned most = self_.options.restarts;
-  if (failure.unreachable_since) {
-    const Duration timeout = self_.settings.startup_timeout;
-    if (now() - *failure.unreachable_since >= timeout)
-      return stop_replacing(rank, failure,
-                            fmt::format("rank {} could not reach its group for {:g}s (HALYARD_STARTUP_TIMEOUT){}", rank,
-                                        in_seconds(timeout), failure.location));
+  const Duration timeout = self_.settings.startup_timeout;
+  if (failure.unreachable_since && now() - *failure.unreachable_since < timeout) {
     parts_.output.say(fmt::format("{} before it had recovered; trying again{}", what, failure.location));
+  } else if (failure.unreachable_since && parts_.rendezvous.job_has_subgroups()) {
+    return parts_.give_up(rank, fmt::format("rank {} could not reach its group for {:g}s (HALYARD_STARTUP_TIMEOUT){}",
+                                            rank, in_seconds(timeout), failure.location));
   } else if (!failure.counts) {
     const History* history = history_of(rank);
     if (history && std::has_single_bit(history->attempts))  // so as not to fill the log
@@ -109,18 +108,16 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
 
 // If the job has a group that is smaller than itself, only the rank is given up, since that group may not need it.
 void Restarts::stop_replacing(Rank rank, const Failure& failure, const std::string& reason) {
-  // A host that is cut off as a whole cannot speak for the job, which may yet find its ranks another place. But one
-  // whose replacements keep being admitted is in touch with a majority.
-  const bool may_be_isolated = failure.cut_off && !failure.unreachable_since;
-  if (parts_.rendezvous.job_has_subgroups() && parts_.admissions.in_job(rank) &&
-      (!may_be_isolated || parts_.admissions.any_member()))
+  // A host that is cut off as a whole cannot speak for the job, which may yet find its ranks another place.
+  const bool isolated = failure.cut_off && !parts_.admissions.any_member();
+  if (parts_.rendezvous.job_has_subgroups() && parts_.admissions.in_job(rank) && !isolated)
     return parts_.give_up(rank, reason);
-  if (!may_be_isolated) {  // the ranks that wait for a replacement can then exit, and need not be killed
+  if (!failure.cut_off) {  // the ranks that wait for a replacement can then exit, and need not be killed
     parts_.admissions.flags().set(rank, kGivenUp);
     parts_.rendezvous.announce_given_up(rank);
   }
   parts_.shutdown.end({.rank = rank, .exit_status = failure.exit_status, .text = reason},
-                      may_be_isolated ? Tell::kNobody : Tell::kEveryHost);
+                      failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
 }
 
 }  // namespace halyard::launcher

@@ -78,15 +78,16 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
     return {"seconds_to_step_again": seconds, "ranks_replaced": job.output().count("replacing it")}
 
 
-def _cut_last_group(setting, way, restarts, startup_seconds):
-    """Starts four groups on eight hosts, and cuts the last group's hosts from each other: `both` ways, `up` or `down`."""
+def _cut_last_group(setting, way, restarts, startup_seconds, groups=4):
+    """Starts a job on eight hosts, and cuts the last group's first host from its last: `both` ways, `up` or `down`."""
     network = Network(8)
     job = NetworkJob(setting, network, 8, 16)
     job.environment["HALYARD_STARTUP_TIMEOUT"] = f"{startup_seconds}s"
     client = setting.halyard.parents[1] / "tests/bin/faults_shots"
-    job.launch_all("run", "--restarts", restarts, program=[client, 4, job.folder / "stop"])
+    job.launch_all("run", "--restarts", restarts, program=[client, groups, job.folder / "stop"])
     job.await_matches(r"incarnation 0 steps", 16, START_SECONDS)
-    up, down = network.between([network[6]], [network[7]]), network.between([network[7]], [network[6]])
+    first, last = [network[8 - 8 // groups]], [network[7]]
+    up, down = network.between(first, last), network.between(last, first)
     network.drop(*{"both": [up, down], "up": [up], "down": [down]}[way])
     return network, job
 
@@ -111,6 +112,18 @@ def group_cut_heals(setting):
     """While a group's two hosts are cut from each other, each of its recoveries is answered, and uses no restart."""
     network, job = _cut_last_group(setting, "both", 2, 60)
     job.await_matches(r"rank 14 .*(replacing it|trying again)", 3, 20)
+    network.heal()
+    job.await_matches(r"rank 14 incarnation [1-9]\d* steps", 1, 30)
+    (job.folder / "stop").touch()
+    job.await_exit(30)
+    return {}
+
+
+@scenario()
+def only_group_cut_for_long(setting):
+    """With no other group to wait for it, a group that is cut for longer than the start-up timeout is not given up."""
+    network, job = _cut_last_group(setting, "both", 1000, 8, groups=1)
+    job.await_matches(r"rank 14 .*replacing it", 2, 30)
     network.heal()
     job.await_matches(r"rank 14 incarnation [1-9]\d* steps", 1, 30)
     (job.folder / "stop").touch()
