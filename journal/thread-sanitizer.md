@@ -16,3 +16,23 @@ direct stores can meet both. Over TCP alone they never appear, because the sanit
 receive. `src/base/sanitizer.h` now says the same of direct stores and of waits that are met.
 
 The price is that a race between two threads is missed in a run where such a pair happens to fall between the two accesses.
+
+## Why the example's fault tests were so slow
+
+Those tests choose their number of steps from the solver's speed, and the stencil is not instrumented. So under the sanitizer they make as many steps as
+ever, and in a profile with a checkpoint at each step the stencil had 1% of the time. Most of the rest was the sanitizer's own checking, of four things.
+
+| What it checked | What was done |
+|---|---|
+| Each word of a long put, in several calls | The source is shown as one range, and all but the last page is stored by a string move. |
+| The inlined xxHash, byte by byte, since its loads may be unaligned | That build links the system's xxHash. |
+| All 16 KiB of each `memcmp` for changed blocks, though it stops at the first difference | The first 512 bytes are compared first, in every build. |
+| A grid's short copies, also byte by byte | That file is not instrumented. |
+
+| User time of four ranks, three runs in turn on a busy machine | Before | After |
+|---|---|---|
+| 60 steps, a checkpoint at each | 6.0 to 6.5 s | 3.0 to 4.4 s |
+| 600 steps, one at every 20th | 6.5 to 8.9 s | 3.5 to 5.0 s |
+
+The price is that the sanitizer misses a race on those short copies, and on the bulk of a long put that this process stores itself. It still sees what is
+read from a socket into place. Copying the source through a buffer on the stack, to keep the stores visible, gained nothing that showed.
