@@ -29,7 +29,8 @@ std::vector<ByteRange> changed_ranges(const ErasureCode& code, int index, size_t
     const size_t bytes = std::min(kChangeBlockBytes, shard_bytes - offset);
     bool has_changed = false;
     for (int shard = first; shard < end && !has_changed; ++shard)
-      has_changed = differ(before.subspan(shard * shard_bytes + offset, bytes), now.subspan(shard * shard_bytes + offset, bytes));
+      has_changed =
+          differ(before.subspan(shard * shard_bytes + offset, bytes), now.subspan(shard * shard_bytes + offset, bytes));
     if (!has_changed) continue;
     if (ranges.empty() || ranges.back().offset + ranges.back().bytes != offset) ranges.push_back({offset, 0});
     ranges.back().bytes += bytes;

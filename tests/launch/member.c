@@ -11,6 +11,7 @@
  *   desert            the last rank exits with status 0 and without finalizing
  *   desert-once FILE  the same, but its replacement and the others then step until FILE exists
  *   no-finalize       every rank exits with status 0 and without finalizing, rank 0 long after the rest
+ *   init-fails FILE SIGN  halyard_init fails; the rank makes the file SIGN, and exits with status 0 once FILE exists
  *   crash-replacement  a replacement is killed as soon as it has joined
  *   crash, give-up    the last rank is killed, or exits with status 3
  */
@@ -94,6 +95,11 @@ static void abort_and_time_it(void) {
 int main(int argc, char** argv) {
   const char* mode = argc > 1 ? argv[1] : "hello";
   setvbuf(stdout, NULL, _IOLBF, BUFSIZ);
+  if (strcmp(mode, "init-fails") == 0 && failed(halyard_init(NULL))) {
+    fclose(fopen(argv[3], "w"));
+    while (access(argv[2], F_OK) != 0) usleep(1000);
+    return 0;
+  }
   join();
   if (strcmp(mode, "steps") == 0) {
     step_and_recover(argv[2]);

@@ -340,6 +340,19 @@ class Restarting(LaunchTest):
         job.signal_rank(1, signal.SIGKILL)
         self.expect(job, 137, "rank 1 was killed by SIGKILL, and no restarts are left")
 
+    def test_a_wrappers_second_program_is_not_blamed_for_the_exit_of_its_first(self):
+        go, in_init = self.folder / "go", self.folder / "in-init"
+        second = f"HALYARD_INTERFACES=nothing0 {MEMBER} init-fails {go} {in_init}"
+        job = self.run_job(1, "sh", "-c", f"{MEMBER} steps {self.stop_file} && {second}; exit")
+        job.wait_for("is stepping")
+        job.process.send_signal(signal.SIGSTOP)  # so that it hears of the exit only once the second program has begun
+        self.stop_file.touch()
+        until(in_init.exists, "the second program")
+        job.process.send_signal(signal.SIGCONT)
+        job.wait_for("no interface")
+        go.touch()
+        self.expect(job, 0)
+
     def test_a_rank_that_has_finalized_is_not_replaced(self):
         job = self.run_job(2, "sh", "-c", f"{MEMBER}; exit 7", options=["--restarts", 5])
         self.expect(job, 7)

@@ -64,6 +64,7 @@ void RankProcess::conclude_wrapped_member() {
 
 // Where descriptors are short the member goes unwatched. It still dies with its process group.
 void RankProcess::adopt(const Fd& member) {
+  watched_pid_ = member_pid_;
   member_exit_.reset();
   member_ = member ? Fd(fcntl(member.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd();
   if (member_ && member_.get() + size_t{kFirstKeptDescriptor} > descriptor_limit()) member_ = {};
@@ -74,7 +75,8 @@ void RankProcess::member_exited() {
   member_exit_.reset();
   member_ = {};
   read_reports();
-  if (member_) return;  // the wrapper has started another
+  // The wrapper may have started another, which says so some time before it can be watched.
+  if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
   conclude_wrapped_member();
   listener_.on_member_exit(*this);
   if (wait_status_) listener_.on_exit(*this, *wait_status_);

@@ -99,7 +99,8 @@ class RankProcess {
   Listener& listener_;
   Fd control_;
   std::optional<FdWatch> reports_;
-  Fd member_;  // a pidfd, if the member is not the child
+  Fd member_;              // a pidfd, if the member is not the child
+  pid_t watched_pid_ = 0;  // the member that `member_` was last opened for
   std::optional<FdWatch> member_exit_;
   std::optional<WrappedMember> wrapped_;
   std::optional<MemberFailure> member_failure_;

@@ -5,8 +5,8 @@
 // further and further apart, until the rank has been missing for the start-up timeout (see missing_ranks.h).
 //
 // A replacement that joins, and is cut off from its group before it has recovered, uses no restart either. When that
-// has gone on for the start-up timeout the rank is given up, so that other groups do not wait for it in finalize. If there
-// are no other groups, it uses restarts from then on.
+// has gone on for the start-up timeout the rank is given up, so that other groups do not wait for it in finalize. If
+// there are no other groups, it uses restarts from then on.
 #pragma once
 
 #include "launcher/admissions.h"
