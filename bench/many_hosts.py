@@ -85,6 +85,12 @@ def processor_seconds(pid):
     return sum(int(file.read_text().split()[0]) for file in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
+def machine_seconds():
+    """The time, and the processor time that this whole machine has used."""
+    ticks = list(map(int, Path("/proc/stat").read_text().split()[1:8]))
+    return time.monotonic(), (sum(ticks) - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
+
+
 def connections(pid, machine):
     """A launcher's TCP connections to other machines, as {inode: (peer, packets, bytes)}."""
     inodes = {os.readlink(file)[len("socket:["):-1] for file in Path(f"/proc/{pid}/fd").iterdir() if file.exists()}
@@ -106,6 +112,7 @@ class Climb:
         self.program = options.program or [test_program("checkpoint_workload"), f"stop={folder}/stop", "every=0",
                                            f"step_us={round(1e6 * options.step)}", "bytes=100000"]
         self.used, self.connections = {}, {}  # by machine, at the last count
+        self.counted = machine_seconds()
 
     def log_of(self, machine):
         return self.folder / f"{machine}.events"
@@ -140,7 +147,9 @@ class Climb:
         before, self.used = self.used, {machine: processor_seconds(pid) for machine, pid in pids.items()}
         used = {machine: 1e3 * (seconds - before.get(machine, 0)) for machine, seconds in self.used.items()}
         hubs = [machine for machine, pid in pids.items() if len(os.listdir(f"/proc/{pid}/fd")) > self.options.hosts / 2 + 50]
-        row = {"median_launcher_ms": round(statistics.median(used.values()), 1)}
+        (began, busy_before), self.counted = self.counted, machine_seconds()
+        row = {"seconds": round(self.counted[0] - began, 1), "core_seconds": round(self.counted[1] - busy_before, 1),
+               "median_launcher_ms": round(statistics.median(used.values()), 1)}
         for machine in sorted({*hubs, max(used, key=used.get), *{self.options.hosts - 2} & set(pids)}):
             old, new = self.connections.get(machine, {}), connections(pids[machine], self.router[machine])
             self.connections[machine] = new
