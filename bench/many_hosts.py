@@ -53,7 +53,7 @@ class Router(list):
     """The machines, and the cuts between them."""
 
     def __init__(self, count, loss):
-        for setting, value in ("ipv4/ip_forward", 1), ("ipv6/conf/default/disable_ipv6", 1):
+        for setting, value in ("ipv4/ip_forward", 1), ("ipv4/conf/all/arp_ignore", 0), ("ipv6/conf/default/disable_ipv6", 1):
             Path("/proc/sys/net", setting).write_text(f"{value}\n")
         first = RoutedMachine(0)  # `ip netns add` prepares its folder on first use
         with ThreadPoolExecutor(16) as pool:

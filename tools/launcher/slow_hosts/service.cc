@@ -18,7 +18,7 @@ Service::Service(Loop& loop, const Self& self, const Parts& parts)
       review_timer_(loop) {
   if (!self.settings.move_slow_hosts || self.options.hosts == 1) return;
   parts.rendezvous.subscribe<WantLoad>([this](Token from, WantLoad&) {
-    if (const std::optional<HostLoad> load = end_window()) parts_.rendezvous.send_to(from, LoadReport{*load});
+    if (const std::optional<HostLoad> load = end_window()) parts_.rendezvous.reply(from, LoadReport{*load});
   });
   parts.rendezvous.subscribe<WatchLoad>([this](Token from, WatchLoad& request) {
     if (self_.placement && self_.host != kNoHost) watch(from, request.typical, kWindowsPerWatch);
