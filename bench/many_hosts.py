@@ -110,7 +110,7 @@ class Climb:
         self.router = Router(options.hosts + options.spares, options.loss)
         self.job = Job(options.hosts, options.ranks, self.router, folder)
         self.program = options.program or [test_program("checkpoint_workload"), f"stop={folder}/stop", "every=0",
-                                           f"step_us={round(1e6 * options.step)}", "bytes=100000"]
+                                           f"step_us={round(1e6 * options.step)}", "bytes=100000", "start_again=1"]
         self.used, self.connections = {}, {}  # by machine, at the last count
         self.counted = machine_seconds()
 
@@ -144,6 +144,8 @@ class Climb:
     def costs(self):
         """What the launchers have used since the last call. Only the busiest few have their packets counted."""
         pids = {machine: each.process.pid for machine, each in self.job.launchers.items() if not each.exited}
+        if not pids:
+            return {}
         before, self.used = self.used, {machine: processor_seconds(pid) for machine, pid in pids.items()}
         used = {machine: 1e3 * (seconds - before.get(machine, 0)) for machine, seconds in self.used.items()}
         hubs = [machine for machine, pid in pids.items() if len(os.listdir(f"/proc/{pid}/fd")) > self.options.hosts / 2 + 50]
