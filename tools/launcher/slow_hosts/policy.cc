@@ -45,8 +45,8 @@ TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads) {
   return {static_cast<float>(median(loads, std::less(), &HostLoad::busy)), static_cast<float>(speed), cores};
 }
 
-double relative_speed(const HostLoad& load, const TypicalLoad& typical) {
-  return delivered_speed(load, typical.cores) / typical.speed;
+bool is_slow_machine(const HostLoad& load, const TypicalLoad& typical) {
+  return is_limited_by_machine(load) && delivered_speed(load, typical.cores) <= kSlowShare * typical.speed;
 }
 
 std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad>& loads, const TypicalLoad& typical,
@@ -55,8 +55,8 @@ std::optional<Policy::Finding> Policy::review(const std::map<HostIndex, HostLoad
   std::vector<Finding> slow;
   for (const auto& [host, load] : loads) {
     const bool holds_job_back = load.busy >= std::max(typical.busy * kBusyRatio, typical.busy + kLeastGain);
-    const double speed = relative_speed(load, typical);
-    if (holds_job_back && is_limited_by_machine(load) && speed <= kSlowShare) slow.push_back({host, speed});
+    if (holds_job_back && is_slow_machine(load, typical))
+      slow.push_back({host, delivered_speed(load, typical.cores) / typical.speed});
   }
   std::ranges::sort(slow, {}, &Finding::relative_speed);
   const double next_slowest = spares < slow.size() ? slow[spares].relative_speed : 1;

@@ -20,8 +20,8 @@ double delivered_speed(const HostLoad& load, uint32_t typical_cores);
 
 // Of a sample of the hosts, which must not be empty.
 TypicalLoad typical_load(const std::map<HostIndex, HostLoad>& loads);
-// The delivered speed, as a share of a typical machine's.
-double relative_speed(const HostLoad& load, const TypicalLoad& typical);
+// Whether the machine is slow enough to be replaced, if its host also holds the job back.
+bool is_slow_machine(const HostLoad& load, const TypicalLoad& typical);
 
 class Policy {
  public:

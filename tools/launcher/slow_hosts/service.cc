@@ -58,7 +58,7 @@ void Service::watch(Token coordinator, const TypicalLoad& typical, int windows_l
   const Duration rest_of_window = asked_at_ + kWindow - now();
   watch_timer_.set(rest_of_window, [=, this] {
     const std::optional<HostLoad> load = end_window();
-    if (load && relative_speed(*load, typical) <= kSlowShare) parts_.rendezvous.send_to(coordinator, LoadReport{*load});
+    if (load && is_slow_machine(*load, typical)) parts_.rendezvous.send_to(coordinator, LoadReport{*load});
     if (windows_left > 0) watch(coordinator, typical, windows_left - 1);
   });
 }
