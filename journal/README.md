@@ -89,6 +89,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 |---|---|
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
+| [launchers-at-scale](launchers-at-scale.md) | What did the launchers cost on 1,000 hosts, and what would have failed there? |
 | [spares](spares.md) | How do the launchers agree on which spare takes a lost host's index? |
 | [exits-and-restarts](exits-and-restarts.md) | Which exits are failures, and which use a restart? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |

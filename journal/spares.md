@@ -22,6 +22,8 @@ Only the last was built. The others were ruled out on paper.
 | Raft among a committee of five launchers | Machines fail in racks. The committee's majority can be on the other side of a partition from the ranks' majority, and then nobody can act. |
 | **Paxos among all the holders, one instance for each change** | Chosen. |
 
+Since this was written, jobs of over 32 hosts have [a sample of voters](launchers-at-scale.md).
+
 A holder has a vote for each of its ranks, so the launchers' majority is the ranks' majority. A lost host is removed from the placement
 at once, spare or no spare, so the majority shrinks as membership's does. Each change is voted on by the holders of the version before it,
 which is all that reconfiguration needs. Nothing is written to disk, because a launcher that starts again is a new voter.
@@ -107,6 +109,6 @@ No drain computed a step twice.
 | Then eleven hosts at once, the first coordinator among them | 2.41 | 2.55 to 2.87 | 3.31 |
 
 The same with 1,000 launchers and 40 spares failed. The job started, and about 9 s later, with no fault, its ranks lost their majority. 256 had used 30% of the
-processors, so saturation is the likely cause, but that was not shown. Spares at 1,000 hosts have therefore run only in the simulator.
+processors, so saturation is the likely cause, but that was not shown. It has been [traced since](launchers-at-scale.md#the-two-warnings).
 
 Splitting the launcher cost nothing that shows. Starting and ending 4,096 of `true` took 1.89, 1.20 and 1.24 s before, and 1.58, 1.25 and 1.32 s after, run alternately.

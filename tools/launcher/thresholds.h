@@ -58,7 +58,7 @@ constexpr Duration kSameEviction = 1s;
 // Agreeing on the placement.
 
 // Hosts that vote on a change. In a larger job they are a sample, so that a change costs the same at any size. With so
-// many, a partition that takes a third of the hosts at random takes half of the voters about once in 30 times.
+// many, a partition that takes a third of the hosts at random takes half of the voters about once in 27 times.
 constexpr size_t kMostVoters = 32;
 // Hosts beyond the voters that are asked how much room they have, for each rank that may become a guest.
 constexpr size_t kHostsAskedForEachGuest = 2;
