@@ -8,6 +8,7 @@
 
 #include "agent/connection.h"
 #include "agent/membership_view.h"
+#include "agent/sparse_array.h"
 #include "memory/guard_table.h"
 #include "path/connection_manager.h"
 #include "path/send_batch.h"
@@ -115,7 +116,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   bool had_backlogs_ = false;  // in the last report to the failure detector
   SendBatch send_batch_;
 
-  std::vector<std::unique_ptr<Entry>> entries_;  // by rank
+  SparseArray<std::unique_ptr<Entry>> entries_;  // by rank
   std::vector<Entry*> active_;
   std::vector<Entry*> queued_;
   std::vector<Connection*> batched_;

@@ -9,7 +9,7 @@ namespace halyard {
 Routes::Routes(Core& core, const MembershipView& view, Progress& progress, Completion& completion)
     : core_(core), view_(view), progress_(progress), completion_(completion), routes_(core.job.size()) {
   for (Rank rank = 0; rank < core.job.size(); ++rank)
-    routes_[rank].direct.store(allows_direct(core.job.endpoints[rank]), std::memory_order_relaxed);
+    if (allows_direct(core.job.endpoints[rank])) routes_[rank].direct.store(true, std::memory_order_relaxed);
   routes_[core.job.rank].mapped = &core.own_memory;
 }
 

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "agent/completion.h"
+#include "agent/sparse_array.h"
 
 namespace halyard {
 
@@ -58,7 +59,7 @@ class Routes {
   Progress& progress_;
   Completion& completion_;
   bool warned_of_address_space_ = false;
-  std::vector<Route> routes_;  // by rank
+  SparseArray<Route> routes_;  // by rank
   // None is freed before the agent ends, since a thread may still be storing into a peer that has failed.
   std::vector<std::unique_ptr<LocalPeer>> local_peers_;
 };
