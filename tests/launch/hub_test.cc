@@ -67,6 +67,14 @@ TEST_F(HubTest, PartsAreJoinedInTheOrderOfTheHosts) {
   EXPECT_THAT(heard<Gather>(1).at(0).bytes, ElementsAre(std::byte{0}, std::byte{1}, std::byte{2}));
 }
 
+TEST_F(HubTest, AMessageForEverySpareGoesToNoHolder) {
+  begin();
+  join(3, kNoHost);
+  route(0, placement::kEverySpare);
+  EXPECT_THAT(heard<Routed>(3), SizeIs(1));
+  EXPECT_THAT(heard<Routed>(1), IsEmpty());
+}
+
 TEST_F(HubTest, SaysWhenEveryHostThatIsStillThereHasHeardOfTheEnd) {
   begin();
   tell(2, End{{.kind = Ending::Kind::kAbort}});

@@ -80,9 +80,10 @@ void Service::ask_for_loads() {
     if (host != self_.host) parts_.rendezvous.send_to(self_.placement->holder(host).token, WantLoad{});
 }
 
+// Called once in each window, with the number of reports from hosts that do not vote.
 void Service::renew_watch(const TypicalLoad& typical, size_t slow_reports) {
   const size_t watches = 1 + slow_reports / kReportsPerWatchSkipped;
-  if (slow_reports > 0) windows_between_watches_ = kWindowsPerWatch * watches;
+  windows_between_watches_ = std::max(windows_between_watches_, kWindowsPerWatch * watches);
   if (windows_since_watch_ && ++*windows_since_watch_ < windows_between_watches_) return;
   windows_since_watch_ = 0;
   windows_between_watches_ = kWindowsPerWatch;
