@@ -3,11 +3,15 @@
 
 usage: BINARIES=build/bin PYTHONPATH=tests bench/many_hosts.py --hosts 200 --ranks 800 [FAULT...] [-- PROGRAM...]
 
-The faults are `host` (one is switched off), `host0`, `coordinator`, `cut` (a share of the hosts is cut off at once, for
-good), `spreading` (the same cut, which the machines begin to apply one by one over 5 s) and `pause` (that share of the
-hosts is stopped for 4 s, and comes back). The default program is tests/checkpoint/workload.cc, which checks every strip
-and every restored state. It is paced, because the hosts share this machine's cores. For the same reason the launchers'
-own costs are counted, which carry over to real machines.
+  host, host0, coordinator   a random host is switched off, or the one that serves the rendezvous, or the first coordinator
+  cut                        a share of the hosts is cut off at once, for good
+  spreading                  the same cut, which the other machines begin to apply one by one over 5 s
+  pause                      that share of the hosts is stopped for 4 s, and comes back
+  slow                       one host's ranks are stopped for two thirds of the time, until the launchers move them
+
+The default program is tests/checkpoint/workload.cc, which checks every strip and every restored state. It is paced,
+because the hosts share this machine's cores. For the same reason the launchers' own costs are counted, which carry over
+to real machines. A rank needs about 0.007 cores at rest and twice that after a fault, or healthy ranks are evicted.
 """
 import argparse
 import json
@@ -27,7 +31,7 @@ import timeline
 from harness import Job, send_signal, test_program
 from harness.network import Network, Nftables, enter_private_namespaces, feed
 
-FAULTS = {"host", "host0", "coordinator", "cut", "spreading", "pause"}
+FAULTS = {"host", "host0", "coordinator", "cut", "spreading", "pause", "slow"}
 SPREADING_SECONDS = 5
 PAUSE_SECONDS = 4
 IDLE_SECONDS = 12  # the longest gap between a launcher's pings
@@ -160,10 +164,17 @@ class Climb:
                                          "peers": len({peer for peer, *_ in new.values()}), "kB": size // 1000}
         return row
 
+    def slow_down(self, machine, began):
+        ranks = self.job.launchers[machine].descendants()
+        while "draining" not in self.log_of(machine).read_text() and time.time() < began + self.options.patience:
+            for number, seconds in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.03):
+                send_signal(ranks, number)
+                time.sleep(seconds)
+
     def harm(self, fault):
         """Returns when the fault began."""
         holders, hosts = self.holders(), self.options.hosts
-        chosen = {"host0": [0], "coordinator": [hosts // 2]}.get(fault) or self.random.sample(
+        chosen = {"host0": [0], "coordinator": [hosts // 2], "slow": [hosts - 2]}.get(fault) or self.random.sample(
             sorted(holders), 1 if fault == "host" else round(self.options.share * hosts))
         victims = [self.router[holders[host]] for host in chosen]
         others = [machine for machine in self.router if machine not in victims]
@@ -174,6 +185,8 @@ class Climb:
             send_signal(pids, signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)
             send_signal(pids, signal.SIGCONT)
+        elif fault == "slow":
+            self.slow_down(holders[chosen[0]], began)
         else:
             self.router.cut_slowly(victims, others) if fault == "spreading" else self.router.add("gone", victims)
             send_signal([] if fault in ("cut", "spreading") else pids, signal.SIGKILL)

@@ -80,13 +80,16 @@ def recovery(events, index_of):
 
 
 def episodes(events):
-    """Yields a row for start-up, and one for each fault or run of verdicts."""
-    parts, known, last_news = [[]], set(), float("-inf")
+    """Yields a row for start-up, and one for each fault or run of verdicts. A fault's first verdict may come late."""
+    parts, known, last_news, has_verdict = [[]], set(), float("-inf"), False
     for event in events:
         if event.kind == "fault" or (event.kind == "verdict" and tuple(event.words[:2]) not in known):
             known.add(tuple(event.words[:2]))
-            if event.time - last_news > SAME_EPISODE:
+            awaited = event.kind == "verdict" and len(parts) > 1 and not has_verdict
+            if event.time - last_news > SAME_EPISODE and not awaited:
                 parts.append([])
+                has_verdict = False
+            has_verdict |= event.kind == "verdict"
             last_news = event.time
         parts[-1].append(event)
     yield start_up(parts[0])
