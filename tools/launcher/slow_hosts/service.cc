@@ -52,10 +52,10 @@ std::optional<HostLoad> Service::end_window() {
   return std::nullopt;
 }
 
-// A renewal does not cut short the window that is under way.
+// The request comes just after a review. The windows end when the voters' do, so that each review gets one report.
 void Service::watch(Token coordinator, const TypicalLoad& typical, int windows_left) {
   if (self_.placement->is_voter(self_.host)) return;
-  const Duration rest_of_window = asked_at_ + kWindow - now();
+  const Duration rest_of_window = windows_left == kWindowsPerWatch ? kWindow - kTimeForReports : kWindow;
   watch_timer_.set(rest_of_window, [=, this] {
     const std::optional<HostLoad> load = end_window();
     if (load && is_slow_machine(*load, typical)) parts_.rendezvous.send_to(coordinator, LoadReport{*load});
