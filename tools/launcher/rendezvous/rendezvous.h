@@ -51,7 +51,8 @@ class Rendezvous final : HubClient::Owner {
 
   // To one launcher, or to placement::kEveryone (but this one), kEverySpare or kAnyHolder.
   void send_to(Token to, PeerMessage body);
-  // From within a handler: answers through the one hub that brought the request. It is for answers that are large or many.
+  // From within a handler: answers through the one hub that brought the request. It is for answers that are large or
+  // many.
   void reply(Token to, PeerMessage body) { delivering_->send(Routed{to, self_.token, 0, std::move(body)}); }
   // Each kind of message has one handler, which is given the sender.
   template <typename Body>
