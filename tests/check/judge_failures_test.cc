@@ -46,6 +46,19 @@ TEST_F(JudgeAnswers, NewsOfALaterFaultIsNoAnswer) {
   EXPECT_THAT(findings(), IsEmpty());
 }
 
+TEST_F(JudgeAnswers, OfTwoFaultsWithinAHeartbeatEitherMayBeNamedButNotLate) {
+  const Process second{0, 0, 0};
+  records.logs[0].events.resize(3);
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 10.05, .until = 10.05, .process = second});
+  event(2, Kind::kTold).process = second;
+  EXPECT_THAT(findings(), IsEmpty());
+  records.faults.back().at = records.faults.back().until = 10.3;
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+  records.faults.back().at = records.faults.back().until = 10.05;
+  delay_answer(2, 0.82);  // in time for the second fault, but not for the first
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+}
+
 TEST_F(JudgeAnswers, NewsOfAnEarlierFaultDoesNotHideALateAnswerInRecover) {
   const Process earlier{0, 0, 0};
   records.logs[0].events.resize(3);

@@ -64,19 +64,13 @@ void Injector::run() {
   const std::optional<UnixTime> origin = await_origin();
   if (!origin) return;
   const UnixTime began = unix_now();
-  const Step* previous = nullptr;
-  UnixTime at = 0;
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - 1) continue;  // this host is a replacement
     if (restarts_left_ < 0 || !sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
-    // Kills that are meant to be simultaneous get one time, since an error may name any of their victims.
-    const bool is_simultaneous = previous && previous->at == step.at && step.during == Step::During::kAnything;
-    if (!is_simultaneous) at = unix_now();
-    previous = &step;
-    carry_out(step, at);
+    carry_out(step);
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
   // Every call that may rightly take long has the start-up deadline.
@@ -133,8 +127,8 @@ void Injector::await(FunctionRef<bool()> done, double interval) {
 }
 
 // A step is left out if its rank is not at work just then, since the record could not say whom it hit.
-void Injector::carry_out(const Step& step, UnixTime at) {
-  if (step.action == Step::Action::kFillDisk) return fill_disk(step, at);
+void Injector::carry_out(const Step& step) {
+  if (step.action == Step::Action::kFillDisk) return fill_disk(step);
   const WorkerPage& page = pages_.at(step.rank);
   const std::lock_guard lock(mutex_);
   const auto child = children_.find(step.rank);
@@ -147,6 +141,7 @@ void Injector::carry_out(const Step& step, UnixTime at) {
 
   Fd process(static_cast<int>(syscall(SYS_pidfd_open, child->second, 0)));
   if (!process) return;
+  const UnixTime at = unix_now();
   Fault fault{.kind = step.action == Step::Action::kKill ? Fault::Kind::kKill : Fault::Kind::kPause,
               .name = std::string(step.name),
               .at = at,
@@ -160,7 +155,8 @@ void Injector::carry_out(const Step& step, UnixTime at) {
     paused_.emplace(at + step.seconds, Paused{std::move(process), std::move(fault)});
 }
 
-void Injector::fill_disk(const Step& step, UnixTime at) {
+void Injector::fill_disk(const Step& step) {
+  const UnixTime at = unix_now();
   faults_.append(Fault{.kind = Fault::Kind::kFullDisk, .name = "full-disk", .at = at, .until = at + step.seconds});
   disk_filler_.emplace(workload_.checkpoint_directory, at + step.seconds);
 }

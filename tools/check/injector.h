@@ -38,8 +38,8 @@ class Injector {
   void await_recovery(int rank);
   void await_restore(int rank);
   void await(FunctionRef<bool()> done, double interval = 0.01);  // gives up after a while
-  void carry_out(const Step& step, UnixTime at);
-  void fill_disk(const Step& step, UnixTime at);
+  void carry_out(const Step& step);
+  void fill_disk(const Step& step);
   void wake_first();
   void end_hung_job();
 

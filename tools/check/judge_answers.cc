@@ -14,6 +14,9 @@ using Kind = Event::Kind;
 
 // How long a process may take to get back into a call, once it has stopped computing or has been woken.
 constexpr double kReturnSeconds = 0.5;
+// Silence is counted from a victim's last heartbeat. So of two faults within one heartbeat period, the later may be
+// found first, and a call returns only one error.
+constexpr double kSimultaneousSeconds = 0.2;
 
 // Such a call depends on its target alone.
 bool is_one_sided(const Event& told) {
@@ -93,10 +96,13 @@ const Event* AnswerJudge::find_answer(const ProcessLog& log) const {
   const auto names_victim = [&](const Event& told) {
     return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
   };
+  // No group resumes before it knows of all its failures, and has had them replaced.
+  const auto resumed_since = [&](const Event& told) { return log.first(Kind::kResumed, told.time) != nullptr; };
   const auto of_a_later_fault = [&](const Event& told) {
     return told.cause != kRecoveringCause && !is_one_sided(told) &&
            std::ranges::any_of(records_.faults, [&](const Fault& later) {
-             return later.at > fault_.at && later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
+             return later.at > fault_.at + (resumed_since(told) ? kSimultaneousSeconds : 0) && later.at <= told.time &&
+                    may_fail(later) && hits(later, told.process, 0);
            });
   };
   const Event* answer = nullptr;
