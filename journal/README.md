@@ -17,6 +17,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [late-fragments](late-fragments.md) | When is a late fragment sent again? |
 | [counting-packets](counting-packets.md) | Between machines, where does the gap to bare sockets go? |
 | [cpu-limited-machines](cpu-limited-machines.md) | What does a profile of one-core machines show, and how long should a far path wait before it probes? |
+| [cost-of-a-step](cost-of-a-step.md) | What does one step cost on a machine with one core, and which packets and wake-ups were needless? |
 | [halved-strips](halved-strips.md) | Why does a strip go as two halves, on two paths? |
 | [batched-sends](batched-sends.md) | Why do a step's strips leave in one system call? |
 | [retained-copy](retained-copy.md) | Where does a blocking put's copy live? |

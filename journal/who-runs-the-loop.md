@@ -1,6 +1,6 @@
 # Who runs the loop
 
-*The lease is now called the hand-off delay. Its doubling has [since been removed](waiting-modes.md), and it is [zero for a program that polls](cliffs.md#polling-ones-own-memory).*
+*The lease is now called the hand-off delay. Its doubling has [since been removed](waiting-modes.md), and it is [zero for a program that polls](cliffs.md#polling-ones-own-memory). Running out with data waiting [no longer shortens it](cost-of-a-step.md).*
 
 ## The problem
 
