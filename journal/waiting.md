@@ -1,6 +1,6 @@
 # Spin, yield or sleep
 
-*A rhythm is how often a thread waits. A nap is now called a timed sleep. The test for a shared core has [since been removed](waiting-modes.md#a-shared-core), and the spin is 1 µs.*
+*A rhythm is how often a thread waits. A nap is now called a timed sleep.*
 
 ## The problem
 

@@ -64,18 +64,20 @@ constexpr Duration kLockSpin = 10us;
 
 // A waiting thread runs the event loop for this long after the last frame. After that it looks only at its word.
 constexpr Duration kTrafficMemory = 50ms;
-// How long it spins for a direct store before it yields: a round trip between cores. A shared core loses no more.
-constexpr Duration kSpin = 1us;
-// Under a CPU quota it sleeps next, so it spins for a few round trips.
-constexpr Duration kSpinUnderQuota = 4us;
-// How long it stays awake after answering a request: a round trip through the kernel.
-constexpr Duration kStayAwakeAfterReply = 30us;
+// How long it spins for a direct store: a few round trips between cores. Spinning for 100 us gained nothing.
+constexpr Duration kSpin = 4us;
+// How long it spins for a frame: a round trip through the kernel.
+constexpr Duration kSpinForFrames = 30us;
 // How long it yields before it sleeps. After that, a wake-up adds only a few percent to the wait.
 constexpr Duration kStayAwake = 2ms;
 // A thread sleeps at once if it has computed this long since its last wait, or, while frames are flowing, if its waits
 // end this far apart.
 constexpr Duration kLongAbsence = 1ms;
 constexpr Duration kSlowCycle = 2500us;
+// A yield that takes this long has let another thread run. One that finds nobody takes under 1 us.
+constexpr Duration kSharedCoreYield = 4us;
+// The thread that runs the event loop sleeps after this many such yields. Values from 1 to 4 measured alike.
+constexpr int kMostSharedYields = 3;
 // Reading the clock costs about as much as two looks at a word, and a yield as much as a few failed tests.
 constexpr int kLooksBetweenClocks = 32;
 constexpr unsigned kTestsBetweenYields = 64;

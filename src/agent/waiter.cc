@@ -13,12 +13,18 @@ namespace {
 struct SpinState {
   Time left_at;    // when its last wait ended
   Duration cycle;  // from the end of one wait to the end of the next, smoothed
+  bool core_is_shared;
   unsigned failed_tests;
   // A wait that times out leaves these to the next, so that a loop of short timeouts behaves as one long wait.
   Time sleep_at = kNever;
   Duration waited{};
 };
 [[gnu::tls_model("initial-exec")]] thread_local SpinState spin_state;
+
+void yield_core(Time before) {
+  sched_yield();
+  spin_state.core_is_shared = now() - before > thresholds::kSharedCoreYield;
+}
 
 }  // namespace
 
@@ -65,7 +71,7 @@ class Waiter::Wait {
       } else if (last_clock_ < yield_at_) {
         if (!leading() && spin()) return true;
       } else if (last_clock_ < sleep_at_) {
-        sched_yield();
+        yield();
       } else if (sleep(deadline)) {
         return true;
       }
@@ -74,16 +80,12 @@ class Waiter::Wait {
 
  private:
   // A thread whose waits are far apart sleeps at once: a wake-up is then a small part of its cycle, and the kernel's
-  // network code needs the core. A look for frames is a system call already, so a yield after each adds little, and it
-  // suits a shared core as well as a free one. Under a CPU quota a yield frees nothing, so a thread goes from spinning
-  // to sleeping.
+  // network code needs the core. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
   void plan() {
     const bool frames = waiter_.frames_are_flowing(began_);
     const bool frequent = frames ? spin_state.cycle < thresholds::kSlowCycle : follows_closely();
-    if (frequent && waiter_.rationed_)
-      yield_at_ += thresholds::kSpinUnderQuota;
-    else if (frequent && !frames)
-      yield_at_ += thresholds::kSpin;
+    if (frequent && !spin_state.core_is_shared)
+      yield_at_ += frames && !waiter_.rationed_ ? thresholds::kSpinForFrames : thresholds::kSpin;
     sleep_at_ = frequent && !waiter_.rationed_ ? began_ + thresholds::kStayAwake : yield_at_;
     sleep_at_ = std::min(sleep_at_, std::exchange(spin_state.sleep_at, kNever));
     // The peers that this thread has just woken are often queued on its own core, and one yield to them can save a
@@ -104,7 +106,7 @@ class Waiter::Wait {
     const uint64_t sent = waiter_.counters_.fragments_sent.get();
     if (!leader_->poll(last_clock_, look)) return false;
     if (waiter_.counters_.fragments_sent.get() != sent && !waiter_.rationed_)
-      sleep_at_ = std::max(sleep_at_, now() + thresholds::kStayAwakeAfterReply);
+      sleep_at_ = std::max(sleep_at_, now() + thresholds::kSpinForFrames);
     return true;
   }
 
@@ -141,6 +143,12 @@ class Waiter::Wait {
     return false;
   }
 
+  void yield() {
+    yield_core(last_clock_);
+    // On a shared core, yielding beats sleeping only while a look costs no system call.
+    if (spin_state.core_is_shared && leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
+  }
+
   bool sleep(Time deadline) {
     WaitQueue::Entry entry(waiter_.wait_queue_, wake_on_,
                            leading() ? WaitQueue::SleepState::kPolling : WaitQueue::SleepState::kOnFutex);
@@ -165,6 +173,7 @@ class Waiter::Wait {
   Time last_clock_ = began_;
   Time yield_at_ = began_;
   Time sleep_at_ = began_;
+  int shared_yields_ = 0;
   Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before
   std::optional<Loop::Leader> leader_;
 };
@@ -187,7 +196,8 @@ void Waiter::between_tests(WaitRecorder& wait_recorder) {
   const Time present = now();
   wait_recorder.tick(present);
   if (poll_network(present)) return;
-  if (frames_are_flowing(present) || ++spin_state.failed_tests % thresholds::kTestsBetweenYields == 0) sched_yield();
+  if (spin_state.core_is_shared || ++spin_state.failed_tests % thresholds::kTestsBetweenYields == 0)
+    yield_core(present);
 }
 
 bool Waiter::frames_are_flowing(Time now) const { return now - network_.last_traffic() < thresholds::kTrafficMemory; }
