@@ -16,6 +16,8 @@ mean little. TCP is over loopback.
 | A get from 65 MiB of static variables, over 63 MiB | 990x | 1.1x | 3x |
 | A get from a rank that is in a barrier, µs | 31 | 17 | |
 
+Polling was mended further afterwards. At `114bd9c`, in three runs, plain loads took 2.8x to 3.8x, and 3.3x to 4.5x with a barrier. Atomics in turn took 1.0x to 1.4x, the sum 1.0x, and the get 0.7x to 1.1x.
+
 ## Small operations to several targets
 
 Each connection timed the gaps between its own operations, and a send to one peer outlasts the 3 µs that make a burst. So with two targets nothing was ever batched.
@@ -45,8 +47,19 @@ After a send, what arrives is left for the sender's next call, for 1 ms or more.
 
 With plain loads the time is 44 µs (32 to 52) against 8.5. What is left is the wake-up of the background thread on an idle core, and trying the 1 ms delay again every 50 ms.
 We guessed that the polling thread then also slept on the lock, which the background thread still held. Spinning for the lock (`6b77d01`) made no difference: 50 µs (33 to 58) against 47 (28 to 68),
-in nine runs each of a shorter program, whose waits took 11 and 9. So the aim of 5x is just missed, after two designs.
-Letting the background thread spin was not built: where it shares a core with the polling thread, each would keep the other out for a time slice.
+in nine runs each of a shorter program, whose waits took 11 and 9.
+
+Four runs of each design on an idle machine then showed that both guesses were right, and that each cure needs the other:
+
+| µs one way, where a wait takes 7 to 10 | Plain loads | With a barrier |
+|---|--:|--:|
+| As above | 51 (44 to 55) | 64 |
+| Spinning for the lock for 10 µs | 31 (29 to 37) | 44 |
+| The background thread stays awake for 60 µs after a delivery | 28 (24 to 48) | 41 |
+| **Both** | 26 (23 to 28) | 34 |
+
+The background thread stays awake only for a program that polls, and not on that program's core, where each would keep the other out. A short program still pays once for being recognised, up to 8 ms at each end.
+With only 800 passes, fifteen runs gave a median of 3.1x, and three of them were over 5x, the worst at 5.7x.
 
 A rank in a barrier slept between a peer's gets. It now stays awake for 30 µs after each reply that it sends.
 
@@ -104,6 +117,8 @@ The other styles do dip. Each cell is the share of the floor, for strips of 512 
 | One strided put of words, a fence and a flag | 0.51, 0.50, 0.48 | 0.44, 0.33, 0.39 | 0.45, 0.50, 0.52 |
 | Rows, and a barrier | 0.47, 0.66, 0.67 | 0.19, 0.20, 0.15 | 0.21, 0.22, 0.36 |
 | A put for each word, a fence and a flag | 0.18, 0.14, 0.13 | 0.24, 0.02, 0.01 | 0.30, 0.06, 0.03 |
+
+One more run of the whole sweep, at `114bd9c`, found no new dip of 2x, but over TCP with 512 bytes the rows were at 0.23 and the barrier at 0.14.
 
 Two things were mended. A run of small puts at a constant stride is [merged into one scatter](../src/agent/write_combiner.h), where each used to be a fragment. And strided copies of
 single words no longer make a call for each. The rest is explained, from counts and one profile:

@@ -4,19 +4,19 @@
 
 On sixteen machines of one core, with four ranks on each, 64-byte strips made 223 steps a second, and bare sockets 312. So 1.3 ms of each step was ours, whatever the
 size of the strips. We counted what one rank does in one step, with `perf record -a -e raw_syscalls:sys_enter -e sched:sched_switch -e net:net_dev_xmit` on one of the machines.
-Each rank has four neighbours on other machines. "Before" is `084932a`, and "after" is `f0c99de` or the variant that led to it.
+Each rank has four neighbours on other machines. "Before" is `084932a`, and "after" is `f0c99de` for the wavefield, and the swap of paths with the first form of the other cures for 64 bytes.
 
 | For one rank and one step | Bare sockets, 64 bytes | Before, 64 bytes | After, 64 bytes | Before, a wavefield | After, a wavefield |
 |---|--:|--:|--:|--:|--:|
-| Packets sent, without heartbeats | 4.0 | **5.1** | 4.0 | 4.5 | WPK |
-| Calls that send | 4.0 | 1.1 | 1.1 | 1.0 | WSEND |
-| Reads | 4.0 | 3.0 | 4.1 | 4.3 | WREAD |
-| of those, by the background thread | | 0 | 0 | **3.4** | WBG |
-| Calls that wait or look, and futexes | 2.5 | 1.7 | 1.2 | 9.3 | WWAIT |
-| Yields | 0 | 0.8 | 0.8 | 4.8 | WY |
-| Timers set, and changes to an epoll set | 0 | 1.5 | 1.5 | 7.6 | WT |
-| Readings of TCP's counts | 0 | 0.2 | 0.3 | 0.6 | WG |
-| Context switches | 5.6 | 4.2 | 2.8 | 11.2 | WCS |
+| Packets sent, without heartbeats | 4.0 | **5.1** | 4.0 | 4.5 | 4.1 |
+| Calls that send | 4.0 | 1.1 | 1.1 | 1.0 | 1.1 |
+| Reads | 4.0 | 3.0 | 4.1 | 4.3 | 4.0 |
+| of those, by the background thread | | 0 | 0 | **3.4** | 0 |
+| Calls that wait or look, and futexes | 2.5 | 1.7 | 1.2 | 9.3 | 7.9 |
+| Yields | 0 | 0.8 | 0.8 | 4.8 | 0.9 |
+| Timers set, and changes to an epoll set | 0 | 1.5 | 1.5 | 7.6 | 1.8 |
+| Readings of TCP's counts | 0 | 0.2 | 0.3 | 0.6 | 1.2 |
+| Context switches | 5.6 | 4.2 | 2.8 | 11.2 | 6.0 |
 
 These machines' traffic passes through a tunnel, which takes about 65 µs of the one core for each packet that goes out and one that comes in.
 
@@ -71,7 +71,41 @@ context switch, but these machines have no counters to show it. Packing the hot 
 
 Against `c4cb0f9`, the exchange on one machine had lost 3% to 6%.
 
-ONEMACHINE
+Sixteen one-core machines each ran the old and the new code in turn, by themselves. The cells are medians of their sixteen ratios to `c4cb0f9`.
+
+| | `084932a` | `f0c99de` | The same, with compression off |
+|---|--:|--:|--:|
+| Shared memory, one word in each 4 KiB | 1.01 | 0.95 | |
+| TCP | 0.97 | 1.00 | |
+| TCP, blocking puts | 1.03 | 1.00 | |
+| Four launchers, 300 steps of random bytes | 0.88 | 0.94 | 1.02 |
+
+- **Between launchers it is the codec's trials on noise.** They touch every page of the histories, and they fall in the first few hundred steps. We rejected a test of the exponents that would skip them,
+  since it would recognise a benchmark's random bits and no real field. With the later work on reads, sixteen launchers on sixteen cores make 482 steps a second (465 to 568) over 2,000 steps, where the old code makes 378 (359 to 497).
+- **Within one launcher no single cause showed.** With 27 ranks and every byte checked, shared memory is at -2% and TCP at -3%, by the medians of six runs whose ranges overlap. The two profiles have the same shape.
+- The 0.95 on shared memory came with a change to waiting that was [taken back](waiting-modes.md#a-shared-core).
+
+### The comparison with other libraries
+
+`bench/compare` has these scenarios. These are medians of three runs on an idle 32-core machine, at `114bd9c`, which still had that change to waiting.
+
+| | Now | `c4cb0f9` | Floor | Best peer | |
+|---|--:|--:|--:|--:|---|
+| Shared memory, steps a second | 26,600 | 28,500 | 30,900 | 28,600 | **lost 7%** |
+| The same, 216 ranks | 580 | 577 | 360 | 469 | |
+| TCP | 3,210 | 3,250 | 2,210 | 1,990 | |
+| The same, 216 ranks | 190 | 194 | 186 | 143 | **1.33x the peer; the aim is 1.5x** |
+| CPU µs a step at 200 steps a second | 440 (391 to 473) | 384 (373 to 459) | 381 | 570 | |
+| 1% of strips lost | 1,900 | 2,010 | 786 | 603 | **lost 5%** |
+| 1% of 1,500-byte packets lost | 415 | 457 | 332 | 304 | **lost 9%** |
+| Latency on shared memory, µs | 0.32 | 0.14 (to 0.32) | | 0.35 | it depends twofold on the cores that the ranks get |
+| Millions of puts a second, shared memory | 33 (26 to 43) | 37 (36 to 43) | | 8.8 | |
+| Latency over TCP, µs | 7.5 | 8.4 | | 7.9 | |
+| Millions of puts a second, TCP | 2.4 (2.3 to 3.1) | 3.0 | | 0.15 | **lost 20%**, and 13% in a series before that change |
+| Starting 216 ranks, s | 0.44 | 0.44 | | 3.9 | |
+
+The losses in the rate of small puts and under packet loss are not traced. With 216 ranks over TCP we are at the speed of bare sockets, and [ten variants](crowded-tcp.md) found only one that goes
+further, by leaving the strips out of the cache for a program that does not read them.
 
 Loading Highway's library ran a timing loop of 3 ms in every process. The codec now uses only its headers, and chooses the instruction set itself.
 
