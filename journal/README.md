@@ -62,6 +62,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [late-answers](late-answers.md) | How is a caller answered in time when it is cut off too, or short of processor time? |
 | [slow-hosts](slow-hosts.md) | How is a slow machine told from a host that has more work? |
 | [ranks-that-move](ranks-that-move.md) | How does membership follow a rank to another machine? |
+| [ten-thousand-hosts](ten-thousand-hosts.md) | What does membership cost on 10,000 hosts, and what breaks first? |
 | [spreading-cut](spreading-cut.md) | What does a cut cost when it takes seconds to spread? |
 | [cold-start](cold-start.md) | Why was a healthy rank evicted while a large job started? |
 
