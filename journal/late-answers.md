@@ -42,3 +42,34 @@ on a machine whose other work kept its load between 40 and 200.
 So the first verdict now comes in time, but **three of four runs still failed.** In two, one and three evicted ranks recorded no answer on their main thread, and one more was answered after 3.37 s.
 In the two such records that were read, the waiting threads had their answers within 2.1 s. Their main threads seem to have been in calls across the cut or the full link until a later eviction, and the launcher killed them half a second after that.
 The records do not say when those calls first met the cut. The other two violations were failed quiets that took 0.6 and 0.7 s.
+
+## The time between a verdict and its answer
+
+We then timed each verdict, each exclusion and each failed quiet, with its processor time and its time in the run queue. About fifty threads share each core, so **each millisecond of work takes 50,** and
+a thread that is preempted while it holds the agent's lock keeps it for a quarter of a second. Every violation came from one of these:
+
+| Seen | Cause | Cure |
+|---|---|---|
+| A rank's own pair evicted up to 1.5 s after the first | Each of eight peers on the cut machine needed its own 320 lost pings, at half the rate. The detectors took half of all the processor time. | The peers on a silent machine share one rate and one count. |
+| A verdict held up for 0.7 s, with no time in the run queue | The detector queued for the lock behind threads that each had to be scheduled in turn, and behind a whole poll. | A thread that reports a failure gets the lock first, and polls are short meanwhile. |
+| Failed quiets of up to 2.9 s, with 27 ms of processor time | One buffer was copied once for each of 56 send windows. The lock was given up after every 5 ms of *elapsed* time, so at each preemption. | One copy, and slices of processor time. |
+| Evicted ranks with no answer | The launcher killed them 0.5 s after *another* rank had reported the verdict. Some had not yet read it. | A rank that is waiting for a core gets up to 1.5 s. |
+| The first verdict at 2.5 s, which left too little | A stall's limit had a margin for a pause, which a congested job rules out by other means. | 2.1 s under congestion. |
+
+These are the six cuts of a pair as before, with 64 ranks on four cores of an otherwise quiet machine, built with `-O1`. Each row adds to the one before, and has the seeds 2 to 7.
+
+| | Runs that failed, of 6 | Violations | Slowest answer, s | Slowest failed quiet, s |
+|---|--:|--:|--:|--:|
+| Before | 5 | 18 | none | 2.36 |
+| Shared pings | 6 | 75 | none | 1.48 |
+| 2.1 s, and retries for the lock; priority in three of the runs | 4 | 14 | none | 2.89 |
+| Priority in all, polls that stop for it, and one copy | 2 | 2 | none | 0.62 |
+| The launcher waits | 1 | 3 | 3.05 | 0.85 |
+B6ROWS
+
+### Wrong guesses
+
+- That sharing the pings would be enough. Alone it made things worse. The old first verdicts had come early by luck: among 128 pairs, one had usually lost its pings to the full link for a second before the cut.
+- That the order of the lock's waiters was the main delay. Priority alone changed little, because the holder's poll was as long as the queue.
+
+We did not raise the priority of the thread that holds the lock. Only root may, so it would have passed the test and helped no user.

@@ -56,7 +56,37 @@ So at that size the gain is all from the second rule, and the loss is halved but
 
 At first every such pair was remembered, and gossiped. In the cut of 100 hosts that made the simulation much slower, and real heartbeats would have grown as much. Sixteen are now kept.
 
+## A second design: witnesses
+
+Most of the traced losses were a single broken pair whose two ends were in no other. A host has a dozen peers, a pair is reported 0.9 s after it breaks, and the report takes time to travel.
+So the cover sees about 1.2 s of a 5 s cut, and one faulty host in 25 loses no second peer in that time. No rule can tell the two ends apart without more evidence.
+
+But by then the faulty host has lost a third of the *job*, and the healthy one at most the 2% that are faulty.
+
+| Option | |
+|---|---|
+| Report pairs after 0.44 s | On paper only. It leaves one faulty host in 125 alone with its first pair. |
+| Keep routes to a few dozen more hosts warm all the time | On paper only. The evidence would be clean, but every healthy job would open four times the routes. |
+| Probe 32 other hosts from each end, and count each that is missed as one more broken pair | One of 4,000 simulator seeds evicted a healthy rank. Its routes took 4 s to open, and that noise outweighed two real pairs. |
+| **The same, but only to settle a close call, and only by a clear margin** | Chosen. If one end leads by two pairs, the cover decides as before. |
+
+### Late answers that nobody had looked for
+
+The simulator had counted only lost ranks. Once it timed each faulty host from its first broken pair, most runs were late too, by up to 1.8 s. An eviction needed the peer to be *alive* while it was probed,
+and a silent verdict needs 2.3 s of *nobody* hearing it. A host that lost one peer, and everyone a second later, fell between the two. Now a stall of 2.5 s is enough by itself unless a link is congested,
+since no short pause explains it. The end that has gone silent loses, and an end that hears no majority excludes itself.
+
+### Numbers
+
+`membership_sim losses spread=5000 spares=0`, with four ranks on each host. A run is *late* if any healthy rank hears of a faulty host more than 3 s after that host's first broken pair.
+
+NUMBERS
+
 ## What is not cured
 
-Most of the traced losses were a single broken pair whose two ends were in no other, since a pair is reported only 0.9 s after it breaks. Nothing that has happened by the deadline tells the two apart.
-The healthy end is then also the one that is dropping the packets. Probing random hosts from both ends would tell, but on a large network a new route is as silent as a cut one.
+- Witnesses are probed over UDP and over new routes. A cut of TCP alone, or a network that takes over a second to open a route, leaves only the cover.
+- A process that only waits has no stall. If its peer is cut from it and then from everyone, it is answered 2.3 s after the second cut. In the simulator every pair always has data in flight, so its runs do not show this.
+
+## Wrong guesses
+
+- That probing random hosts could not work, because a new route is as silent as a cut one. It is as silent at both ends, and [a thousand new pairs of real machines](cold-start.md) had answered within 0.1 s.
