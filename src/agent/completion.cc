@@ -186,7 +186,7 @@ void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline
 // Flushes, unless `abort_check` throws. That error is passed on as soon as the caller's buffers are free, so that a
 // slow peer does not delay the report of a failed one. Returns a peer that failed during the flush, if any did.
 std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
-  std::optional<FairLock::Priority> priority;
+  std::optional<FairLock::Priority> priority;  // from when the call is known to fail
   if (view_.generation() != 0 && throws(abort_check)) priority.emplace();
   PendingFlush flush =
       start_flush([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
