@@ -53,7 +53,7 @@ a thread that is preempted while it holds the agent's lock keeps it for a quarte
 | A rank's own pair evicted up to 1.5 s after the first | Each of eight peers on the cut machine needed its own 320 lost pings, at half the rate. The detectors took half of all the processor time. | The peers on a silent machine share one rate and one count. |
 | A verdict held up for 0.7 s, with no time in the run queue | The detector queued for the lock behind threads that each had to be scheduled in turn, and behind a whole poll. | A thread that reports a failure gets the lock first, and polls are short meanwhile. |
 | Failed quiets of up to 2.9 s, with 27 ms of processor time | One buffer was copied once for each of 56 send windows. The lock was given up after every 5 ms of *elapsed* time, so at each preemption. | One copy, and slices of processor time. |
-| Evicted ranks with no answer | The launcher killed them 0.5 s after *another* rank had reported the verdict. Some had not yet read it. | A rank that is waiting for a core gets up to 1.5 s. |
+| Evicted ranks with no answer | The launcher killed them 0.5 s after *another* rank had reported the verdict. Some had not yet read it. | A rank that has had to wait for a core gets 1.5 s. |
 | The first verdict at 2.5 s, which left too little | A stall's limit had a margin for a pause, which a congested job rules out by other means. | 2.1 s under congestion. |
 
 These are the six cuts of a pair as before, with 64 ranks on four cores of an otherwise quiet machine, built with `-O1`. Each row adds to the one before, and has the seeds 2 to 7.

@@ -50,6 +50,14 @@ std::vector<pid_t> threads_of(pid_t pid) {
   return threads;
 }
 
+std::optional<ThreadTimes> times_of(pid_t thread) {
+  const std::string text = read_proc_file(thread, "schedstat");
+  if (text.empty()) return std::nullopt;
+  char* rest = nullptr;
+  const Duration ran(std::strtoll(text.c_str(), &rest, 10));
+  return ThreadTimes{ran, Duration(std::strtoll(rest, nullptr, 10))};
+}
+
 // The last field of /proc/PID/stat is the wait status that the process will have.
 int signal_being_dumped(pid_t pid) {
   if (read_proc_file(pid, "status").find("CoreDumping:\t1") == std::string::npos) return 0;

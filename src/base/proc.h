@@ -29,6 +29,13 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid);
 // Empty if the process has gone.
 std::vector<pid_t> threads_of(pid_t pid);
 
+struct ThreadTimes {
+  Duration ran{};
+  Duration waited{};  // for a core
+};
+// Nothing if the thread has gone, or the kernel keeps no such statistics.
+std::optional<ThreadTimes> times_of(pid_t thread);
+
 // The signal that has killed the process, while the kernel is writing its core dump. Otherwise 0.
 int signal_being_dumped(pid_t pid);
 

@@ -4,15 +4,26 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
 #include <csignal>
+#include <map>
 
 #include "base/proc.h"
 #include "launcher/descriptors.h"
 #include "launcher/thresholds.h"
 
 namespace halyard::launcher {
+namespace {
+
+// For how long each thread of the process has waited for a core, in all.
+std::map<pid_t, Duration> core_waits_of(pid_t process) {
+  std::map<pid_t, Duration> waits;
+  for (const pid_t thread : threads_of(process))
+    if (const std::optional<ThreadTimes> times = times_of(thread)) waits[thread] = times->waited;
+  return waits;
+}
+
+}  // namespace
 
 RankProcess::RankProcess(Loop& loop, Rank rank, pid_t pid, Fd control, Listener& listener)
     : loop_(loop), rank_(rank), pid_(pid), listener_(listener), control_(std::move(control)) {
@@ -123,22 +134,15 @@ void RankProcess::dismiss() {
   kill();
 }
 
+// On an overloaded machine the process may hardly have run since its verdict, and so has not seen the error yet.
 void RankProcess::kill_soon() {
   if (killer_.pending()) return;
-  killer_.set(kTimeToReportError,
-              [this, allowance = processor_time() + kProcessorTimeToReportError,
-               latest = now() + kLongestTimeToReportError] { kill_unless_starved(allowance, latest); });
+  killer_.set(kTimeToReportError, [this, before = core_waits_of(member_pid())]() mutable {
+    Duration waited{};
+    for (const auto& [thread, total] : core_waits_of(member_pid())) waited += total - before[thread];
+    if (wait_status_ || waited < kStarvedFor) return kill();
+    killer_.set(kMoreTimeToReportError, [this] { kill(); });
+  });
 }
-
-// On an overloaded machine the process may not have run since its verdict, and so has not seen the error yet.
-void RankProcess::kill_unless_starved(Duration allowance, Time latest) {
-  const auto is_runnable = [](pid_t thread) { return kernel_status_of(thread).value_or(KernelStatus()).state == 'R'; };
-  if (wait_status_ || now() >= latest || processor_time() >= allowance ||
-      std::ranges::none_of(threads_of(member_pid()), is_runnable))
-    return kill();
-  killer_.set(kStarvationCheck, [=, this] { kill_unless_starved(allowance, latest); });
-}
-
-Duration RankProcess::processor_time() const { return kernel_status_of(member_pid()).value_or(KernelStatus()).cpu; }
 
 }  // namespace halyard::launcher

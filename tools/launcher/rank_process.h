@@ -78,8 +78,6 @@ class RankProcess {
   std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own
 
  private:
-  void kill_unless_starved(Duration allowance, Time latest);
-  Duration processor_time() const;
   // A member that is not the launcher's child, and has not finalized.
   struct WrappedMember {
     pid_t pid;

@@ -11,11 +11,10 @@ namespace halyard::launcher {
 
 // Time for a rank that the job has evicted to see its error and print it, before it is killed.
 constexpr Duration kTimeToReportError = 500ms;
-// If it has had less processor time than this by then, and is waiting for a core, it is looked at again this often, up
-// to this long after its verdict. With 16 busy ranks on each core, a call can take most of a second to return.
-constexpr Duration kProcessorTimeToReportError = 100ms;
-constexpr Duration kStarvationCheck = 100ms;
-constexpr Duration kLongestTimeToReportError = 1500ms;
+// If its threads have waited for a core for this long in all by then, it gets this much more. With 16 busy ranks on
+// each core, a call can take most of a second to return.
+constexpr Duration kStarvedFor = 200ms;
+constexpr Duration kMoreTimeToReportError = 1s;
 // How long after the failure timeout the launcher itself declares a stopped rank failed. A verdict normally comes
 // first.
 constexpr Duration kVerdictHeadStart = 1500ms;

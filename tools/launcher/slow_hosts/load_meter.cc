@@ -56,11 +56,8 @@ LoadMeter::Totals LoadMeter::read_totals() const {
   for (const inspect::Reader& page : pages_) totals.waited.push_back(page.read(inspect::Detail::kBrief).waited());
   for (const pid_t rank : ranks_) {
     for (const pid_t thread : threads_of(rank)) {
-      int64_t cpu = 0;
-      int64_t delay = 0;
-      if (std::istringstream(read_proc_file(thread, "schedstat")) >> cpu >> delay)
-        totals.threads[thread] = {Duration(cpu), Duration(delay),
-                                  read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
+      if (const std::optional<ThreadTimes> times = times_of(thread))
+        totals.threads[thread] = {times->ran, times->waited, read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
     }
   }
   read_cores(totals);
