@@ -40,7 +40,10 @@ class HeartbeatVector {
   bool quorum_since(Time since) const;
   // Whether nobody has heard from the host for a while, though a majority has been heard. If this process hears nothing
   // itself, no host has fallen silent.
-  bool has_fallen_silent(HostIndex host) const { return quorum_since(host_alive(host) + timing_.round_trip); }
+  bool has_fallen_silent(HostIndex host, Time now) const {
+    const Time overdue = host_alive(host) + timing_.round_trip;
+    return overdue <= now && quorum_since(overdue);  // this process's own host may be a majority by itself
+  }
 
   void merge(const Datagram& datagram);
   void forget_old(Time now);

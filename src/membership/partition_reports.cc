@@ -61,7 +61,7 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
 // to the other.
 Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   const bool among_hosts = view_.host_of(one) != view_.host_of(other);
-  if (among_hosts && vector_.has_fallen_silent(view_.host_of(other))) return other;
+  if (among_hosts && vector_.has_fallen_silent(view_.host_of(other), now)) return other;
   const auto party_of = [&](Rank rank) { return among_hosts ? view_.host_of(rank) : static_cast<uint32_t>(rank); };
   std::map<uint32_t, std::set<uint32_t>> broken;
   const auto add_pair = [&](uint32_t a, uint32_t b) { broken[a].insert(b), broken[b].insert(a); };

@@ -12,7 +12,7 @@ void Witnesses::update(Time now) {
   const auto cut_from = [&](const auto& entry) {
     return entry.second.partitioned() && view_.host_of(entry.first) != view_.host_of(own_rank_);
   };
-  if (std::ranges::none_of(peers_, cut_from)) {
+  if (!timing_.large_network || std::ranges::none_of(peers_, cut_from)) {
     chosen_ = false;
     heard_at_.clear();
   } else if (!std::exchange(chosen_, true)) {
@@ -49,7 +49,7 @@ int Witnesses::missed(Time now) const {
   return static_cast<int>(std::ranges::count_if(heard_at_, [&](const auto& entry) {
     const auto [rank, heard_at] = entry;
     return heard_at <= now - timing_.deaf_after && view_.living(rank) &&
-           !vector_.has_fallen_silent(view_.host_of(rank));
+           !vector_.has_fallen_silent(view_.host_of(rank), now);
   }));
 }
 

@@ -2,7 +2,8 @@
 //
 // A host has only about a dozen peers. Early in a cut that takes seconds to spread, the host that is being cut off may
 // have lost just one of them, and then looks no worse than that peer. So each end also probes a few dozen other hosts,
-// its witnesses, until the pair is decided. A healthy job sends no such probes.
+// its witnesses, until the pair is decided. A healthy job sends no such probes. Nor does a small one, where a
+// host's peers are already much of the job.
 #pragma once
 
 #include <map>

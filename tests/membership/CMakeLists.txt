@@ -16,6 +16,9 @@ else()
   add_test(NAME membership_spares COMMAND membership_sim spares 0 300)
 endif()
 add_test(NAME membership_spares_seed_8401 COMMAND membership_sim spares 8401 1) # once lost a healthy rank
+foreach(seed 36396 95364) # each once evicted the wrong end of a broken pair
+  add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
+endforeach()
 add_test(NAME membership_scale COMMAND membership_sim scale)
 set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
 set_tests_properties(membership_sim membership_spares membership_scale PROPERTIES TIMEOUT 600)

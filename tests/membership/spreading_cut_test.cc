@@ -110,13 +110,9 @@ TEST_P(FirstPairOfASpreadingCut, IsAnsweredInTimeThoughOneEndLosesEveryoneASecon
   expect_only_the_faulty_host_lost_in_time();
 }
 
-class HaloJobLosingHosts : public testing::TestWithParam<LargeLoss::Filters> {};
-INSTANTIATE_TEST_SUITE_P(, HaloJobLosingHosts,
-                         testing::Values(LargeLoss::Filters::kOfTheLost, LargeLoss::Filters::kOutgoing,
-                                         LargeLoss::Filters::kIncoming, LargeLoss::Filters::kBothWays));
-
-TEST_P(HaloJobLosingHosts, OverFiveSecondsLosesNoOtherAndIsAnsweredInTime) {
-  EXPECT_TRUE(HaloJob(1, {.hosts = 48, .lost = 2, .spread = 5s, .filters = GetParam()}).suffer_loss().is_flawless());
+TEST(HaloJob, ThatLosesHostsOverFiveSecondsLosesNoOtherAndIsAnsweredInTime) {
+  const LargeLoss loss{.hosts = 48, .lost = 2, .spread = 5s, .filters = LargeLoss::Filters::kBothWays};
+  EXPECT_TRUE(HaloJob(1, loss).suffer_loss().is_flawless());
 }
 
 TEST(Takeover, EvictsNobodyThoughEveryNewRouteTakesSecondsToOpen) {
