@@ -203,7 +203,7 @@ void Drains::stop_ranks(Move& move) {
     RankProcess* process = parts_.ranks.find(rank);
     if (!process) continue;
     if (signal_ == 0 || process->ready_to_move()) {
-      process->kill();
+      process->kill_once_it_has_reported();
     } else {
       process->signal(signal_);
       process->signal(SIGCONT);

@@ -129,9 +129,13 @@ void RankProcess::kill() {
   signal(SIGKILL);
 }
 
+void RankProcess::kill_once_it_has_reported() {
+  if (!killer_.pending()) kill();
+}
+
 void RankProcess::dismiss() {
   dismissed_ = true;
-  kill();
+  kill_once_it_has_reported();
 }
 
 // On an overloaded machine the process may hardly have run since its verdict, and so has not seen the error yet.
