@@ -65,7 +65,19 @@ These are the six cuts of a pair as before, with 64 ranks on four cores of an ot
 | 2.1 s, and retries for the lock; priority in three of the runs | 4 | 14 | none | 2.89 |
 | Priority in all, polls that stop for it, and one copy | 2 | 2 | none | 0.62 |
 | The launcher waits | 1 | 3 | 3.05 | 0.85 |
-B6ROWS
+| A failing call's own polls are short too | 0 | 0 | 2.87 | 0.56 |
+
+The whole of `full_link.py` has seven more kinds of fault. With the fifth row's code it failed in all of six runs, nearly always when a whole host was cut off, with answers of up to 3.6 s.
+The detectors were then taking 70% of the processor time, to ping a machine that nobody heard. Such pings prove nothing under congestion, so they are now sent at a tenth of the rate.
+In three runs of six such cuts each, the violations fell from 201 to 14.
+
+| Later code | The six cuts of a pair: runs, failed | The whole test: runs, failed |
+|---|--:|--:|
+| Slow pings to a machine that nobody hears | 8, 1 | 4, 1 |
+FINAL
+
+Two of those violations were ranks with no answer. One was traced: its host had been evicted twice within a minute and yielded to a spare, and that path killed its ranks at once. It now leaves them their moment.
+The other two were answers at 3.01 and 3.02 s. The test notes a cut before it starts `nft`, which takes 0.1 to 0.4 s on these cores, and that time counts against the 3 s.
 
 ### Wrong guesses
 

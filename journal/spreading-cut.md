@@ -80,7 +80,19 @@ since no short pause explains it. The end that has gone silent loses, and an end
 
 `membership_sim losses spread=5000 spares=0`, with four ranks on each host. A run is *late* if any healthy rank hears of a faulty host more than 3 s after that host's first broken pair.
 
-NUMBERS
+| Hosts, and cut off | Who drops packets, each from its own moment | Cover alone: seeds, runs that lost a healthy rank, late runs | Slowest, s | Now | Slowest, s |
+|---|---|--:|--:|--:|--:|
+| 128, 3 | the faulty hosts, both ways | 100, 0, 15 | 4.79 | 100, 0, 0 | 2.56 |
+| | every host, outgoing | 100, 1, 31 | 3.78 | 100, 0, 0 | 2.61 |
+| | every host, incoming | 100, 1, 2 | 3.96 | 100, 0, 0 | 2.55 |
+| | every host, both ways | 100, 0, 45 | 4.34 | 100, 0, 0 | 2.61 |
+| 125, 12 | every host, outgoing | 50, 7, 45 | 5.56 | 50, 0, 0 | 2.61 |
+| 1,000, 20 | the faulty hosts, both ways | not run | | 100, 0, 0 | 2.59 |
+| | every host, outgoing | 56, 2, 53 | 4.31 | 100, 0, 0 | 2.69 |
+MORE
+
+The faulty hosts themselves now learn that they are out within 2.8 s of their own moment; it was up to 4.8 s. The last two columns have both changes, and we did not measure either alone at these sizes.
+With routes that take up to 3 s to open, 100 runs with 3 of 128 lost nobody. With 12 of 125, two of 25 runs lost a healthy host each, and were late.
 
 ## What is not cured
 
@@ -90,3 +102,5 @@ NUMBERS
 ## Wrong guesses
 
 - That probing random hosts could not work, because a new route is as silent as a cut one. It is as silent at both ends, and [a thousand new pairs of real machines](cold-start.md) had answered within 0.1 s.
+- That 4,000 seeds were enough. Four of 100,000 then evicted the wrong end. In three, one host was a majority by itself, so every other host seemed to have gone silent while a majority was heard.
+  In the fourth, a job of twelve hosts had so few witnesses that slow routes decided it. Jobs of up to 32 hosts now have none.

@@ -51,4 +51,12 @@ carry only the suspected hosts and a count of the rest.
 A takeover changes who observes whom: the rings close over the lost host, and then open for the spare, whose every route is new. `contact=` holds the first packets of each new route for a random time up to
 that limit, and `lag=` stands for a core that four busy ranks share. After the spares have joined, their data takes new routes too, and the run goes on until the slowest has opened and 3 s more.
 
-TAKEOVERS
+| Hosts | Lost | A route takes up to, s | Lag, ms | Seeds | Healthy ranks lost | Slowest answer, s | All spares in after, at most, s |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 128 | 3 | 3 | 60 | 30 | 0 | 2.41 | 5.0 |
+| 128 | 3 | 10 | 100 | 30 | 0 | 2.49 | 8.4 |
+| 128 | 3, over 5 s | 3 | 20 | 25 | 0 | 2.59 | 6.2 |
+| 1,000 | 1 | 5 | 60 | 2 | 0 | 2.45 | 4.0 |
+| 1,000 | 20 | 5 | 60 | 2 | 0 | 2.42 | 5.0 |
+
+Nobody was evicted, and nothing had to be changed for that. A simulated route stays open once it has opened, which is true only of one that is used every half minute.

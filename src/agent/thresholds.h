@@ -11,8 +11,8 @@ namespace halyard::thresholds {
 // How long a failed quiet still waits for live peers before it copies the caller's buffers. At 4,096 ranks the verdict
 // has already taken up to 2.75 s of the 3 s within which the call must return.
 constexpr Duration kFailedQuietWait = 100ms;
-// A thread with a long task lets others have the lock after this much work. The failure detector sends no heartbeats while it
-// waits for the lock.
+// A thread with a long task lets others have the lock after this much work. The failure detector sends no heartbeats
+// while it waits for the lock.
 constexpr Duration kLongestLockHold = 5ms;
 // A thread that waits for the lock tries again this often, in case the waiter that was woken has had no core.
 constexpr Duration kLockRetry = 2ms;

@@ -57,7 +57,8 @@ LoadMeter::Totals LoadMeter::read_totals() const {
   for (const pid_t rank : ranks_) {
     for (const pid_t thread : threads_of(rank)) {
       if (const std::optional<ThreadTimes> times = times_of(thread))
-        totals.threads[thread] = {times->ran, times->waited, read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
+        totals.threads[thread] = {times->ran, times->waited,
+                                  read_proc_file(thread, "comm").starts_with("halyard-") && thread != rank};
     }
   }
   read_cores(totals);
