@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/proc.h"
+#include "base/sanitizer.h"
 #include "memory/thresholds.h"
 
 namespace halyard {
@@ -96,6 +97,9 @@ ByteSpan Segment::sparse_data() const {
 }
 
 void Segment::make_private(const Fd& file) {
+  // No lock orders this copy after the program's stores, and a process that has to stop needs none of the latest. The
+  // thread sanitizer is shown that it follows those which came before the program's last write to a peer.
+  sanitizer::acquire_from_other_processes();
   shared_data_.make_private(file, !sparse_data().empty());
   for (size_t at = kControlBytes + sizes_.shared_data; at < mapping_.size(); at += thresholds::kPrivateCopyPieceBytes) {
     const size_t bytes = std::min(thresholds::kPrivateCopyPieceBytes, mapping_.size() - at);
