@@ -84,6 +84,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [checkpoint-protocol](checkpoint-protocol.md) | Which checkpoint is restored, and how do members agree on when to save? |
 | [checkpoint-redundancy](checkpoint-redundancy.md) | Copies or an erasure code? |
 | [checkpoint-pacing](checkpoint-pacing.md) | What does saving in the background hide, and how is the interval chosen? |
+| [useful-steps](useful-steps.md) | Where does the time go when a host is lost every minute? |
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 

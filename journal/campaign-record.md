@@ -4,6 +4,13 @@ What `tests/faults/campaign.py` found. [docs/testing.md](../docs/testing.md) des
 
 ## With the stencil load, spares and checkpoints
 
+**The latest two campaigns** had the same 18 runs, each on a machine of two cores: at `0df7022` with seeds from 700, and at `4a1f6fd` with seeds from 800. In each, 17 runs passed, with 852 and 851 faults, or 765 and 764
+without hand-overs and lost spares. In each, one run failed on Answer, where two hosts had been lost 46 or 35 ms apart and every rank was told within 2.3 s, but of the second.
+[That was the judge's mistake](checking-checkpoints.md#wrong-guesses). The mended judge finds no violation in those two runs' events, and they were not run again. The second campaign's faults hit 296 saves, 47 takeovers, 75 restores
+and 15 rebuilds, and 40 were power losses. Its slowest answer took 2.56 s.
+
+The rest of this section is older.
+
 `campaign.py --parts spares --cores 14 --seed 300`, on the code at `cba90d3`, beside other work that kept the machine's load near 80. All 18 runs passed, with no
 violation and no false failure. Most jobs had 14 ranks on 7 hosts, and 3 spares, all namespaces of one machine. Two earlier campaigns had seeds from 100: the first
 [found a fault in the launcher](checking-checkpoints.md#what-it-found), and the second passed, with 787 faults. A later one at `f058e7e`, with seeds from 500, passed too, with 917.

@@ -40,6 +40,8 @@ Its new hub had not yet heard that the job was running, took them for a mistaken
 
 ## Wrong guesses
 
+- The judge held that an error which names a later fault does not answer an earlier one. Then two hosts were lost 46 ms apart, and every rank was told after 2.25 s, of the second. Silence counts from the last
+  heartbeat, so either can be found first. Within one heartbeat period the judge now accepts either name, by the earlier fault's deadline, and only if the group went on to resume.
 - The first run reported thousands of wrong bytes. The load varies the rounding mode between ranks, and the epoch's name was a time multiplied by a million, which then differed by one.
 - The first state changed wholly between any two saves, so it did not exercise saves that send only what has changed. Two runs now save at every second step.
 - Not covered: moves off a slow host, which these runs switch off; directories local to each host; real machines; and compression between different kinds of processor.

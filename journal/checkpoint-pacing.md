@@ -2,6 +2,8 @@
 
 ## Behind the exchange
 
+**This section's choice was wrong.** [A better measurement](useful-steps.md#the-save-was-too-gentle) replaced the small window with one of 4 MiB.
+
 A save must not delay the strips. TCP has no priorities that we can count on, so the sender limits what it has unacknowledged. A strip then queues behind at most one
 window, and a congested link slows the save by itself. The saving thread waits by sleeping, because a library wait would spin and take over the event loop.
 
@@ -41,9 +43,11 @@ version averaged that figure in whenever it had no undisturbed steps, as after e
 there is a real measurement.
 
 **The time between failures** starts as the program's assumption. Our first version counted that as one observed failure. With a loss each minute and ten minutes assumed, it
-would still have believed in 195 s after three losses. The assumption now counts as a quarter of one, which gives 100 s.
+would still have believed in 195 s after three losses. The assumption now counts as a quarter of one, which gives 100 s. It was later lowered to a tenth.
 
 ## Under failures
+
+This was the first attempt. [useful-steps.md](useful-steps.md) explains its slowdown, and has the present figures.
 
 `halyard-seismic` on sixteen machines of two cores and two spares, with the code of commit `96cbb78`, and with slow hosts not moved. A host was lost by cutting it off silently. Each
 column is one run. The small state ran for eight minutes, not ten, through eight losses that included host 0 and two adjacent hosts at once, and ended with the checksum of a calm run on

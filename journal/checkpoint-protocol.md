@@ -36,6 +36,12 @@ An interval in seconds, or a drain, needs all members to pick one step, while th
 
 The poll also carries a full disk, so that every member gets that error at the same call.
 
+### Several objects in one thread
+
+A thread that stands still in one object never reaches the next. The object that hears of a drain therefore enlists the thread's others, and each saves at its own next step call, the only moment at which its memory is known
+to be whole. They save in the order of the program's loop, beginning with the first. Beginning with whichever heard first would save two objects a step apart. Objects of groups with other members are left out: a member of only one group
+would stand still while the rest still needed its strips.
+
 ## Rebuilding
 
 After a restore the replacements hold no shards. We save the same snapshot again, as a new generation. That is no new code, and it follows ranks that

@@ -52,6 +52,11 @@ the host reports itself, after a checkpoint. Guests going home are a drain of so
 They wait 10 s for a spare. That figure was not measured against others. Guests slow their hosts by a quarter or more, and handing them back
 costs a checkpoint and a recovery, so a cut of a few seconds should not cause it.
 
+### How long a machine that is cut off waits
+
+It used to exit after the start-up timeout, so a cut of over a minute lost the machine for good. Waiting for ever would keep the remains of a dead job on hundreds of machines. So it waits for 15 minutes,
+a figure that was not measured, and only while the job could be running without it. Our first version also waited when the job had been cut into equal halves, which the audit rightly expects to end.
+
 ## Wrong guesses
 
 - **"A majority's promises, with no change to propose, confirm that a host still holds its index."** The simulator's seed 1413: a
