@@ -62,6 +62,9 @@ Host 0 was among them. Slow hosts were moved only in the last two rows. Every ru
 | Small blocks, second run | 5.0% | 3.6% | 2.7% |
 | 64 MiB | 6.9% | 21.2% | 5.9% |
 
+- The long calm run with the small blocks averaged 118.5 steps a second, and the runs with losses made 94.9 and 105.5. A calm run of 69 s just after the second made 143.8, against which that would be 73%.
+- To look for a cost that every step pays, four pairs of 16 s ran in turn. With checkpoints they made 131.6, 134.1, 138.9 and 130.5 steps a second, and without them 139.1, 135.2, 145.1 and 119.4. That is
+  0.7% by the means and 3.1% by the medians, so a small cost of that kind is not ruled out.
 - The first small run had eleven losses, since one machine was really taken away.
 - Of the 3.1 s of standing still, about 2.3 are detection, 0.2 the takeover, and 0.5 the spare's set-up, the restore and the rebuild.
 - The first losses cost most, up to 11 s and with 64 MiB 36 s, because the interval is still the one for a loss each ten minutes. `seconds_between_failures` avoids that.
