@@ -19,7 +19,7 @@ A machine sends 128 packets of data in a step. We counted the others by the call
 | Heartbeats | | 1.5 |
 
 TCP acknowledges whenever a read finds more than one packet unacknowledged. Halyard woke for a strip's first packets, peeked at the header and read what had come, and then did so again.
-In a profile, the kernel's work for the ranks was the same for both (1,172 samples and 1,149), and the library's own code was 265 samples of 5,900 that were not idle.
+In a profile, the kernel's work for the ranks was the same for both (1,172 samples and 1,149), and the library's own code was 265 samples of 5,600 that were not idle.
 
 We first tried the cures on the bare sockets, where each takes minutes. The rate followed the packets:
 
@@ -61,7 +61,7 @@ acknowledgements TCP holds back, so the kernel cannot say whether they have arri
 | Reports in place of early probes | | 115 |
 | The same, without BBR and the short retransmit timeout | | 103, p99 68 ms |
 
-It lost. More than half of the reports were false, and waiting 2.5 ms halved them and gained nothing. It also cannot help a strip of one packet, which is what compression leaves.
+It lost. More than half of the reports were false, and waiting 2.5 ms cut them by two fifths and gained nothing. It also cannot help a strip of one packet, which is what compression leaves.
 
 Runs vary by 6%, and each change is worth less. So we then ran 32 runs in which each change was on in half, in an orthogonal design. That gives each effect to about 2%, where one at a time would have taken 150 runs.
 
@@ -76,7 +76,7 @@ Runs vary by 6%, and each change is worth less. So we then ran 32 runs in which 
 | No yield before a sleep | +2.5 | 0 | −0.9 | Not kept |
 | Writing and checking one word in 4 KiB, as the bare sockets do | +3.4 | | | |
 
-The ± is the standard error of an effect. Both changes that we kept follow the minimum round trip, so they change nothing on loopback, where a probe is cheap and a paced job needs it early.
+The ± is the standard error of an effect. Both changes that we kept follow the round trip, so they should change little on loopback, where a probe is cheap and a paced job needs it early.
 Fragments of three packets or more do not wait longer: TCP acknowledges them at once, and at an MTU of 9,000 the wait cost 4 ± 4 of 76.
 The reports and the unanswered probe are in commit `6fa2577`, moved there from the older code on which they were measured.
 
@@ -104,4 +104,4 @@ Now the new path opens first. The test is `no-new-connections-after-loss`.
 - That a peek is free. It is the first thing that acknowledges.
 - That equal packets would give an equal rate. With as few packets as bare sockets, Halyard still made 0.9x.
 - That the receiver knows better. It does know sooner, but time saved on one link is lost again on rationed processors.
-- That the bare sockets' processor time was half of ours. We had compared one fast machine's figure with the mean of all sixteen.
+- That one machine's processor time stands for all. The bare sockets' figure was 110 µs on one, and 260 as the mean of sixteen.
