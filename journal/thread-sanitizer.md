@@ -36,3 +36,6 @@ ever, and in a profile with a checkpoint at each step the stencil had 1% of the 
 
 The price is that the sanitizer misses a race on those short copies, and on the bulk of a long put that this process stores itself. It still sees what is
 read from a socket into place. Copying the source through a buffer on the stack, to keep the stores visible, gained nothing that showed.
+
+Even so, on four shared cores of a busy machine `seismic.Faults` took 287 s, and the two jobs of `seismic.KillsDuringCheckpoints` took 294 and 361 s together
+in two runs. Each job has 240 s.

@@ -11,7 +11,7 @@ import time
 
 import records
 from audit_job import AuditJob
-from harness import send_signal
+from harness import send_signal, until
 from judge import ANSWER, NEXT_CALL
 
 OK, PEER_FAILED, TIMED_OUT, MISMATCH, BAD_SETTING, NOT_STARTED = 0, 1, 2, 6, 7, 8
@@ -99,6 +99,8 @@ class Case:
     def signal(self, number, ranks):
         pids, at = self.job.pids(ranks), time.time()
         send_signal(pids, number)
+        if number == signal.SIGSTOP:  # on a busy machine, a rank's other threads can go on answering for a while
+            until(lambda: all(map(has_stopped, pids)), f"ranks {ranks} to stop", interval=0.001)
         return at
 
     def release(self, ranks=None):
@@ -169,6 +171,14 @@ class Case:
         time.sleep(NEXT_CALL)
         for process in records.load([self.job.folder])[0]:
             self.require(not alive(process.pid), f"rank {process.rank} outlived its launcher")
+
+
+def has_stopped(pid):
+    """Whether none of its threads can run. That is also true if it has exited."""
+    try:
+        return all(path.read_text().rpartition(") ")[2][0] in "TZ" for path in pathlib.Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:  # a thread has just exited
+        return False
 
 
 def among(found, wanted):
