@@ -74,10 +74,13 @@ In three runs of six such cuts each, the violations fell from 201 to 14.
 | Later code | The six cuts of a pair: runs, failed | The whole test: runs, failed |
 |---|--:|--:|
 | Slow pings to a machine that nobody hears | 8, 1 | 4, 1 |
-FINAL
+| A host that yields to a spare leaves its ranks their moment | 12, 1 | not run |
 
-Two of those violations were ranks with no answer. One was traced: its host had been evicted twice within a minute and yielded to a spare, and that path killed its ranks at once. It now leaves them their moment.
+In the first row, two violations were ranks with no answer. One was traced: its host had been evicted twice within a minute and yielded to a spare, and that path killed its ranks at once. It now leaves them their moment.
 The other two were answers at 3.01 and 3.02 s. The test notes a cut before it starts `nft`, which takes 0.1 to 0.4 s on these cores, and that time counts against the 3 s.
+
+**So the test does not yet pass every time.** The one violation in the last row was a main thread whose call returned after 2.99 s and was recorded at 3.01 s, a second after the job's first answer. Why it was so late was not traced.
+The other eleven runs' slowest answers took 2.47 to 2.89 s.
 
 ### Wrong guesses
 

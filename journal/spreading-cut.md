@@ -89,13 +89,17 @@ since no short pause explains it. The end that has gone silent loses, and an end
 | 125, 12 | every host, outgoing | 50, 7, 45 | 5.56 | 50, 0, 0 | 2.61 |
 | 1,000, 20 | the faulty hosts, both ways | not run | | 100, 0, 0 | 2.59 |
 | | every host, outgoing | 56, 2, 53 | 4.31 | 100, 0, 0 | 2.69 |
-MORE
+| | every host, incoming | not run | | 25, 0, 0 | 2.54 |
+| | every host, both ways | not run | | 26, 0, 0 | 2.66 |
 
 The faulty hosts themselves now learn that they are out within 2.8 s of their own moment; it was up to 4.8 s. The last two columns have both changes, and we did not measure either alone at these sizes.
 With routes that take up to 3 s to open, 100 runs with 3 of 128 lost nobody. With 12 of 125, two of 25 runs lost a healthy host each, and were late.
 
 ## What is not cured
 
+- A cut of 100 adjacent hosts in 1,000 was not measured again, because its one run did not finish in a quarter of an hour.
+- A host that loses one peer and then goes mute can tell its own ranks that the peer was evicted. We tried having it read its own silence from other hosts' vectors, and evict itself. That cured the case, but
+  one of 100,000 seeds (47076) then lost a healthy rank, probably because the faulty host was that rank's only remote observer. So it was not kept.
 - Witnesses are probed over UDP and over new routes. A cut of TCP alone, or a network that takes over a second to open a route, leaves only the cover.
 - A process that only waits has no stall. If its peer is cut from it and then from everyone, it is answered 2.3 s after the second cut. In the simulator every pair always has data in flight, so its runs do not show this.
 
