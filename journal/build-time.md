@@ -17,12 +17,13 @@ other builds. The same file's time varied by up to a third between runs, so smal
 | The rest of `tools/` in batches too | 459 |
 
 The command is now 6.8 MB. That margin under 480 s was too thin, and the library's 141 files were the largest part left. So each layer is now compiled
-as one file. These two figures are for the whole of `make demo`, one run each, with 32 jobs on an otherwise idle machine:
+as one file. These figures are for the whole of `make demo`, one run each, with 32 jobs on an otherwise idle machine:
 
 | Step | CPU-seconds | Seconds |
 |---|--:|--:|
 | Before (869063f) | 629 | 77 |
 | Each layer of the library as one file (cc560a4) | 373 | 48 |
+| The example too, and 2,000 more lines of code (b0a2060). On a busy machine, with 12 jobs, nearby commits took 436 and 509. | 354 | 54 |
 
 The first is well above the 459 of nearly the same code, so a figure depends on how it is taken, and only those of one table can be compared. The link-time optimisation
 of the library, at about 45 s, is now the largest single step. [One event loop](one-event-loop.md) has the library's speed before and after.
@@ -42,6 +43,7 @@ of the library, at about 45 s, is now the largest single step. [One event loop](
 
 ## Wrong guesses
 
+- That batches hide nothing. They hide a missing include just as precompiled headers do, and in every build. Only `make tidy` finds one.
 - That compiling `tools/check/record.cc`, which holds the JSON parser, apart and at `-O1` would save time. It parsed its headers again, and the folder took 62 s and not 43.
 - That one precompiled header could serve `-O1` and `-O2` targets. GCC accepts it, and then crashes in an optimisation pass. A source with options of its own is
   now left out of its target's header automatically.

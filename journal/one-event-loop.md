@@ -29,4 +29,5 @@ The launcher's `Loop` now adds only timers and owned handlers to a `Poller`. The
 | Shared memory, 64 KiB | 11,960 (9,258-12,636) | 10,500 (10,149-10,778) |
 
 Only the TCP rows use the poller, and they show no cost. The medians over shared memory were 12% lower, with ranges that overlap. Callgrind counts the same instructions
-before and after for a rank that exchanges with itself, to within 0.03%, at both sizes.
+before and after for a rank that exchanges with itself, to within 0.03%, at both sizes. Ten runs of 1 s at b0a2060, on another machine and with no control beside them, had medians of 254,000 and 13,600.
+So we take the difference for noise, but have not shown that.
