@@ -60,8 +60,9 @@ def recovery(events, index_of):
     healthy = [event for event in events if index_of.get(event.log, "a spare") not in victims]
     if faults:
         verdicts = {tuple(event.words) for event in healthy if event.kind == "verdict"}
-    # Going backwards leaves each rank's first answer.
-    answers = times_by_rank([event for event in reversed(healthy) if event.log in index_of], "recovering")
+    # Going backwards leaves each surviving rank's first answer.
+    replaced = {event.words[0] for event in healthy if event.kind == "joined"}
+    answers = times_by_rank([event for event in reversed(healthy) if not replaced.intersection(event.words[:1])], "recovering")
     steps = {kind: max((int(event.words[1]) for event in healthy if event.kind == kind), default=None)
              for kind in ("interrupted", "restored")}
     return {

@@ -84,7 +84,10 @@ void Service::ask_for_loads() {
 void Service::renew_watch(const TypicalLoad& typical, size_t slow_reports) {
   const size_t watches = 1 + slow_reports / kReportsPerWatchSkipped;
   windows_between_watches_ = std::max(windows_between_watches_, kWindowsPerWatch * watches);
-  if (windows_since_watch_ && ++*windows_since_watch_ < windows_between_watches_) return;
+  // A slow machine would not know that it is, against a typical speed that was measured in a bad window.
+  const bool is_outdated = announced_speed_ <= kShareOfSpeedStillCurrent * typical.speed;
+  if (++windows_since_watch_ < windows_between_watches_ && !is_outdated) return;
+  announced_speed_ = typical.speed;
   windows_since_watch_ = 0;
   windows_between_watches_ = kWindowsPerWatch;
   if (self_.options.hosts > kMostVoters) parts_.rendezvous.send_to(placement::kEveryone, WatchLoad{typical});

@@ -15,6 +15,9 @@ constexpr Duration kTimeForReports = 500ms;
 constexpr int kWindowsPerWatch = 10;
 // The next watch is put off by the length of one for each so many of them that report, which bounds the hubs' work.
 constexpr size_t kReportsPerWatchSkipped = 32;
+// A watch is renewed early if the typical speed that it gave is no more than this share of the present one. Short of
+// that, a machine at 60% of the typical speed still reports.
+constexpr double kShareOfSpeedStillCurrent = 0.8;
 // The mean time between samples of the processor's speed, and of whether a rank is stopped.
 constexpr Duration kSamplePeriod = 100ms;
 // Dependent multiplications in one sample of the speed. They take about 0.1 ms, which is 0.1% of one core.
