@@ -51,9 +51,10 @@ of last resort as free, so it would have asked for a move, and been refused, eve
 
 Recovery at 4,096 ranks on one machine had given no result, and 1,000 launchers on sixteen machines had lost their majority with no fault. Both had 32 cores.
 
-**That is too few.** 800 ranks that step five times a second keep 5.7 cores busy, most of it with heartbeats and wake-ups, so 4,096 need about 29. With 4,096 ranks on 960 namespaces, every rank had joined after 3.2 s. Then the first
-checkpoint opened ten more peers for each rank, at about 35 ms a rank. Heartbeats came late, the alert doubled them, and the job evicted itself: the failure detectors had half of all the processor time, and the launchers 7%.
-800 ranks on 8 cores are at the same edge, and some of those runs fell over it too, always at the first checkpoint. A host with a core of its own has 25 to 30 times the share.
+**That is too few.** 800 ranks that step five times a second keep 5.7 cores busy, most of it with heartbeats and wake-ups, so 4,096 need about 29. With 4,096 ranks on 960 namespaces, every rank had joined after 3.2 s. Then the job
+evicted itself with no fault: the failure detectors had half of all the processor time, and the launchers 7%. With a failure timeout of 16 s it ran, and recovered from a cut.
+800 ranks on 8 cores are at the same edge, and some of those runs fell over it too, each at the first checkpoint, which opens ten more peers for each rank at about 35 ms a rank. Heartbeats come late, and the alert then doubles them.
+That was two runs in two of one build with steps of 0.4 s, and none of the five with steps of 0.2 s; an earlier build survived one run with 0.4 s. A host with a core of its own has 25 to 30 times the share.
 
 ## A bug that only a long run would have met
 
@@ -63,7 +64,7 @@ are now queued.
 
 ## Recoveries
 
-Seconds from the fault, or from the last launcher's start, until the last rank had done it. Every figure is one run, with the default timeouts and the ring of `tests/checkpoint/workload.cc`, whose one step of 0.2 s is included.
+Seconds from the fault, or from the last launcher's start, until the last rank had done it. Every figure is one run, with the default timeouts unless stated, and the ring of `tests/checkpoint/workload.cc`, whose one step of 0.2 s is included.
 No healthy host was evicted in these. The cuts take 2% of the hosts.
 
 | | Start-up: joined | Fault | Answered | Spares have their indices | Stepping |
@@ -79,11 +80,19 @@ No healthy host was evicted in these. The cuts take 2% of the hosts.
 | The same, with 0.1% of packets lost | 1.74 | A host | 2.62 | 2.68 | 4.15 |
 | | | A cut | 2.62 | 2.71 | **5.28** |
 | | | A cut that spreads over 5 s | **3.53** | 8.17 | 10.30 |
+| 200 hosts again, with no loss; `af7b992` less a few commits | 1.00 | A host | 2.69 | 2.71 | 4.80 |
+| | | Host 0 | 2.74 | 2.75 | 4.85 |
+| | | Then the first coordinator | 2.73 | 2.73 | 4.69 |
+| | | A cut | 2.56 | 2.75 | **5.53** |
+| | | A cut that spreads over 5 s | **4.30** | 7.71 | 9.63 |
+| 4,096 ranks on 960 hosts, 40 spares, 32 cores; `af7b992`, **with a failure timeout of 16 s** and steps of 1 s | 3.62 | A cut | 19.41 | 19.61 | 32.39 |
 | `halyard-seismic` with small blocks, flat out: 256 ranks on 60 hosts, 8 cores | 0.32 | A host | 2.22 | 2.39 | 2.71 |
 | | | Two hosts | 2.35 | 2.69 | 3.03 |
 | | | Host 0 | 2.25 | 2.41 | 2.72 |
 
 The spreading cut is timed from when the first machine applied it, which is before it broke any pair that mattered. With 200 hosts the 8 cores were 70% busy at rest.
+In the run with 4.30 s, the late ranks' launchers had the first verdict by 2.4 s. Those ranks may have had no processor, but that was not shown.
+With 4,096 ranks the last of the 82 verdicts came at 26.4 s, and the replacements waited for it.
 
 30 of 100 hosts were also paused for 4 s, three times over, with four spares. All ranks were stepping 6.3 to 7.2 s after each pause began. So many random hosts lose the checkpoint, and the program started again.
 
@@ -91,6 +100,23 @@ The spreading cut is timed from when the first machine applied it, which is befo
 
 The first 256 hosts get five ranks. The grid stays 16 x 16 x 16, and a host of five has up to 20 faces to other hosts and 10 peers, where a host of four has 16 and 6. So such a job should step at four fifths of the rate of 3,840 ranks on the same machines. Shards are placed by
 host, so uneven hosts change nothing there, and runs of 427 ranks on 100 hosts and 256 on 60 recovered as the even ones did.
+
+## A rank's memory and descriptors
+
+`halyard bench halo -n 4096` on a quiet machine; the largest rank.
+
+| | `c4cb0f9` | `af7b992` |
+|---|--:|--:|
+| Private memory over TCP, in KiB | 852, 852 | 872 |
+| With shared memory | 780 | 860 |
+| Descriptors over TCP | 56, 55 | 49 |
+| With shared memory | 44 | 34 |
+
+At 27 ranks the new code had 80 KiB more. 52 of those are there before `main`, and about half of that is the erasure code's library. The tables of routes and connections now take memory only where they are
+written, which wins most of it back unless every rank shares one host. The count of descriptors varies from run to run; with two ranks there is one more than before, the stall monitor's `epoll`.
+
+**These runs showed a regression.** Over TCP, in ten steps after two of warming up, the new code made 0.29 steps a second against 5.2 and 5.6, and gave no result within 40 s in another run. Nor did `--data wave` with compression on and 0.1% loss. With 1,000 ranks
+on 8 cores it was 2.2 against 7.1, with compression off too, and the largest item in the profile was the clearing of huge pages in `MADV_COLLAPSE`.
 
 ## What is left
 
@@ -102,4 +128,5 @@ host, so uneven hosts change nothing there, and runs of 427 ranks on 100 hosts a
 
 - **That the launchers were what had failed at 1,000.** With one rank a host, the old code recovered in 3.15 s and the new in 3.10. The gain is in the hubs' packets, which cost little here and much on small virtual machines.
 - **That any stride near 0.38 of the job spreads the voters.** With 200 hosts it was 77, and 13 steps of that come back to within one host. The stride is now checked.
-- **That a host could time its own windows from the coordinator's request.** Its reports then came just as the coordinator reviewed them, and a slow host was not moved.
+- **That a host could time its own windows from the coordinator's request.** Its reports would then come just as the coordinator reviewed them. That was mended, but it was not why a slow host among 100 stayed.
+- **That the typical speed holds for 30 s.** It had been measured in a window with much stolen time, so the slow host thought itself fast. A watch is now renewed when that speed rises by a quarter.

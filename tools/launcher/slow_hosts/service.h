@@ -52,7 +52,7 @@ class Service {
   std::map<HostIndex, HostLoad> loads_;
   std::vector<Token> holders_;             // by host, as of the last placement
   std::optional<Policy::Finding> moving_;  // the host that was last asked to drain, until it has moved
-  float announced_speed_ = 0;  // that the watching hosts compare themselves with
+  float announced_speed_ = 0;              // that the watching hosts compare themselves with
   size_t windows_since_watch_ = 0;
   size_t windows_between_watches_ = kWindowsPerWatch;
   Timer window_timer_;
