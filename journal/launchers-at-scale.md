@@ -90,7 +90,7 @@ No healthy host was evicted in these. The cuts take 2% of the hosts.
 | | | Two hosts | 2.35 | 2.69 | 3.03 |
 | | | Host 0 | 2.25 | 2.41 | 2.72 |
 
-The spreading cut is timed from when the first machine applied it, which is before it broke any pair that mattered. With 200 hosts the 8 cores were 70% busy at rest.
+The runs on 8 cores are in [`many_hosts.jsonl`](../bench/results/many_hosts.jsonl). The spreading cut is timed from when the first machine applied it, which is before it broke any pair that mattered. With 200 hosts the 8 cores were 70% busy at rest.
 In the run with 4.30 s, the late ranks' launchers had the first verdict by 2.4 s. Those ranks may have had no processor, but that was not shown.
 With 4,096 ranks the last of the 82 verdicts came at 26.4 s, and the replacements waited for it.
 
@@ -116,7 +116,7 @@ At 27 ranks the new code had 80 KiB more. 52 of those are there before `main`, a
 written, which wins most of it back unless every rank shares one host. The count of descriptors varies from run to run; with two ranks there is one more than before, the stall monitor's `epoll`.
 
 **These runs showed a regression.** Over TCP, in ten steps after two of warming up, the new code made 0.29 steps a second against 5.2 and 5.6, and gave no result within 40 s in another run. Nor did `--data wave` with compression on and 0.1% loss. With 1,000 ranks
-on 8 cores it was 2.2 against 7.1, with compression off too, and the largest item in the profile was the clearing of huge pages in `MADV_COLLAPSE`.
+on 8 cores it was 2.2 against 7.1, with compression off too, and the largest item in the profile was the clearing of huge pages in `MADV_COLLAPSE`. It seems to be paid once: after twelve steps of warming up, the same job made 8.1 and 6.6 against 7.7.
 
 ## What is left
 
