@@ -116,7 +116,7 @@ At 27 ranks the new code had 80 KiB more. 52 of those are there before `main`, a
 written, which wins most of it back unless every rank shares one host. The count of descriptors varies from run to run; with two ranks there is one more than before, the stall monitor's `epoll`.
 
 **These runs showed a regression.** Over TCP, in ten steps after two of warming up, the new code made 0.29 steps a second against 5.2 and 5.6, and gave no result within 40 s in another run. Nor did `--data wave` with compression on and 0.1% loss. With 1,000 ranks
-on 8 cores it was 2.2 against 7.1, with compression off too, and the largest item in the profile was the clearing of huge pages in `MADV_COLLAPSE`. It seems to be paid once: after twelve steps of warming up, the same job made 8.1 and 6.6 against 7.7.
+on 8 cores it was 2.2 against 7.1, with compression off too, and the largest item in the profile was the clearing of huge pages in `MADV_COLLAPSE`. It seems to be paid once: after twelve steps of warming up, the same job made 8.1 and 6.6 against 7.7 and 6.3.
 
 ## What is left
 
@@ -129,4 +129,4 @@ on 8 cores it was 2.2 against 7.1, with compression off too, and the largest ite
 - **That the launchers were what had failed at 1,000.** With one rank a host, the old code recovered in 3.15 s and the new in 3.10. The gain is in the hubs' packets, which cost little here and much on small virtual machines.
 - **That any stride near 0.38 of the job spreads the voters.** With 200 hosts it was 77, and 13 steps of that come back to within one host. The stride is now checked.
 - **That a host could time its own windows from the coordinator's request.** Its reports would then come just as the coordinator reviewed them. That was mended, but it was not why a slow host among 100 stayed.
-- **That the typical speed holds for 30 s.** It had been measured in a window with much stolen time, so the slow host thought itself fast. A watch is now renewed when that speed rises by a quarter.
+- **That the typical speed holds for 30 s.** It had been measured in a window with much stolen time, so the slow host thought itself fast. A watch is now renewed when that speed rises by a quarter, and the host was then moved in 21 s, in one run.
