@@ -32,6 +32,11 @@ void Connection::flush_combined(Time now) {
   combiner_.flush([&](StreamId stream, const Operation& combined) { link_.issue(stream, combined, now); });
 }
 
+void Connection::end_combining(Time now) {
+  flush_combined(now);
+  combiner_.end_run();
+}
+
 OperationId Connection::issue(StreamId stream, const Operation& operation, Time now) {
   const bool small = operation.source.size() <= kSmallPayloadBytes;
   const uint64_t burst = shared_.burst.on_operation(now);
@@ -124,8 +129,7 @@ void Connection::replace_tuned_paths() {
 }
 
 void Connection::service(Time now) {
-  flush_combined(now);
-  combiner_.end_run();
+  end_combining(now);
   if (holds_batch()) batching_.on_batch_sent(shared_.burst, held_since_, now);
   held_since_ = kNever;
   if (std::exchange(oldest_unacked_, link_.oldest()) != link_.oldest() || !link_.in_flight()) unacked_since_ = now;
@@ -191,6 +195,9 @@ void Connection::start_connect(Time now) {
 void Connection::on_ready(int descriptor, uint32_t events) {
   if (!link_.in_flight()) unacked_since_ = shared_.poll_began;  // what is read may draw a reply
   paths_.on_ready(descriptor, events, link_, shared_.poll_began);
+  // The puts that began a run may just have been acknowledged, and a quiet cannot see the rest in the combiner. This
+  // cannot wait for `service`, since the poll may stop and release the lock before that.
+  end_combining(shared_.poll_began);
   shared_.owner.needs_service(*this);
 }
 

@@ -100,6 +100,7 @@ class Connection final : private Poller::Handler, private Target {
 
   OperationId give_to_link(StreamId stream, const Operation& operation, Time now);
   void flush_combined(Time now);
+  void end_combining(Time now);
   void replace_tuned_paths();
   bool wants_path(Time now) const;
   void start_connect(Time now);
