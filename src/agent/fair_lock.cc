@@ -26,8 +26,11 @@ bool FairLock::try_lock_briefly() {
   return mutex_.try_lock_until(std::chrono::system_clock::now() + thresholds::kLockRetry);
 }
 
+// The first waiter is the one that an unlock wakes, so it needs no retries. It must not make any: the holder has
+// usually been preempted, and hundreds of processes that each wake at every retry can keep all the holders off the
+// cores.
 void FairLock::wait_for_lock() {
-  ++asked_;
+  const bool is_first = asked_++ == granted_;
   if (priorities != 0) {
     ++priority_waiters_;
     while (!try_lock_briefly()) continue;
@@ -35,7 +38,10 @@ void FairLock::wait_for_lock() {
   } else if (!spin_for_lock()) {
     for (;;) {
       while (priority_waiters_ != 0) std::this_thread::sleep_for(thresholds::kLockRetry);
-      if (!try_lock_briefly()) continue;
+      if (is_first)
+        mutex_.lock();
+      else if (!try_lock_briefly())
+        continue;
       if (priority_waiters_ == 0) break;
       mutex_.unlock();
     }

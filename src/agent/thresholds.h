@@ -14,7 +14,7 @@ constexpr Duration kFailedQuietWait = 100ms;
 // A thread with a long task lets others have the lock after this much work. The failure detector sends no heartbeats
 // while it waits for the lock.
 constexpr Duration kLongestLockHold = 5ms;
-// A thread that waits for the lock tries again this often, in case the waiter that was woken has had no core.
+// A thread that waits for the lock behind another tries again this often, in case that one has had no core.
 constexpr Duration kLockRetry = 2ms;
 
 // Sending

@@ -1,11 +1,13 @@
 // The detector needs the loop's lock for each verdict, and sends no heartbeats while it waits for it.
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <optional>
 #include <thread>
 
 #include "agent/loop.h"
+#include "agent/thresholds.h"
 #include "base/proc.h"
 #include "path/secret.h"
 
@@ -74,6 +76,21 @@ TEST(LoopLock, GoesToAThreadWithPriorityBeforeThoseThatAskedEarlier) {
     EXPECT_FALSE(first.served || second.served);
   });
   while (!lock.has_priority_waiter()) std::this_thread::yield();
+  lock.unlock();
+}
+
+// With hundreds of processes to a core, waiters that kept waking would keep the holder from running.
+TEST(LoopLock, LetsALoneWaiterSleepUntilItIsFree) {
+  FairLock lock;
+  lock.lock();
+  const std::jthread waiter([&] {
+    rusage before{}, after{};
+    getrusage(RUSAGE_THREAD, &before);
+    const std::lock_guard guard(lock);
+    getrusage(RUSAGE_THREAD, &after);
+    EXPECT_LE(after.ru_nvcsw - before.ru_nvcsw, 5);
+  });
+  std::this_thread::sleep_for(100 * thresholds::kLockRetry);
   lock.unlock();
 }
 
