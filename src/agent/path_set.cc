@@ -93,9 +93,10 @@ void PathSet::send(PathId path, const Header& header, ByteView payload) {
 
 PathStats PathSet::stats(PathId path) { return slots_[path]->path.stats(); }
 
-PooledBuffer PathSet::stage(size_t bytes) {
+PooledBuffer PathSet::stage(size_t bytes, bool borrowed) {
   if (deferring_) return {};  // a staged frame is sent by sendfile, which cannot join a SendBatch
-  return count() != 0 && slots_[*open_.begin()]->path.is_tcp() ? path_shared_.staging.take(bytes) : PooledBuffer();
+  if (count() == 0 || !slots_[*open_.begin()]->path.is_tcp()) return {};
+  return borrowed ? path_shared_.staging.take_for_borrowed(bytes, now()) : path_shared_.staging.take(bytes);
 }
 
 bool PathSet::overflowing() const {

@@ -59,7 +59,7 @@ class PathSet final : public Transport {
 
   bool ready(PathId path) const override { return !slots_[path]->path.blocked(); }
   void send(PathId path, const Header& header, ByteView payload) override;
-  PooledBuffer stage(size_t bytes) override;
+  PooledBuffer stage(size_t bytes, bool borrowed) override;
   PathStats stats(PathId path) override;
 
  private:

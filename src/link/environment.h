@@ -22,8 +22,8 @@ class Transport {
   virtual void send(PathId path, const Header& header, ByteView payload) = 0;
   // Returns a staging buffer, or null if there is none. Sending from it saves the kernel's copy. It is the one
   // exception to the rule for `send`: the kernel may read it later, so the link keeps it until the peer has the
-  // fragment.
-  virtual PooledBuffer stage(size_t bytes) = 0;
+  // fragment. `borrowed` says that the source would otherwise not be copied at all.
+  virtual PooledBuffer stage(size_t bytes, bool borrowed) = 0;
   virtual PathStats stats(PathId path) = 0;
 
  protected:

@@ -108,7 +108,8 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   fragment.use_second_path = operation.use_second_path || operation.halve;
   operation.ordered |= std::exchange(operation.halve, false) && operation.header.width != 0;
   // A staging buffer is filled before the send, since the kernel sends from it.
-  if (operation.exceeds_cache && header.length > kSmallPayloadBytes) fragment.copy = transport_.stage(header.length);
+  if (operation.exceeds_cache && header.length > kSmallPayloadBytes)
+    fragment.copy = transport_.stage(header.length, !operation.copy);
   const bool copy_first = fragment.copy || header.length <= fragment.small_copy.size();
   if (copy_first) copy_payload(fragment);
   offer(fragment);

@@ -55,6 +55,14 @@ PooledBuffer StagingBuffer::take(size_t bytes) {
   return slab_ ? slab_->take(bytes) : PooledBuffer();
 }
 
+PooledBuffer StagingBuffer::take_for_borrowed(size_t bytes, Time now) {
+  if (now - declined_since_ > kStagingFillTime) {
+    declined_since_ = now;
+    declined_bytes_ = 0;
+  }
+  return take(bytes);
+}
+
 void StagingBuffer::open() {
   try {
     auto slab = std::make_unique<Slab>();

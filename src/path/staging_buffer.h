@@ -10,6 +10,7 @@
 
 #include "base/handles.h"
 #include "base/pooled_buffer.h"
+#include "base/time.h"
 
 namespace halyard {
 
@@ -20,6 +21,9 @@ class StagingBuffer {
 
   // Returns null if staging would not pay for this size, or there is no room.
   PooledBuffer take(size_t bytes);
+  // The same for a source that need not be copied. Staging it pays only at a high rate, so requests that come slowly
+  // never cause the page to be allocated.
+  PooledBuffer take_for_borrowed(size_t bytes, Time now);
   // Ensures that no memory which has been handed out so far is ever written again.
   void retire();
 
@@ -36,6 +40,7 @@ class StagingBuffer {
   std::unique_ptr<Slab> slab_;
   std::vector<std::unique_ptr<Slab>> retired_;
   size_t declined_bytes_ = 0;
+  Time declined_since_{};
   bool possible_ = true;
 };
 

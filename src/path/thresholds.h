@@ -21,6 +21,9 @@ constexpr size_t kMaxIdleBufferBytes = 256 * kKiB;
 constexpr int kLocalSendBufferBytes = 1 * kMiB;
 // The staging buffer is one huge page. With small pages, the kernel's reference counts cost as much as a copy would.
 constexpr size_t kStagingBytes = 2 * kMiB;
+// Borrowed sources get that page only if they would fill it within this time. At lower rates staging them saves
+// nothing, and a virtual machine can take 20 ms to supply the page.
+constexpr Duration kStagingFillTime = 10ms;
 // Sends in one io_uring submission. It covers the six neighbours of a halo, with two paths each.
 constexpr size_t kMaxSendsPerBatch = 16;
 

@@ -123,7 +123,7 @@ class Victim final : private Transport, private Target {
     const Bytes copy(payload.begin(), payload.end());
     bytes_ += sizeof header + copy.size();
   }
-  PooledBuffer stage(size_t) override { return {}; }
+  PooledBuffer stage(size_t, bool) override { return {}; }
   PathStats stats(PathId /*path*/) override {
     return {.delivered = (moods_ & 8) != 0, .in_flight = (moods_ & 16) != 0};
   }

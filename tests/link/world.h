@@ -40,7 +40,7 @@ class Process final : private Transport, private Target {
  private:
   bool ready(PathId path) const override;
   void send(PathId path, const Header& header, ByteView payload) override;
-  PooledBuffer stage(size_t bytes) override { return staging_.take(bytes); }
+  PooledBuffer stage(size_t bytes, bool /*borrowed*/) override { return staging_.take(bytes); }
   PathStats stats(PathId path) override;
   std::byte* locate(uint64_t address, uint64_t bytes) override;
   void store(std::byte* to, ByteView from) override;

@@ -61,6 +61,20 @@ TEST_F(StagingBuffers, LeaveWhatIsInTheKernelAloneOnceRetired) {
   EXPECT_EQ(std::ranges::count(arrived, std::byte{1}), kStrip);
 }
 
+// Thousands of ranks on one machine take a few steps a second, and all would wait for their pages in the same step.
+TEST_F(StagingBuffers, AreAllocatedForBorrowedSourcesOnlyAtAHighRate) {
+  const auto staged_strips = [](Duration step_time) {
+    StagingBuffer fresh;
+    int staged = 0;
+    for (int strip = 0; strip < 600; ++strip)
+      staged += fresh.take_for_borrowed(kStrip, Time() + 1h + strip / 6 * step_time) != nullptr;
+    return staged;
+  };
+  EXPECT_EQ(staged_strips(200ms), 0);
+  EXPECT_EQ(staged_strips(5ms), 0);
+  EXPECT_GT(staged_strips(500us), 500);
+}
+
 TEST_F(StagingBuffers, RaiseNoSignalWhenTheFarEndHasClosed) {
   far = {};
   EXPECT_EQ(staging.send(near, filled(staging.take(kStrip), kStrip, 1)), 0U);
