@@ -44,6 +44,7 @@ def parser_for():
     parser.add_argument("--kinds", nargs="*", choices=faults.SECONDS,
                         default=[kind for kind in faults.SECONDS if kind not in RARE])
     parser.add_argument("--every-pair", action="store_true", help="first deal pair_stays_cut to each pair of hosts")
+    parser.add_argument("--hurry", action="store_true", help="here: do not let the job get over a fault before the next")
     parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--loss", type=float, default=0.002, help="here: the share of packets that is dropped")
@@ -125,7 +126,9 @@ def here(options):
         job.settle()
         for fault in plan(options):
             job.deal(*fault)
-            job.settle()
+            if not options.hurry:
+                job.settle()
+        job.settle()
     except TimedOut as what:
         print(f"Recover: {what}")
         judge.report([options.records], options.spares)

@@ -2,6 +2,7 @@
 
 So a job on real machines needs nothing but a common clock."""
 import random
+import threading
 import time
 from signal import SIGCONT, SIGKILL, SIGSTOP, SIGTERM
 
@@ -41,6 +42,14 @@ class Part:
             send_signal(pids, SIGCONT)
             if seconds < 2 and time.time() - fault["at"] > LONGEST_HARMLESS_PAUSE:
                 fault["fails"] = "any"
+
+    def _pause_launcher(self, seconds):
+        """Its ranks run on, and one of them is killed."""
+        threading.Timer(min(1, seconds - 0.1), self._kill, ["kill", *sorted(self.me.ranks())[:1]]).start()
+        with self.me.noted("paused launcher", "any"):
+            self.me.launcher.process.send_signal(SIGSTOP)
+            time.sleep(seconds)
+            self.me.launcher.process.send_signal(SIGCONT)
 
     def _cut(self, kind, side, seconds, fails="all", hears=False, is_heard=False):
         until = time.time() + seconds
@@ -226,14 +235,33 @@ class Part:
 
     @lasts(12)
     def pause_launcher(self):
-        """Its ranks run on, and one of them is killed."""
         if self.first:
-            with self.me.noted("paused launcher", "any"):
-                self.me.launcher.process.send_signal(SIGSTOP)
-                self._at(1)
-                self._kill("kill", *sorted(self.me.ranks())[:1])
-                self._at(self.draws.uniform(2, 7))
-                self.me.launcher.process.send_signal(SIGCONT)
+            self._pause_launcher(self.draws.uniform(2, 7))
+
+    @lasts(12)
+    def pause_launcher_in_takeover(self):
+        """It wakes with old news of a host whose ranks have moved meanwhile."""
+        away, stop, wake = self.draws.uniform(1.5, 2.3), self.draws.uniform(1.8, 2.3), self.draws.uniform(3.2, 4.2)
+        if self.me.number == self.victims[1]:
+            threading.Timer(stop, self._pause_launcher, [wake - stop]).start()
+        self._lose("reboot", self.victims[:1], away)
+        self._at(wake + 0.1)
+
+    @lasts(16)
+    def there_and_back(self):
+        """A host is mute until a spare has its index. That spare is lost at once, so the host may take the index again.
+        Just then a third launcher is paused, and wakes with old news."""
+        idle = not self.me.ranks()
+        self.mute()
+        if idle and (pids := self.me.pids()) and self.me.ranks():
+            with self.me.noted("reboot", "all"):
+                send_signal(pids, SIGSTOP)
+                self._at(6)
+                self.me.kill()
+                self._come_back()
+        self._at(6.1)
+        if self.me.number == self.victims[1]:
+            self._pause_launcher(2.04)
 
     @lasts(8)
     def drain_from_afar(self):
