@@ -1,10 +1,9 @@
 """The audit of grids, compression, checkpoints, spares and drains.
 
 here     makes the machines out of network namespaces, and deals each fault when the job has got over the last.
-machine  is started on each of many real machines, which deal the faults by the clock.
-judge    judges the records, gathered under one folder.
+machine  is started on each of many real machines, which deal the faults by the clock. See stencil_judge.py.
 
-The first two need root. HALYARD_* settings are passed on."""
+Both need root. HALYARD_* settings are passed on."""
 import argparse
 import itertools
 import os
@@ -27,7 +26,7 @@ WAIT_SECONDS = 75  # longer than the start-up deadline, so that the library give
 
 def parser_for():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("where", choices=["here", "machine", "judge"])
+    parser.add_argument("where", choices=["here", "machine"])
     parser.add_argument("records", help="a new folder")
     parser.add_argument("--halyard", default="build/bin/halyard", type=os.path.abspath)
     parser.add_argument("--client", default=os.path.abspath("build/tests/bin/audit_stencil_client"),
@@ -53,8 +52,6 @@ def parser_for():
     parser.add_argument("--addresses", nargs="*", help="machine: those of the hosts, and then of the spares")
     parser.add_argument("--number", type=int, help="machine: its place among the addresses")
     parser.add_argument("--start", type=float, help="machine: the Unix time of the first fault")
-    parser.add_argument("--first-job", type=int, default=0, help="machine: above 0 if it resumes an earlier run's job")
-    parser.add_argument("--skew", type=float, default=0, help="judge: how far the machines' clocks may differ")
     return parser
 
 
@@ -139,8 +136,6 @@ def here(options):
 
 def main():
     options = parser_for().parse_args()
-    if options.where == "judge":
-        return judge.report([options.records], options.spares, options.skew)
     pathlib.Path(options.records).mkdir(parents=True, exist_ok=True)
     if options.where == "machine":
         return on_this_machine(options)

@@ -1,6 +1,6 @@
 """The stencil client again, through the Python package, with strided puts in place of the ring. Its record is the same.
 
-usage: halyard run ... -- python3 client.py FOLDER SEED"""
+usage: halyard run ... -- python3 client.py FOLDER seed=NUMBER"""
 import itertools
 import json
 import os
@@ -157,7 +157,7 @@ def main():
         note_error("gave up", error)
         return 1
     try:
-        client = Client(int(sys.argv[2]))
+        client = Client(int(sys.argv[2].removeprefix("seed=")))
         client.checkpoint.run(client.work)
         halyard.finalize()
     except halyard.Error as error:

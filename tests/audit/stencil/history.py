@@ -57,6 +57,11 @@ class History:
         exits = [line for lines in records.read(folders, ".exits") for line in lines]
         return cls(*records.load(folders), exits, skew)
 
+    def distinct_faults(self):
+        """Each machine notes its own part of a fault. This leaves one note of each."""
+        return [fault for before, fault in zip([None, *self.faults], self.faults) if not before
+                or before["kind"] != fault["kind"] or before["machine"] == fault["machine"] or fault["at"] - before["at"] > 0.5]
+
     def keep_only(self, ranks):
         """Forgets the other groups."""
         self.processes = [process for process in self.processes if process.rank in ranks]

@@ -24,7 +24,7 @@ class Judge:
                 self.saved, self.drains, self.takeovers, self.answers, self.disturbances, self.stalls, self.endings,
                 self.exit_statuses))):
             check()
-        faults = collections.Counter(kind for kind, _ in {(f["kind"], round(f["until"] / 2)) for f in self.history.faults})
+        faults = collections.Counter(fault["kind"] for fault in self.history.distinct_faults())
         return {"ranks": sum(map(len, self.history.groups)), "faults": faults, "seen": self.seen,
                 "worst_s": {name: round(seconds, 3) for name, seconds in self.worst.items()},
                 "violations": self.violations}
@@ -189,7 +189,7 @@ class Judge:
                     self.stall(group, start, end)
             self.seen["faults in other groups"] += sum(
                 fault["fails"] != "none" and not self.history.harm(group, fault["at"], fault["until"])
-                for fault in self.history.faults)
+                for fault in self.history.distinct_faults())
 
     def stall(self, group, start, end):
         faults = self.history.harm(group, start - 0.5, end)

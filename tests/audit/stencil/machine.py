@@ -22,7 +22,7 @@ class Operator:
         self.disk = pathlib.Path(options.disks or self.folder / "disks") / ("shared" if options.shared else str(number))
         self.disk.mkdir(parents=True, exist_ok=True)
         self.usual_index = number if number < options.hosts else None
-        self.job, self.launcher, self.blocked = options.first_job, None, []
+        self.job, self.launcher, self.blocked = 0, None, []
         if self.run("ip", "rule").stdout.startswith("0:"):  # make room for rules that come before local delivery
             self.run("ip", "-batch", "-", input="rule add pref 100 lookup local\nrule del pref 0\n", check=True)
 

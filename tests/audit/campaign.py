@@ -1,0 +1,178 @@
+"""The whole audit. README.md says how to run it.
+
+here     runs every part on this machine, and sums up.
+machine  is started on each of many machines, and runs a series of jobs by the clock.
+judge    judges that series, once every machine's folder has been copied under one."""
+import argparse
+import collections
+import json
+import os
+import pathlib
+import shlex
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import run_stencil
+from harness import sleep_until
+from stencil import faults
+
+HERE = pathlib.Path(__file__).resolve().parent
+STENCIL = "run_stencil.py here {folder}"
+OVERLAPPING = ("--hurry --rounds 3 --kinds kill kill_two long_pause long_host_pause cut brief_cut deaf mute reboot notice "
+               "two_notices lose_in_restore pause_launcher kill_in_restore flap")
+# The longest come first. Each is also given a seed, and the launcher's path.
+PARTS = {
+    "every pair": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 0 --max-guests 0 --every-pair --rounds 0 "
+                  "--arguments groups=4 start_again=1 pace_us=15000",
+    "puts in bulk": "HALYARD_PATHS=tcp run.py {folder} --variants bulk --hosts 5 --ranks-per-host 3 --teams 1 --loss 0.01",
+    "variables": "run.py {folder} --variants variables strips --teams 1",
+    "puts": "run.py {folder}",
+    "rare calls": "run.py {folder} --variants rare-calls --teams 1",
+    "scripted": "run_scripted.py {folder}",
+    "spares": f"{STENCIL} --arguments",
+    "two groups": f"{STENCIL} --hosts 8 --compress auto --arguments groups=2 redundancy=1 interval=7",
+    "given up": "given_up.py {folder}",
+    "overlapping": f"{STENCIL} --hosts 7 --shared {OVERLAPPING} "
+                   "--arguments directory=checkpoints interval=10 start_again=1 pace_us=15000",
+    "there and back": f"{STENCIL} --hosts 7 --spares 1 --kinds there_and_back --rounds 14 --arguments pace_us=20000",
+    "apart": f"{STENCIL} --hosts 8 --spares 0 --max-guests 0 --compress auto --rounds 2 "
+             "--kinds pair_stays_cut crash_loop kill lose_for_long cut --arguments groups=4 start_again=1",
+    "full link": "full_link.py {folder} --teams 1 --loss 0",
+    "two faults": "run.py {folder} --teams 1 --rounds 2 "
+                  "--kinds mute_in_stages stop_then_cut stop_then_cut_soon stop_then_pause stop_then_cut_pair",
+    "local disks": f"{STENCIL} --hosts 7 --loss 0.01 --compress auto on off --rounds 2 --kinds restart_job lose_two drain "
+                   "kill_in_restore lose_in_restore long_host_pause --arguments directory=checkpoints interval=20",
+    "guests": f"{STENCIL} --spares 0 --rounds 2 "
+              "--kinds lose_for_long drain notice two_notices reboot kill_in_drain long_host_pause --arguments",
+    "shared hosts": f"{STENCIL} --hosts 7 --shared --kinds restart_job lose_three drain notice two_notices lose_in_notice "
+                    "crash_loop pair_stays_cut partition flap --arguments groups=2 striped=1 directory=checkpoints",
+    "zombies": f"{STENCIL} --shared --kinds restart_job_after_zombie --rounds 5 --arguments directory=checkpoints interval=3",
+    "three hosts": f"{STENCIL} --hosts 3 --ranks-per-host 4 --spares 1 --kinds lose cut mute deaf reboot drain notice flap "
+                   "long_host_pause kill_two kill_launcher pause_launcher lose_the_spare --arguments interval=10",
+    "level three": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 3 --kinds lose_three lose_two --rounds 3 "
+                   "--arguments hosts_lost=3 interval=10",
+    "beyond the level": f"{STENCIL} --hosts 7 --spares 3 --kinds lose_three lose_two kill_two --rounds 2 "
+                        "--arguments start_again=1 hosts_lost=1 kib=2048",
+    "python": f"{STENCIL} --client '/usr/bin/python3 {HERE}/stencil/client.py' "
+              "--kinds kill kill_in_restore long_pause cut lose lose_two drain notice partition long_host_pause --arguments",
+    "processors": f"{STENCIL} --client '{HERE}/stencil/on_other_processors {{clients}}/audit_stencil_client' "
+                  "--hosts 4 --ranks-per-host 1 --spares 1 --kinds kill drain --rounds 3 --arguments",
+    "shapes": "shapes.py {folder} --rounds 30",
+    "shared directory": "directories.py {folder} --shared",
+    "local directories": "directories.py {folder}",
+    "endings": "endings.py {folder}",
+    "openshmem": "run.py {folder} --client {clients}/audit_shmem_client --teams 1 --kinds kill cut long_pause storm",
+    "openshmem exits": "openshmem.py {folder}",
+    "saturated": "saturated.py {folder} --loss 0 --hosts 8 --ranks-per-host 3 --teams 1",
+    "paused machine": "paused.py {folder} --hosts 8 --ranks-per-host 3 --teams 1 --rounds 10",
+    "overload": "overload.py {folder} --hosts 8 --ranks-per-host 3 --teams 1",
+    "set-up": "set_up.py {folder}",
+    "mismatches": "mismatches.py {folder}",
+}
+# For many machines: whether the job has spares, and its options.
+SERIES = {
+    "puts": (True, "--client {clients}/audit_client --kinds kill kill_two long_pause short_host_pause long_host_pause cut "
+                   "brief_cut deaf mute partition lose reboot lose_two --arguments 2 {seed} inf"),
+    "spares": (True, "--ranks-per-host 3 --arguments seed={seed}"),
+    "disks": (True, "--compress auto on auto off --kinds restart_job lose_two drain pair_stays_cut crash_loop partition notice "
+                    "long_host_pause --arguments seed={seed} directory=checkpoints interval=25 groups=2 kib=1024"),
+    "apart": (False, "--max-guests 0 --compress auto --kinds pair_stays_cut crash_loop cut kill --rounds 2 "
+                     "--arguments seed={seed} groups=4"),
+    "guests": (False, "--kinds lose_for_long drain two_notices reboot --arguments seed={seed} interval=10"),
+}
+START_SECONDS, END_SECONDS = 8, 7
+
+
+def script(name, *arguments):
+    return [sys.executable, "-B", HERE / name, *map(str, arguments)]
+
+
+def run_part(options, name, command, environment=None):
+    """Returns whether it passed, and the verdicts that it printed."""
+    log = options.folder / f"{name}.out"
+    with open(log, "w") as file:
+        status = subprocess.run(command, stdout=file, stderr=subprocess.STDOUT, env=environment).returncode
+    print(f"{name}: {'FAILED, see ' + str(log) if status else 'passed'} (load {os.getloadavg()[0]:.0f})", flush=True)
+    return status == 0, [json.loads(line) for line in log.read_text().splitlines() if line.startswith('{"')]
+
+
+def run_here(options, name):
+    seed, folder = options.seed + list(PARTS).index(name), options.folder / name.replace(" ", "_")
+    words = shlex.split(PARTS[name].format(folder=folder, clients=options.build / "tests/bin"))
+    environment = os.environ | {"PYTHONPATH": str(options.build / "python"), "OMP_NUM_THREADS": "1"}
+    environment |= dict([words.pop(0).split("=")] if "=" in words[0] else [])
+    words += [f"seed={seed}"] * ("--arguments" in words) + ["--seed", seed]
+    return run_part(options, name, script(*words), environment)
+
+
+def run_series(options):
+    """The monitor shows afterwards whether the network had faults of its own."""
+    start = options.start
+    monitor = subprocess.Popen(script("network_monitor.py", "watch", options.folder, options.number, options.port,
+                                      *options.addresses))
+    for place, name in enumerate(options.parts or SERIES, 1):
+        (has_spares, more), seed, folder = SERIES[name], options.seed + place, options.folder / name
+        machines = len(options.addresses) if has_spares else options.hosts
+        words = list(map(str, [
+            "machine", folder, "--hosts", options.hosts, "--spares", machines - options.hosts, "--seed", seed,
+            "--port", options.port + place, "--interface", options.interface, "--number", options.number,
+            "--addresses", *options.addresses[:machines], "--start", start + START_SECONDS,
+            "--disks", options.disks / f"{name}{seed}", *more.format(clients=options.build / "tests/bin", seed=seed).split()]))
+        if options.number < machines:
+            sleep_until(start)
+            subprocess.Popen(script("run_stencil.py", *words))
+        plan = run_stencil.plan(run_stencil.parser_for().parse_args(words))
+        start += START_SECONDS + sum(faults.SECONDS[kind] for kind, _, _ in plan) + END_SECONDS
+        print(f"{name} ends at {time.ctime(start)}", flush=True)
+    sleep_until(start)
+    monitor.kill()
+
+
+def judge_series(options, name):
+    folders = sorted(options.folder.glob(f"*/{name}"))
+    if name == "puts":
+        return run_part(options, name, script("judge.py", *folders, "--skew", options.skew))
+    return run_part(options, name, script("stencil_judge.py", *folders, "--skew", options.skew,
+                                          "--spares", int(SERIES[name][0])))
+
+
+def sum_up(results):
+    total = {"faults": collections.Counter(), "seen": collections.Counter(), "worst_s": {}}
+    for verdict in (verdict for _, verdicts in results for verdict in verdicts):
+        total["faults"].update(verdict.get("faults", {}))
+        total["seen"].update(verdict.get("seen", {}))
+        for name, seconds in verdict.get("worst_s", {}).items():
+            total["worst_s"][name] = max(seconds, total["worst_s"].get(name, 0))
+    print(json.dumps(total))
+    return 0 if all(passed for passed, _ in results) else 1
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("where", choices=["here", "machine", "judge"])
+    parser.add_argument("folder", type=lambda text: pathlib.Path(text).resolve())
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--parts", nargs="*", choices=PARTS | SERIES, metavar="PART", help="only these")
+    parser.add_argument("--at-once", type=int, default=1, help="here: each part wants about six idle cores")
+    parser.add_argument("--addresses", nargs="*", help="machine: those of the hosts, and then of the spares")
+    parser.add_argument("--hosts", type=int, default=16)
+    parser.add_argument("--number", type=int, help="machine: its place among the addresses")
+    parser.add_argument("--start", type=float, help="machine: a Unix time, the same on all")
+    parser.add_argument("--interface", default="eth0")
+    parser.add_argument("--port", type=int, default=7000, help="machine: the first of six")
+    parser.add_argument("--disks", type=pathlib.Path, default=pathlib.Path("/var/tmp/audit"))
+    parser.add_argument("--skew", type=float, default=0.05, help="judge: how far the clocks may differ, in seconds")
+    options = parser.parse_args()
+    options.build = pathlib.Path("build").resolve()
+    options.folder.mkdir(parents=True, exist_ok=True)
+    if options.where == "machine":
+        return run_series(options)
+    run, names = (run_here, PARTS) if options.where == "here" else (judge_series, SERIES)
+    with ThreadPoolExecutor(options.at_once) as pool:
+        return sum_up(list(pool.map(lambda name: run(options, name), options.parts or names)))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
