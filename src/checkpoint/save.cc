@@ -34,9 +34,14 @@ void Save::run(Messenger& messenger) {
       vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
   }
   messenger.maximum(Topic::kVote, vote);
-  if (!vote.step.holds())
+  if (!vote.step.holds()) {
+    // Otherwise a restore would choose this mixture of steps, and drop the checkpoint before it.
+    const Group::UseGuard use(messenger.session().group());
+    messenger.session().check();
+    generation_->is_complete = false;
     fail(HALYARD_MISMATCH, "the members saved steps from {} to {} as one checkpoint; all must save the same step",
          vote.step.least(), vote.step.greatest);
+  }
 
   outcome_.disk_error = vote.disk_error;
   if (store_.directory) remove_obsolete_files(messenger.session());

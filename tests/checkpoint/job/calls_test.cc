@@ -171,6 +171,23 @@ TEST_F(Checkpoint, MembersThatSaveDifferentStepsGetNoCheckpoint) {
   EXPECT_EQ(info().saves, 0);
 }
 
+TEST_F(Checkpoint, MembersThatSaveDifferentStepsKeepTheCheckpointBefore) {
+  if (job_size() == 1) GTEST_SKIP();
+  create();
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  set_state(5);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 5));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  set_state(7);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, my_rank() == 1 ? 8 : 7));
+  EXPECT_THAT(halyard_checkpoint_wait(checkpoint_), testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
+  interrupt();
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(step_, 5);
+  EXPECT_TRUE(state_is(5));
+}
+
 TEST_F(Checkpoint, OneMembersOwnErrorEndsItsLoopAndWakesTheOthers) {
   create({.interval_steps = 1});
   ASSERT_TRUE(halyard_checkpoint_loop(checkpoint_, &status_, &step_));
