@@ -27,7 +27,7 @@ struct Tolerance {
 class ShardMap {
  public:
   // `machines` has each member's machine, as numbers whose order is that of the hosts. `leaving` is empty, or marks the
-  // members that are about to be drained. They hold nothing, provided that the rest can still survive a loss.
+  // members that are about to be drained. They hold nothing, unless the checkpoint is safer if they do.
   ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted, const std::vector<bool>& leaving = {});
 
   const ErasureCode& code() const { return code_; }

@@ -152,6 +152,30 @@ TEST(ShardMap, HostsThatAreBeingDrainedHoldNothing) {
   EXPECT_TRUE(survives(ShardMap(machines, {}, leaving), machines, {0, 2, 4, 6, 3}));
 }
 
+// Otherwise a notice to one host of three would make the job less safe than that host's sudden loss does.
+TEST(ShardMap, ADrainSurvivesEveryLossThatTheSameHostsFailingWouldHave) {
+  for (int hosts = 2; hosts <= 8; ++hosts) {
+    const std::vector<uint64_t> machines = machines_with(std::vector<int>(hosts, 2));
+    for (int wanted = 1; wanted <= kMaxHostsLost; ++wanted) {
+      const Redundancy redundancy{.hosts_lost = wanted};
+      const int usual = ShardMap(machines, redundancy).tolerance().hosts;
+      for (int drained = 1; drained <= usual; ++drained) {
+        std::vector<bool> leaving;
+        for (const uint64_t machine : machines) leaving.push_back(std::cmp_less(machine, drained));
+        const ShardMap shard_map(machines, redundancy, leaving);
+        for (unsigned choice = (1U << drained) - 1; choice < 1U << hosts; choice += 1U << drained) {
+          std::set<uint64_t> lost;
+          for (int host = 0; host < hosts; ++host)
+            if (choice >> host & 1) lost.insert(host);
+          if (std::ssize(lost) > usual) continue;
+          EXPECT_TRUE(survives(shard_map, machines, lost))
+              << hosts << " hosts, level " << wanted << ", " << drained << " drained, losing " << choice;
+        }
+      }
+    }
+  }
+}
+
 TEST(ShardMap, ADrainChangesOnlyTheHoldersOnTheDrainedHost) {
   const std::vector<uint64_t> machines = machines_with(std::vector<int>(1000, 4));
   std::vector<bool> leaving;
