@@ -285,7 +285,7 @@ void Checkpoint::move(uint64_t step, Drain::Action action) {
   is_moving_ = true;
   take_snapshot(step, drain_.leaving());
   finish_save();
-  if (action == Drain::Action::kSaveAndStandStill) wait_for_leavers(*session_);
+  if (action == Drain::Action::kSaveAndStandStill) wait_for_leavers(*session_, drain_.leaving()[group_.members().self()]);
 }
 
 void Checkpoint::report_disk_error(DiskError error) {

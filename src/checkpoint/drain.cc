@@ -4,7 +4,6 @@
 #include <set>
 
 #include "base/digest.h"
-#include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
 
@@ -79,22 +78,13 @@ Drain::Action Drain::next_action() {
   return is_last ? Action::kSaveAndStandStill : Action::kSave;
 }
 
-// A request that comes only now is answered too. Otherwise two groups that each noticed a different one of two drains
-// would keep both launchers waiting.
-void wait_for_leavers(Session& session) {
+// A request that came after the leavers were agreed is answered only by the next drain, since this checkpoint may keep
+// shards at that member. Groups cannot wait for each other because of this: every group that stands still has seen the
+// earliest of its members' requests.
+void wait_for_leavers(Session& session, bool is_leaving) {
   Agent& agent = session.group().agent();
-  for (bool has_reported = false;;) {
-    if (!has_reported && agent.bootstrap().move_requested()) {
-      agent.bootstrap().report_ready_to_move();
-      has_reported = true;
-    }
-    try {
-      agent.waits().wait_for([] { return false; }, [&] { session.check(); }, {Activity::kReplacement, {}},
-                             now() + kPollPeriod);
-    } catch (const Error& error) {
-      if (error.status() != HALYARD_TIMED_OUT) throw;
-    }
-  }
+  if (is_leaving) agent.bootstrap().report_ready_to_move();
+  for (;;) agent.waits().wait_for([] { return false; }, [&] { session.check(); }, {Activity::kReplacement, {}});
 }
 
 }  // namespace halyard::checkpoint

@@ -54,7 +54,7 @@ class Drain {
   bool has_saved_ = false;
 };
 
-// Tells the launcher that this member may be killed, if it has been asked to move. Throws when the group breaks.
-[[noreturn]] void wait_for_leavers(Session& session);
+// Tells the launcher that this member may be killed, if it is one of the leavers. Throws when the group breaks.
+[[noreturn]] void wait_for_leavers(Session& session, bool is_leaving);
 
 }  // namespace halyard::checkpoint

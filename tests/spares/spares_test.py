@@ -372,6 +372,26 @@ class Draining(ClusterTest):
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
         job.finish()
 
+    def test_hosts_that_get_notice_during_another_drain_wait_for_a_checkpoint_of_their_own(self):
+        # Each launcher is held after its notice, as if the save took that long. The checkpoint for host 1 keeps
+        # shards on hosts 2 and 3, so it would not survive if all three left on the strength of it.
+        job = self.cluster(spares=[5, 6, 7])
+        launchers = [job.launchers[machine] for machine in (1, 2, 3)]
+        for batch in launchers[:1], launchers[1:]:
+            for launcher in batch:
+                launcher.process.terminate()
+                launcher.wait_for("draining")
+                launcher.process.send_signal(signal.SIGSTOP)
+            said = None
+            while said != (said := job.everything_said()):  # until the group stands still
+                time.sleep(1)
+        send_signal([launcher.process.pid for launcher in launchers], signal.SIGCONT)
+        self.assertEqual([launcher.wait() for launcher in launchers], [143] * 3, job)
+        self.settled()
+        self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
+        self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
     def test_sigterm_to_every_launcher_ends_the_job(self):
         job = self.cluster(spares=[5])
         send_signal([launcher.process.pid for launcher in job.launchers.values()], signal.SIGTERM)
