@@ -26,7 +26,15 @@ void Agreement::attempt(FunctionRef<void()> work) {
 
 void Agreement::maximum_of_each(std::span<uint64_t> words) { reduce(words, HALYARD_MAX); }
 
-void Agreement::merge_bits(std::span<uint64_t> words) { reduce(words, HALYARD_SUM); }
+std::vector<bool> Agreement::gather_flags(bool flag) {
+  const Members& members = group_.members();
+  std::vector<uint64_t> bitmap((members.size() + 63) / 64);
+  bitmap[members.self() / 64] = uint64_t{flag} << members.self() % 64;
+  reduce(bitmap, HALYARD_SUM);
+  std::vector<bool> flags(members.size());
+  for (Member member = 0; member < members.size(); ++member) flags[member] = bitmap[member / 64] >> member % 64 & 1;
+  return flags;
+}
 
 // The barrier may fail because of such an exit, but by then every member has entered it.
 void Agreement::wait_until_all_know() {

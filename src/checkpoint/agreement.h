@@ -19,8 +19,8 @@ class Agreement {
     maximum_of_each(Messenger::words_of(words));
   }
   void maximum_of_each(std::span<uint64_t> words);
-  // For words of which no two members set the same bit.
-  void merge_bits(std::span<uint64_t> words);
+  // Returns every member's flag, by member.
+  std::vector<bool> gather_flags(bool flag);
   // Call it before a result that is likely to make the program exit. A member that exited at once could otherwise take
   // the result with it, and the rest would report only that exit.
   void wait_until_all_know();

@@ -62,10 +62,10 @@ std::optional<uint64_t> Checkpoint::restore() {
     earlier_error = earlier->take_error();
   }
   bool is_restored = false;
-  const auto [origin, timings] = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
-                                                     [&](halyard_origin found) { is_restored = apply(found); });
-  schedule_.start(timings, now());
-  info_.origin = origin;
+  const Restored restored = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
+                                                [&](halyard_origin found) { is_restored = apply(found); });
+  schedule_.start(restored.timings, now());
+  info_.origin = restored.origin;
   is_open_ = true;
   is_moving_ = false;
   // Launchers move a slow host by themselves if its ranks save checkpoints. They must not if that would lose them all.
@@ -77,11 +77,12 @@ std::optional<uint64_t> Checkpoint::restore() {
 
   latest_step_ = store_.stable ? store_.stable->label.step : 0;
   // The replacements hold no shards yet, and ranks may have changed machine. Saving the same snapshot again cures both.
+  // Members that are being drained may have reported that they are ready already, and so can be killed at any moment.
   if (store_.stable) {
     schedule_.on_save_began(now());
     snapshot_time_ = {};
     in_session([&] {
-      start_save({store_.stable->label, store_.stable->snapshot, {}});
+      start_save({store_.stable->label, store_.stable->snapshot, {}}, restored.leaving);
       save_->wait_for(kRebuildHeadStart);
     });
   }
@@ -285,7 +286,8 @@ void Checkpoint::move(uint64_t step, Drain::Action action) {
   is_moving_ = true;
   take_snapshot(step, drain_.leaving());
   finish_save();
-  if (action == Drain::Action::kSaveAndStandStill) wait_for_leavers(*session_, drain_.leaving()[group_.members().self()]);
+  if (action == Drain::Action::kSaveAndStandStill)
+    wait_for_leavers(*session_, drain_.leaving()[group_.members().self()]);
 }
 
 void Checkpoint::report_disk_error(DiskError error) {

@@ -74,7 +74,7 @@ class Checkpoint {
   void start_poll(uint64_t step);
   std::optional<Poll::Words> finish_poll();
   void take_snapshot(uint64_t step, std::vector<bool> leaving = {});
-  void start_save(Generation generation, std::vector<bool> leaving = {});
+  void start_save(Generation generation, std::vector<bool> leaving);
   void finish_save();
   void move(uint64_t step, Drain::Action action);
   void report_disk_error(DiskError error);

@@ -72,12 +72,9 @@ bool Reassembly::run(FindPart find_part) {
 }
 
 void Reassembly::find_missing() {
-  const Member members = session_.group().members().size();
-  std::vector<uint64_t> bitmap((members + 63) / 64);
-  if (!store_.stable) bitmap[self_ / 64] = uint64_t{1} << self_ % 64;
-  agreement_.merge_bits(bitmap);
-  for (Member member = 0; member < members; ++member)
-    if (bitmap[member / 64] >> member % 64 & 1) missing_.push_back(member);
+  const std::vector<bool> is_missing = agreement_.gather_flags(!store_.stable);
+  for (Member member = 0; member < std::ssize(is_missing); ++member)
+    if (is_missing[member]) missing_.push_back(member);
 }
 
 void Reassembly::collect_pieces(FindPart find_part) {

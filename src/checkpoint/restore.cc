@@ -42,6 +42,7 @@ class Restore {
     Timings timings;
     uint64_t complement_of_oldest = 0;  // ~id of a proposal, so that the maximum is the oldest; 0 for none
     uint64_t token = 0;
+    uint64_t wants_to_move = 0;
     Unanimous options;
     Unanimous machines;
   };
@@ -69,6 +70,8 @@ class Restore {
 Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
   const Summary summary = open_session(timings);
   if (store_.directory) find_out_if_directory_is_shared(*store_.directory);
+  std::vector<bool> leaving;
+  if (summary.wants_to_move) leaving = agreement_.gather_flags(group_.agent().bootstrap().move_requested());
 
   halyard_origin origin = HALYARD_ORIGIN_MEMORY;
   if (summary.complement_of_oldest == 0 || !restore_from_memory(~summary.complement_of_oldest)) {
@@ -83,7 +86,7 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
   agreement_.maximum_of_each({});
   if (origin == HALYARD_ORIGIN_LOST) agreement_.wait_until_all_know();
   store_.history.has_restored = 1;
-  return {origin, summary.timings};
+  return {origin, summary.timings, std::move(leaving)};
 }
 
 Restore::Summary Restore::open_session(const Timings& timings) {
@@ -92,6 +95,7 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   Summary summary{.history = store_.history,
                   .timings = timings,
                   .token = is_first_member ? std::random_device()() : 0,
+                  .wants_to_move = group_.agent().bootstrap().move_requested(),
                   .options = Unanimous(digest_of(store_.options)),
                   .machines = Unanimous(digest(std::as_bytes(std::span(machines))))};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;

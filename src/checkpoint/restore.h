@@ -13,7 +13,8 @@ namespace halyard::checkpoint {
 
 struct Restored {
   halyard_origin origin;
-  Timings timings;  // merged
+  Timings timings;            // merged
+  std::vector<bool> leaving;  // as for ShardMap
 };
 
 // Collective. Opens `session`. If a checkpoint is found, it becomes `store.stable`, and `apply` is called with its

@@ -19,7 +19,9 @@ ShardMap::ShardMap(std::span<const uint64_t> machines, const Redundancy& wanted,
   // A leaver's state goes with it, so among few hosts it may survive fewer losses in all if only those that stay hold
   // shards. The usual placement is then kept.
   const auto has_leavers = [&](const auto& domain) { return std::ranges::any_of(domain.second, leaves); };
-  const auto level_among = [&](ptrdiff_t domains) { return std::min(wanted.hosts_lost, static_cast<int>(domains) - 1); };
+  const auto level_among = [&](ptrdiff_t domains) {
+    return std::min(wanted.hosts_lost, static_cast<int>(domains) - 1);
+  };
   const auto survived = std::ranges::count_if(by_domain, has_leavers) + level_among(staying) - 1;
   const bool avoid_leavers = staying >= 2 && survived >= level_among(std::ssize(by_domain));
   // With one domain left, the members that are being drained count as a second domain, since they leave together. Each

@@ -372,24 +372,43 @@ class Draining(ClusterTest):
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
         job.finish()
 
-    def test_hosts_that_get_notice_during_another_drain_wait_for_a_checkpoint_of_their_own(self):
-        # Each launcher is held after its notice, as if the save took that long. The checkpoint for host 1 keeps
-        # shards on hosts 2 and 3, so it would not survive if all three left on the strength of it.
-        job = self.cluster(spares=[5, 6, 7])
-        launchers = [job.launchers[machine] for machine in (1, 2, 3)]
-        for batch in launchers[:1], launchers[1:]:
-            for launcher in batch:
-                launcher.process.terminate()
-                launcher.wait_for("draining")
-                launcher.process.send_signal(signal.SIGSTOP)
-            said = None
-            while said != (said := job.everything_said()):  # until the group stands still
-                time.sleep(1)
+    def give_notice_and_hold(self, *machines, quiet_seconds=1):
+        """The launchers are stopped before they act on their ranks' checkpoint. Returns once the group stands still."""
+        for machine in machines:
+            self.job.launchers[machine].process.terminate()
+        for machine in machines:
+            self.job.launchers[machine].wait_for("draining")
+            self.job.launchers[machine].process.send_signal(signal.SIGSTOP)
+        said = None
+        while said != (said := self.job.everything_said()):
+            time.sleep(quiet_seconds)
+
+    def release_and_expect_no_loss(self, *machines):
+        job, launchers = self.job, [self.job.launchers[machine] for machine in machines]
         send_signal([launcher.process.pid for launcher in launchers], signal.SIGCONT)
-        self.assertEqual([launcher.wait() for launcher in launchers], [143] * 3, job)
+        self.assertEqual([launcher.wait() for launcher in launchers], [143] * len(machines), job)
         self.settled()
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
+
+    def test_hosts_that_get_notice_during_another_drain_wait_for_a_checkpoint_of_their_own(self):
+        # The checkpoint for host 1 keeps shards on hosts 2 and 3, so it would not survive if all three left.
+        job = self.cluster(spares=[5, 6, 7])
+        self.give_notice_and_hold(1)
+        self.give_notice_and_hold(2, 3)
+        self.release_and_expect_no_loss(1, 2, 3)
         self.assertEqual(job.steps_computed_twice(), 0, job)
+        job.finish()
+
+    def test_a_restore_during_a_drain_puts_no_shards_on_hosts_that_are_ready_to_leave(self):
+        job = self.cluster(running=False)
+        job.program = [job.program[0], f"stop={job.stop_file}", "every=1", "step_us=500000", "start_again=1"]
+        job.start_all(spares=[5, 6, 7]).await_stepping()
+        self.give_notice_and_hold(1, 2, 3, quiet_seconds=1.5)
+        job.forget_events()
+        job.kill(0)
+        until(lambda: re.search(r"(?ms)^0 restored .*^0 saved ", job.events()), lambda: f"the rebuild: {job}", 40,
+              interval=0.01)
+        self.release_and_expect_no_loss(1, 2, 3)
         job.finish()
 
     def test_sigterm_to_every_launcher_ends_the_job(self):
