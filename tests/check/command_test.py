@@ -55,9 +55,10 @@ class Limits(LaunchTest):
         self.assertGreater(report["restores"]["directory"], 0)
 
     def test_restarts_run_out(self):
-        for arguments in "-n 8 --load stencil", "-n 4 --load stencil", "-n 8 --load puts --bytes 64KiB":
+        """Four ranks are one group and share the restart. Eight are two, and the seed kills their ranks 5, 2 and 5."""
+        for arguments, faults in ("-n 8 --load stencil", 3), ("-n 4 --load stencil", 2), ("-n 8 --load puts --bytes 64KiB", 3):
             report = self.passes(f"{arguments} --restarts 1 --faults kill --seconds 7")
-            self.assertEqual(report["faults"], 2)
+            self.assertEqual(report["faults"], faults)
 
 
 if __name__ == "__main__":

@@ -428,6 +428,20 @@ class Replacing(LaunchTest):
     def test_a_host_whose_only_rank_runs_out_of_restarts_does_not_end_another_group(self):
         self.run_out_of_restarts_in_one_group(hosts=8)
 
+    def test_a_rank_that_has_used_up_its_restarts_leaves_another_group_on_its_host_theirs(self):
+        job = self.run_job(8, MEMBER, "groups", self.stop_file, options=["--restarts", 1], GRACE="0")
+        job.wait_for("is stepping", 8)
+        job.signal_rank(1, signal.SIGKILL)
+        job.wait_for("rank 1 is stepping", 2)
+        job.signal_rank(1, signal.SIGKILL)
+        job.wait_for("the ranks that do not need it carry on")
+        for rank, recoveries in (5, 1), (6, 2):
+            job.signal_rank(rank, signal.SIGKILL)
+            job.wait_for(f"rank {rank} is stepping", 1 + recoveries)
+        self.stop_file.touch()
+        self.expect(job, 1, "lost rank 1, of host 0: rank 1 was killed by SIGKILL, and no restarts are left")
+        self.assertEqual(job.out.count("has finished"), 4, job)
+
     def lose_a_rank_on_a_host_with_no_subgroup(self, replacement):
         """Host 0's ranks are a group. Rank 5, of host 1, is killed, and its replacements run that shell command."""
         broken = self.folder / "broken"

@@ -30,7 +30,7 @@ std::filesystem::path fault_file(const std::filesystem::path& records, int host)
 Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<Step> schedule)
     : workload_(workload),
       ranks_(job.ranks),
-      restarts_left_(workload.may_run_out_of_restarts ? job.restarts : INT64_MAX),
+      restarts_(workload.may_run_out_of_restarts ? job.restarts : INT64_MAX),
       schedule_(std::move(schedule)),
       faults_(fault_file(workload.records, workload.host)) {
   const auto ranks = job.block_of(job.host_index);
@@ -66,7 +66,7 @@ void Injector::run() {
   const UnixTime began = unix_now();
   for (const Step& step : schedule_) {
     if (*origin + step.at < began - 1) continue;  // this host is a replacement
-    if (restarts_left_ < 0 || !sleep_until(*origin + step.at)) break;
+    if (out_of_restarts_ || !sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
@@ -147,7 +147,8 @@ void Injector::carry_out(const Step& step) {
               .at = at,
               .until = at + step.seconds,
               .process = Process{step.rank, page->incarnation, workload_.host}};
-  fault.out_of_restarts = must_fail(fault) && --restarts_left_ < 0;
+  fault.out_of_restarts = must_fail(fault) && ++restarts_used_[workload_.groups > 1 ? step.rank : 0] > restarts_;
+  out_of_restarts_ |= fault.out_of_restarts;
   send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
   if (fault.kind == Fault::Kind::kKill)
     faults_.append(fault);

@@ -45,7 +45,9 @@ class Injector {
 
   const Workload& workload_;
   int ranks_;
-  int64_t restarts_left_;  // of this launcher, by the faults so far; below 0 once a rank is not to be replaced
+  int64_t restarts_;
+  std::map<int, int64_t> restarts_used_;  // by the faults so far: by rank, or all under 0 if the job is one group
+  bool out_of_restarts_ = false;
   std::vector<Step> schedule_;
   std::map<int, WorkerPage> pages_;
   RecordFile faults_;

@@ -156,7 +156,7 @@ void FailureJudge::judge_end(const ProcessLog& log) {
     judgement_.violations.push_back({"Answer", fmt::format("{} failed in {}", describe(log.process), ended->message)});
 }
 
-// A rank is given up exactly when its launcher has no restart left.
+// A rank is given up exactly when no restart is left for it.
 void judge_restarts(const Records& records, Judgement& judgement) {
   const auto last = std::ranges::find_if(records.faults, &Fault::out_of_restarts);
   const bool ran_out = last != records.faults.end();

@@ -12,7 +12,9 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("-n,--ranks,--np", options.ranks, "How many ranks the whole job has; -np works too")
       ->type_name("N")
       ->required(options.ranks == 0);
-  command.add_option("--restarts", options.restarts, "Replace failed ranks, up to K times on each host")
+  command
+      .add_option("--restarts", options.restarts,
+                  "Replace failed ranks, up to K times on each host; in a job of several groups, K times for each rank")
       ->type_name("K");
   command.add_flag("--bind", options.bind, "Give each rank its own share of this host's cores");
   command

@@ -56,6 +56,13 @@ const Restarts::History* Restarts::history_of(Rank rank) const {
   return found == histories_.end() ? nullptr : &found->second;
 }
 
+unsigned Restarts::used_against(Rank rank) const {
+  unsigned total = 0;
+  for (const auto& [user, count] : used_)
+    if (user == rank || !parts_.rendezvous.job_has_subgroups()) total += count;
+  return total;
+}
+
 // An index is taken only from a host on which every rank has failed. So if the other launchers cannot be asked, a rank
 // here that is still in the job is evidence enough.
 void Restarts::review() {
@@ -94,8 +101,9 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
     if (history && std::has_single_bit(history->attempts))  // so as not to fill the log
       parts_.output.say(fmt::format("{} before it joined; trying again (attempt {}){}", what, history->attempts + 1,
                                     failure.location));
-  } else if (used_ < most) {
-    const std::string tally = fmt::format(" ({} of {})", ++used_, most);
+  } else if (used_against(rank) < most) {
+    ++used_[rank];
+    const std::string tally = fmt::format(" ({} of {})", used_against(rank), most);
     parts_.output.say(
         fmt::format("{}; replacing it{}{}", what, most == JobOptions::kEndlessRestarts ? "" : tally, failure.location));
   } else {

@@ -1,4 +1,7 @@
-// Decides when a failed rank of this host is started again, and when the launcher has run out of restarts.
+// Decides when a failed rank of this host is started again, and when it has run out of restarts.
+//
+// The ranks of a host share its restarts as long as the job is one group. Once it has smaller groups each rank has that
+// many of its own, so that one group's failures cannot use up what another group needs.
 //
 // A rank that had joined the job is replaced at once, and uses one of the restarts. An attempt that exits before it
 // joins uses none, since the fault is then usually the host's or the network's, and will pass. Such attempts are spaced
@@ -71,6 +74,7 @@ class Restarts {
     bool confirmed = false;  // that this launcher still holds its index
   };
 
+  unsigned used_against(Rank rank) const;
   void review();
   void start_or_end(Rank rank, const Failure& failure);
   void stop_replacing(Rank rank, const Failure& failure, const std::string& reason);
@@ -81,7 +85,7 @@ class Restarts {
   std::map<Rank, History> histories_;
   std::map<Rank, Time> unreachable_since_;  // of the first in an unbroken series of such failures
   std::string first_failure_;
-  unsigned used_ = 0;
+  std::map<Rank, unsigned> used_;  // kept when a rank leaves this host, since it may return
   bool confirming_ = false;
   Timer timer_;
 };
