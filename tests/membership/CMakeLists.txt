@@ -5,7 +5,7 @@ target_link_libraries(membership_world PUBLIC halyard_layers)
 add_executable(membership_sim sim/main.cc sim/losses_command.cc)
 target_link_libraries(membership_sim PRIVATE membership_world)
 
-halyard_unit_tests(membership)
+halyard_unit_tests(membership SHARDS 8) # it takes 20 s in all, and up to 18 times as long under a sanitizer
 target_link_libraries(membership_test PRIVATE membership_world)
 
 if(HALYARD_SANITIZE)
