@@ -48,15 +48,23 @@ class Waiter::Wait {
     waiter_.counters_.waited_ns.add((last_clock_ - began_).count());
   }
 
+  // A leader restarts the hand-off delay when it leaves. So it must have looked for events, or a loop of waits that
+  // local peers end during a yield would keep everything out.
   bool run(Time deadline, IdleWork idle_work) {
+    const bool satisfied = wait_until(deadline, idle_work);
+    if (leading() && !looked_) leader_->poll(now());
+    return satisfied;
+  }
+
+ private:
+  bool wait_until(Time deadline, IdleWork idle_work) {
     plan();
     for (;; last_clock_ = now()) {
       wait_recorder_.tick(last_clock_);
       check_for_failure();  // before a poll, which can take long on an overloaded core
       if (!leading() && (wake_on_.kind == WakeCondition::Kind::kAgent || waiter_.frames_are_flowing(last_clock_)))
         leader_.emplace(waiter_.loop_);
-      // A sleep looks for events itself. But a wait that times out without sleeping restarts the hand-off delay, so it
-      // must look, or a loop of such waits would keep everything out.
+      // A sleep looks for events itself, but a wait that is at its deadline will not sleep.
       const bool busy = leading() && poll(idle_work || last_clock_ < sleep_at_ || last_clock_ >= deadline);
       if (over()) return true;
       if (last_clock_ >= deadline) {
@@ -78,7 +86,6 @@ class Waiter::Wait {
     }
   }
 
- private:
   // A thread whose waits are far apart sleeps at once: a wake-up is then a small part of its cycle, and the kernel's
   // network code needs the core. Under a CPU quota a yield frees nothing, so a thread goes from spinning to sleeping.
   void plan() {
@@ -103,6 +110,7 @@ class Waiter::Wait {
   // A poll that sends a fragment has usually answered a get or an atomic. The peer's next request tends to follow one
   // round trip later, so the thread stays awake for that long, however long it has waited.
   bool poll(bool look) {
+    looked_ |= look;
     const uint64_t sent = waiter_.counters_.fragments_sent.get();
     if (!leader_->poll(last_clock_, look)) return false;
     if (waiter_.counters_.fragments_sent.get() != sent && !waiter_.rationed_)
@@ -158,6 +166,7 @@ class Waiter::Wait {
     wait_recorder_.show();
     if (const std::optional<Duration> limit = entry.sleep_limit(waited()))
       deadline = std::min(deadline, now() + *limit);
+    looked_ |= leading();
     leading() ? leader_->sleep(deadline) : entry.sleep_on_futex(deadline);
     return false;
   }
@@ -174,6 +183,7 @@ class Waiter::Wait {
   Time yield_at_ = began_;
   Time sleep_at_ = began_;
   int shared_yields_ = 0;
+  bool looked_ = false;  // for events, as the leader
   Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before
   std::optional<Loop::Leader> leader_;
 };
