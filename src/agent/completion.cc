@@ -68,7 +68,7 @@ void Completion::destroy_context(Context& context, AbortCheck abort_check) {
 void Completion::quiet(Context& context, AbortCheck abort_check) {
   working_set_.end_round();
   const auto check_used_ranks = [&] {
-    view_.check([&](Rank rank) { return context.touched(rank) || std::ranges::count(context.lost_, rank) != 0; });
+    view_.check([&](Rank rank) { return context.touched(rank) || context.lost(rank); });
   };
   const auto anyone = [](Rank) { return true; };
   std::optional<Identity> lost;
@@ -123,14 +123,14 @@ void Completion::note_lost(Progress::Locked& locked, Rank rank) {
     if (stream->id < kFirstContextStream || stream->unfinished == 0) continue;
     Context* context = stream->id == kFirstContextStream ? &default_context_ : slot_of(stream->id).get();
     HALYARD_ASSERT(context);  // a context outlives its operations, even once it has been destroyed
-    context->lost_.push_back(rank);
+    context->note_lost(rank);
   }
 }
 
 void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
   const auto forget = [&](Context& context) {
     context.untouch(rank);
-    std::erase(context.lost_, rank);
+    context.forget_lost(rank);
   };
   forget(default_context_);
   for (const auto& context : contexts_)

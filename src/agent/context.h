@@ -21,7 +21,7 @@ inline OwnerThread this_owner_thread() {
 // whose threads share a context orders their calls itself.
 class Context {
  public:
-  Context(StreamId stream, Rank ranks) : stream_(stream), touched_((ranks + 63) / 64) {}
+  Context(StreamId stream, Rank ranks) : stream_(stream), touched_((ranks + 63) / 64), lost_(touched_.size()) {}
 
   StreamId stream() const { return stream_; }
   // The number of fences so far. A receiver applies no operation before all those of earlier epochs.
@@ -53,13 +53,19 @@ class Context {
 
   static uint64_t bit(Rank rank) { return uint64_t{1} << rank % 64; }
 
+  // The set of ranks that failed while this context had unfinished operations with them. A quiet reads it without the
+  // lock; the membership view orders that after the change.
+  void note_lost(Rank rank) { lost_[rank / 64].fetch_or(bit(rank), std::memory_order_relaxed); }
+  bool lost(Rank rank) const { return lost_[rank / 64].load(std::memory_order_relaxed) & bit(rank); }
+  void forget_lost(Rank rank) { lost_[rank / 64].fetch_and(~bit(rank), std::memory_order_relaxed); }
+
   StreamId stream_;
   std::atomic<Epoch> epoch_{0};
   std::atomic<bool> sent_frames_{false};
   std::vector<std::atomic<uint64_t>> touched_;
+  std::vector<std::atomic<uint64_t>> lost_;
 
-  // Completion uses these three, with the lock of Progress held.
-  std::vector<Rank> lost_;  // the ranks that failed while this context had unfinished operations with them
+  // Completion uses these two, with the lock of Progress held.
   // For each thread and live rank whose replies a failed quiet cancelled, that quiet's error, until the thread is told.
   std::map<std::pair<OwnerThread, Rank>, Error> cancelled_;
   bool destroyed_ = false;  // but its stream cannot be reused until its operations have finished

@@ -183,7 +183,7 @@ class Waiter::Wait {
   Time yield_at_ = began_;
   Time sleep_at_ = began_;
   int shared_yields_ = 0;
-  bool looked_ = false;  // for events, as the leader
+  bool looked_ = false;                                      // for events, as the leader
   Duration earlier_ = std::exchange(spin_state.waited, {});  // spent in the waits that timed out just before
   std::optional<Loop::Leader> leader_;
 };

@@ -1,6 +1,7 @@
 // One peer fails while another is slow. With the failure timeout off, the slow one can stay stopped until the call has
 // returned, so a call that waits for it hangs.
 #include <csignal>
+#include <future>
 
 #include "agent/forked_job.h"
 
@@ -290,6 +291,38 @@ TEST(SlowPeer, ThatHasYetToBeReachedDoesNotHoldUpTheFailureOfANewGroup) {
     });
     EXPECT_EQ(job.await_exit(2), 0);
   }
+}
+
+// After a first failure, a quiet looks at its context's lost ranks before it takes the lock, while a second verdict may
+// be adding to them. It takes the thread sanitizer to see a race there.
+TEST(SlowPeer, QuietsMayBeginWhileASecondFailureIsBeingRecorded) {
+  constexpr int kThreads = 200;
+  ForkedJob job(3, "HALYARD_PATHS=tcp HALYARD_FAILURE_TIMEOUT=off");
+  job.start([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    const halyard_context context = make_context();
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.meet();
+    if (rank != kCaller) return job.await_stage(1);
+    signal_to(kSlow, word, context);
+    ASSERT_OK(halyard_quiet(context));
+    kill(job.pid(kDoomed), SIGKILL);
+    ASSERT_EQ(halyard_wait(word, HALYARD_GE, 1, nullptr, nullptr), HALYARD_PEER_FAILED);
+    job.pause(kSlow);
+    for (size_t count = 0; count < kWindowFragments; ++count) signal_to(kSlow, word, context);
+
+    std::promise<std::chrono::steady_clock::time_point> killed;
+    std::vector<std::jthread> threads;
+    const std::shared_future killed_at = killed.get_future().share();
+    for (int index = 0; index < kThreads; ++index)
+      threads.emplace_back([=] {
+        std::this_thread::sleep_until(killed_at.get() + index * 100us);
+        EXPECT_EQ(halyard_quiet(context), HALYARD_PEER_FAILED);
+      });
+    killed.set_value(std::chrono::steady_clock::now());
+    kill(job.pid(kSlow), SIGKILL);
+  });
+  EXPECT_EQ(job.await_exit(kCaller), 0);
 }
 
 }  // namespace
