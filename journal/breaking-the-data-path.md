@@ -70,3 +70,50 @@ reader in `ASignalNeverPassesTheData…` came back from its wait too slowly to s
 run for a few seconds after any framed traffic, and look at the beds each time.
 
 Not shown: that a signal cannot pass its data on an Arm core. The Spin models assume sequential consistency, which the code asks for at each of those accesses.
+
+## A second reading, after compression and the lock's priorities
+
+Someone who had written none of it read the link, the agent, the paths, the writer guard, the halo object, the codec and the two
+parsers, at 71414a8. The method was to list what each piece assumes of the others, and then look for a change that had made an
+assumption false. Each finding has a test that failed before its fix.
+
+| Broken | Cause | Test, and how often it failed | Fixed in |
+|---|---|---|---|
+| Scope, Once | A quiet could return before combined puts had been sent | `InterruptedPoll.…`, always | 5ba626e |
+| Progress | Waits that ended during a yield kept TCP out without bound | `WaitsThatEndDuringAYield…`, 5 of 5 | 4df78fb |
+| A data race that could crash | A quiet read a vector to which a verdict was appending | `QuietsMayBeginWhile…`, 5 of 8 under the thread sanitizer | f84f68c |
+
+**The hidden puts.** The write combiner holds the end of a run of small puts, and relies on the run's first puts being unacknowledged
+for a quiet to notice it. That was true because a poll read a connection and then served it without releasing the lock. Since 53128e7 a
+poll stops early for a thread that is reporting a failure, and so can stop between the two. The first puts must also have left with a
+full batch, which in the test happens when 456 others come before them. Reading a connection now ends the run. Asking the combiner in
+each quiet and each direct store would also have worked, but would have left two places to forget. The simulator cannot see this, since
+the combiner is above the link. The test drives two connections by hand; the wrong answer was not reproduced in a whole job.
+
+**The yield.** A thread whose waits are far apart takes the event loop, yields once, and leaves looking for events to its sleep. If a
+rank on the same core ends the wait during that yield, there is no sleep, and yet the hand-off delay starts again. In the test a signal
+was still in its socket after 100 such waits, or 400 ms, where 8 ms are promised. The same hole had been closed for waits that time
+out, as a special case. Now a leader that has not looked does so before it leaves. That costs one system call, in just those waits; it
+was not timed. The test replaces `sched_yield`, so as not to depend on the scheduler.
+
+**The race** came from 53128e7 too. A quiet asks whether it is bound to fail before it takes the lock, since the answer decides its
+priority. That ran a check which had been written to run under the lock. The set of lost ranks is now a bitmap of atomic words.
+
+Attacked by reading, and found sound:
+
+- The codec. Pairs of predictions, stored strips and restarts leave both ends in the same state, and the checksum turns any difference
+  into a refetch. A refetch reads an outbox that its owner cannot reuse before the reader's next start.
+- Borrowed strips that are sent again after their outbox has been reused. The receiver has had the whole fragment by then, and discards the copy.
+- Halved puts and alternating paths, against fences and against small puts that overtake.
+- The read delay. An edge that a short poll drops is covered by the delay's own timer.
+- Events for closed descriptors, copies that a failed quiet shares among fragments, and notices of departure.
+
+Noticed, and neither tested nor changed:
+
+- An admission with no address passes the datagram parser, and connecting to it would divide by zero. Only a holder of the secret can send one.
+- A grid with one integer field sends no header. So if one member lists no fields and another lists that one, the mistake goes unreported.
+- While a thread has priority, a poll handles only the first event, so one busy socket can hold back the others until that thread is done.
+
+At 71414a8 the simulator passed seeds 7,000,001 to 7,006,000 in each of its four variations, which is 27 million fragments. Two minutes
+of libFuzzer on each target found nothing: 244,000 inputs for the codec, 105,000 datagrams, 170,000 scripts of frames, 3.0 million
+handshakes, 707,000 for PMI and 373,000 for the rendezvous.
