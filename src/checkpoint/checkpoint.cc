@@ -36,7 +36,8 @@ KeptMemory& Checkpoint::memory_to_add_to() {
   return store_.memory;
 }
 
-void Checkpoint::keep_initial_state() {
+void Checkpoint::begin_loop(uint64_t earlier_loops) {
+  store_.earlier_loops = earlier_loops;
   if (!std::exchange(has_begun_, true)) initial_.emplace(store_.memory);
 }
 

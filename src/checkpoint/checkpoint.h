@@ -28,7 +28,8 @@ class Checkpoint {
   void add_step_observer(StepObserver observer) { step_observers_.push_back(std::move(observer)); }
 
   // Copies the memory as it stands. From then on, a restore that finds that nothing has been saved goes back to it.
-  void keep_initial_state();
+  // `earlier_loops` is as in Store.
+  void begin_loop(uint64_t earlier_loops);
   // Returns the step, or nothing if the memory has not been restored.
   std::optional<uint64_t> restore();
   void step(uint64_t step);

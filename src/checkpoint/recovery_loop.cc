@@ -25,11 +25,14 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
   }
 
   try {
-    if (!was_in_body) checkpoint_.keep_initial_state();
+    if (!was_in_body) checkpoint_.begin_loop(finished_loops_like_this());
     const std::optional<uint64_t> step = advance(was_in_body && outcome == HALYARD_OK, recover);
     is_in_body_ = step.has_value();
     is_finished_ = !is_in_body_;
-    if (is_finished_) checkpoint_.stop();
+    if (is_finished_) {
+      ++finished_loops_like_this();
+      checkpoint_.stop();
+    }
     outcome = HALYARD_OK;
     return step;
   } catch (...) {
@@ -59,6 +62,11 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
       if (error.status() != HALYARD_PEER_FAILED) throw;
     }
   }
+}
+
+uint64_t& RecoveryLoop::finished_loops_like_this() const {
+  const Options& options = checkpoint_.options();
+  return checkpoint_.group().finished_loops()[options.name + "/" + options.description];
 }
 
 uint64_t RecoveryLoop::restore() {

@@ -8,7 +8,8 @@ namespace halyard::checkpoint {
 
 class RecoveryLoop {
  public:
-  explicit RecoveryLoop(Checkpoint& checkpoint) : checkpoint_(checkpoint) {}
+  explicit RecoveryLoop(Checkpoint& checkpoint)
+      : checkpoint_(checkpoint), has_work_left_(checkpoint.group().agent().self().incarnation == 0) {}
 
   // Returns the step from which the body is to run, or nothing if the loop is over. `outcome` is how the body ended,
   // and is ignored at the loop's first call. If it is an error that recovery cannot cure, it is left as it is, and is
@@ -19,10 +20,12 @@ class RecoveryLoop {
  private:
   std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
   uint64_t restore();
+  uint64_t& finished_loops_like_this() const;
 
   Checkpoint& checkpoint_;
   bool is_in_body_ = false;
-  bool has_work_left_ = false;  // the body has been entered since it last ended well
+  // The others cannot have finished. Only a replacement starts without work, since its predecessor may have done it.
+  bool has_work_left_;
   bool is_finished_ = false;
 };
 

@@ -44,6 +44,7 @@ class Restore {
     uint64_t token = 0;
     uint64_t wants_to_move = 0;
     Unanimous options;
+    Unanimous earlier_loops;
     Unanimous machines;
   };
 
@@ -97,6 +98,7 @@ Restore::Summary Restore::open_session(const Timings& timings) {
                   .token = is_first_member ? std::random_device()() : 0,
                   .wants_to_move = group_.agent().bootstrap().move_requested(),
                   .options = Unanimous(digest_of(store_.options)),
+                  .earlier_loops = Unanimous(store_.earlier_loops),
                   .machines = Unanimous(digest(std::as_bytes(std::span(machines))))};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
   if (newest) summary.complement_of_oldest = ~newest->label.id;
@@ -110,6 +112,12 @@ Restore::Summary Restore::open_session(const Timings& timings) {
 
   agreement_.maximum(summary);
   if (!summary.options.holds()) fail_different_options(summary.options.greatest);
+  if (!summary.earlier_loops.holds()) {
+    agreement_.wait_until_all_know();
+    fail(HALYARD_MISMATCH,
+         "some members have finished more checkpoint loops on this group than others; give each loop its own "
+         "description, and make a replacement skip the loops that have ended");
+  }
   // Members that placed shards differently would wait for each other for ever.
   if (!summary.machines.holds()) agreement_.maximum_of_each(machines);
   store_.history = summary.history;

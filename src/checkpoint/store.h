@@ -38,6 +38,9 @@ struct Store {
   BufferPool receive_pool;             // buffers into which peers put their shards
   std::optional<Directory> directory;  // from the first restore, when the memory's layout is final
   bool directory_is_shared = false;
+  // The loops of the same name and description that this process had finished on the group when this one began. A
+  // replacement starts from the top, and nothing else would tell its first loop from the others' later one.
+  uint64_t earlier_loops = 0;
 
   // A member lets go of `stable` only when it knows that every member has completed `pending`, or that a restore has
   // chosen `pending`. It starts no save while it has a `pending`. So any two members always have a generation in

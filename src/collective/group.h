@@ -3,8 +3,10 @@
 
 #include <atomic>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 
 #include "collective/attachment.h"
 #include "collective/group_state.h"
@@ -72,6 +74,10 @@ class Group {
   };
   RecoveryState& recovery_state() { return recovering_; }
 
+  // How many checkpoint loops this process has finished on the group, by their name and description. Only collective
+  // calls use it, so it needs no lock.
+  std::map<std::string, uint64_t>& finished_loops() { return finished_loops_; }
+
   // Releases the group's resources. It works when other members have failed. Only destruction may follow.
   void close();
 
@@ -83,6 +89,7 @@ class Group {
   GroupState* state_ = nullptr;
   Attachments attachments_;
   RecoveryState recovering_;
+  std::map<std::string, uint64_t> finished_loops_;
   std::atomic<int> users_{0};  // UseGuards; sequentially consistent, and pairs with GroupState::suspend
   std::mutex call_mutex_;      // held through a collective call
 };

@@ -159,6 +159,13 @@ class Losses(Test):
     def test_no_loop_ends_well_if_one_members_body_does_not(self):
         self.start(3, every=20, steps=5, own_error_at_rank=1).fail()
 
+    def test_nor_if_a_replacement_gives_up_before_anybody_has_entered_the_body(self):
+        self.start(3, restarts=1, steps=5, die="2,0,setup,0,0", replacement_gives_up=1).fail()
+
+    def test_a_replacement_in_an_earlier_loop_is_not_given_a_later_loops_state(self):
+        for error in self.start(3, restarts=1, every=10, steps=50, earlier_loop=1, die="2,0,saved,2,0").fail():
+            self.assertIn("give each loop its own description", error)
+
     def test_the_loop_can_start_again_instead(self):
         job = self.start(6, restarts=3, every=20, step_us=500, stop=self.stop, start_again=1)
         job.await_save_after(0)

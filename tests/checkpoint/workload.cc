@@ -95,6 +95,7 @@ class Workload {
       TRY(halyard_checkpoint_add(other.checkpoint, "step", &other.step, sizeof other.step));
     }
     write_state(0);
+    if (text("earlier_loop")) TRY(run_earlier_loop(options));
     return halyard_checkpoint_add(checkpoint_, "state", state_.data(), state_.size() * sizeof(uint64_t));
   }
 
@@ -119,6 +120,16 @@ class Workload {
   };
 
   static int left() { return (rank + ranks - 1) % ranks; }
+
+  // A loop that makes no steps, with the same options and memory as the main one.
+  halyard_status run_earlier_loop(const halyard_checkpoint_options& options) {
+    halyard_checkpoint earlier = nullptr;
+    TRY(halyard_checkpoint_create(HALYARD_WORLD, &options, &earlier));
+    TRY(halyard_checkpoint_add(earlier, "state", state_.data(), state_.size() * sizeof(uint64_t)));
+    halyard_status status = HALYARD_OK;
+    for (uint64_t step = 0; halyard_checkpoint_loop(earlier, &status, &step);) require(step == 0, "loop", step);
+    return status;
+  }
 
   // It ends after `steps`, or else once the file `stop` exists.
   halyard_status work() {
@@ -213,6 +224,7 @@ int main(int argc, char** argv) {
   halyard_status status = join();
   Workload workload;
   if (status == HALYARD_OK) status = workload.set_up();
+  if (status == HALYARD_OK && incarnation > 0 && text("replacement_gives_up")) status = HALYARD_INVALID_ARGUMENT;
   if (status == HALYARD_OK) status = workload.run();
   if (status == HALYARD_OK)
     std::printf("%d done\n", rank);
