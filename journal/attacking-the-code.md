@@ -177,3 +177,40 @@ That reading also left a flaky test. With 1% of datagrams dropped and two loaded
 datagram was lost, or still held by the impairment, and its exit was seen first. The first news after a quiet second now goes at once and three times, and nothing stays held when the program
 is told: 0 of 2,250. At first that was done by releasing the held datagrams early, so an impairment did not slow a verdict at all. Now the program's news waits for them instead.
 Reading a dead neighbour's status page for its verdicts would make the order certain on one host, but each page would have to be found and mapped beforehand, and it would do nothing between hosts.
+
+## A fifth reading: checkpoints, drains and the placement
+
+It covered all of `src/checkpoint`, recovery, the placement's Paxos, takeovers, drains and the hub. Each test failed before its cure.
+
+| What happened | Why | Cure | Test |
+|---|---|---|---|
+| With two loops in turn on one group, a replacement wrote the second loop's result as the first's. | It starts from the top, and the two objects had the same options and layout. | Members compare how many loops of that description they have finished. | `test_a_replacement_in_an_earlier_loop…` |
+| A loop ended with `HALYARD_OK` at ranks that had never run its body. | A replacement finalized during its set-up, and a loop began with no work left, which is true only of a replacement. | An original process begins with work left. | `test_nor_if_a_replacement_gives_up…` |
+| One host of five got notice, and two more did during its save. Every checkpoint was lost. | The late ones reported that they were ready, though that save kept shards on them. | They wait for a save of their own. | `test_hosts_that_get_notice_during…` |
+| Three hosts were ready to leave when a rank crashed. Every checkpoint was lost when they left. | The rebuild put shards back on them, and a report of readiness is never withdrawn. | The rebuild avoids them too. | `test_a_restore_during_a_drain…` |
+| A drain of one host of three, and one crash, lost more than two crashes would. | With shards only on the two that stayed, the leaver's state had one copy. | The usual placement is kept where it survives more. | `ShardMap.ADrainSurvivesEveryLoss…` |
+| Members that saved different steps lost the checkpoint before as well. | The mixture was complete everywhere, so a restore chose it and dropped the older one. | A member that sees the mismatch marks its part incomplete. | `MembersThatSaveDifferentStepsKeep…` |
+
+The two tests of drains stop the launchers for a few seconds, which stands for a long save or for a wait for another group.
+
+**Late notices** had been answered on purpose, lest two groups each wait for a different host. That cannot happen. A group reads the requests only after a
+collective call that follows the first of them, so every group that stands still has seen the earliest among its members. We first meant a late member to break the group
+and so force a new save. Thinking that through showed the fourth defect, which it would have made common.
+
+**Two loops in turn** are now refused after a failure even if the replacement rightly skips the first, unless their descriptions differ. The library cannot tell the two
+programs apart, and a refusal is better than a wrong result.
+
+**Confirmed, and left.** A replacement still takes another's early `halyard_finalize` for the end of the work. The cure is a third kind of refusal, since programs that recover
+by hand rely on the present two. It is among the [known defects](../docs/semantics.md#known-defects).
+
+**Held, by reading only.**
+- Choosing the oldest proposal, when a restore is itself interrupted at any collective call; a save's thread that outlives its session; changes sent against a base.
+- The file's parser, and a dead incarnation that renames or removes files late.
+- Paxos across a change of voters, with promises from holders that do not vote, and with stale offers from spares.
+- The launchers' encoding, the delta code and the hub's indexing by host.
+
+**Seen by reading, and not tested.**
+- A group whose members all move at once, with no directory, loses its checkpoint. Guests that go home together can cause that with no command from the user.
+- A restore does not fall back from a complete but unreported checkpoint to the one before. That matters only if a drain's save has a lower level, and more than that is lost before its vote ends.
+- A drain that is called off after its group has saved leaves the group standing still. We found no way to call one off but the end of the job or of the host.
+- Two objects of one group with one directory, the default name and equal layouts would read each other's files.
