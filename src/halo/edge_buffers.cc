@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/assert.h"
+
 namespace halyard {
 namespace {
 
@@ -9,7 +11,8 @@ namespace {
 constexpr size_t kSectionAlignment = 16;
 
 size_t header_bytes(const HaloEdge& edge) {
-  return edge.sections.size() == 1 && edge.sections[0].element == Element::kOpaque ? 0 : sizeof(StripHeader);
+  HALYARD_ASSERT(edge.selectable || edge.sections.size() == 1);
+  return edge.selectable || edge.sections[0].element != Element::kOpaque ? sizeof(StripHeader) : 0;
 }
 
 size_t box_bytes(const HaloEdge& edge, size_t Section::*bytes) {

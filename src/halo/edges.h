@@ -21,6 +21,7 @@ struct HaloEdge {
   int send_tag = 0;
   int receive_tag = 0;
   std::vector<Section> sections;  // every edge of an object has the same number
+  bool selectable = false;        // whether a step may leave sections out
 };
 
 // Throws if an edge is wrong in itself, or cannot be told from another. No section may be longer than `most_bytes`.

@@ -18,7 +18,7 @@ Element element_of(halyard_field_type type) {
 std::vector<HaloEdge> edges_of(const ExchangePlan& plan, std::span<const Field> fields) {
   std::vector<HaloEdge> edges;
   for (const auto& [member, sections] : plan.neighbours) {
-    HaloEdge& edge = edges.emplace_back(HaloEdge{.member = member});
+    HaloEdge& edge = edges.emplace_back(HaloEdge{.member = member, .selectable = true});
     for (size_t field = 0; field < fields.size(); ++field)
       edge.sections.push_back(
           {sections[field].send_bytes, sections[field].receive_bytes, element_of(fields[field].type())});

@@ -1,5 +1,5 @@
-// The header of a strip, which is the message sent across one halo edge. It is left out if the edge has just one
-// section, of opaque bytes.
+// The header of a strip, which is the message sent across one halo edge. It is left out if the edge always carries
+// one section, of opaque bytes.
 #pragma once
 
 #include <cstdint>

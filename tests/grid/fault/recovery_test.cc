@@ -119,5 +119,20 @@ TEST(GridRecovery, FollowsAnExchangeInWhichMembersListedDifferentFields) {
   EXPECT_OK(halyard_finalize());
 }
 
+TEST(GridRecovery, FollowsAnExchangeInWhichOneMemberLeftOutTheOnlyField) {
+  join();
+  CheckedGrid grid(HALYARD_WORLD, grid_options({12, 10, 11}, true));
+  ASSERT_OK(grid.add(field_of(HALYARD_FIELD_INT32, 3, 1)));
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  const int field = 0;
+  grid.write(0);
+  EXPECT_THAT(halyard_grid_exchange(grid.handle(), &field, my_rank()),
+              testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
+  ASSERT_OK(recover(HALYARD_WORLD));
+  EXPECT_OK(grid.step(1));
+  EXPECT_OK(halyard_finalize());
+}
+
 }  // namespace
 }  // namespace halyard::test
