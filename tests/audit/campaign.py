@@ -51,6 +51,8 @@ PARTS = {
     "zombies": f"{STENCIL} --shared --kinds restart_job_after_zombie --rounds 5 --arguments directory=checkpoints interval=3",
     "three hosts": f"{STENCIL} --hosts 3 --ranks-per-host 4 --spares 1 --kinds lose cut mute deaf reboot drain notice flap "
                    "long_host_pause kill_two kill_launcher pause_launcher lose_the_spare --arguments interval=10",
+    "notices": f"{STENCIL} --hosts 7 --ranks-per-host 1 --spares 3 --kinds three_notices two_notices --rounds 12 "
+               "--arguments kib=4096",
     "level three": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 3 --kinds lose_three lose_two --rounds 3 "
                    "--arguments hosts_lost=3 interval=10",
     "beyond the level": f"{STENCIL} --hosts 7 --spares 3 --kinds lose_three lose_two kill_two --rounds 2 "

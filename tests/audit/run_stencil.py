@@ -20,7 +20,7 @@ from harness import Machine, TimedOut, enter_private_namespaces, sleep_until, un
 from stencil import faults, judge
 from stencil.machine import Operator
 
-RARE = ["lose_three", "lose_for_long", "restart_job", "restart_job_after_zombie"]  # these need other options
+RARE = ["three_notices", "lose_three", "lose_for_long", "restart_job", "restart_job_after_zombie"]  # these need other options
 WAIT_SECONDS = 75  # longer than the start-up deadline, so that the library gives up first
 
 

@@ -294,6 +294,13 @@ class Part:
             self._at(0 if self.first else delay)
             self._give_notice()
 
+    @lasts(12)
+    def three_notices(self):
+        delays = [0, self.draws.uniform(0, 0.4), self.draws.uniform(0, 0.4)]
+        if self.me.number in self.victims[:3]:
+            self._at(delays[self.victims.index(self.me.number)])
+            self._give_notice()
+
     @lasts(10)
     def kill_in_drain(self):
         if self.first:

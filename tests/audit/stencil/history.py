@@ -84,7 +84,10 @@ class History:
     def was_a_guest(self, process):
         """It came to a machine that ran another index's ranks. Guests are moved on when their index has a holder."""
         return any(other.machine == process.machine and other.joined["host"] != process.joined["host"]
-                   and other.started < process.started < other.events[-1]["at"] for other in self.members)
+                   and other.started < process.started < self.replaced_at(other) and not any(
+                       self.hits(fault, other) and fault["whole"] and fault["at"] < process.started
+                       and fault["fails"] in ("all", "moved", "job") for fault in self.faults)
+                   for other in self.members)
 
     def hits(self, fault, process):
         born, replaced = self._lives[process]

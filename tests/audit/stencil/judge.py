@@ -131,10 +131,10 @@ class Judge:
                              f"epoch {after.number} went back to step {after.restored['step']} from {begun}")
 
     def takeovers(self):
-        """One host is lost while a spare is free. With few spares and many losses, that shows that hosts come back."""
+        """One host is lost, in a calm, while a spare is free. With few spares, that also shows that hosts come back."""
         for fault in self.history.faults:
             others = [other for other in self.history.faults
-                      if other is not fault and other["at"] < fault["until"] and fault["at"] < other["until"]]
+                      if other is not fault and other["at"] < fault["until"] and fault["at"] < other["until"] + 1]
             if fault["kind"] not in ("lost host", "killed launcher") or not fault["ranks"] or others or not self.spares:
                 continue
             started = [process for process in self.history.processes if fault["at"] < process.started < fault["until"]]
