@@ -59,6 +59,17 @@ TEST_F(JudgeAnswers, OfTwoFaultsWithinAHeartbeatEitherMayBeNamedButNotLate) {
   EXPECT_THAT(findings(), ElementsAre("Answer"));
 }
 
+TEST_F(JudgeAnswers, NewsOfAFaultWithinAHeartbeatDoesNotHideThatTheFirstWasFoundLate) {
+  const Process second{0, 0, 0};
+  records.logs[0].events.resize(3);
+  records.faults.push_back({.kind = Fault::Kind::kKill, .at = 10.05, .until = 10.05, .process = second});
+  event(2, Kind::kTold).process = second;
+  for (const size_t log : {size_t{2}, kReplacement})
+    for (Event& event : records.logs[log].events)
+      if (log == kReplacement || event.time > 12.3) event.time += 2;
+  EXPECT_THAT(findings(), ElementsAre("Answer"));
+}
+
 TEST_F(JudgeAnswers, NewsOfAnEarlierFaultDoesNotHideALateAnswerInRecover) {
   const Process earlier{0, 0, 0};
   records.logs[0].events.resize(3);

@@ -44,6 +44,7 @@ class AnswerJudge {
   void judge_stickiness(const ProcessLog& log);
   void time_recovery(const ProcessLog& log, UnixTime told);
 
+  bool victim_was_restarted_in_time() const;
   const Event* find_answer(const ProcessLog& log) const;
   Deadline deadline_of(const ProcessLog& log) const;
   // No verdict can reach those that such a cut hits. They have 3 s from its start, to find that they are out.
@@ -89,6 +90,18 @@ void AnswerJudge::judge_victim(const ProcessLog& log) {
     violate("Answer", log, fmt::format("was told only {:.3f} s after the fault had ended", told->time - fault_.until));
 }
 
+// This shows that the failure was found in time, since a replacement is started only after that.
+bool AnswerJudge::victim_was_restarted_in_time() const {
+  return std::ranges::any_of(records_.logs, [&](const ProcessLog& next) {
+    const UnixTime started = next.events.front().time;
+    return started > fault_.at && started <= fault_.at + kAnswerSeconds &&
+           std::ranges::any_of(records_.logs, [&](const ProcessLog& victim) {
+             return victim.process.rank == next.process.rank && is_alive(records_, victim, fault_.at) &&
+                    hits(fault_, victim);
+           });
+  });
+}
+
 // A call that depends on this victim, and brings news of a later fault, has not answered this one. A process that
 // enters recover for another fault may have taken this one in with it; but if that recover then fails naming this
 // victim, only that is the answer.
@@ -97,11 +110,13 @@ const Event* AnswerJudge::find_answer(const ProcessLog& log) const {
     return told.cause != kRecoveringCause && hits(fault_, told.process, 0);
   };
   // No group resumes before it knows of all its failures, and has had them replaced.
-  const auto resumed_since = [&](const Event& told) { return log.first(Kind::kResumed, told.time) != nullptr; };
+  const auto may_stand_for_both = [&](const Event& told) {
+    return log.first(Kind::kResumed, told.time) && victim_was_restarted_in_time();
+  };
   const auto of_a_later_fault = [&](const Event& told) {
     return told.cause != kRecoveringCause && !is_one_sided(told) &&
            std::ranges::any_of(records_.faults, [&](const Fault& later) {
-             return later.at > fault_.at + (resumed_since(told) ? kSimultaneousSeconds : 0) && later.at <= told.time &&
+             return later.at > fault_.at + (may_stand_for_both(told) ? kSimultaneousSeconds : 0) && later.at <= told.time &&
                     may_fail(later) && hits(later, told.process, 0);
            });
   };
