@@ -27,14 +27,14 @@ ever, and in a profile with a checkpoint at each step the stencil had 1% of the 
 | Each word of a long put, in several calls | The source is shown as one range, and all but the last page is stored by a string move. |
 | The inlined xxHash, byte by byte, since its loads may be unaligned | That build links the system's xxHash. |
 | All 16 KiB of each `memcmp` for changed blocks, though it stops at the first difference | The first 512 bytes are compared first, in every build. |
-| A grid's short copies, also byte by byte | That file is not instrumented. |
+| A grid's short copies, also byte by byte | That file is not instrumented. Each strip, which the agent also touches, is shown as one range. |
 
 | User time of four ranks, three runs in turn on a busy machine | Before | After |
 |---|---|---|
 | 60 steps, a checkpoint at each | 6.0 to 6.5 s | 3.0 to 4.4 s |
 | 600 steps, one at every 20th | 6.5 to 8.9 s | 3.5 to 5.0 s |
 
-The price is that the sanitizer misses a race on those short copies, and on the bulk of a long put that this process stores itself. It still sees what is
+The price is that the sanitizer misses a race between a grid's copy and another thread of the program, one on the bytes that a hash reads, and one on the bulk of a long put that this process stores itself. It still sees what is
 read from a socket into place. Copying the source through a buffer on the stack, to keep the stores visible, gained nothing that showed.
 
 Even so, on four shared cores of a busy machine `seismic.Faults` took 287 s, and the two jobs of `seismic.KillsDuringCheckpoints` took 294 and 361 s together

@@ -1,8 +1,14 @@
-// Annotations of orderings that the thread sanitizer cannot see for itself. In any other build these do nothing.
+// Annotations of orderings and accesses that the thread sanitizer cannot see for itself. In any other build these do nothing.
 #pragma once
+
+#include "base/bytes.h"
 
 #ifdef __SANITIZE_THREAD__
 #include <sanitizer/tsan_interface.h>
+
+// The compiler calls these, but no header declares them.
+extern "C" void __tsan_read_range(void* address, long bytes);
+extern "C" void __tsan_write_range(void* address, long bytes);
 #endif
 
 namespace halyard::sanitizer {
@@ -10,9 +16,13 @@ namespace halyard::sanitizer {
 #ifdef __SANITIZE_THREAD__
 inline void acquire(const void* place) { __tsan_acquire(const_cast<void*>(place)); }
 inline void release(const void* place) { __tsan_release(const_cast<void*>(place)); }
+inline void note_read(ByteView memory) { __tsan_read_range(const_cast<std::byte*>(memory.data()), memory.size()); }
+inline void note_write(ByteSpan memory) { __tsan_write_range(memory.data(), memory.size()); }
 #else
 inline void acquire(const void* /*place*/) {}
 inline void release(const void* /*place*/) {}
+inline void note_read(ByteView /*memory*/) {}
+inline void note_write(ByteSpan /*memory*/) {}
 #endif
 
 // Two threads here can be ordered through another process: one writes to it, and it then writes to the other. The

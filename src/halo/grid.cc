@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "base/sanitizer.h"
 #include "halo/grid_description.h"
 
 namespace halyard {
@@ -116,6 +117,7 @@ void Grid::pack(size_t edge) const {
     const SectionPlan& plan = plan_.neighbours[edge].sections[field];
     const ByteSpan section = halo_->outbox(edge, field);
     HALYARD_ASSERT(section.size() == plan.send_bytes);
+    sanitizer::note_write(section);  // BoxCopy is not instrumented
     for (const BoxCopy& copy : plan.pack) copy(section.data(), fields_[field].data());
   }
 }
@@ -127,6 +129,7 @@ void Grid::unpack() const {
       const SectionPlan& plan = plan_.neighbours[edge].sections[field];
       const ByteView section = halo_->inbox(edge, field);
       HALYARD_ASSERT(section.size() == plan.receive_bytes);
+      sanitizer::note_read(section);
       for (const BoxCopy& copy : plan.unpack) copy(fields_[field].data(), section.data());
     }
   }

@@ -4,13 +4,12 @@
 #include <cstring>
 
 #include "base/nontemporal_copy.h"
+#include "base/sanitizer.h"
 #include "memory/thresholds.h"
 
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__SANITIZE_ADDRESS__)
 #define HALYARD_WIDE_STORES
 #include <emmintrin.h>
-#elif defined(__SANITIZE_THREAD__)
-extern "C" void __tsan_read_range(void* address, long bytes);  // the compiler calls it, but no header declares it
 #endif
 
 namespace halyard {
@@ -48,7 +47,7 @@ void store_aligned_words(std::byte*& to, ByteView& from) {
   // The sanitizer makes several calls for each word, and keeps a vector clock for each that is stored with a release.
   // So it is shown the source of a long range at once, and only the stores of the last page.
   if (from.size() > 4 * kKiB) {
-    __tsan_read_range(const_cast<std::byte*>(from.data()), from.size());
+    sanitizer::note_read(from);
     move_string(to, from, (from.size() - 4 * kKiB) / 8);
   }
 #endif
