@@ -9,6 +9,7 @@
 #include "agent/loop.h"
 #include "agent/thresholds.h"
 #include "base/proc.h"
+#include "base/threads.h"
 #include "path/secret.h"
 
 namespace halyard {
@@ -54,12 +55,16 @@ TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
 }
 
 // The step at which a thread that asked during the first step had had the lock, or `steps` if it never had.
+// The first step takes 2 ms of processor time.
 int step_after_hand_over(Duration shift, int steps) {
   FairLock lock;
   std::optional<Asker> detector;
   int step = 0;
   lock.run_in_slices(shift, [&] {
-    if (!detector) detector.emplace(lock);
+    if (!detector) {
+      detector.emplace(lock);
+      for (const Duration end = thread_processor_time() + 2ms; thread_processor_time() < end;) continue;
+    }
     return detector->served || ++step == steps;
   });
   return step;
@@ -96,7 +101,7 @@ TEST(LoopLock, LetsALoneWaiterSleepUntilItIsFree) {
 
 TEST(LoopLock, IsKeptThroughAShiftOfShortSteps) { EXPECT_EQ(step_after_hand_over(1h, 100), 100); }
 
-TEST(LoopLock, GoesToWhoeverHasWaitedThroughAShift) { EXPECT_EQ(step_after_hand_over(0ms, 100), 1); }
+TEST(LoopLock, GoesToWhoeverHasWaitedThroughAShift) { EXPECT_EQ(step_after_hand_over(1ms, 100), 1); }
 
 }  // namespace
 }  // namespace halyard

@@ -121,7 +121,7 @@ TEST(Unreplaced, CallingRecoverAgainDoesNotPutOffTheDeadline) {
   // Rank 0 must exit while the others still recover, so finalizing must not wait for the replacement all over again.
   const auto timed_out = std::chrono::steady_clock::now();
   expect_blame(halyard_finalize(), 3);
-  EXPECT_LT(std::chrono::steady_clock::now() - timed_out, 3s);
+  EXPECT_LT(std::chrono::steady_clock::now() - timed_out, my_rank() == 0 ? 1s : 3s);
 }
 
 }  // namespace

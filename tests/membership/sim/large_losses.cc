@@ -85,7 +85,8 @@ LargeLossOutcome HaloJob::suffer_loss() {
 
   LargeLossOutcome outcome;
   if (loss_.spares) {
-    outcome.all_joined = start_spares(began_ + loss_.spread + 10s + 10 * loss_.first_contact);
+    outcome.time_to_join = loss_.spread + 5s + 10 * loss_.first_contact;
+    outcome.all_joined = start_spares(began_ + outcome.time_to_join + 5s);
     if (loss_.first_contact > Duration::zero()) resume_exchange();
   }
   const auto is_settled = [&](const Process* process) { return process->out && has_verdict(*process); };
