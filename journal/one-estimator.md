@@ -114,7 +114,7 @@ so it is not loss recovery. A rank there spends 560 µs of CPU on a step against
 **Loss that comes and goes.** With 32 KiB strips the job made about 185 steps a second. When 1% loss began, it was at its steady 165 within a second or so, with one half-second at 120, and it was back within a second of the loss's end.
 The clean spell before was 13 s. After five clean minutes on one machine with an emulated delay, there was no slow start either; that machine was busy, and the old code showed none there. Tuned sockets are gone after 7 to 9 s.
 
-**On one machine,** as medians of four runs taken in turn with the code before this round, which lacks every other change of the round too:
+**On one machine,** as medians of four runs taken in turn with the code from before this rewrite, which also lacks the unrelated changes made meanwhile:
 
 | | Bare sockets | Before | After |
 |---|---|---|---|

@@ -22,7 +22,7 @@ Ratios below are for such recordings (`rtm`: noise injected at the surface; `coa
 | `elastic` | 2.87 | | 4.10 | 4.21 | 4.29 |
 | `heat` | 3.41 | | 8.69 | 9.12 | 9.92 |
 
-The cost is memory traffic, and not arithmetic. A strip takes 19 µs while its history is in cache. A host's four ranks have 15 MB of histories, and on the lent
+The cost is memory traffic, and not arithmetic. A strip takes 19 µs while its history is in cache. A host's four ranks have 15 MB of histories, and on the test
 machines a strip took 63, 72 and 91 µs of elapsed time at depths of 4, 6 and 8. On a clean network, depth 4 made 210 steps a second and depth 7 made 206, which is a
 tie. Behind a capped link only the ratio counts. Seven keeps six edges under 6 MiB.
 

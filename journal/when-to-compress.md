@@ -9,7 +9,7 @@ cannot tell the two apart by their addresses.
 
 | | Why not |
 |---|---|
-| Each edge decides from its round trip or bandwidth | On the lent machines the network is itself a process that shares the cores, so no figure for the link says what fewer bytes would gain. |
+| Each edge decides from its round trip or bandwidth | On the test machines the network is itself a process that shares the cores, so no figure for the link says what fewer bytes would gain. |
 | Each rank compresses if it waits for longer than the codec takes | In lock-step every rank but the slowest waits, whether for the network or for a neighbour's arithmetic. |
 | Each rank times both ways by itself | One rank's change has no effect on its own pace, which the slowest link sets. And one rank that wrongly stops slows all. |
 | An allreduce of the timings | A dozen round trips in the middle of a 5 ms schedule, at 1,000 hosts. |

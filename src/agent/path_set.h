@@ -69,7 +69,7 @@ class PathSet final : public Transport {
     Time last_used;
     ReadDelay read_delay;
     uint32_t events = EPOLLIN;  // that the poller watches for
-    // If so, the next frame's header is peeked at, in case its payload can be read to its place.
+    // After a bulk read, the next frame's header is peeked at, in case its payload can be read to its place.
     bool last_read_was_bulk = false;
   };
 

@@ -13,8 +13,7 @@ namespace halyard {
 // socket holds a whole number of full packets, more are almost certainly on their way.
 class ReadDelay {
  public:
-  // The limit is a round trip, which is what an acknowledgement would
-  // have taken to reach a sender that is waiting for one.
+  // A read is delayed for at most a round trip, since the sender may be waiting for an acknowledgement.
   ReadDelay(size_t packet_bytes, Duration round_trip)
       : packet_bytes_(packet_bytes), limit_(std::min(round_trip, thresholds::kLongestReadDelay)) {}
 

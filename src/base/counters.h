@@ -64,7 +64,7 @@ struct CounterInfo {
 inline constexpr std::array kCounterTable{HALYARD_COUNTERS(HALYARD_ROW)};
 #undef HALYARD_ROW
 
-// Names from earlier releases. halyard_counter still accepts them, and JSON output still has them.
+// Names that these counters once had. halyard_counter still accepts them, and JSON output still has them.
 inline constexpr std::array kFormerCounterNames{CounterInfo{"parked", {}, &Counters::held_fragments},
                                                 CounterInfo{"salvo_sends", {}, &Counters::batched_sends}};
 

@@ -1,4 +1,5 @@
-// Annotations of orderings and accesses that the thread sanitizer cannot see for itself. In any other build these do nothing.
+// Annotations of orderings and accesses that the thread sanitizer cannot see for itself. In any other build these do
+// nothing.
 #pragma once
 
 #include "base/bytes.h"

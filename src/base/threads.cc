@@ -26,14 +26,14 @@ std::jthread start_thread(const char* name, std::function<void()> body) {
   });
 }
 
-// Since Linux 6.12 a thread that asks for shorter time slices is scheduled sooner. Its share of the core stays the
-// same, so it needs no privilege. Older kernels ignore the request.
 Duration thread_processor_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+// Since Linux 6.12 a thread that asks for shorter time slices is scheduled sooner. Its share of the core stays the
+// same, so it needs no privilege. Older kernels ignore the request.
 void ask_for_prompt_wakeups() {
   struct {  // the kernel's sched_attr, which the C library lacks
     uint32_t size, policy;

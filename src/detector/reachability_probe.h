@@ -17,9 +17,9 @@ struct TcpInfo;
 // a lost ping to one peer is as good evidence as a lost ping to another.
 struct MachineFindings {
   LossRun run;
-  Time connected{};              // when a ping last did
-  int series = 0;                // that are under way
-  bool may_have_paused = false;  // it is not heard by other means either
+  Time connected{};              // when a ping last connected
+  int series = 0;                // how many series of pings are under way
+  bool may_have_paused = false;  // no heartbeat has come from the machine lately, by any route
 
   // The peers on a silent machine share one rate of pings.
   bool is_silent() const { return run.length() > thresholds::kLongRunOfLostPings; }

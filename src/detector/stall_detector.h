@@ -17,7 +17,7 @@ class StallDetector {
       : settings_(settings), mine_(mine), poller_(poller), max_sockets_(max_sockets) {}
 
   // Called about ten times a second for each backlog. Starts or stops the pings to that peer.
-  // `may_have_paused` is what Membership says of it.
+  // `may_have_paused` is Membership::may_have_paused for that peer.
   Stall examine(const Backlog& backlog, bool may_have_paused, Time now);
   void forget(Rank rank);
   Time congested_until() const { return congested_ + memory(); }

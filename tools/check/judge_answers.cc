@@ -116,8 +116,8 @@ const Event* AnswerJudge::find_answer(const ProcessLog& log) const {
   const auto of_a_later_fault = [&](const Event& told) {
     return told.cause != kRecoveringCause && !is_one_sided(told) &&
            std::ranges::any_of(records_.faults, [&](const Fault& later) {
-             return later.at > fault_.at + (may_stand_for_both(told) ? kSimultaneousSeconds : 0) && later.at <= told.time &&
-                    may_fail(later) && hits(later, told.process, 0);
+             return later.at > fault_.at + (may_stand_for_both(told) ? kSimultaneousSeconds : 0) &&
+                    later.at <= told.time && may_fail(later) && hits(later, told.process, 0);
            });
   };
   const Event* answer = nullptr;

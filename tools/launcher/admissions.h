@@ -23,10 +23,9 @@ class Admissions {
   bool owns(Rank rank) const { return places_.contains(rank); }
   bool empty() const { return places_.empty(); }
   std::vector<Rank> ranks() const;
-  // This launcher has taken an index in a job that is running, or has lost its index and with it its knowledge of the
-  // job.
-  // Returns false, and does nothing, if the description is malformed.
+  // This launcher has taken an index in a running job. Returns false, and does nothing, if `job` is malformed.
   bool enter(const rendezvous::RunningJob& job);
+  // This launcher has lost its index, and with it its knowledge of the job.
   void forget_job();
   // What another launcher needs in order to do so, as far as it is known here.
   rendezvous::RunningJob describe_job() const;

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <chrono>
 #include <tuple>
 
 #include "base/time.h"
@@ -18,8 +17,7 @@ EventLog::EventLog(const std::string& path) {
 
 // A line that cannot be written is lost, since a full disk or pipe must not stop the job.
 void EventLog::append(std::string_view event) {
-  const std::string line =
-      fmt::format("{:.3f} {}\n", in_seconds(std::chrono::system_clock::now().time_since_epoch()), event);
+  const std::string line = fmt::format("{:.3f} {}\n", unix_now(), event);
   std::ignore = write(file_.get(), line.data(), line.size());
 }
 

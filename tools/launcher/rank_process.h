@@ -40,7 +40,7 @@ class RankProcess {
   void kill();
   // Leaves it a moment to see the error that it is getting, and to say so.
   void kill_soon();
-  // Kills it now, unless it is already having that moment.
+  // Kills it now, unless `kill_soon` has already set a time for that.
   void kill_once_it_has_reported();
   bool killed() const { return killed_; }
   // Kills it for good: its rank is no longer this launcher's to run, so nothing that it says or does matters.

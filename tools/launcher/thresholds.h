@@ -27,8 +27,8 @@ constexpr Duration kSameSignal = 300ms;
 constexpr Duration kForExitStatus = 2s;
 // The delay before saying why a job is ending. Most have ended by then, and their last line says it.
 constexpr Duration kBeforeExplaining = 1s;
-// The interval between checks for ranks that are dumping core, and how many ranks one check covers. Each costs about 20
-// us.
+// The interval between checks for ranks that are dumping core, and how many ranks one check covers. Each rank costs
+// about 20 us.
 constexpr Duration kCoreDumpCheck = 250ms;
 constexpr size_t kRanksPerCoreDumpCheck = 128;
 
@@ -76,7 +76,7 @@ constexpr Duration kRoundResend = 400ms;
 // Between a spare's messages to the coordinators, and between those of a launcher that wants something.
 constexpr Duration kStandbyInterval = 500ms;
 constexpr Duration kAttentionInterval = 250ms;
-// A larger job has more spares, so for each so many hosts, a spare that is being answered waits one interval more.
+// A larger job has more spares. So a spare that is being answered waits one kStandbyInterval per this many hosts.
 constexpr HostIndex kHostsPerStandbyInterval = 100;
 // A spare or a coordinator that has been silent for this long is not counted on. Three of its messages were due.
 constexpr Duration kPeerSilence = 1500ms;

@@ -30,13 +30,13 @@ struct LargeLossOutcome {
   Duration slowest_answer{};
   // From when a lost host's own filter starts, until its ranks know that they are excluded.
   Duration slowest_exclusion{};
-  Duration all_joined{};  // from the start of the cut until every replacement is ready
+  Duration all_joined{};    // from the start of the cut until every replacement is ready
   Duration time_to_join{};  // the limit on `all_joined`
   std::vector<std::string> violations;
 
   bool is_flawless() const {
-    return healthy_ranks_lost == 0 && std::max(slowest_answer, slowest_exclusion) <= 3s &&
-           all_joined <= time_to_join && violations.empty();
+    return healthy_ranks_lost == 0 && std::max(slowest_answer, slowest_exclusion) <= 3s && all_joined <= time_to_join &&
+           violations.empty();
   }
 };
 

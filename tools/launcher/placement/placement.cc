@@ -17,6 +17,7 @@ bool scatters_well(HostIndex hosts, HostIndex stride) {
   return std::gcd(stride, hosts) == 1;
 }
 
+// The search starts at the golden section, whose multiples spread most evenly round a ring.
 HostIndex stride_for(HostIndex hosts) {
   for (HostIndex stride = std::max<HostIndex>(1, hosts * 38 / 100); stride < hosts; ++stride)
     if (scatters_well(hosts, stride)) return stride;

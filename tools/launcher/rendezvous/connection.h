@@ -20,13 +20,15 @@ class Connection {
 
   // Moves what bytes it can, and returns the messages that are now whole. The connection may be closed afterwards.
   std::vector<Message> pump();
-  // These may be called only once the connection is proven.
+
+  // The next five may be called only once the connection is proven.
+
   // What is sent in one pass of the loop leaves in as few packets as it can.
   void send(Encoded bytes);
+  void send(Message message) { send(std::make_shared<Bytes>(encode(std::move(message)))); }
   // The bytes keep their place in the order, but nothing is done to send them until `flush` or the next `send`.
   void hold(Encoded bytes);
   void flush();
-  void send(Message message) { send(std::make_shared<Bytes>(encode(std::move(message)))); }
   // Closes this end once everything is sent. The other end then closes its own.
   void finish();
 

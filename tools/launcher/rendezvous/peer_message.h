@@ -55,7 +55,7 @@ struct WantLoad {
   HALYARD_FIELDS()
 };
 
-// From the same to the other hosts: for the next few windows, report your load if your machine is slower than this.
+// From the first coordinator to the other hosts: for the next few windows, report your load if your machine is slow.
 struct WatchLoad {
   slow_hosts::TypicalLoad typical;
   HALYARD_FIELDS(typical)

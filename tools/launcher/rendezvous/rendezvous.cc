@@ -169,15 +169,15 @@ bool Rendezvous::hears_half_of_job() const {
 }
 
 bool Rendezvous::may_be_cut_off(Time out_of_touch_since) {
-  const Duration patience = self_.settings.rejoin_timeout;
-  if (now() - out_of_touch_since >= patience || std::ranges::all_of(clients_, &HubClient::connected) ||
+  const Duration timeout = self_.settings.rejoin_timeout;
+  if (now() - out_of_touch_since >= timeout || std::ranges::all_of(clients_, &HubClient::connected) ||
       std::ranges::any_of(clients_, &HubClient::refused))
     return false;
   if (now() - out_of_touch_since > kTimeForHubsToLoseHosts && hears_half_of_job()) return false;
   if (std::exchange(remarked_on_cut_, out_of_touch_since) != out_of_touch_since)
     listener_.on_remark(fmt::format(
         "this machine is cut off from the job, and waits up to {:g}s (HALYARD_REJOIN_TIMEOUT) for the network",
-        in_seconds(patience)));
+        in_seconds(timeout)));
   return true;
 }
 

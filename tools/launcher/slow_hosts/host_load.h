@@ -25,10 +25,10 @@ struct HostLoad {
   }
 };
 
-// The medians of the hosts' loads. It too crosses the network as it is.
+// The medians of the hosts' loads. Like HostLoad, it is sent as raw bytes.
 struct TypicalLoad {
   float busy = 0;
-  float speed = 0;  // that is delivered
+  float speed = 0;  // the median of `delivered_speed`
   uint32_t cores = 0;
 };
 

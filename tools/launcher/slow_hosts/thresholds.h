@@ -13,7 +13,7 @@ constexpr Duration kWindow = 3s;
 constexpr Duration kTimeForReports = 500ms;
 // In a large job only the voters report every window. The others are asked to watch their own load for so many windows.
 constexpr int kWindowsPerWatch = 10;
-// The next watch is put off by the length of one for each so many of them that report, which bounds the hubs' work.
+// Each time this many watching hosts report in one window, one watch is skipped, which bounds the hubs' work.
 constexpr size_t kReportsPerWatchSkipped = 32;
 // A watch is renewed early if the typical speed that it gave is no more than this share of the present one. Short of
 // that, a machine at 60% of the typical speed still reports.
