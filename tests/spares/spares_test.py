@@ -143,6 +143,30 @@ class YieldingToSpare(ClusterTest):
 
 
 class Returning(ClusterTest):
+    def test_a_coordinator_that_missed_a_former_holders_return_does_not_evict_its_ranks(self):
+        job = self.cluster(running=False).start_all(spares=[5])
+        job.await_stepping()
+        returning, coordinator = job.launchers[1], job.launchers[3]
+        job.signal(signal.SIGSTOP, 1)
+        job.launchers[5].wait_for("restored", 2)
+        job.signal(signal.SIGCONT, 1)
+        returning.wait_for("stands by as a spare")
+        job.await_stepping()
+
+        restores = returning.out.count("restored")
+        job.power_off(5)
+        # Only the launcher is stopped, and just before the verdict. Unless a hub speaks in between, it then reads its
+        # ranks' reports before the hubs' messages when it wakes.
+        time.sleep(2.05)
+        coordinator.process.send_signal(signal.SIGSTOP)
+        returning.wait_for("restored", restores + 2)
+        job.forget_events()
+        coordinator.process.send_signal(signal.SIGCONT)
+        job.await_stepping()
+        job.await_stepping()
+        self.assertNotRegex(job.events(), "replacing it|(?m:^[23] (interrupted|error))", job)
+        job.finish()
+
     def test_a_paused_host_that_wakes_after_its_spare_took_over_becomes_a_spare(self):
         job = self.cluster(spares=[5])
         job.signal(signal.SIGSTOP, 2)

@@ -171,11 +171,22 @@ void Takeover::note_former_owners() {
 
 // A host can be cut off after it has started a replacement, and that process can join in the moment between the cut's
 // healing and the spare's own replacement. It is enough that a few launchers tell the job to evict it.
+// This launcher may have missed the change that gave the rank back to its former owner, as when it was stopped, so it
+// first has a new version confirmed. That version is later than the start of the process that it asked about, and so
+// can condemn it. It says nothing of a process that is heard of meanwhile, which gets a question of its own.
 void Takeover::fence_if_deposed(Rank rank) {
+  const std::optional<Token> suspect = process_under_former_owner(rank);
+  if (!suspect || !parts_.placement.is_coordinator()) return;
+  parts_.placement.ask(placement::Question::Kind::kStillHolder, [this, rank, suspect](bool /*yes*/) {
+    if (process_under_former_owner(rank) == suspect) parts_.admissions.announce_exit_of(rank);
+  });
+}
+
+std::optional<Token> Takeover::process_under_former_owner(Rank rank) const {
   const RankTable* table = parts_.admissions.rank_table();
-  if (table && parts_.placement.is_coordinator() && !table->is_missing(rank) &&
-      former_owners_.contains({rank, table->endpoints()[rank].launcher_id}))
-    parts_.admissions.announce_exit_of(rank);
+  if (!table || table->is_missing(rank)) return std::nullopt;
+  const Endpoint& endpoint = table->endpoints()[rank];
+  return former_owners_.contains({rank, endpoint.launcher_id}) ? std::optional(endpoint.token) : std::nullopt;
 }
 
 placement::Capacity Takeover::capacity() const {

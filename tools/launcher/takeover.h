@@ -45,6 +45,7 @@ class Takeover {
   void ask_for_job();
   void on_running_job(rendezvous::RunningJob& job);
   void note_former_owners();
+  std::optional<Token> process_under_former_owner(Rank rank) const;
   void serve_status();
 
   Self& self_;
