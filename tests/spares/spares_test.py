@@ -25,6 +25,14 @@ def slow_down(pids, is_enough, job):
             time.sleep(seconds)
 
 
+def has_been_welcomed(pid):
+    """The last thing that a rank gets from its launcher in `halyard_init` is the file of flags."""
+    try:
+        return "halyard-flags" in Path(f"/proc/{pid}/maps").read_text()
+    except OSError:
+        return False
+
+
 class ClusterTest(unittest.TestCase):
     def cluster(self, spares=(), running=True, **keywords):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -165,6 +173,32 @@ class Returning(ClusterTest):
         job.await_stepping()
         job.await_stepping()
         self.assertNotRegex(job.events(), "replacing it|(?m:^[23] (interrupted|error))", job)
+        job.finish()
+
+    def test_replacements_that_a_deposed_launcher_started_behind_a_cut_are_evicted_when_they_join(self):
+        job = self.cluster(running=False)
+        gate = job.stop_file.with_name("gate")
+        job.program = ["sh", "-c", 'until [ -e "${GATE:-/}" ]; do sleep 0.05; done; exec "$@"', "wrapper", *job.program]
+        job.environment["GATE"] = str(gate)  # the spare's ranks wait, so that the deposed launcher's join first
+        job.start_spare(5)
+        del job.environment["GATE"]
+        job.start_all().await_stepping()
+
+        deposed = job.launchers[1]
+        founders = {*deposed.pids_of(2), *deposed.pids_of(3)}
+        network[1].plug(False)
+        send_signal(founders, signal.SIGKILL)
+        for rank in 2, 3:
+            until(lambda: any(map(has_been_welcomed, set(deposed.pids_of(rank)) - founders)), lambda: f"a replacement: {job}")
+        deposed.process.send_signal(signal.SIGSTOP)  # so that it cannot kill them itself
+        job.launchers[5].wait_for("in place of host 1")
+        self.assertEqual(job.ranks_on(1), [2, 3])
+        network[1].plug(True)
+        until(lambda: not job.ranks_on(1), lambda: f"the deposed launcher's ranks to be evicted: {job}", 40)
+        gate.touch()
+        self.settled([0, 2, 3, 4, 5])
+        deposed.process.send_signal(signal.SIGCONT)
+        deposed.wait_for("stands by as a spare")
         job.finish()
 
     def test_a_paused_host_that_wakes_after_its_spare_took_over_becomes_a_spare(self):
