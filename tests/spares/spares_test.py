@@ -117,6 +117,13 @@ class Takeover(ClusterTest):
         job.launchers[3].process.send_signal(signal.SIGINT)
         self.assertEqual([each.wait() for each in (returned, idle, job.launchers[5])], [130] * 3, job)
 
+    def test_a_spare_hears_that_the_job_is_done_though_its_only_hub_does_not_hear_from_every_host(self):
+        job = self.cluster(spares=[5], STARTUP_TIMEOUT="15s")
+        others = [network[machine] for machine in (1, 2, 3, 4)]
+        network.drop(network.between(others, [network[5]]),
+                     network.between([network[4]], [network[0]]) + f" tcp dport {job.rendezvous.rpartition(':')[2]}")
+        job.finish()
+
 
 class YieldingToSpare(ClusterTest):
     def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):

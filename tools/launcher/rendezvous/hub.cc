@@ -215,6 +215,14 @@ void Hub::check_finished() {
   if (!std::exchange(session_.finished, true)) broadcast(session_.done);
 }
 
+void Hub::note_all_done(SessionId session, Done done) {
+  if (session != session_.id || (session_.finished && session_.lost.empty())) return;
+  if (!std::exchange(session_.lost, {}).empty()) broadcast(Lost{});
+  session_.finished = true;
+  session_.done = std::move(done);
+  broadcast(session_.done);
+}
+
 void Hub::check_heard() {
   if (!session_.outcome.first()) return;
   for (const Slot& slot : session_.slots)

@@ -35,6 +35,8 @@ class Hub {
   void note_other_secret() { last_refusal_ = "its HALYARD_SECRET differs from that of " + self_.name(); }
   void hang_up(ConnectionId id);
   void tick();
+  // Another hub has heard from every host that it is done. This one may never, and some callers may have no other.
+  void note_all_done(SessionId session, Done done);
   std::vector<Delivery> take_deliveries() { return std::exchange(deliveries_, {}); }
 
   // Whether the caller speaks for a host index.

@@ -361,7 +361,11 @@ void Rendezvous::leave() {
     client.hang_up();
     if (Server* server = client.server()) servers.push_back(server);
   }
-  for (Server* server : servers) server->stop_listening();
+  const bool all_done = std::ranges::any_of(clients_, &HubClient::all_done);
+  for (Server* server : servers) {
+    if (all_done) server->note_all_done(session_, Done{loss_});
+    server->stop_listening();
+  }
   linger([&] { return std::ranges::none_of(clients_, &HubClient::connected); });
   for (Server* server : servers) server->finish();
   linger([&] { return std::ranges::all_of(servers, &Server::idle); });

@@ -124,6 +124,11 @@ void Server::send_burst() {
   }
 }
 
+void Server::note_all_done(SessionId session, Done done) {
+  hub_.note_all_done(session, std::move(done));
+  deliver();
+}
+
 void Server::stop_listening() {
   listening_.reset();
   listener_ = {};

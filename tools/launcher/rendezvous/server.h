@@ -13,6 +13,7 @@ class Server {
  public:
   Server(Loop& loop, Fd listener, const Secret& secret, const Self& self);
 
+  void note_all_done(SessionId session, Done done);
   // Keeps only the callers that belong to this job, so that the next job can have the port.
   void stop_listening();
   // Sends what is left, and closes every connection.
