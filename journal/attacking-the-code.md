@@ -200,8 +200,10 @@ and so force a new save. Thinking that through showed the fourth defect, which i
 **Two loops in turn** are now refused after a failure even if the replacement rightly skips the first, unless their descriptions differ. The library cannot tell the two
 programs apart, and a refusal is better than a wrong result.
 
-**Confirmed, and left.** A replacement still takes another's early `halyard_finalize` for the end of the work. The cure is a third kind of refusal, since programs that recover
-by hand rely on the present two. It is among the [known defects](../docs/semantics.md#known-defects).
+**A replacement took another's early `halyard_finalize` for the end of the work,** and its loop ended with `HALYARD_OK`. We first planned a third kind of refusal, for a member that has
+finished no loop. That would still have deceived a replacement if the member gave up between two loops (`test_nor_if_that_member_has_finished…`). So a refusal now names the latest loop
+that its author finished, and a loop ends well only on its own name. Programs that recover by hand see no change. The price is `HALYARD_MISMATCH` for complete work if the only
+refusal to have arrived is from a replacement that skipped the loop. A replacement that hears only that the whole job has left still ends well, since its predecessor had finalized.
 
 **Held, by reading only.**
 - Choosing the oldest proposal, when a restore is itself interrupted at any collective call; a save's thread that outlives its session; changes sent against a base.

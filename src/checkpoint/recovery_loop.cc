@@ -1,7 +1,9 @@
 #include "checkpoint/recovery_loop.h"
 
+#include "base/digest.h"
 #include "collective/grace_period.h"
 #include "collective/operations.h"
+#include "collective/recover.h"
 
 namespace halyard::checkpoint {
 
@@ -30,6 +32,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
     is_in_body_ = step.has_value();
     is_finished_ = !is_in_body_;
     if (is_finished_) {
+      checkpoint_.group().state().set_finished_loop(identity());
       ++finished_loops_like_this();
       checkpoint_.stop();
     }
@@ -55,18 +58,27 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
       if (group.state().fault()) recover();
       return restore();
     } catch (const Error& error) {
-      // If another member has finalized and this one has finished its work too, that member has passed the last
-      // barrier, so the work is complete.
       const bool member_finalized = error.status() == HALYARD_MISMATCH && error.verdict().cause == HALYARD_CAUSE_LEFT;
-      if (member_finalized && !has_work_left_) return std::nullopt;
+      if (member_finalized && is_work_complete()) return std::nullopt;
       if (error.status() != HALYARD_PEER_FAILED) throw;
     }
   }
 }
 
-uint64_t& RecoveryLoop::finished_loops_like_this() const {
-  const Options& options = checkpoint_.options();
-  return checkpoint_.group().finished_loops()[options.name + "/" + options.description];
+// A member that finalizes after finishing this loop has passed its last barrier. One that has not finished it has given
+// up. If none has refused, the whole job has left, so this process's predecessor had called halyard_finalize too.
+bool RecoveryLoop::is_work_complete() const {
+  Group& group = checkpoint_.group();
+  return !has_work_left_ && loop_finished_by_refuser(group.agent(), group.state()).value_or(identity()) == identity();
+}
+
+std::string RecoveryLoop::title() const { return checkpoint_.options().name + "/" + checkpoint_.options().description; }
+
+uint64_t& RecoveryLoop::finished_loops_like_this() const { return checkpoint_.group().finished_loops()[title()]; }
+
+uint32_t RecoveryLoop::identity() const {
+  const std::string text = title();
+  return static_cast<uint32_t>(mix(digest(std::as_bytes(std::span(text))), finished_loops_like_this())) | 1U;
 }
 
 uint64_t RecoveryLoop::restore() {

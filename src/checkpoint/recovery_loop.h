@@ -20,7 +20,11 @@ class RecoveryLoop {
  private:
   std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
   uint64_t restore();
+  bool is_work_complete() const;
+  std::string title() const;
   uint64_t& finished_loops_like_this() const;
+  // Tells this loop from the group's others. It is the same at every member, and never 0.
+  uint32_t identity() const;
 
   Checkpoint& checkpoint_;
   bool is_in_body_ = false;

@@ -58,6 +58,10 @@ class GroupState {
   bool has_mismatch() const { return has_mismatch_; }
   void note_mismatch() { has_mismatch_ = true; }
 
+  // A digest that identifies the latest checkpoint loop that this process has finished on the group, or 0 for none.
+  uint32_t finished_loop() const { return finished_loop_; }
+  void set_finished_loop(uint32_t loop) { finished_loop_ = loop; }
+
  private:
   static constexpr uint64_t kNotVerified = UINT64_MAX;
 
@@ -75,6 +79,7 @@ class GroupState {
   mutable std::atomic<uint64_t> verified_at_{kNotVerified};
   std::atomic<uint64_t> suspensions_{0};
   std::atomic<bool> has_mismatch_{false};
+  std::atomic<uint32_t> finished_loop_{0};
 
   mutable std::mutex mutex_;
   std::optional<Incarnations> incarnations_;

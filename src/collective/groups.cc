@@ -90,6 +90,7 @@ Group& Groups::make(const Members& members, uint64_t name, const std::optional<I
     state.restore(*incarnations, state.round());
     state.suspend();
   }
+  state.set_finished_loop(0);  // an earlier group may have had this id
   group->attach_state(state);
   const std::lock_guard lock(mutex_);
   living_.emplace(group.get(), Living{group, name, ordinal});

@@ -207,9 +207,16 @@ void refuse_recovery(Agent& agent, const GroupState& state) {
   // A refusal lapses when its author is replaced, so each change of incarnations needs a refusal with a higher round.
   uint64_t round = 1;
   for (const Identity replacement : incarnations->replacements()) round += replacement.incarnation;
+  // The low half names the finished loop, so a member that has finished one prevails over a member that has not.
+  round = round << 32 | state.finished_loop();
   const uint64_t topic = topic_of_refusals(state, state.has_mismatch());
   const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic);
   if (!refusal || refusal->round < round) agent.fencing().broadcast_epoch(topic, round);
+}
+
+std::optional<uint32_t> loop_finished_by_refuser(Agent& agent, const GroupState& state) {
+  const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic_of_refusals(state, false));
+  return refusal ? std::optional(static_cast<uint32_t>(refusal->round)) : std::nullopt;
 }
 
 }  // namespace halyard

@@ -15,4 +15,7 @@ void recover(Groups& groups, Group& group, uint64_t layout);
 // that this process will never recover it, so that the other members stop waiting.
 void refuse_recovery(Agent& agent, const GroupState& state);
 
+// The GroupState::finished_loop of the member that has refused, or nothing if no member has.
+std::optional<uint32_t> loop_finished_by_refuser(Agent& agent, const GroupState& state);
+
 }  // namespace halyard

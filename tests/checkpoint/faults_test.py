@@ -162,6 +162,15 @@ class Losses(Test):
     def test_nor_if_a_replacement_gives_up_before_anybody_has_entered_the_body(self):
         self.start(3, restarts=1, steps=5, die="2,0,setup,0,0", replacement_gives_up=1).fail()
 
+    def test_nor_does_a_replacements_if_another_member_gives_up_without_entering_the_loop(self):
+        self.start(2, restarts=1, steps=5, die="1,0,setup,0,0", gives_up_at_rank=0).fail()
+
+    def test_nor_if_that_member_has_finished_only_an_earlier_loop(self):
+        self.start(2, restarts=1, steps=5, earlier_loop=1, die="1,0,loop,0,0", gives_up_at_rank=0).fail()
+
+    def test_but_it_does_if_the_others_have_finished_the_loop(self):
+        self.start(3, restarts=1, steps=5, die="1,0,finished,0,0").finish()
+
     def test_a_replacement_in_an_earlier_loop_is_not_given_a_later_loops_state(self):
         for error in self.start(3, restarts=1, every=10, steps=50, earlier_loop=1, die="2,0,saved,2,0").fail():
             self.assertIn("give each loop its own description", error)

@@ -45,8 +45,8 @@ uint64_t number(const std::string& name, uint64_t otherwise = 0) {
 }
 
 // die=RANK,INCARNATION,EVENT,COUNT,MICROSECONDS kills that process so long after the event. The events are "setup",
-// "step" with its number, "saved" with the number of saves, "rebuilt" with that of failures, and "loop" with that of
-// earlier calls of the loop.
+// "step" with its number, "saved" with the number of saves, "rebuilt" with that of failures, "loop" with that of
+// earlier calls of the loop, and "finished".
 void reach(const std::string& event, uint64_t count) {
   const auto [first, end] = arguments.equal_range("die");
   if (first == end) return;
@@ -225,7 +225,10 @@ int main(int argc, char** argv) {
   Workload workload;
   if (status == HALYARD_OK) status = workload.set_up();
   if (status == HALYARD_OK && incarnation > 0 && text("replacement_gives_up")) status = HALYARD_INVALID_ARGUMENT;
+  if (status == HALYARD_OK && std::cmp_equal(number("gives_up_at_rank", ranks), rank))
+    status = HALYARD_INVALID_ARGUMENT;
   if (status == HALYARD_OK) status = workload.run();
+  reach("finished", 0);
   if (status == HALYARD_OK)
     std::printf("%d done\n", rank);
   else
