@@ -74,6 +74,15 @@ a figure that was not measured, and only while the job could be running without 
 - **"A spare has no ranks, so it need not track who used to own which."** A campaign of 550 faults passed, but one recovery took 7.4 s, and
   its log had failures that no fault explained. A machine had got back an index that it once held, still listed itself as a former owner, and
   as coordinator had its own replacements evicted. In a test made to repeat that, the job hung. The campaign now fails on such lines.
+- **"A coordinator knows who the former owners are."** One that had been stopped read its ranks' news of a replacement before the placement that gave
+  the index back to a former owner, and had those living ranks evicted. It now has a new version confirmed first. That version condemns only the process that was
+  known when it asked, since it can be stopped again before it reads the answer. Until then no test showed that a deposed launcher's processes are evicted at all.
+- **"Every hub hears that every host is done."** Just after a partition had healed, a spare missed the end of the job, and exited with 1 a minute later. Its
+  only hub need not have heard from every host when that hub's launcher, told by another hub, left. A launcher that leaves now passes the news on through its own hubs.
+  The news that a job has *failed* is not passed on in this way.
+- **One failure is unexplained.** The test in which six pauses give a coordinator its old index back once ended with another index, on a machine with seven
+  runnable threads for each core, and kept no logs. It then passed 131 times out of 131 under such load, with and without the changes above. Stopping one more host for 3 s during
+  the last pause gives the same ending every time, and rightly, since a spare prefers the index that it last held. The test now prints the job's output.
 - **The first test of duelling coordinators proved little.** With 30% loss it made 31 changes in 60 seeds. It now makes about 1,700, and
   with the rule that an accepted change must be finished taken out, it finds two holders of one index at seed 13.
 

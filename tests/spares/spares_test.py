@@ -229,7 +229,7 @@ class Returning(ClusterTest):
             job.await_stepping()
             job.signal(signal.SIGCONT, machine)
             job.launchers[machine].wait_for("stands by", times + 1)
-        self.assertEqual(job.index_of(2), 2)
+        self.assertEqual(job.index_of(2), 2, job)
         self.assertNotRegex(job.everything_said(), "exited|draining")
         job.finish()
 
