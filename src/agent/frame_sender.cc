@@ -27,8 +27,10 @@ void FrameSender::prepare(Progress::Locked& locked, Context& context, Rank rank,
 void FrameSender::issue(Progress::Guard& guard, Connection& connection, StreamId stream, const Operation& operation,
                         Until until) {
   const Time present = now();
+  const bool held_batch = connection.holds_batch();
   const OperationId id = connection.issue(stream, operation, present);
-  guard.network().used(connection);
+  // The first operation of a batch has queued the connection for service, which then sets all of its timers.
+  if (!held_batch || !connection.holds_batch()) guard.network().used(connection);
   guard.after_sending(present);
 
   const SendQueue& queue = connection.link().send_queue();
