@@ -17,7 +17,7 @@ void PathSet::add(Path path, uint32_t order, Link& link, bool reliable, Time now
 
   path_shared_.poller.watch(path.socket(), EPOLLIN, handler_);
   const PathStats first = path.stats();
-  const size_t packet_bytes = first.min_round_trip > kMinRoundTripToSavePackets ? first.packet_bytes : 0;
+  const size_t packet_bytes = first.min_round_trip > kNearRoundTrip ? first.packet_bytes : 0;
   link.set_packet_bytes(packet_bytes);
   slot->emplace(Slot{std::move(path), order, now, {packet_bytes, first.min_round_trip}});
   open_.add(id);

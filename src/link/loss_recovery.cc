@@ -7,6 +7,7 @@ namespace halyard {
 void LossRecovery::on_path_up(PathId path, bool reliable) {
   HALYARD_ASSERT(window_.sent_on(path) == 0);
   paths_[path] = {.reliable = reliable};
+  reliable_ = reliable;
   rtt_.set_minimum(transport_.stats(path).min_round_trip);
   all_paths_silent_ = needs_new_path_ = false;
   // A path that is backing off should try the new one at once.

@@ -65,7 +65,7 @@ class LossRecovery {
     uint64_t fragments_since_sample = 0;
   };
 
-  Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_}; }
+  Timeouts timeouts() const { return {rtt_, shared_.loss, packets_per_fragment_, reliable_}; }
   Duration probe_timeout(const PathState& state) const;
   void sample(PathId path, Time now);
   void check(PathId path, Time now, SendProbe send_probe);
@@ -81,6 +81,7 @@ class LossRecovery {
   LinkShared& shared_;
   RttEstimator rtt_;
   double packets_per_fragment_ = 1;  // as of the latest sample
+  bool reliable_ = true;             // of the newest path
   Time due_ = kNever;
   Sequence quiet_end_;  // a quiet waits for the fragments before this
   size_t hedge_budget_ = kMaxPayload;

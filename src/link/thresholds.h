@@ -38,6 +38,14 @@ constexpr int kSpareRoundTripsUnderLoss = 4;
 // itself is full of retransmission delays, and one probe is little beside a fragment's many packets.
 constexpr double kCommonLossShare = 0.2;
 constexpr double kDeviationsUnderCommonLoss = 1;
+// A peer is near if the minimum round trip is no longer than this. A system call then costs more than a packet, so no
+// put is halved and no read is delayed.
+constexpr Duration kNearRoundTrip = 100us;
+// A near peer's round trip is nearly all the time that it takes to read, and its kernel acknowledges without waiting
+// for that. So under loss a probe leaves after this long...
+constexpr Duration kNearProbeTimeout = 200us;
+// ...or after this part of the smoothed round trip, if that is longer. A fixed timeout cost 13% with 8 ranks to a core.
+constexpr int kNearProbesPerRoundTrip = 4;
 // A path's counts of packets are read once in this many probe timeouts, which leaves time for the peer to report a
 // retransmission as a duplicate before it is counted as a loss.
 constexpr int kTimeoutsBetweenLossSamples = 4;
@@ -84,7 +92,5 @@ constexpr size_t kMaxBytesPerRefill = 512 * kKiB;
 constexpr size_t kMaxPooledBytes = 16 * kMiB;
 // A put is halved only where packets hold this much. Smaller packets leave in bursts, which halving would break up.
 constexpr size_t kMinPacketBytesToHalve = 32 * kKiB;
-// For a peer as near as this, a system call costs more than a packet. So no put is halved, and no read is delayed.
-constexpr Duration kMinRoundTripToSavePackets = 100us;
 
 }  // namespace halyard

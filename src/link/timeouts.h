@@ -10,8 +10,9 @@ namespace halyard {
 
 class Timeouts {
  public:
-  Timeouts(const RttEstimator& rtt, const LossEstimator& loss, double packets_per_fragment)
-      : rtt_(rtt), loss_(loss), packets_per_fragment_(packets_per_fragment) {}
+  // `reliable` says that the transport acknowledges what it delivers, as TCP does.
+  Timeouts(const RttEstimator& rtt, const LossEstimator& loss, double packets_per_fragment, bool reliable)
+      : rtt_(rtt), loss_(loss), packets_per_fragment_(packets_per_fragment), reliable_(reliable) {}
 
   // From sending a fragment to probing its path. `prompt` says that the peer was asked to answer at once.
   // Without loss, lateness means a held acknowledgement or a busy peer, and a probe would only add to the load. Under
@@ -20,8 +21,11 @@ class Timeouts {
     if (!loss_.any()) return rtt_.upper_bound() + (prompt ? kMaxReadDelay : kMaxAckDelay);
     const double commonness = std::min(loss_.rate() * packets_per_fragment_ / kCommonLossShare, 1.0);
     const bool ack_is_held = !prompt && packets_per_fragment_ < kPacketsForPromptAck;
-    return rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness)) +
-           (ack_is_held ? kSpareRoundTripsUnderLoss : 0) * rtt_.minimum();
+    const Duration late = rtt_.upper_bound(std::lerp(kDeviationsUnderLoss, kDeviationsUnderCommonLoss, commonness)) +
+                          (ack_is_held ? kSpareRoundTripsUnderLoss : 0) * rtt_.minimum();
+    // A round trip that is longer than any peer takes to read is a queue, which an early probe would only join.
+    if (!reliable_ || rtt_.minimum() > kNearRoundTrip || rtt_.smoothed() > kMaxReadDelay) return late;
+    return std::min(late, std::max(kNearProbeTimeout, rtt_.smoothed() / kNearProbesPerRoundTrip));
   }
 
   // From one unanswered probe to the next, after `timeouts` in a row. It doubles once the other paths are being probed.
@@ -48,6 +52,7 @@ class Timeouts {
   const RttEstimator& rtt_;
   const LossEstimator& loss_;
   double packets_per_fragment_;
+  bool reliable_;
 };
 
 }  // namespace halyard

@@ -230,6 +230,16 @@ TEST_F(LossTimers, APeerThatIsOftenBusyDelaysTheRepairOfALossByNoMoreThanItself)
   EXPECT_LT(send_strip([&] { world.pipe(path, 0).lose_frames(); }), 4400us);
 }
 
+// The kernel acknowledges a packet without waiting for the peer to read it.
+TEST_F(LossTimers, UnderLossANearPeerThatIsSlowToReadIsProbedWellBeforeItsUsualAnswer) {
+  const PathId path = world.open({}, 0);
+  observe_loss();
+  for (int step = 0; step < 40; ++step) send_strip([&] { world.side(1).paused_until = world.now + 4ms; });
+  const Duration took = time_to_probe(path);
+  EXPECT_GT(took, 500us);  // the timeout still grows with the round trip
+  EXPECT_LT(took, 1500us);
+}
+
 TEST_F(LossTimers, APeerThatIsNoLongerBusySoonStopsDelayingTheRepairOfALoss) {
   const PathId path = world.open({.jitter = 1ns}, 0);
   observe_loss();
