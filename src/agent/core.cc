@@ -18,10 +18,9 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
   listeners.endpoint = job.locate(listeners.endpoint);
 }
 
-size_t Core::local_ranks() const {
+size_t Core::local_ranks_below(Rank end) const {
   size_t count = 0;
-  for (Rank rank = 0; rank < job.size(); ++rank)
-    count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
+  for (Rank rank = 0; rank < end; ++rank) count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
   return count;
 }
 

@@ -21,7 +21,8 @@ struct Core {
 
   const Endpoint& endpoint() const { return listeners.endpoint; }
   // How many ranks started on this process's host, itself included.
-  size_t local_ranks() const;
+  size_t local_ranks() const { return local_ranks_below(job.size()); }
+  size_t local_ranks_below(Rank end) const;
 
   Settings settings;
   std::unique_ptr<Bootstrap> bootstrap;

@@ -30,7 +30,8 @@ void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
     const Guard guard(*this);
     on_fatal_error_ = std::move(on_fatal_error);
     network_.emplace(std::move(setup));
-    waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters, rationed);
+    waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters,
+                    PreferredCore(core_.local_ranks_below(core_.job.rank), core_.local_ranks()), rationed);
   }
   loop_.start();
 }

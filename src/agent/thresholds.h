@@ -82,6 +82,18 @@ constexpr int kMostSharedYields = 3;
 constexpr int kLooksBetweenClocks = 32;
 constexpr unsigned kTestsBetweenYields = 64;
 
+// The preferred core
+
+// A thread moves at most this often, since a move takes tens of microseconds.
+constexpr Duration kBetweenCoreMoves = 500us;
+// A thread with no preferred core looks this often whether its affinity now gives it one.
+constexpr Duration kPreferredCoreRetry = 1s;
+// A yield this long has gone to a thread that computes for its whole time slice. It is also the first backoff.
+constexpr Duration kLongYield = 500us;
+// Another long yield within this time of returning makes the backoff four times as long, up to the limit below.
+constexpr Duration kLongYieldMemory = 50ms;
+constexpr Duration kLongestCoreBackoff = 30s;
+
 // Routes
 
 // A request for a local peer's segment is repeated at intervals that double from the first of these to the second. It

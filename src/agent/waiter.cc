@@ -152,7 +152,9 @@ class Waiter::Wait {
   }
 
   void yield() {
+    waiter_.preferred_core_.seek(last_clock_);
     yield_core(last_clock_);
+    if (spin_state.core_is_shared) waiter_.preferred_core_.after_yield(last_clock_, now());
     // On a shared core, yielding beats sleeping only while a look costs no system call.
     if (spin_state.core_is_shared && leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
   }

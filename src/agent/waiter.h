@@ -6,6 +6,7 @@
 #include "agent/loop.h"
 #include "agent/membership_view.h"
 #include "agent/network.h"
+#include "agent/preferred_core.h"
 #include "base/function_ref.h"
 #include "memory/wait_queue.h"
 #include "status/wait_recorder.h"
@@ -24,12 +25,13 @@ class Waiter {
  public:
   // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
   Waiter(Loop& loop, Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
-         bool rationed)
+         PreferredCore preferred_core, bool rationed)
       : loop_(loop),
         network_(network),
         view_(view),
         wait_queue_(wait_queue),
         counters_(counters),
+        preferred_core_(preferred_core),
         rationed_(rationed) {}
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
@@ -55,6 +57,7 @@ class Waiter {
   const MembershipView& view_;
   WaitQueue& wait_queue_;
   Counters& counters_;
+  PreferredCore preferred_core_;
   bool rationed_;
 };
 
