@@ -205,6 +205,9 @@ finished no loop. That would still have deceived a replacement if the member gav
 that its author finished, and a loop ends well only on its own name. Programs that recover by hand see no change. The price is `HALYARD_MISMATCH` for complete work if the only
 refusal to have arrived is from a replacement that skipped the loop. A replacement that hears only that the whole job has left still ends well, since its predecessor had finalized.
 
+**Two objects with one directory, the default name and equal layouts read each other's files.** They saved 100 and 101, and the next job restored 101 into both. The second is now refused
+when it is made (`test_two_objects_cannot_share…`). Numbering the default names would have accepted such programs, but a replacement that skips a finished object would count differently.
+
 **Held, by reading only.**
 - Choosing the oldest proposal, when a restore is itself interrupted at any collective call; a save's thread that outlives its session; changes sent against a base.
 - The file's parser, and a dead incarnation that renames or removes files late.
@@ -215,4 +218,3 @@ refusal to have arrived is from a replacement that skipped the loop. A replaceme
 - A group whose members all move at once, with no directory, loses its checkpoint. Guests that go home together can cause that with no command from the user.
 - A restore does not fall back from a complete but unreported checkpoint to the one before. That matters only if a drain's save has a lower level, and more than that is lost before its vote ends.
 - A drain that is called off after its group has saved leaves the group standing still. We found no way to call one off but the end of the job or of the host.
-- Two objects of one group with one directory, the default name and equal layouts would read each other's files.

@@ -40,7 +40,8 @@ typedef struct halyard_checkpoint_options {
   /* If not NULL, each checkpoint is also written here, and a new job resumes from the newest whole one. The hosts may
    * share the directory, or each have one of its own under this path. It is made if it is missing. */
   const char* directory;
-  /* Tells apart the objects that share a directory. The default is made from the rank of the group's first member. */
+  /* Tells apart the objects that share a directory. The default is made from the rank of the group's first member.
+   * halyard_checkpoint_create refuses a name that another of the process's objects has in that directory. */
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
    * it, and files that differ in it, are refused with HALYARD_MISMATCH. */

@@ -15,7 +15,8 @@ Checkpoint::Poll::Poll(std::shared_ptr<Session> session, const Words& mine)
       }) {}
 
 Checkpoint::Checkpoint(Group& group, Options options)
-    : group_(group),
+    : name_claim_(options),
+      group_(group),
       context_(group.agent().completion().create_context()),
       store_(std::move(options), group.arena()),
       schedule_(store_.options.time_between_failures),

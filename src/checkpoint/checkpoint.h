@@ -4,6 +4,7 @@
 #include <list>
 
 #include "checkpoint/drain.h"
+#include "checkpoint/name_claim.h"
 #include "checkpoint/restore.h"
 #include "checkpoint/save.h"
 
@@ -82,6 +83,7 @@ class Checkpoint {
   void report(Milestone milestone, uint64_t step);
   void set_checkpointing(bool is_checkpointing);
 
+  const NameClaim name_claim_;
   Group& group_;
   Context& context_;
   Store store_;

@@ -329,6 +329,10 @@ class Directories(Test):
         self.file(3, 20).unlink()
         self.assertEqual({error.split("]")[0] for error in self.run_to(35, **hasty).fail()}, {"[no checkpoint"})
 
+    def test_two_objects_cannot_share_a_directory_and_a_name(self):
+        for error in self.run_to(35, others=2).fail():
+            self.assertIn("give each its own name", error)
+
     def test_a_directory_that_cannot_be_made_is_an_error_everywhere(self):
         self.saved.parent.write_text("a file")
         for error in self.run_to(35).fail():
