@@ -208,6 +208,10 @@ refusal to have arrived is from a replacement that skipped the loop. A replaceme
 **Two objects with one directory, the default name and equal layouts read each other's files.** They saved 100 and 101, and the next job restored 101 into both. The second is now refused
 when it is made (`test_two_objects_cannot_share…`). Numbering the default names would have accepted such programs, but a replacement that skips a finished object would count differently.
 
+**Confirmed, and left.** A group of two had lost its host, and ran as guests on two others with a checkpoint that survived one host. A spare came, both went home at once, and the checkpoint
+was lost. One host's members could wait for the next drain, as late notices do. But a rank cannot tell going home from a notice, and SIGTERM to every launcher would then end the job late.
+It is among the [known defects](../docs/semantics.md#known-defects).
+
 **Held, by reading only.**
 - Choosing the oldest proposal, when a restore is itself interrupted at any collective call; a save's thread that outlives its session; changes sent against a base.
 - The file's parser, and a dead incarnation that renames or removes files late.
@@ -215,6 +219,5 @@ when it is made (`test_two_objects_cannot_share…`). Numbering the default name
 - The launchers' encoding, the delta code and the hub's indexing by host.
 
 **Seen by reading, and not tested.**
-- A group whose members all move at once, with no directory, loses its checkpoint. Guests that go home together can cause that with no command from the user.
 - A restore does not fall back from a complete but unreported checkpoint to the one before. That matters only if a drain's save has a lower level, and more than that is lost before its vote ends.
 - A drain that is called off after its group has saved leaves the group standing still. We found no way to call one off but the end of the job or of the host.
