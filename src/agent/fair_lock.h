@@ -36,9 +36,10 @@ class FairLock {
   void unlock() { mutex_.unlock(); }
   bool has_priority_waiter() const { return priority_waiters_.load(std::memory_order_relaxed) != 0; }
 
-  // Returns when as many threads have had the lock as are waiting for it now.
-  void yield_to_waiters() const {
-    for (const uint64_t asked = asked_; granted_ < asked;) std::this_thread::yield();
+  static constexpr auto kNoHurry = [] { return false; };
+  // Returns when as many threads have had the lock as are waiting for it now, or as soon as the caller is `in_a_hurry`.
+  void yield_to_waiters(FunctionRef<bool()> in_a_hurry = kNoHurry) const {
+    for (const uint64_t asked = asked_; granted_ < asked && !in_a_hurry();) std::this_thread::yield();
   }
 
   // Calls `step` under the lock until it returns true. It yields to waiters only after each `slice` of this thread's

@@ -144,7 +144,7 @@ Loop::Leader::~Leader() {
     loop_.set_alarm(end);
 }
 
-bool Loop::Leader::poll(Time now, bool look) {
+bool Loop::Leader::poll(Time now, bool look, FunctionRef<bool()> in_a_hurry) {
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
   const bool alarm_near = loop_.alarm_at_.load() < now + thresholds::kShortHandoff / 4;
@@ -155,7 +155,7 @@ bool Loop::Leader::poll(Time now, bool look) {
     if (work) loop_.due_ = loop_.work_.poll(std::exchange(collected_, {}));
   }
   // On an overloaded core one poll follows another, and the failure detector must still get the lock.
-  if (halyard::now() - now > thresholds::kLongestLockHold) loop_.lock_.yield_to_waiters();
+  if (halyard::now() - now > thresholds::kLongestLockHold) loop_.lock_.yield_to_waiters(in_a_hurry);
   return work;
 }
 

@@ -37,8 +37,9 @@ class Loop final : private Poller::Handler {
     explicit operator bool() const { return leading_; }
 
     // Does whatever work there is, and says whether there was any. Unless told to `look` for events, which costs a
-    // system call, it handles only those that ended the last sleep.
-    bool poll(Time now, bool look = true);
+    // system call, it handles only those that ended the last sleep. After a long poll it lets the threads that are
+    // waiting for the lock have it, but stops waiting for them once the caller is `in_a_hurry`.
+    bool poll(Time now, bool look = true, FunctionRef<bool()> in_a_hurry = FairLock::kNoHurry);
     // Sleeps until there is work, the doorbell rings or the deadline passes. A poll must follow.
     void sleep(Time deadline);
 

@@ -52,7 +52,7 @@ class Waiter::Wait {
   // local peers end during a yield would keep everything out.
   bool run(Time deadline, IdleWork idle_work) {
     const bool satisfied = wait_until(deadline, idle_work);
-    if (leading() && !looked_) leader_->poll(now());
+    if (leading() && !looked_) poll_as_leader(now(), true);
     return satisfied;
   }
 
@@ -112,10 +112,15 @@ class Waiter::Wait {
   bool poll(bool look) {
     looked_ |= look;
     const uint64_t sent = waiter_.counters_.fragments_sent.get();
-    if (!leader_->poll(last_clock_, look)) return false;
+    if (!poll_as_leader(last_clock_, look)) return false;
     if (waiter_.counters_.fragments_sent.get() != sent && !waiter_.rationed_)
       sleep_at_ = std::max(sleep_at_, now() + thresholds::kSpinForFrames);
     return true;
+  }
+
+  // On an overloaded core, waiting for other threads to take their turns can delay an answer by a quarter of a second.
+  bool poll_as_leader(Time present, bool look) {
+    return leader_->poll(present, look, [this] { return waiter_.view_.generation() != generation_; });
   }
 
   void check_for_failure() {

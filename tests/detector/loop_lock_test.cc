@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
+#include <functional>
 #include <optional>
 #include <thread>
 
@@ -17,11 +19,13 @@ namespace {
 
 // Another thread, which has waited 20 ms or more for the lock by the time this has been made.
 struct Asker {
-  explicit Asker(FairLock& lock)
-      : thread([&] {
+  explicit Asker(
+      FairLock& lock, const std::function<void()>& with_the_lock = [] {})
+      : thread([&, with_the_lock] {
           id = gettid();
           const std::lock_guard guard(lock);
           served = true;
+          with_the_lock();
         }) {
     do std::this_thread::sleep_for(20ms);
     while (id == 0 || kernel_status_of(id).value().state != 'S');
@@ -52,6 +56,32 @@ TEST(LoopLock, GoesToWhoeverHasWaitedThroughALongTurnOfAWaitingProgram) {
     const std::lock_guard guard(work.loop.lock());
     EXPECT_TRUE(work.detector->served);
   }
+}
+
+// Whichever thread gets the lock first brings a verdict, and then keeps the lock as if it had been preempted.
+struct WorkWithSlowWaiters final : Loop::Work {
+  Time poll(std::span<const epoll_event> /*events*/) override {
+    for (std::optional<Asker>& waiter : waiters)
+      waiter.emplace(loop.lock(), [this, until = now() + 10s] {
+        has_verdict = true;
+        while (!is_answered && now() < until) std::this_thread::sleep_for(1ms);
+        EXPECT_TRUE(is_answered);
+      });
+    return {};
+  }
+
+  std::atomic<bool> has_verdict = false;
+  std::atomic<bool> is_answered = false;
+  Loop loop{*this, random_word()};
+  std::array<std::optional<Asker>, 2> waiters;
+};
+
+TEST(LoopLock, DoesNotKeepAWaitingProgramFromAVerdictUntilOthersHaveHadTheirTurns) {
+  WorkWithSlowWaiters work;
+  work.loop.attend(now(), Time());
+  Loop::Leader leader(work.loop);
+  EXPECT_TRUE(leader.poll(now(), false, [&] { return work.has_verdict.load(); }));
+  work.is_answered = true;
 }
 
 // The step at which a thread that asked during the first step had had the lock, or `steps` if it never had.
