@@ -1,5 +1,7 @@
 #include "agent/fencing.h"
 
+#include <utility>
+
 namespace halyard {
 
 void Fencing::on_admitted(Incarnation incarnation) {
@@ -11,23 +13,31 @@ void Fencing::on_admitted(Incarnation incarnation) {
 void Fencing::on_verdict(const Verdict& verdict) {
   core_.recorder.note_verdict(verdict, false);
   core_.bootstrap->report_verdict(verdict);
-  const Rank rank = verdict.process.rank;
-  if (rank == core_.job.rank) return;  // the verdict is about this process's predecessor
+  if (verdict.process.rank == core_.job.rank) return;  // the verdict is about this process's predecessor
   try {
     guard_table_.revoke(verdict.process);
   } catch (const Error& error) {
     Progress::Guard guard(progress_);
     return resign(guard, error);
   }
+  revoked_.push_back(verdict);
+}
+
+// The verdicts on a host's ranks come together, and take the lock once. On an overloaded core, each time that it is
+// given up another thread may take it and be preempted.
+void Fencing::after_verdicts() {
   const FairLock::Priority priority;
   Progress::Guard guard(progress_);
-  if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
-    LocalPeer* peer = disconnect(guard, rank);
-    if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
+  for (const Verdict& verdict : std::exchange(revoked_, {})) {
+    const Rank rank = verdict.process.rank;
+    if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
+      LocalPeer* peer = disconnect(guard, rank);
+      if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
+    }
+    view_.record(verdict);
+    if (view_.peer_status(rank).failure) routes_.set_blocked(guard, rank, true);
+    core_.counters.verdicts.add();
   }
-  view_.record(verdict);
-  if (view_.peer_status(rank).failure) routes_.set_blocked(guard, rank, true);
-  core_.counters.verdicts.add();
   progress_.wake_everyone();
 }
 

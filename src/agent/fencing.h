@@ -3,6 +3,8 @@
 // can land here.
 #pragma once
 
+#include <vector>
+
 #include "agent/routes.h"
 #include "memory/guard_table.h"
 
@@ -35,6 +37,7 @@ class Fencing final : public FailureDetector::Listener {
 
  private:
   void on_verdict(const Verdict& verdict) override;
+  void after_verdicts() override;
   void on_joined(Rank rank, const Endpoint& endpoint) override;
   void on_excluded(const Verdict& reason) override;
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
@@ -49,6 +52,7 @@ class Fencing final : public FailureDetector::Listener {
   Completion& completion_;
   Routes& routes_;
   GuardTable guard_table_;
+  std::vector<Verdict> revoked_;  // and not yet recorded; only the detector's thread uses it
 };
 
 }  // namespace halyard

@@ -119,8 +119,10 @@ class Waiter::Wait {
   }
 
   // On an overloaded core, waiting for other threads to take their turns can delay an answer by a quarter of a second.
+  // So can one yield to the detector, which gets the lock first in any case.
   bool poll_as_leader(Time present, bool look) {
-    return leader_->poll(present, look, [this] { return waiter_.view_.generation() != generation_; });
+    const auto has_news = [this] { return FairLock::Priority::exists() || waiter_.view_.generation() != generation_; };
+    return leader_->poll(present, look, has_news);
   }
 
   void check_for_failure() {

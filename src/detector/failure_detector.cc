@@ -160,11 +160,16 @@ class FailureDetector::Running {
   bool tell_events(Membership& membership) {
     const Time until = now() + thresholds::kEventDeliverySlice;
     bool any = false;
+    bool after_verdict = false;
     while (const auto event = membership.take_event()) {
       any = true;
+      const bool is_verdict = std::holds_alternative<Verdict>(*event);
+      if (after_verdict && !is_verdict) listener_.after_verdicts();
+      after_verdict = is_verdict;
       std::visit([this](const auto& each) { tell(each); }, *event);
       if (now() >= until) break;
     }
+    if (after_verdict) listener_.after_verdicts();
     return any;
   }
 

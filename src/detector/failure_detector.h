@@ -23,9 +23,12 @@ class FailureDetector {
   // Called on the detector's thread, one call at a time, with no lock held.
   class Listener {
    public:
-    // Another process has failed or left. Returns once nothing more from it, or from an earlier incarnation of its
-    // rank, can land here, which takes a fraction of a second at worst.
+    // Another process has failed or left.
     virtual void on_verdict(const Verdict& verdict) = 0;
+    // Follows each run of verdicts, before any other call and before the detector sleeps. Returns once nothing more
+    // from those processes, or from earlier incarnations of their ranks, can land here: a fraction of a second at
+    // worst.
+    virtual void after_verdicts() = 0;
     // `rank` has a living replacement. Its predecessor's verdict always comes first.
     virtual void on_joined(Rank rank, const Endpoint& endpoint) = 0;
     // This process is no longer in the job. `reason` is what its calls report from now on. No call follows this one.

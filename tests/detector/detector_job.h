@@ -1,6 +1,7 @@
 // Real failure detectors on loopback, all in this process, with a record of what each listener was told.
 #pragma once
 
+#include <gtest/gtest.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -21,6 +22,7 @@ class Told : public FailureDetector::Listener {
  public:
   struct Record {
     std::vector<Verdict> verdicts;
+    std::vector<size_t> verdict_runs;  // how many verdicts there had been at the end of each run
     std::vector<Identity> joined;
     std::vector<EpochBroadcast> broadcasts;
     std::optional<Verdict> out;
@@ -47,7 +49,13 @@ class Told : public FailureDetector::Listener {
  private:
   void on_verdict(const Verdict& verdict) override {
     std::this_thread::sleep_for(fencing_takes.load());
-    note([&] { record_.verdicts.push_back(verdict); });
+    unfinished_.push_back(verdict);
+  }
+  void after_verdicts() override {
+    note([&] {
+      for (const Verdict& verdict : std::exchange(unfinished_, {})) record_.verdicts.push_back(verdict);
+      record_.verdict_runs.push_back(record_.verdicts.size());
+    });
   }
   void on_joined(Rank rank, const Endpoint& endpoint) override {
     note([&] { record_.joined.push_back({rank, endpoint.incarnation}); });
@@ -62,9 +70,11 @@ class Told : public FailureDetector::Listener {
   void note(FunctionRef<void()> change) {
     const std::lock_guard lock(mutex_);
     change();
+    EXPECT_TRUE(unfinished_.empty());
     changed_.notify_all();
   }
 
+  std::vector<Verdict> unfinished_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Record record_;

@@ -140,6 +140,23 @@ TEST(FailureDetector, APausedProcessIsJudgedSilentAndKnowsItWhenItWakes) {
   EXPECT_FALSE(job[0].told.record().out);
 }
 
+// Each run costs the listener a wait for the loop's lock. A run also ends if the detector is preempted for long, so one
+// of the three survivors is enough.
+TEST(FailureDetector, TheVerdictsOnOneHostAreAppliedTogether) {
+  DetectorJob job(5, 3);
+  const Child first(job, 3);
+  const Child second(job, 4);
+  for (auto& join : std::array{job.start(job[0]), job.start(job[1]), job.start(job[2])}) join.wait();
+  first.await_join(), second.await_join();
+  first.signal(SIGSTOP), second.signal(SIGSTOP);
+  size_t fewest_runs = 2;
+  for (const Rank rank : {0, 1, 2}) {
+    ASSERT_EQ(job[rank].told.verdicts(2).size(), 2);
+    fewest_runs = std::min(fewest_runs, job[rank].told.record().verdict_runs.size());
+  }
+  EXPECT_EQ(fewest_runs, 1);
+}
+
 // With no peer to wake it, and less than a heartbeat between the pauses.
 TEST(FailureDetector, ShortPausesInARowAreNotTakenForOneLongOne) {
   DetectorJob job(1, 1);

@@ -1,4 +1,4 @@
-/* The writer guard: memory/writer_guard.h, memory/guard_table.cc, and Transfers::inside_guard and Fencing::on_verdict.
+/* The writer guard: memory/writer_guard.h, memory/guard_table.cc, and Transfers::inside_guard and Fencing.
  *
  * The promise: once the owner has been told that a writer failed, no store of that writer's reaches the owner's heap.
  * Every access to the guard is sequentially consistent, except the store that clears the flag. That one releases, so it
