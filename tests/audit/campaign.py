@@ -64,6 +64,8 @@ PARTS = {
     "shapes": "shapes.py {folder} --rounds 30",
     "shared directory": "directories.py {folder} --shared",
     "local directories": "directories.py {folder}",
+    "groups on local disks": f"{STENCIL} --hosts 8 --ranks-per-host 1 --spares 0 --kinds restart_job --rounds 6 "
+                             "--arguments groups=2 directory=checkpoints interval=10 start_again=1",
     "endings": "endings.py {folder}",
     "openshmem": "run.py {folder} --client {clients}/audit_shmem_client --teams 1 --kinds kill cut long_pause storm",
     "openshmem exits": "openshmem.py {folder}",
@@ -79,7 +81,7 @@ SERIES = {
                    "brief_cut deaf mute partition lose reboot lose_two --arguments 2 {seed} inf"),
     "spares": (True, "--ranks-per-host 3 --arguments seed={seed}"),
     "disks": (True, "--compress auto on auto off --kinds restart_job lose_two drain pair_stays_cut crash_loop partition notice "
-                    "long_host_pause --arguments seed={seed} directory=checkpoints interval=25 groups=2 kib=1024"),
+                    "long_host_pause --arguments seed={seed} directory=checkpoints interval=25 kib=1024"),
     "apart": (False, "--max-guests 0 --compress auto --kinds pair_stays_cut crash_loop cut kill --rounds 2 "
                      "--arguments seed={seed} groups=4"),
     "guests": (False, "--kinds lose_for_long drain two_notices reboot --arguments seed={seed} interval=10"),
