@@ -117,4 +117,5 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [audit-record](audit-record.md) | Every run of that audit, and those that failed |
 | [performance-record](performance-record.md) | Every comparison with MPI and bare sockets, on one machine and on sixteen |
 | [scale-record](scale-record.md) | Every run on up to 1,000 machines, and what went wrong |
+| [compression-and-spares-at-size](compression-and-spares-at-size.md) | Do compression, spares and checkpoints hold on 125 machines? |
 | [benchmark-strips](benchmark-strips.md) | What the halo benchmark sends, and how it stops |
