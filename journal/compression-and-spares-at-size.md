@@ -37,7 +37,7 @@ Moving cannot close the gap, because the machines' speeds are spread widely and 
 Three more single losses are left out of that row: two came within seconds of a move, and one found no spare. Start-up with spares took 0.8 to 1.2 s.
 
 **A host lost every 60 s, five times: 78% useful steps** (29.0 a second against a calm run's 37.2), with the calm run's checksum. The target was 70%. Repeated steps took 11% of the time, standing still 7% and saving 4%.
-The run also had two moves of slow hosts, and two evictions that we had not caused. A first such run is described below. Eighteen of the machines were replaced between the calm run and this one.
+The run also had two moves of slow hosts, and two evictions that we had not caused. Two other such runs, one of which missed the target, are described below. Eighteen of the machines were replaced between the calm run and this one.
 
 ## What went wrong
 
@@ -46,7 +46,11 @@ The seven held too many shards of one state, so the job said so and started agai
 which is likely once 5% of the hosts go. A wider code would cost more bytes and more connections at every save; a shared directory is the cure that exists. Our script ended that run after ten minutes, at step 8,780 of 9,500, so it has no checksum.
 
 **Four healthy hosts were evicted,** two in each run with losses, because heartbeats did not pass between two hosts. Each pair held each other's checkpoint shards, and none were neighbours in the grid.
-EVICTIONS
+We suspected the library, since such pairs are monitored only for 4 s after each save. So a third run had a separate UDP beat, twice a second, between ten such partners of each machine.
+**It was the network.** In 345 s it held packets for 2.1 to 3.4 s on six pairs of machines, and for 1.4 s on another. Two evictions fell in that time, and each was between the pairs that the beat had found stalled at that moment.
+Checkpoints add about ten pairs for each host to the six of the grid, so they more than double a job's exposure to this. On 1,000 such machines it would be an eviction every 20 s or so, unless `HALYARD_FAILURE_TIMEOUT` is raised.
+
+That third run also lost three machines to the provider after its spares were used, and had two more such evictions. It made **64%** of the calm rate over its first five minutes, and 56% over the whole. Its checksum was the calm run's.
 
 **Our own mistakes.** Once the spares were started a minute before their job, and had given up when it came. Once the faults were set for fixed times, which had passed when the command arrived, [as they did before](large-networks.md).
 Each machine now counts from the moment at which its launcher met the others.
