@@ -26,15 +26,15 @@ class Cluster(Job):
         self._founders = []
         self._counted_from = {}  # by launcher: where in its output
 
-    def start_host(self, machine, stdin=subprocess.DEVNULL):
+    def start_host(self, machine, **streams):
         arguments = [*self.options, "-n", self.ranks, *self.host_arguments(machine)]
-        self._popen_arguments["stdin"] = stdin
+        self._popen_arguments = streams
         launcher = self.start(machine, self.network[machine], [*arguments, "--", *self.program])
         self._founders = [*self._founders, launcher][:self.hosts]
         return self._note(launcher)
 
     def start_spare(self, machine):
-        self._popen_arguments["stdin"] = subprocess.DEVNULL
+        self._popen_arguments = {}
         return self._note(self.launch_spare(machine, self.network[machine], *self.options, program=self.program))
 
     def _note(self, launcher):

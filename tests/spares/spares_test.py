@@ -68,6 +68,20 @@ class Takeover(ClusterTest):
         self.assertNotRegex(job.everything_said(), r"restored \d+ lost|here until")
         job.finish()
 
+    def test_a_host_whose_output_has_lost_its_reader_leaves_and_the_job_goes_on(self):
+        job = self.cluster(running=False)
+        job.start_spare(5)
+        for machine in 0, 2, 3, 4:
+            job.start_host(machine)
+        leaver = job.start_host(1, stdout=subprocess.PIPE)
+        while b" saved " not in (line := leaver.process.stdout.readline()):
+            self.assertTrue(line, job)
+        leaver.process.stdout.close()
+        self.assertEqual(job.launchers.pop(1).wait(), 128 + signal.SIGPIPE)
+        self.settled()
+        self.assertEqual(self.takers_of(1), [5])
+        job.finish()
+
     def test_host_0_says_that_another_host_has_been_replaced(self):
         job = self.cluster(spares=[5])
         job.power_off(3)

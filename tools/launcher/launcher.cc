@@ -12,12 +12,7 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
     : self_{options, settings, random_word() | Token{1} << 63, options.spare ? kNoHost : options.host_index},
       spawner_(options, settings, command),
       orphan_killer_(options.ranks),
-      output_(loop_, hooks, options,
-              [this] {
-                shutdown_.end(
-                    {.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
-                    Tell::kEveryHost);
-              }),
+      output_(loop_, hooks, options, [this] { on_reader_left(); }),
       signals_(loop_, [this](int signal) { on_signal(signal); }),
       input_(loop_, options),
       pmi_(loop_, options, *this),
@@ -142,6 +137,14 @@ void Launcher::on_interrupt(int signal) {
   if (shutdown_.is_repeated_signal() || (signal != SIGINT && drains_.leave_on(signal))) return;
   const bool whole_job = !admissions_.empty() && (signal == SIGINT || !admissions_.replaces_ranks());
   shutdown_.end_by_signal(signal, whole_job ? Tell::kEveryHost : Tell::kNobody);
+}
+
+// The reader is often an ssh or a scheduler's daemon that is dying with this machine, so a job that can replace the
+// host goes on without it.
+void Launcher::on_reader_left() {
+  const bool whole_job = !admissions_.empty() && !admissions_.replaces_ranks();
+  shutdown_.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + SIGPIPE, .text = "nothing reads the output"},
+                whole_job ? Tell::kEveryHost : Tell::kNobody);
 }
 
 }  // namespace halyard::launcher

@@ -32,6 +32,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   void on_signal(int signal);
   void suspend();
   void on_interrupt(int signal);
+  void on_reader_left();
   void on_shutdown(const Ending& ending);
   void on_placement_changed();
 
