@@ -46,7 +46,7 @@ The seven held too many shards of one state, so the job said so and started agai
 which is likely once 5% of the hosts go. A wider code would cost more bytes and more connections at every save; a shared directory is the cure that exists. Our script ended that run after ten minutes, at step 8,780 of 9,500, so it has no checksum.
 
 **Four healthy hosts were evicted,** two in each run with losses, because heartbeats did not pass between two hosts. Each pair held each other's checkpoint shards, and none were neighbours in the grid.
-We suspected the library, since such pairs are monitored only for 4 s after each save. So a third run had a separate UDP beat, twice a second, between ten such partners of each machine.
+We suspected the library, though 2,360 seeds of the simulator showed no such eviction. So a third run had a separate UDP beat, twice a second, between ten such partners of each machine.
 **It was the network.** In 345 s it held packets for 2.1 to 3.4 s on six pairs of machines, and for 1.4 s on another. Two evictions fell in that time, and each was between the pairs that the beat had found stalled at that moment.
 Checkpoints add about ten pairs for each host to the six of the grid, so they more than double a job's exposure to this. On 1,000 such machines it would be an eviction every 20 s or so, unless `HALYARD_FAILURE_TIMEOUT` is raised.
 

@@ -153,6 +153,8 @@ retransmit timeout except on the first row. Runs took turns in shuffled order, t
   that do not compress make only 0.91 of the floor, and the codec's elapsed time rises to 0.86 ms. We did not trace that. The trials cost about 2% of these 1,500-step runs.
 - Paced at 200 steps a second the job keeps the mean rate, but with nothing to spare: in the median run 1,166 of 1,500 steps started late.
 - `halyard run -n 8 -- halyard-seismic --size 128x128x128 --steps 3000` over TCP put 3.0 times fewer bytes on the interface with `on` than with `off`, with the same checksum. The target was 1.7. It is one run, and counts the steps before the wave has spread.
+- A day later, on two other sets of such machines, commit 8afc69f made 149, 154 and 184 against a floor of 106, 122 and 122, which is 1.26 times by medians; and 189 against 105 with compression off, in one run each.
+  The hypervisor took up to 15% of the time in those runs.
 
 No design closed the gap at 1% loss. These are from another sixteen machines, three runs each in turn, where the floor made 132 (128 to 133).
 
