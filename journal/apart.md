@@ -48,6 +48,16 @@ With the default of 60 s, the job ended 68 s after the cut, having made 22 free 
 within 0.32 s each time.
 The fallback is still needed: only a process that has itself lost a machine's heartbeats knows that the cut is no slow first contact.
 
+## Whose restarts
+
+`--restarts K` was counted for each launcher, so a rank that kept crashing used up the restarts of every other group on its host.
+
+| | |
+|---|---|
+| Count for each group | On paper only. A rank can be in several groups, and a launcher knows only that the job has some. |
+| Always count for each rank | On paper only. It is simpler to state, but a job of one group has nobody to protect, and its bound on failed attempts would grow with the ranks on a host. |
+| **Count for each rank once the job has a smaller group** | Chosen. The same fact already decides whether a rank is given up or the job ends. |
+
 ## Wrong guesses
 
 - That remembering the lost machine where data peers are named was enough. The replacement had already become an observer, and got its grace there.

@@ -88,3 +88,45 @@ The other eleven runs' slowest answers took 2.47 to 2.89 s.
 - That the order of the lock's waiters was the main delay. Priority alone changed little, because the holder's poll was as long as the queue.
 
 We did not raise the priority of the thread that holds the lock. Only root may, so it would have passed the test and helped no user.
+
+## Tracing the last half second
+
+A temporary build logged each verdict, each long wait for the agent's lock, each long poll and each long yield. When a host is cut off, half of the processes know the verdict 2.3 to 2.5 s after the test's
+start of the cut. The slowest answers came about 0.5 s after that, from four causes that add up.
+
+| Cause | Cost, s | Cure |
+|---|--:|---|
+| After a long poll, a waiting thread yielded to the lock's other waiters before it looked for a failure. | 0.2 to 0.3 | It does not yield once the view has changed, or while a thread has priority. |
+| Each of a host's eight verdicts took the lock by itself, and between two of them another thread could take it and be preempted. | 0.1 to 0.2 each time | Verdicts that come together take the lock once. |
+| A failed quiet counts its 100 ms from when its thread runs, and not from the verdict. | up to 0.2 | Not cured. The membership view would have to note when it last changed. |
+| The lock's holder is preempted when the verdict arrives. | up to 0.4 | Not cured. It may be in the middle of a write from the failed process, so by Fencing no call may be told before it has finished. |
+
+These are all the runs of the whole, unchanged `full_link.py`, with 64 ranks on four cores that were set aside for it, on a busy machine. The build was `-O1`.
+
+| Code | Seeds | Slowest answer, s | Failed |
+|---|---|---|--:|
+| Before the first waiter for the lock slept (`0c659c3`) | 2 | 2.94 | 0 |
+| After it | 3, 4 | 2.81, 2.81 | 0 |
+| With half of the first cure (it still yielded to the detector), and the log | 5, 6 | 2.76, **3.001** | 1 |
+| Both cures | 7, 8 | 2.60, 2.87 | 0 |
+| Both cures, at `f9e6d6a` | 6, 9 | 2.84, 2.997 | 0 |
+
+The late call was a quiet, which waited 0.28 s for the lock and then gave the living their 100 ms. **These runs do not show that the cures have widened the margin,** which was 3 ms in the last.
+Each cure removes a delay that the log showed, and has a test of its own.
+
+Three more runs, with the log and six cuts each, shared their four cores with compilers and other tests. The two without the cures had 0 and 152 violations, with answers of up to 4.25 s. The one with half of the first cure had 11,
+and **lost four healthy ranks:** their detectors waited 2.2 to 2.6 s for the lock, and so sent no heartbeats.
+
+The log itself did harm. Some of its lines were written under the lock, and all processes wrote to one file. In both of those four ranks' logs that were read, such a line came just before the long wait. So the logged runs
+overstate the delays, and a later trace should keep its entries in memory. The weakness is real all the same: the thread that sends heartbeats should not be the one that waits for the lock.
+
+## Telling a mute host's programs the truth
+
+A host that [goes mute](spreading-cut.md#what-is-not-cured) can tell its own ranks of a verdict that never leaves it. We looked, on paper only, for a cure that changes no verdict.
+
+| Option | |
+|---|---|
+| Hold the error until another host acknowledges the verdict | A host that went mute just before its verdict is excluded up to 2.3 s later, so the answer would be that much late. |
+| Hold it briefly, and then report that there is no majority | A lost acknowledgement looks like a lost verdict. On a full link a healthy rank would be told that it is out, and would exit. |
+
+So it remains a known defect.
