@@ -209,3 +209,50 @@ Not by this audit, that is. Other suites cover many of these.
 - **The rest:** `halyard top`, `why`, `trace`, `info`, `bench` and `check`, the counters' values, installing, the seismic example, and every figure for speed or scale.
 - **Machines:** more than 96 ranks, 16 machines or 40 hosts, and so whatever only a large job does; packets of 1,500 bytes on the sixteen, since d119bba; several interfaces, lost ARP, slow first packets, Arm, and physical network cards.
 
+
+## Grids, compression, checkpoints and spares
+
+A second auditor, who also saw only the headers and documents, added the stencil client and its judge. `tests/audit/README.md` says how to repeat this.
+
+### What it found
+
+| | At | What happened | Outcome |
+|---|---|---|---|
+| 1 | `5f73d66` | When a restore from a directory was refused and the first member exited at once, others got `HALYARD_TIMED_OUT` and not the reason. 10 of 14 such jobs. | Fixed; 0 of 14 in the last pass |
+| 2 | `5f73d66` | A host stopped hearing another, and then went mute. Its ranks were told that a healthy rank had been evicted. | A known defect |
+| 3 | `5f73d66` | After an even split the launchers did not exit within 75 s, and two pages disagreed about when they should. | Already fixed, and the page corrected. The test is unchanged. |
+| 4 | `b4f5e98` | An index went to a spare and came straight back. A third launcher woke from a pause of 2 s, and had the new, living ranks declared exited. 3 of 28 tries. | Fixed in `7640944`; 0 of 14 in the last pass |
+| 5 | `14b9f5f` | Several groups on local disks lose checkpoints when the machines come back under other indices. | A known defect. The part `groups on local disks` fails. |
+
+The fourth came only from dealing faults without waiting for the job to get over the last. The first guess at its cause, a launcher paused during any takeover, reproduced nothing in 66 tries.
+
+### Runs that failed for other reasons
+
+The first pass shared its machine with builds, at loads of 200 to 400 on 32 cores, and at times more.
+
+| At | What failed | Why, as far as is known |
+|---|---|---|
+| `5f73d66` | Answers after 3.06 s (a split) and up to 3.14 s (cuts of TCP alone) | Probably the time that the harness took to make the cut. That was not yet recorded, so it is not proved. |
+| `55681f8` | Answers after 3.24 s (a partition) | The cut took 0.82 s to make. |
+| `5f73d66` | Two jobs did not finish two phases in 75 s, and in one a put blocked for 5.6 s. A failed quiet took 2.44 s, and not 1.1 s. | A phase took 10 to 45 s, and 4 s even with no loss. All three parts passed at a lower load, and in the last pass. |
+| `5f73d66`, `55681f8` | Two jobs ended with `HALYARD_NO_CHECKPOINT` | The auditor's plan lost more than the level names. The library was right. |
+| `b4f5e98` | A grid was refused | It was too small for 11 ranks. |
+| `d8a825f` | A launcher exited with 129 | The shell that had started the run hung up on it while it was stopped. |
+
+The new judge also raised false alarms, about guests that went home and about takeovers among overlapping faults. The client's first two were its own as well: it made its wave under
+each rank's rounding mode, and expected the gaps of a strided array to be restored.
+
+### On sixteen machines
+
+At `b4f5e98`, 48 ranks ran on 16 hosts with 2 spares, under 0.3% loss and 29 faults. Three machines were taken away during the series, so the later jobs never started, and the records are those of 15.
+They hold 1,218,830 exchanges, 50 restores from memory and 711 answers, the slowest after 2.43 s. The judge objected 16 times:
+
+- Nine errors came 0.1 s before their kill, by the killer's clock, and 0.05 s had been allowed.
+- Six objections are one event. Hosts 2 and 8 lost each other's heartbeats about 1.1 s before a brief cut of host 0, and host 2 was evicted. No monitor was running.
+  In later runs, not the auditor's, one saw that network hold a pair's packets for 2.1 to 3.4 s.
+- Six ranks' last records were on the lost machines.
+
+### The last pass
+
+`campaign.py here --seed 2000 --at-once 6` at `f9e6d6a` took 11 minutes, at loads from 270 down to 10, and was run once. 35 of its 36 parts passed, and the other is the fifth finding.
+It made 4,174,667 puts and 3,693,586 exchanges under 1,069 faults. The slowest answer took 2.604 s. [The promises](../docs/promises.md) has the rest.
