@@ -32,6 +32,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [who-runs-the-loop](who-runs-the-loop.md) | The background thread, or the one that waits? |
 | [one-event-loop](one-event-loop.md) | Can the agent and the launcher share their code for epoll? |
 | [waiting](waiting.md) | Spin, yield or sleep? |
+| [one-machine-losses](one-machine-losses.md) | Why had one machine become slower, and thousands of ranks over TCP far slower? |
 | [waiting-modes](waiting-modes.md) | Which of the waiting, batching and copying modes earn their place? |
 | [resource-limits](resource-limits.md) | How does a job start under `ulimit`, a CPU quota or Valgrind? |
 | [binding](binding.md) | Why are ranks not pinned? |

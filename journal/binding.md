@@ -1,6 +1,6 @@
 # Should ranks be pinned by default?
 
-*The home core, later called the preferred core, has [since been removed](waiting-modes.md).*
+*The home core, later called the preferred core, was [removed](waiting-modes.md), and then [restored](one-machine-losses.md#shared-memory).*
 
 The floor and the peers pin each rank to a core when there is one for each. Halyard leaves that to the kernel, and on shared memory was at 0.89x the
 floor. Pinning looked like free speed.
@@ -41,7 +41,7 @@ its own and at once unpin itself. Twelve runs each of commit `f21dedb` on an idl
 Moving only the ranks that share gets most of it, so the loss seems to be two ranks left on one core. With `--uneven --shuffle` the rate was the same
 (2,120 against 2,100), and with every word written 3% lower (2,680 against 2,770, the ranges overlapping); both had a p99 a quarter shorter.
 
-Two forms failed before the last one, which has [since been removed](waiting-modes.md):
+Two forms failed before the last one:
 
 - Any job with enough cores went home, after two shared yields in a row (`e5bf71a`). That gave nothing clear (30,200 against 30,100), and two jobs of 12 ranks
   on 27 cores lost 7%, having the same homes. So only a job with exactly one rank for each core does it.

@@ -104,7 +104,7 @@ Sixteen one-core machines each ran the old and the new code in turn, by themselv
 | Millions of puts a second, TCP | 2.4 (2.3 to 3.1) | 3.0 | | 0.15 | **lost 20%**, and 13% in a series before that change |
 | Starting 216 ranks, s | 0.44 | 0.44 | | 3.9 | |
 
-The losses in the rate of small puts and under packet loss are not traced. With 216 ranks over TCP we are at the speed of bare sockets, and [the variants that we tried](crowded-tcp.md) found only one that goes
+Most of these losses were [later traced and mended](one-machine-losses.md). With 216 ranks over TCP we are at the speed of bare sockets, and [the variants that we tried](crowded-tcp.md) found only one that goes
 further, by leaving the strips out of the cache for a program that does not read them.
 
 Loading Highway's library ran a timing loop of 3 ms in every process. The codec now uses only its headers, and chooses the instruction set itself.

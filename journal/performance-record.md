@@ -8,7 +8,7 @@ with its defaults, failure detection and authentication on. [scale.md](scale-rec
 
 ## One machine
 
-Commit `ddb06d7`, on 27 cores of a 32-core AMD EPYC virtual machine that ran nothing else. *First exchange* is `f3d302a`, the first
+[The latest runs](#after-the-work-on-many-hosts) are further down. These are of commit `ddb06d7`, on 27 cores of a 32-core AMD EPYC virtual machine that ran nothing else. *First exchange* is `f3d302a`, the first
 commit that ran the exchange. The systems took turns. Each cell is the median of six runs, with the range. No run failed or read a wrong word.
 
     git worktree add /tmp/first f3d302a && make -C /tmp/first install PREFIX=/tmp/earlier
@@ -33,8 +33,6 @@ commit that ran the exchange. The systems took turns. Each cell is the median of
 There are 27 ranks; 216 in *crowded* and *start*; and two, with 8-byte puts, in *latency* and *rate*. tcp-cpu is paced at 200 steps a
 second. The loss scenarios drop 1% of packets, at an MTU of 65,536 (strip) or 1,500 (packet). The strips are *stamped*: one word in each 4 KiB is
 written and checked. [Dense strips](#dense-strips) are below.
-
-![Each scenario's runs](../docs/performance.png)
 
 Eleven of the twelve scenarios meet their targets, which are in brackets. More is better throughout.
 
@@ -135,6 +133,61 @@ In tcp-latency three were, against the older commit's seven.
 
 Two earlier checks missed tcp-crowded too, at 1.29x and 1.31x the best peer. That of `9df24b6` also missed in shm (0.96x the best peer) and late steps (0.20%). That of `337f265`, on a slower machine, gave up to 28%
 fewer steps a second than the first table, and missed in shm (0.896x the floor), late steps (0.19%) and one further run of tcp-latency (0.88x). In each, tcp was 1% to 7% slower than the commit that it was set against, and we found no cause.
+
+### After the work on many hosts
+
+Commit `d249335`, after [five causes of slowness](one-machine-losses.md) were removed. Later commits changed how verdicts take the lock, and were not timed. The systems took turns in three passes, with the commands of `bench/compare`.
+Halyard and `c4cb0f9` ran twice in each pass, and the others once. The cells are medians and ranges, in the units above. No run failed or read a wrong word. Every run is in [bench/results/compare.jsonl](../bench/results/compare.jsonl).
+
+| Scenario | Halyard | `c4cb0f9` | First exchange | Floor | Best peer |
+|---|---|---|---|---|---|
+| shm | 30,700 (30,000 to 32,900) | 30,200 (28,800 to 32,500) | 29,000 (27,700 to 29,700) | 33,000 (31,300 to 33,200) | 28,100 (28,000 to 29,400) |
+| shm-crowded | 565 (531 to 625) | 588 (556 to 605) | 378 (372 to 405) | 354 (353 to 356) | 504 (502 to 506) |
+| tcp | 3,300 (3,160 to 3,380) | 3,250 (3,200 to 3,420) | 2,050 (2,000 to 2,080) | 2,160 (1,920 to 2,170) | 1,920 (1,800 to 1,920) |
+| tcp-crowded | 194 (187 to 214) | 199 (190 to 212) | 135 (132 to 136) | 192 (186 to 202) | 151 (145 to 161) |
+| tcp-cpu | 393 (381 to 432) | 374 (371 to 424) | 760 (749 to 786) | 360 (345 to 379) | 535 (510 to 546) |
+| strip-loss | 2,010 (1,870 to 2,140) | 2,030 (1,430 to 2,120) | 1,600 (1,380 to 1,600) | 753 (712 to 756) | 599 (539 to 620) |
+| packet-loss | 454 (410 to 472) | 459 (443 to 463) | 488 (482 to 545) | 337 (271 to 351) | 316 (309 to 329) |
+| shm-latency | 0.14 (0.14 to 0.33) | 0.22 (0.14 to 0.32) | 0.30 (0.29 to 0.31) |  | 0.31 (0.14 to 0.34) |
+| shm-rate | 41.8 (34.2 to 42.8) | 39.9 (31.4 to 45.5) | 26.9 (26.8 to 27.8) |  | 8.0 (7.8 to 9.6) |
+| tcp-latency | 7.5 (6.5 to 9.1) | 6.6 (6.4 to 8.9) | 9.4 (9.4 to 9.9) |  | 7.8 (5.9 to 7.9) |
+| tcp-rate | 2.97 (2.62 to 3.14) | 3.12 (2.55 to 3.29) | 2.84 (2.27 to 2.84) |  | 0.14 (0.14 to 0.17) |
+| start | 0.46 (0.44 to 0.48) | 0.41 (0.39 to 0.46) | 0.43 (0.42 to 0.44) |  | 3.92 (3.90 to 4.36) |
+
+![Each scenario's runs](../docs/performance.png)
+
+More is better in these ratios, and the targets are in brackets. The latencies still go by which group the runs fall in, so their ratios say little.
+
+| Scenario | Of `c4cb0f9` | Of the first exchange | Of the floor | Of the best peer |
+|---|---|---|---|---|
+| shm | 1.02x | 1.06x | 0.93x (0.9x) | 1.10x (1x) |
+| shm-crowded | 0.96x | 1.50x | 1.60x (0.9x) | 1.12x (1x) |
+| tcp | 1.02x | 1.61x | 1.53x (0.85x) | 1.72x (1x) |
+| tcp-crowded | 0.98x | 1.43x | 1.01x (0.8x) | **1.28x (1.5x)** |
+| tcp-cpu | 0.95x | 1.93x | 0.92x (0.8x) | 1.36x (1x) |
+| strip-loss | 0.99x | 1.26x | 2.67x (2x) | 3.36x (2x) |
+| packet-loss | 0.99x | 0.93x | 1.35x (1.2x) | 1.44x (1.2x) |
+| shm-latency | 1.55x | 2.16x |  | 2.23x (1x) |
+| shm-rate | 1.05x | 1.55x |  | 5.20x (2x) |
+| tcp-latency | 0.89x | 1.26x |  | 1.05x (0.9x) |
+| tcp-rate | 0.95x | 1.04x |  | 20.84x (10x) |
+| start | 0.90x | 0.94x |  | 8.51x (5x) |
+
+The next runs write and check every byte. With 27 ranks they are `halyard bench halo -n 27 --steps 4000`, six times each. With 4,096 they are `--warmup 2 --steps 20` on all 32 cores, three times each, as are the dense scenarios.
+
+| Steps/s | Halyard | `c4cb0f9` | First exchange | Best peer | Of `c4cb0f9` |
+|---|---|---|---|---|---|
+| `bench halo`, shared memory | 4,730 (4,160 to 5,920) | 4,700 (3,580 to 6,190) | 2,560 (2,350 to 2,920) |  | 1.01x |
+| `bench halo`, TCP | 2,550 (2,520 to 2,710) | 2,670 (2,500 to 2,780) | 1,960 (1,900 to 2,160) |  | 0.96x |
+| The shm scenario, [dense](#dense-strips) | 4,990 (4,050 to 5,880) | 4,820 (4,640 to 5,750) |  | 2,420 (2,230 to 2,660) | 1.04x |
+| The tcp scenario, dense | 2,440 (2,420 to 2,480) | 2,540 (2,520 to 2,540) |  | 1,740 (1,630 to 1,780) | 0.96x |
+| `bench halo`, 4,096 ranks, shared memory | 11.7 (11.6 to 12.2) | 14.4 (13.8 to 14.8) |  |  | 0.81x |
+| The same, TCP | 5.5 (5.4 to 5.6) | 6.3 (6.0 to 6.5) |  |  | 0.87x |
+
+- **tcp-crowded misses its target by 15%,** at the speed of bare sockets, for [the same reason](crowded-tcp.md) as before. No new design was tried.
+- **4,096 ranks on one machine are 19% slower on shared memory, and 13% over TCP,** in their first twenty steps. The ranges do not overlap, and the cause is not traced. With 512 ranks on four busy cores over TCP, the two profiles have the same shape.
+- **Starting 216 ranks takes about 0.05 s longer.** That is not traced either.
+- tcp-cpu and tcp-rate are 5% behind, and dense strips over TCP and shm-crowded 4%. Only the dense tcp scenario is outside the older commit's range.
 
 ## Sixteen machines
 

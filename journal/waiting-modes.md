@@ -17,7 +17,7 @@ Figures are medians of three runs in turn, or of nine where marked, on 27 cores 
 | Noticing a shared core | 216 ranks: shared memory; TCP | 274; 138 | 273; 142 | |
 | | 64 ranks on 8 cores, 16 KiB strips, nine runs: shared memory; TCP | 5,652; 738 | 4,259; 585 | kept |
 | | 4 ranks on 2 cores, likewise | 48,526; 6,224 | 33,956; 5,335 | |
-| A preferred core | Shared-memory halo, nine runs | 5,618 | 5,441 | **removed** |
+| A preferred core | Shared-memory halo, nine runs | 5,618 | 5,441 | **removed**, and [later restored](one-machine-losses.md#shared-memory) |
 | | The same, one word in each 4 KiB | 26,350 | 26,184 | |
 | | TCP halo, nine runs | 2,612 | 2,489 | |
 | Non-temporal stores when the cache overflows | 216 ranks on shared memory | 274 | 245 | kept |
@@ -52,7 +52,7 @@ so their rows show the noise. A longer series on later code was lost with the ma
 | The timed trial of those stores | 89 (87 to 93) | 726 |
 
 None shows in the rate there. That the hand-off delay gained nothing was a defect, [since mended](cost-of-a-step.md#a-background-thread-that-never-went-back-to-sleep). The eight stay for what they gain on one machine,
-which is from 12% to twentyfold, or for the fault that one of them mends. With [the network's thirteen](network-modes.md) that makes 21 of the 26, where the aim was 13.
+which is from 12% to twentyfold, or for the fault that one of them mends. With [the network's thirteen](network-modes.md) that makes 21 of the 26, where the aim was 13. With the preferred core restored it is 22.
 
 ## Three tries at doing without a mode
 
