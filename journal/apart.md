@@ -25,6 +25,9 @@ Need is now kept for each process. For the world's tree there were three options
 
 A release also ignores recent traffic. An allocation keeps a connection active for seconds, and a cut in that time would still have evicted.
 
+It first waits until its messages to those partners have been acknowledged. An acknowledgement can be held back for 40 ms, and a cut in that time left a write stalled, which evicts whether the peer is released or not.
+`faults.apart_across_the_world_tree` found that: it failed 11 of 60 runs on a loaded machine before the change, and none of 60 after.
+
 ## Waiting for everyone to fence
 
 A joiner now remembers each process that it has seen in the bitmap of any view since its admission, since all those views have its predecessor's verdict.

@@ -26,9 +26,12 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* p
 }
 
 // The world's tree joins ranks of different groups, and a cut between two of them must not cost either group a member.
+// A message that is still unacknowledged would tie the two together just as well, so those are waited for first.
 void Groups::note_first_subgroup() {
   agent_.bootstrap().report_subgroup();
-  for (const Rank partner : world_->members().partners()) agent_.routes().release(partner);
+  const std::vector<Rank> partners = world_->members().partners();
+  agent_.completion().drain([&](Rank rank) { return std::ranges::count(partners, rank) != 0; }, kNoAbortCheck);
+  for (const Rank partner : partners) agent_.routes().release(partner);
 }
 
 void Groups::destroy(Group* group) {
