@@ -7,6 +7,7 @@ import signal
 import sys
 
 import records
+from findings import Findings
 
 ANSWER = 3.0
 NEXT_CALL = 0.5  # for a process that was not in a call when the answer came
@@ -15,8 +16,9 @@ PEER_FAILED = 1
 NO_MAJORITY, RECOVERING = 5, 7
 
 
-class Judge:
+class Judge(Findings):
     def __init__(self, processes, faults, skew=0.0):
+        super().__init__()
         self.processes, self.faults, self.skew = processes, faults, skew
         self.members = [process for process in processes if process.joined]
         self.harmful = [fault for fault in faults if fault["fails"] != "none"]
@@ -29,7 +31,6 @@ class Judge:
                 who = told["rank"], told["incarnation"]
                 self.named[who] = min(told["at"], self.named.get(who, math.inf))
         self.ends = {process: self.end_of(process) for process in processes}
-        self.violations, self.seen, self.worst = [], collections.Counter(), collections.defaultdict(float)
 
     def verdict(self):
         for check in (self.data, self.answers, self.slow_puts, self.doomed, self.false_failures, self.stickiness,
@@ -37,17 +38,7 @@ class Judge:
                       self.set_ups, self.links_were_full, self.recoveries, self.send_batches):
             check()
         return {"ranks": sum(map(len, self.teams)), "processes": len(self.processes),
-                "faults": collections.Counter(fault["kind"] for fault in self.faults), "seen": self.seen,
-                "worst_s": {name: round(seconds, 3) for name, seconds in self.worst.items()},
-                "violations": self.violations}
-
-    def require(self, holds, promise, text):
-        if not holds:
-            self.violations.append(f"{promise}: {text}")
-
-    def measure(self, name, seconds):
-        self.seen[name] += 1
-        self.worst[name] = max(self.worst[name], seconds)
+                "faults": collections.Counter(fault["kind"] for fault in self.faults), **self.summary()}
 
     def each(self, *kinds):
         return ((process, event) for process in self.processes for event in process.all(*kinds))

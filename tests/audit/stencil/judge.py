@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 
+from findings import Findings
 from stencil.history import LINGER, History
 
 ANSWER = 3.0
@@ -13,10 +14,10 @@ PEER_FAILED = 1
 START, MEMORY, DIRECTORY, LOST = range(4)
 
 
-class Judge:
+class Judge(Findings):
     def __init__(self, history, spares=0):
+        super().__init__()
         self.history, self.spares = history, spares
-        self.violations, self.seen, self.worst = [], collections.Counter(), collections.defaultdict(float)
 
     def verdict(self, *checks):
         """Judges the data, and then makes the checks that are given, or all the rest."""
@@ -25,17 +26,7 @@ class Judge:
                 self.exit_statuses))):
             check()
         faults = collections.Counter(fault["kind"] for fault in self.history.distinct_faults())
-        return {"ranks": sum(map(len, self.history.groups)), "faults": faults, "seen": self.seen,
-                "worst_s": {name: round(seconds, 3) for name, seconds in self.worst.items()},
-                "violations": self.violations}
-
-    def require(self, holds, promise, text):
-        if not holds:
-            self.violations.append(f"{promise}: {text}")
-
-    def measure(self, name, seconds):
-        self.seen[name] += 1
-        self.worst[name] = max(self.worst[name], seconds)
+        return {"ranks": sum(map(len, self.history.groups)), "faults": faults, **self.summary()}
 
     def each(self, *kinds):
         return ((process, event) for process in self.history.processes for event in process.all(*kinds))
