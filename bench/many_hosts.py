@@ -136,7 +136,7 @@ class Climb:
 
     def await_stepping(self, since):
         """Waits until every rank has stepped since the last verdict, and nothing has then happened for a while."""
-        while time.time() < since + self.options.patience:
+        while time.time() < since + self.options.timeout:
             time.sleep(3)
             events = timeline.read_events(filter(Path.exists, map(self.log_of, self.job.launchers)))
             last = max([since, *(event.time for event in events if event.kind == "recovering")])
@@ -166,7 +166,7 @@ class Climb:
 
     def slow_down(self, machine, began):
         ranks = self.job.launchers[machine].descendants()
-        while "draining" not in self.log_of(machine).read_text() and time.time() < began + self.options.patience:
+        while "draining" not in self.log_of(machine).read_text() and time.time() < began + self.options.timeout:
             for number, seconds in (signal.SIGSTOP, 0.06), (signal.SIGCONT, 0.03):
                 send_signal(ranks, number)
                 time.sleep(seconds)
@@ -221,7 +221,7 @@ def main():
     parser.add_argument("--share", type=float, default=0.02, help="of the hosts that a cut takes")
     parser.add_argument("--loss", type=float, default=0, help="the share of packets that the router drops")
     parser.add_argument("--step", type=float, default=0.2, help="seconds for each step of the default program")
-    parser.add_argument("--patience", type=float, default=90, help="seconds to wait for each recovery")
+    parser.add_argument("--timeout", type=float, default=90, help="seconds to wait for each recovery")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--logs", type=Path, help="a new folder in which to keep them")
     parser.add_argument("--json", type=Path, help="a file to append the results to")
