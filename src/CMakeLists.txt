@@ -58,6 +58,11 @@ set_target_properties(halyard PROPERTIES UNITY_BUILD ${HALYARD_UNITY_BUILD} UNIT
 target_link_options(halyard PRIVATE -Wl,--version-script=${CMAKE_CURRENT_SOURCE_DIR}/api/exports.map)
 # The library registers an exit handler, so dlclose must leave it in memory.
 target_link_options(halyard PRIVATE -Wl,-z,nodelete)
+# Its fork handlers must be registered before any other library's: see memory/shared_data.cc. So its constructors run
+# before those of the C and C++ libraries, and must not read the environment or use streams. A sanitizer must start first.
+if(NOT HALYARD_SANITIZE)
+  target_link_options(halyard PRIVATE -Wl,-z,initfirst)
+endif()
 set_target_properties(halyard PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
 
 if(HALYARD_LTO)

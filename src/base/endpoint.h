@@ -29,14 +29,19 @@ struct Endpoint {
     home_plus_one = new_host == home ? 0 : home + 1;
   }
 
+  // As in halyard_init_options. It is the one bit of the token that is not random.
+  bool compares_types() const { return token & 1; }
+  void set_compares_types(bool does) { token = (token & ~uint64_t{1}) | (does ? 1 : 0); }
+
   bool operator==(const Endpoint&) const = default;
 };
 static_assert(sizeof(Endpoint) == 64);
 
+using MachineId = uint64_t;
+inline MachineId machine_of(const Endpoint& endpoint) { return uint64_t{endpoint.host} << 32 | endpoint.launcher_id; }
+
 // Whether two processes can share memory and see each other's pids. Equal host indices do not show that, because a
 // spare can take over an index while processes on the old machine still run.
-inline bool same_machine(const Endpoint& one, const Endpoint& other) {
-  return one.host == other.host && one.launcher_id == other.launcher_id;
-}
+inline bool same_machine(const Endpoint& one, const Endpoint& other) { return machine_of(one) == machine_of(other); }
 
 }  // namespace halyard

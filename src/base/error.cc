@@ -9,6 +9,14 @@
 
 namespace halyard {
 
+const Error& out_of_memory_error() {
+  // It is never destroyed, since the library's threads may outlive main.
+  static const Error* const error = new Error(HALYARD_NO_RESOURCES, "this process is out of memory");
+  return *error;
+}
+
+[[gnu::constructor]] static void prepare_out_of_memory_error() { out_of_memory_error(); }
+
 std::string_view describe(halyard_cause cause) {
   switch (cause) {
     case HALYARD_CAUSE_EXITED:
@@ -25,6 +33,8 @@ std::string_view describe(halyard_cause cause) {
       return "has left the job";
     case HALYARD_CAUSE_RECOVERING:
       return "is recovering the group";
+    case HALYARD_CAUSE_UNCONFIRMED:
+      return "went silent, or else the rank that reports this is cut off";
     case HALYARD_CAUSE_NONE:
       break;
   }

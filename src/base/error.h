@@ -47,6 +47,9 @@ class Error : public std::runtime_error {
   Verdict verdict_;
 };
 
+// Made when the library is loaded. A copy shares its text, and so needs no memory.
+const Error& out_of_memory_error();
+
 // Words that complete "rank 3 ...", such as "exited".
 std::string_view describe(halyard_cause cause);
 

@@ -46,6 +46,11 @@ Fd make_memory_file(const char* name, size_t bytes) {
   return file;
 }
 
+bool cannot_shrink(const Fd& file) {
+  const int seals = fcntl(file.get(), F_GET_SEALS);
+  return seals >= 0 && (seals & F_SEAL_SHRINK) != 0;
+}
+
 void for_each_extent(int file, size_t start, size_t bytes, FunctionRef<void(size_t, size_t)> visit) {
   const auto first = static_cast<off_t>(start);
   const auto last = static_cast<off_t>(start + bytes);
@@ -78,11 +83,16 @@ Mapping::Mapping(const Fd& file, Access access, size_t alignment, size_t aligned
     munmap(place, pages);
     fail_errno("map shared memory");
   }
-  bytes_ = {place, size};
+  data_ = place;
+  size_ = size;
 }
 
 Mapping::~Mapping() {
-  if (bytes_.data() && !kept_) munmap(bytes_.data(), bytes_.size());
+  if (data_ && !kept_) munmap(data_, size_);
+}
+
+void Mapping::truncate(size_t bytes) {
+  if (munmap(data_ + bytes, size_ - bytes) == 0) size_ = bytes;
 }
 
 }  // namespace halyard

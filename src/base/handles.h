@@ -23,6 +23,8 @@ class Fd {
   static Fd checked(long result, const char* doing);
 
   int get() const { return descriptor_; }
+  // Somebody else will close it.
+  void release() { descriptor_ = -1; }
   explicit operator bool() const { return descriptor_ >= 0; }
 
  private:
@@ -31,6 +33,7 @@ class Fd {
 
 // A sparse file in memory. Its size is sealed, so no process that shares it can truncate it and make the others fault.
 Fd make_memory_file(const char* name, size_t bytes);
+bool cannot_shrink(const Fd& file);
 
 // Calls `visit` for each part of the `bytes` at `start` in a sparse file that is not a hole. Offsets count from
 // `start`.
@@ -43,21 +46,26 @@ class Mapping {
   Mapping() = default;
   // Maps all of `file`, shared, with its byte `aligned_offset` at a multiple of `alignment`.
   Mapping(const Fd& file, Access access, size_t alignment = 0, size_t aligned_offset = 0);
-  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})), kept_(other.kept_) {}
+  Mapping(Mapping&& other) noexcept
+      : data_(std::exchange(other.data_, nullptr)), size_(std::exchange(other.size_, 0)), kept_(other.kept_) {}
   Mapping& operator=(Mapping other) noexcept {
-    std::swap(bytes_, other.bytes_);
+    std::swap(data_, other.data_);
+    std::swap(size_, other.size_);
     std::swap(kept_, other.kept_);
     return *this;
   }
   ~Mapping();
 
-  std::byte* data() const { return bytes_.data(); }
-  size_t size() const { return bytes_.size(); }
+  std::byte* data() const { return data_; }
+  size_t size() const { return size_; }
+  // Unmaps all but the first `bytes`, a whole number of pages. Other threads may call `data` meanwhile.
+  void truncate(size_t bytes);
   // The destructor will leave the memory mapped.
   void keep_forever() { kept_ = true; }
 
  private:
-  ByteSpan bytes_;
+  std::byte* data_ = nullptr;
+  size_t size_ = 0;
   bool kept_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <fstream>
+#include <utility>
 
 #include "base/proc.h"
 #include "base/text.h"
@@ -36,6 +37,21 @@ std::optional<double> quota_in(const std::string& folder) {
 }  // namespace
 
 ResourceLimits ResourceLimits::of_this_process() { return {limit_of(RLIMIT_AS), limit_of(RLIMIT_FSIZE)}; }
+
+// One short of the hard limit, so that a program which raises its own meanwhile can be told apart, and keeps it.
+BorrowedDescriptors::BorrowedDescriptors() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur + 1 >= limit.rlim_max) return;
+  soft_limit_ = std::exchange(limit.rlim_cur, limit.rlim_max - 1);
+  if (setrlimit(RLIMIT_NOFILE, &limit) == 0) raised_to_ = limit.rlim_cur;
+}
+
+BorrowedDescriptors::~BorrowedDescriptors() {
+  rlimit limit{};
+  if (raised_to_ == 0 || getrlimit(RLIMIT_NOFILE, &limit) != 0 || limit.rlim_cur != raised_to_) return;
+  limit.rlim_cur = soft_limit_;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
 
 uint64_t address_bytes_in_use() {
   return std::strtoull(read_proc_file(getpid(), "statm").c_str(), nullptr, 10) * getpagesize();

@@ -15,6 +15,19 @@ struct ResourceLimits {
   static ResourceLimits of_this_process();
 };
 
+// While it lives, the process may open descriptors up to its hard limit. They stay valid afterwards. Keep it for a few
+// system calls only: the program may rely on its soft limit, as one that uses select() does.
+class BorrowedDescriptors {
+ public:
+  BorrowedDescriptors();
+  BorrowedDescriptors(const BorrowedDescriptors&) = delete;
+  ~BorrowedDescriptors();
+
+ private:
+  uint64_t soft_limit_ = 0;
+  uint64_t raised_to_ = 0;  // zero if this object has changed nothing
+};
+
 // The address space that this process has in use, which is what `ulimit -v` limits. Zero if /proc does not say.
 uint64_t address_bytes_in_use();
 

@@ -18,6 +18,7 @@ struct PathStats {
   uint32_t packets = 0;          // sent with data
   uint32_t retransmissions = 0;  // of packets
   uint32_t duplicates = 0;       // packets that the peer's kernel reported having received twice
+  uint32_t reorderings = 0;      // times that a packet was seen to have been overtaken
 
   Duration min_round_trip{};  // zero if unknown
   size_t packet_bytes = 0;    // the payload of a full packet; zero if unknown

@@ -19,8 +19,8 @@ class PrivatePages {
   std::byte* data() const { return pages_.get(); }
   size_t size() const { return pages_ ? pages_.get_deleter().bytes : 0; }
   ByteSpan span() const { return {data(), size()}; }
-  // Gives the pages back to the kernel. They stay mapped, and read as zeros.
-  void discard() const { madvise(data(), size(), MADV_DONTNEED); }
+  // Lets go of the pages, which then last as long as the process.
+  void keep_mapped_forever() { [[maybe_unused]] const std::byte* kept = pages_.release(); }
 
  private:
   struct Unmap {

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <memory>
@@ -48,6 +49,21 @@ std::vector<pid_t> threads_of(pid_t pid) {
   while (const dirent* entry = folder ? readdir(folder.get()) : nullptr)
     if (entry->d_name[0] != '.') threads.push_back(std::atoi(entry->d_name));
   return threads;
+}
+
+// A thread has its process's name unless it was given another.
+std::vector<pid_t> program_threads_among(pid_t pid, std::vector<pid_t> threads) {
+  const std::string program = read_proc_file(pid, "comm");
+  std::erase_if(threads, [&](pid_t thread) {
+    const std::string name = read_proc_file(thread, "comm");
+    return name != program && (name.empty() || name.starts_with("halyard-") || name.starts_with("iou-"));
+  });
+  return threads;
+}
+
+size_t count_program_threads(pid_t pid) {
+  const size_t count = program_threads_among(pid, threads_of(pid)).size();
+  return count > kSanitizerThreads ? count - kSanitizerThreads : count;
 }
 
 std::optional<ThreadTimes> times_of(pid_t thread) {

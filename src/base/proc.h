@@ -28,6 +28,16 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid);
 
 // Empty if the process has gone.
 std::vector<pid_t> threads_of(pid_t pid);
+// Those of its `threads` that are not the library's, nor the kernel's.
+std::vector<pid_t> program_threads_among(pid_t pid, std::vector<pid_t> threads);
+// ThreadSanitizer starts a thread of its own, which passes for one of the program's.
+#ifdef __SANITIZE_THREAD__
+constexpr size_t kSanitizerThreads = 1;
+#else
+constexpr size_t kSanitizerThreads = 0;
+#endif
+// It can be wrong while threads come and go. program_threads.h has what is certain.
+size_t count_program_threads(pid_t pid);
 
 struct ThreadTimes {
   Duration ran{};

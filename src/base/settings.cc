@@ -127,7 +127,7 @@ constexpr SettingInfo kTable[] = {
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
     {"HALYARD_FIRST_CONTACT_TIMEOUT", "0",
-     "if longer than the failure timeout, how long a peer that no set-up call connected may take to answer at first",
+     "if longer than the failure timeout, how long a peer may take to answer at first, whatever holds it up",
      [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
     {"HALYARD_STARTUP_TIMEOUT", "60s",
      "the deadline for start-up, for opening paths in set-up calls, for a new group to meet, and for a replacement to "
@@ -146,6 +146,9 @@ constexpr SettingInfo kTable[] = {
               kShortestSecret);
        s.secret = text;
      }},
+    {"HALYARD_JOB_NAME", "",
+     "names each of the jobs that one program runs in turn, and says that its replacements skip those that have ended",
+     [](Settings& s, Text text) { s.job_name = text; }},
     {"HALYARD_TRACE", "", "a file in which the launcher writes its ranks' recent operations at the first failure",
      [](Settings& s, Text text) { s.trace_file = text; }},
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",

@@ -1,6 +1,7 @@
 // Every HALYARD_* variable. One table in settings.cc gives their parsing, defaults and help.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -63,10 +64,13 @@ struct Settings {
   Duration rejoin_timeout{};
   Duration grace{};
   std::string secret;
+  std::string job_name;
   std::string trace_file;
   uint16_t status_port{};
-  bool set_up_despite_failure{};  // only the program can ask for it
-  bool keep_memory{};             // the same
+  bool set_up_despite_failure{};        // only the program can ask for it
+  bool keep_memory{};                   // the same
+  bool compares_types{};                // the same
+  std::array<uint32_t, 4> call_path{};  // the same
   std::vector<Misspelling> misspellings;
 
   // `variables` are NAME=VALUE, as in `environ`. Throws on a malformed value. Unknown names are ignored.

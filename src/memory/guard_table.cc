@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <thread>
@@ -44,26 +45,39 @@ std::optional<uint32_t> GuardTable::admit(Identity writer, pid_t pid) {
     fail(HALYARD_NO_RESOURCES, "more than {} processes have mapped this heap", Segment::kWriterGuards);
   // A guard is never reused, because a revoked writer may wake up and enter its own at any time.
   HALYARD_ASSERT(own_.writer_guard(guards_used_).is_open() && !own_.writer_guard(guards_used_).occupied());
-  writers_[writer] = {guards_used_, pid, start_ticks_of(pid)};
+  writers_[writer] = {guards_used_, pid, start_ticks_of(pid), {}};
   return guards_used_++;
 }
 
-void GuardTable::revoke(Identity writer) {
+void GuardTable::keep_handle(Identity writer, MappingHandle handle, size_t most) {
+  const std::lock_guard guard(lock_);
+  const auto has_one = [](const auto& entry) { return static_cast<bool>(entry.second.handle.descriptor()); };
+  const auto known = writers_.find(writer);
+  if (known != writers_.end() && std::cmp_less(std::ranges::count_if(writers_, has_one), most))
+    known->second.handle = std::move(handle);
+}
+
+void GuardTable::revoke(Identity writer, bool ended) {
   std::vector<Writer> failed;
   {
     const std::lock_guard guard(lock_);
     revoked_[writer.rank] = std::max(revoked_[writer.rank], writer.incarnation);
     for (auto at = writers_.lower_bound({writer.rank, 0}); at != writers_.upper_bound(writer); at = writers_.erase(at))
-      failed.push_back(at->second);
+      failed.push_back(std::move(at->second));
   }
   for (const Writer& each : failed) {
-    own_.writer_guard(each.writer_guard).close();
-    if (!empties_by(each, now() + thresholds::kTimeToFinishWriting) && !stop_for_good(each.pid, each.start_ticks))
+    WriterGuard& writer_guard = own_.writer_guard(each.writer_guard);
+    writer_guard.close();
+    const Time deadline = now() + thresholds::kTimeToFinishWriting;
+    const bool may_store = !empties_by(each, deadline) || (!ended && !gives_up_pointers_by(each, deadline));
+    if (may_store && !own_.cut_off(writer_guard, each.handle, file_) && !stop_for_good(each.pid, each.start_ticks))
       make_private();
+    // It may yet mark a sleeper as woken, and die before it has woken it.
+    if (!ended) own_.wait_queue().expose();
   }
 }
 
-void GuardTable::revoke_all() {
+void GuardTable::revoke_all(std::optional<Identity> named) {
   std::map<Identity, Writer> everyone;
   {
     const std::lock_guard guard(lock_);
@@ -73,12 +87,22 @@ void GuardTable::revoke_all() {
   for (const auto& [identity, writer] : everyone) own_.writer_guard(writer.writer_guard).close();
   const Time deadline = now() + thresholds::kTimeForAllToFinishWriting;
   for (const auto& [identity, writer] : everyone)
-    if (!empties_by(writer, deadline)) make_private();
+    if (!empties_by(writer, deadline) || (identity == named && !gives_up_pointers_by(writer, deadline))) make_private();
 }
 
 bool GuardTable::empties_by(const Writer& writer, Time deadline) const {
   HALYARD_ASSERT(!own_.writer_guard(writer.writer_guard).is_open());  // or it could be entered again
   while (own_.writer_guard(writer.writer_guard).occupied()) {
+    if (now() >= deadline) return false;
+    std::this_thread::sleep_for(thresholds::kGuardPollPeriod);
+  }
+  return true;
+}
+
+// A writer that runs, and hears the verdict on itself or on the owner, does so by itself.
+bool GuardTable::gives_up_pointers_by(const Writer& writer, Time deadline) const {
+  const WriterGuard& writer_guard = own_.writer_guard(writer.writer_guard);
+  while (writer_guard.has_pointer() && !writer_guard.is_unmapped()) {
     if (now() >= deadline) return false;
     std::this_thread::sleep_for(thresholds::kGuardPollPeriod);
   }
@@ -92,7 +116,9 @@ void GuardTable::make_private() {
   if (!std::exchange(made_private_, true)) own_.make_private(file_);
   if (all_revoked_) return;
   for (const auto& [identity, writer] : writers_) own_.writer_guard(writer.writer_guard).close();
-  fail(HALYARD_NO_RESOURCES, "a failed process is stuck in the middle of a write to this heap, and cannot be killed");
+  fail(HALYARD_NO_RESOURCES,
+       "a failed process can still write to this heap, and can be neither cut off nor killed; allow the userfaultfd "
+       "system call, or set HALYARD_PATHS=tcp");
 }
 
 }  // namespace halyard

@@ -21,21 +21,27 @@ class GuardTable {
 
   // The index of the writer's guard, unless that writer has been revoked.
   std::optional<uint32_t> admit(Identity writer, pid_t pid);
+  // Keeps an admitted writer's handle, unless `most` are kept already: each costs a descriptor.
+  void keep_handle(Identity writer, MappingHandle handle, size_t most);
 
   // Returns once `writer`, and every earlier incarnation of its rank, will never store here again. One that is caught
-  // in the middle of a write is killed.
-  void revoke(Identity writer);
-  // The same for everyone, killing nobody: for a process that has been evicted.
-  void revoke_all();
+  // in the middle of a write has its mapping cut off, or failing that is killed. So has one with a plain pointer,
+  // unless its program is known to have `ended`.
+  void revoke(Identity writer, bool ended = false);
+  // The same for everyone, killing nobody: for a process that has been evicted. Plain pointers stay valid, except those
+  // of the process that its error has `named`.
+  void revoke_all(std::optional<Identity> named = {});
 
  private:
   struct Writer {
     uint32_t writer_guard;
     pid_t pid;
     uint64_t start_ticks;  // its start time, which tells it from a later process with the same pid
+    MappingHandle handle;
   };
 
   bool empties_by(const Writer& writer, Time deadline) const;
+  bool gives_up_pointers_by(const Writer& writer, Time deadline) const;
   void make_private();
 
   Segment& own_;

@@ -15,6 +15,8 @@ namespace {
 
 constexpr long kReadWrite = PROT_READ | PROT_WRITE;
 constexpr long kZeros = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+// No other process maps these either, but a private mapping would count in full against ulimit -d.
+constexpr long kManyZeros = MAP_SHARED | MAP_ANONYMOUS | MAP_NORESERVE;
 
 }  // namespace
 
@@ -24,7 +26,7 @@ Fd Segment::make_file(SegmentSizes wanted) {
   const SegmentSizes sizes = SegmentSizes::choose(wanted, kControlBytes, limits);
   Fd file;
   try {
-    file = make_memory_file("halyard-heap", kControlBytes + sizes.total());
+    file = make_memory_file(kFileName, kControlBytes + sizes.total());
     // A trial mapping finds a limit that is too low while halyard_init can still be called again.
     if (limits.address_bytes != UINT64_MAX) const Mapping trial(file, Mapping::Access::kRead, kOwnHeapAlignment);
   } catch (const Error& error) {
@@ -77,19 +79,48 @@ void Segment::on_registered(uint32_t index, ByteView memory) const {
 
 // The kernel swaps the pages safely under a thread that is using them. This bypasses the C library's mmap, which the
 // thread sanitizer would report as a write that races with that thread.
-void Segment::detach() {
-  syscall(SYS_mmap, contents().data(), contents().size(), kReadWrite, kZeros | MAP_FIXED, -1L, 0L);
+bool Segment::detach() {
+  detached_ = true;
+  if (syscall(SYS_mmap, contents().data(), contents().size(), kReadWrite, kManyZeros | MAP_FIXED, -1L, 0L) == -1)
+    return false;
+  madvise(contents().data(), contents().size(), MADV_DONTDUMP);
+  return true;
+}
+
+void Segment::unblock(const MappingHandle& handle) const {
+  handle.unblock(reinterpret_cast<uintptr_t>(contents().data()), contents().size());
+}
+
+// The control part is spared, since the writer's failure detector needs it to end the block.
+bool Segment::cut_off(WriterGuard& guard, const MappingHandle& handle, const Fd& file) const {
+  const uint64_t address = guard.mapped_at() + kControlBytes;
+  if (guard.has_pointer_as_buffer()) return handle.has_exited(address);
+  guard.note_cut_off();
+  const bool is_blocked = handle.cut_off(address, file, kControlBytes, sizes_.total());
+  if (!guard.is_unmapped()) return is_blocked;
+  handle.unblock(address, sizes_.total());
+  return true;
 }
 
 // A thread may have chosen this segment and not yet have entered its guard. The copy keeps what that thread will read.
 void Segment::release(uint32_t own_guard) {
   HALYARD_ASSERT(!writer_guard(own_guard).is_open());
-  auto* copy = static_cast<Control*>(mmap(nullptr, kControlBytes, kReadWrite, kZeros, -1, 0));
+  const auto* guard_end = reinterpret_cast<const std::byte*>(&writer_guard(own_guard) + 1);
+  const size_t kept = round_up(guard_end - start(), getpagesize());
+  if (detached_)
+    syscall(SYS_mmap, start() + kept, kControlBytes - kept, long{PROT_NONE}, kZeros | MAP_FIXED, -1L, 0L);
+  else
+    mapping_.truncate(kept);
+  auto* copy = static_cast<Control*>(mmap(nullptr, kept, kReadWrite, kZeros, -1, 0));
   if (copy == MAP_FAILED) return;
   copy->shared_data_region = control().shared_data_region.load();
   copy->shared_data_offset = control().shared_data_offset.load();
   copy->writer_guards[own_guard].close();
-  syscall(SYS_mremap, copy, kControlBytes, kControlBytes, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_.data());
+  syscall(SYS_mremap, copy, kept, kept, MREMAP_MAYMOVE | MREMAP_FIXED, mapping_.data());
+}
+
+void Segment::discard_heap() const {
+  if (!shared_data_.pages().empty()) madvise(region(Address::kHeap).data(), sizes_.heap, MADV_REMOVE);
 }
 
 ByteSpan Segment::sparse_data() const {
@@ -103,12 +134,13 @@ void Segment::make_private(const Fd& file) {
   shared_data_.make_private(file, !sparse_data().empty());
   for (size_t at = kControlBytes + sizes_.shared_data; at < mapping_.size(); at += thresholds::kPrivateCopyPieceBytes) {
     const size_t bytes = std::min(thresholds::kPrivateCopyPieceBytes, mapping_.size() - at);
-    auto* copy = static_cast<std::byte*>(mmap(nullptr, bytes, kReadWrite, kZeros, -1, 0));
+    auto* copy = static_cast<std::byte*>(mmap(nullptr, bytes, kReadWrite, kManyZeros, -1, 0));
     if (copy == MAP_FAILED) fail_errno("copy the heap");
     std::byte* const piece = mapping_.data() + at;
     for_each_extent(file.get(), at, bytes,
                     [&](size_t offset, size_t length) { std::copy_n(piece + offset, length, copy + offset); });
     if (mremap(copy, bytes, bytes, MREMAP_MAYMOVE | MREMAP_FIXED, piece) == MAP_FAILED) fail_errno("move the heap");
+    madvise(piece, bytes, MADV_DONTDUMP);
   }
 }
 

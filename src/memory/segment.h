@@ -9,6 +9,7 @@
 
 #include "base/handles.h"
 #include "memory/address.h"
+#include "memory/mapping_handle.h"
 #include "memory/regions.h"
 #include "memory/segment_sizes.h"
 #include "memory/shared_data.h"
@@ -20,6 +21,8 @@ namespace halyard {
 // A mapping of that file, by its owner or by a local peer.
 class Segment {
  public:
+  static constexpr const char* kFileName = "halyard-heap";
+
   static constexpr size_t kAlignment = 2 * kMiB;
   static constexpr size_t kOwnHeapAlignment = kGiB;   // the most that an allocation may ask for
   static constexpr uint32_t kWriterGuards = 1 << 17;  // one for each local incarnation that ever writes here
@@ -36,6 +39,9 @@ class Segment {
   explicit Segment(const Fd& file, size_t heap_alignment = kAlignment, const SharedData& shared_data = {});
 
   const std::byte* start() const { return mapping_.data(); }
+  bool contains(const void* pointer) const {
+    return reinterpret_cast<uintptr_t>(pointer) - reinterpret_cast<uintptr_t>(contents().data()) < sizes_.total();
+  }
   void keep_mapped_forever() { mapping_.keep_forever(); }
   WaitQueue& wait_queue() const { return control().wait_queue; }
   WriterGuard& writer_guard(uint32_t index) const { return control().writer_guards[index]; }
@@ -63,12 +69,19 @@ class Segment {
   // is about to write to before it enters its guard, since it may be stopped inside.
   ByteSpan sparse_data() const;
 
-  // For a failed peer's segment: replaces its contents by private zeros, so that no store reaches the peer. The
-  // addresses stay valid, since another thread may be half way through a copy.
-  void detach();
-  // After `detach`: replaces the control part too, which frees the file's pages and can take seconds. This process's
-  // writer guard stays closed.
+  // For a failed peer's segment that a thread may still store into: replaces its contents by zeros, so that no store
+  // reaches the peer. The addresses stay valid for good. Returns false if the kernel refuses.
+  bool detach();
+  // After that: lets the threads go on that the peer has blocked, through this process's `handle`.
+  void unblock(const MappingHandle& handle) const;
+  // For the owner: returns true if the writer with that guard and handle can store into the contents no more.
+  bool cut_off(WriterGuard& guard, const MappingHandle& handle, const Fd& file) const;
+  // For a failed peer's segment, whose contents no thread of the library will touch again: lets go of the file, which
+  // frees its pages and can take seconds. Unless it is detached, the addresses are freed too. A copy of the control
+  // part remains, up to this process's writer guard, which stays closed.
   void release(uint32_t own_guard);
+  // For the owner, once no peer will touch the heap again: frees its pages if the shared data keeps the file alive.
+  void discard_heap() const;
   // For the owner: moves the heap, the arena and the shared data to private memory, out of reach of a writer that
   // cannot be stopped.
   void make_private(const Fd& file);
@@ -88,11 +101,12 @@ class Segment {
     return Regions::fits(part, offset, bytes) ? part.data() + offset : nullptr;
   }
   Control& control() const { return *reinterpret_cast<Control*>(mapping_.data()); }
-  ByteSpan contents() const { return {mapping_.data() + kControlBytes, mapping_.size() - kControlBytes}; }
+  ByteSpan contents() const { return {mapping_.data() + kControlBytes, sizes_.total()}; }
 
   SegmentSizes sizes_;
   Mapping mapping_;
   SharedData shared_data_;
+  bool detached_ = false;
   std::array<ByteSpan, Address::kFirstRegistered> regions_;
 };
 

@@ -11,6 +11,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <cstdlib>
 #include <fstream>
 #include <optional>
 #include <string>
@@ -103,13 +104,58 @@ void copy_anonymous_pages(std::byte* zeros, ByteView from) {
   for (uint64_t seen = *word; !__sync_bool_compare_and_swap(word, seen, seen);) seen = *word;
 }
 
+// The child's copy is followed by a byte for each page, which holds that page's protection.
+size_t bytes_for_child() { return moved.pages.size() + moved.pages.size() / getpagesize(); }
+
+uint8_t* protections_for_child() { return static_cast<uint8_t*>(copy_for_child) + moved.pages.size(); }
+
+// `line` is the start of one from /proc/self/maps, as in "7f10-7f20 rw-s".
+void note_protection(const char* line) {
+  char* rest = nullptr;
+  const auto first = reinterpret_cast<uintptr_t>(moved.pages.data());
+  const uintptr_t begin = std::max<uintptr_t>(std::strtoull(line, &rest, 16), first);
+  const uintptr_t end = std::min<uintptr_t>(std::strtoull(rest + 1, &rest, 16), first + moved.pages.size());
+  const int protection =
+      (rest[1] == 'r' ? PROT_READ : 0) | (rest[2] == 'w' ? PROT_WRITE : 0) | (rest[3] == 'x' ? PROT_EXEC : 0);
+  if (begin < end)
+    std::fill_n(protections_for_child() + (begin - first) / getpagesize(), (end - begin) / getpagesize(), protection);
+}
+
+// The program may have protected some pages since they were moved. Another library's fork handler may be holding the
+// allocator's lock, so this allocates nothing.
+void read_protections() {
+  std::fill_n(protections_for_child(), moved.pages.size() / getpagesize(), PROT_READ | PROT_WRITE);
+  const Fd maps(open("/proc/self/maps", O_RDONLY | O_CLOEXEC));
+  std::array<char, 1024> text{};
+  std::array<char, 48> line{};
+  size_t length = 0;
+  for (ssize_t count = 0; (count = read(maps.get(), text.data(), text.size())) > 0;) {
+    for (const char letter : std::span(text).first(count)) {
+      if (length + 1 < line.size()) line[length++] = letter;
+      if (letter != '\n') continue;
+      note_protection(line.data());
+      length = 0;
+    }
+  }
+}
+
+// Gives each page that the program has protected that protection, and `added` besides.
+void protect_unusual_pages(int added) {
+  const size_t page = getpagesize();
+  for (size_t index = 0; index < moved.pages.size() / page; ++index)
+    if (const int protection = protections_for_child()[index]; protection != (PROT_READ | PROT_WRITE))
+      mprotect(&moved.pages[index * page], page, protection | added);
+}
+
 // Signals are blocked until the fork is over, or a handler could run in the child before it had its variables.
 void before_fork() {
   if (moved.pages.empty()) return;
   signals_before_fork = block_signals();
   copy_for_child =
-      mmap(nullptr, moved.pages.size(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+      mmap(nullptr, bytes_for_child(), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (copy_for_child == MAP_FAILED) return;
+  read_protections();
+  protect_unusual_pages(PROT_READ);
   const auto copy = [](size_t offset, size_t bytes) {
     copy_pages(static_cast<std::byte*>(copy_for_child) + offset, moved.pages.subspan(offset, bytes));
   };
@@ -118,11 +164,12 @@ void before_fork() {
     for_each_extent(moved.file, moved.offset, moved.pages.size(), copy);
   else
     copy(0, moved.pages.size());
+  protect_unusual_pages(PROT_NONE);
 }
 
 void after_fork_in_parent() {
   if (moved.pages.empty()) return;
-  if (copy_for_child != MAP_FAILED) munmap(copy_for_child, moved.pages.size());
+  if (copy_for_child != MAP_FAILED) munmap(copy_for_child, bytes_for_child());
   restore_signals(signals_before_fork);
 }
 
@@ -130,15 +177,18 @@ void after_fork_in_parent() {
 // of the program's variables, so none may run before the copy is in place.
 [[gnu::no_sanitize_address]] void after_fork_in_child() {
   if (moved.pages.empty()) return;
-  put_in_place(copy_for_child, moved.pages);
+  if (put_in_place(copy_for_child, moved.pages)) {
+    protect_unusual_pages(PROT_NONE);
+    munmap(protections_for_child(), bytes_for_child() - moved.pages.size());
+  }
   if (inode_of(moved.file) == moved.inode) close(moved.file);
   moved = {};
   made_private = false;
   restore_signals(signals_before_fork);
 }
 
-// Handlers that are registered first run nearest to the fork, on both sides of it. So the program's own handlers see
-// its variables in place.
+// Handlers that are registered first run nearest to the fork, on both sides of it. The loader starts this library
+// before any other, so every other handler sees the variables in place.
 [[gnu::constructor]] void handle_forks() { pthread_atfork(before_fork, after_fork_in_parent, after_fork_in_child); }
 
 }  // namespace

@@ -36,7 +36,8 @@ constexpr size_t kPrivateCopyPieceBytes = 64 * kMiB;
 
 // Revoking a writer
 
-// A failed writer that is still running gets this long to finish its copy before it is killed. That covers tens of MiB.
+// A failed writer that is still running gets this long to finish its copy before it is cut off. That covers tens of
+// MiB.
 constexpr Duration kTimeToFinishWriting = 10ms;
 // An evicted process kills nobody, and its only other course is to copy its heap, so it waits longer.
 constexpr Duration kTimeForAllToFinishWriting = 100ms;

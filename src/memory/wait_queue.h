@@ -58,7 +58,8 @@ class WaitQueue {
   // Returns true if the doorbell must be rung.
   [[nodiscard]] bool wake_all();
 
-  // Notes that a peer has a raw pointer into this heap, through which stores wake nobody. Returns true the first time.
+  // From now on no sleeper relies on being woken: a peer has a raw pointer into this heap, through which stores wake
+  // nobody, or one that has been revoked may still run. Returns true the first time.
   bool expose() { return !exposed_.exchange(true); }
 
  private:

@@ -40,10 +40,35 @@ class alignas(kCacheLine) WriterGuard {
   // Once this is false for a closed guard, that writer will never store again.
   bool occupied() const { return flag_.load() || count_.load() != 0; }
 
+  // Whether the writer's program has a plain pointer into the segment, through which it stores without entering. As
+  // with `enter`, the pointer may be handed out only if `is_open` holds after this has been set.
+  void note_pointer() { has_pointer_.store(true); }
+  bool has_pointer() const { return has_pointer_.load(); }
+  // The program has given the library such a pointer as the local buffer of an operation that goes as frames. A thread
+  // may then touch the segment with the agent's lock held, where it must never block. Again `is_open` must hold after.
+  void note_pointer_as_buffer() { pointer_is_buffer_.store(true); }
+  bool has_pointer_as_buffer() const { return pointer_is_buffer_.load(); }
+
+  // Where the writer has mapped the segment. It says so before it first enters.
+  void set_mapped_at(const void* address) { mapped_at_.store(reinterpret_cast<uintptr_t>(address)); }
+  uint64_t mapped_at() const { return mapped_at_.load(); }
+  // The owner is about to block the writer's threads: see MappingHandle.
+  void note_cut_off() { cut_off_.store(true); }
+  bool is_cut_off() const { return cut_off_.load(); }
+  // Nothing at those addresses will reach the owner again. The writer says so and then unblocks its threads; the owner
+  // blocks them and then looks at this. So whichever is the later unblocks them.
+  void note_unmapped() { unmapped_.store(true); }
+  bool is_unmapped() const { return unmapped_.load(); }
+
  private:
   std::atomic<bool> flag_;
   std::atomic<uint32_t> count_;
   std::atomic<bool> closed_;
+  std::atomic<bool> has_pointer_;
+  std::atomic<bool> pointer_is_buffer_;
+  std::atomic<bool> cut_off_;
+  std::atomic<bool> unmapped_;
+  std::atomic<uint64_t> mapped_at_;
 };
 
 }  // namespace halyard

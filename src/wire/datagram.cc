@@ -6,7 +6,7 @@
 namespace halyard {
 namespace {
 
-using Counts = std::array<uint16_t, 7>;
+using Counts = std::array<uint16_t, 10>;
 
 constexpr size_t kFixedBytes = sizeof(Datagram::Header) + sizeof(Counts);
 constexpr Duration kLatestStamp = Duration::max() / 4;  // so that no sum of stamps overflows
@@ -21,6 +21,9 @@ void for_each_list(AnyDatagram& datagram, Visit visit) {
   visit(4, datagram.indirect_probes);
   visit(5, datagram.reports);
   visit(6, datagram.fenced);
+  visit(7, datagram.standings);
+  visit(8, datagram.in_touch);
+  visit(9, datagram.informed);
 }
 
 size_t encoded_size(const Datagram& datagram) {
@@ -50,14 +53,19 @@ struct Limits {
   bool allow(const PartitionReport& report) const {
     return allow(report.reporter) && allow(report.target) && report.kind <= PartitionReport::Kind::kWitnesses;
   }
+  bool allow(const Standing& standing) const {
+    return allow(standing.process) && standing.kind <= Standing::Kind::kExpired &&
+           (standing.rival < hosts || standing.rival == Standing::kNoRival);
+  }
   bool allow(const Admission& admission) const {
     return allow(Identity{admission.rank, admission.endpoint.incarnation}) && is_cause(admission.cause) &&
-           admission.endpoint.host < hosts && admission.endpoint.home() < hosts;
+           admission.endpoint.addresses.size() != 0 && admission.endpoint.host < hosts &&
+           admission.endpoint.home() < hosts;
   }
   bool allow(const Datagram::Header& header) const {
     const bool from_launcher = header.kind == Datagram::Kind::kFailureNotice && header.from.rank == kNoRank;
     return header.version == Datagram::Header().version && header.kind <= Datagram::Kind::kJoinReply &&
-           (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) &&
+           (from_launcher || allow(header.from)) && allow(header.to) && allow(header.stamp) && allow(header.echo) &&
            allow(header.alert_until) && allow(header.congested_until) && allow(header.joining_until) &&
            header.log_first <= header.log_next && header.log_next <= header.log_size;
   }
@@ -100,7 +108,9 @@ std::optional<Datagram> Datagram::parse(ByteView bytes, Rank ranks, HostIndex ho
     bytes = bytes.subspan(size);
     valid = std::ranges::all_of(list, [&](const Entry& entry) { return limits.allow(entry); });
   });
-  if (!valid || !bytes.empty() || datagram.header.first_host + datagram.hosts.size() > hosts) return std::nullopt;
+  const size_t ages = std::max(datagram.hosts.size(), datagram.in_touch.size());
+  if (!valid || !bytes.empty() || datagram.header.first_host + ages > hosts) return std::nullopt;
+  if (datagram.header.first_host + 8 * datagram.informed.size() > size_t{hosts} + 7) return std::nullopt;
   if (datagram.header.first_fenced + datagram.fenced.size() > (static_cast<size_t>(ranks) + 7) / 8) return std::nullopt;
   return datagram;
 }

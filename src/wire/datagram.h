@@ -27,6 +27,20 @@ struct Admission {
   Endpoint endpoint;
 };
 
+// What has become of a process since its admission or its verdict. These decide how it counts towards a majority.
+struct Standing {
+  enum class Kind : uint32_t {
+    kVoter,    // a replacement has finished joining, so every process that still acts knows of it
+    kExited,   // a failed process has exited, or has said that it is out
+    kExpired,  // a failed process's lease has run out
+  };
+  static constexpr HostIndex kNoRival = UINT32_MAX;
+
+  Identity process;
+  Kind kind = Kind::kVoter;
+  HostIndex rival = kNoRival;  // the host that a stopped voter has said it was evicted for; see View::tie_breaker
+};
+
 // An age counts ticks of the job's clock back from the datagram's stamp. A tick is 1/64 of the failure timeout.
 using Age = uint8_t;
 constexpr Age kOldest = UINT8_MAX;  // or older, or never
@@ -68,19 +82,23 @@ struct Datagram {
   enum Flag : uint8_t {
     kAnswerMe = 1,     // the sender wants a sign of life at once
     kWantsGossip = 2,  // the sender wants to gossip, so the receiver should send it heartbeats too
-    kNoQuorum = 4,     // the sender has excluded itself because it cannot reach a majority
+    kNoQuorum = 4,     // the sender is out, and has lost its majority or has had no majority for a verdict of its own
+    kReleased = 8,     // the sender has gone on to a group without the receiver, and keeps no connection to it
+    kOverdue = 16,     // the receiver has owed the sender an acknowledgement of data for the whole failure timeout
+    kConfirmed = 32,   // every verdict that the sender knows has been confirmed
   };
 
   struct Header {
-    uint8_t version = 3;
+    uint8_t version = 5;
     Kind kind = Kind::kHeartbeat;
     uint8_t flags = 0;
     uint8_t depth = 0;        // every process fewer than this many hops from the sender has started, and has its view
-    uint32_t first_host = 0;  // the host that `hosts` starts with
+    uint32_t first_host = 0;  // the host that `hosts`, `in_touch` and `informed` start with
     Identity from;            // a launcher has no rank
     Identity to;
     uint64_t token = 0;          // from the sender's endpoint
     Duration stamp{};            // the job's clock when this was sent; it only rises, so it exposes a replay
+    Duration echo{};             // the latest stamp that the sender has read from the receiver, or zero
     Duration alert_until{};      // on the job's clock: heartbeats carry the heartbeat vector until then
     Duration congested_until{};  // on the job's clock: some process has found a congested link
     Duration joining_until{};    // on the job's clock: a joiner is waiting, so heartbeats carry `fenced`
@@ -101,6 +119,9 @@ struct Datagram {
   std::vector<IndirectProbe> indirect_probes;
   std::vector<PartitionReport> reports;
   std::vector<uint8_t> fenced;  // a bit for each rank that has acted on every update in the view in `digest`
+  std::vector<Standing> standings;
+  std::vector<Age> in_touch;      // as `hosts`, but only by routes that worked both ways
+  std::vector<uint8_t> informed;  // a bit for each host that has every verdict that the sender has yet to confirm
 
   bool has(Flag flag) const { return header.flags & flag; }
   // How many more bytes of entries fit.
@@ -115,7 +136,8 @@ struct Datagram {
 // The last of `datagrams` if it has `bytes` of room, or else a new copy of `blank`.
 Datagram& with_room(std::vector<Datagram>& datagrams, const Datagram& blank, size_t bytes);
 
-static_assert(sizeof(Datagram::Header) == 96 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
-              sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12);
+static_assert(sizeof(Datagram::Header) == 104 && sizeof(Verdict) == 12 && sizeof(Admission) == 72 &&
+              sizeof(EpochBroadcast) == 24 && sizeof(IndirectProbe) == 8 && sizeof(PartitionReport) == 12 &&
+              sizeof(Standing) == 16);
 
 }  // namespace halyard

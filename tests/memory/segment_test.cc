@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "agent/local_peer.h"
 #include "memory/guard_table.h"
 
 namespace halyard {
@@ -101,6 +102,13 @@ TEST_F(SharedSegment, IsMadePrivateWithItsContentsByAnOwnerThatMayNotKill) {
   waitpid(writer, nullptr, 0);
 }
 
+TEST_F(SharedSegment, TakesNoStoreThroughAPointerOfTheProcessThatAnEvictedOwnerNames) {
+  theirs.writer_guard(*guard_table.admit({1, 0}, getpid())).note_pointer();
+  guard_table.revoke_all(Identity{1, 0});
+  first_byte(theirs) = std::byte{1};
+  EXPECT_EQ(first_byte(own), std::byte{0});
+}
+
 TEST_F(SharedSegment, CannotBeShrunkByASharer) { EXPECT_NE(ftruncate(file.get(), 0), 0); }
 
 TEST_F(SharedSegment, ShowsAWriterWhatASleeperWaitsForAndWakesItOnce) {
@@ -126,6 +134,32 @@ TEST_F(SharedSegment, OnceExposedMakesTimedSleepsThatGrowWithTheWait) {
   EXPECT_EQ(rest.sleep_limit(10ms), 500us);
   EXPECT_EQ(rest.sleep_limit(320ms), 10ms);
   EXPECT_EQ(rest.sleep_limit(1h), 50ms);
+}
+
+// The writer could mark a later sleeper as woken, and die before it has woken it.
+TEST_F(SharedSegment, MakesTimedSleepsOnceARevokedWriterMayStillRun) {
+  const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kOnFutex);
+  guard_table.admit({1, 0}, getpid());
+  guard_table.admit({2, 0}, getpid());
+  guard_table.revoke({1, 0}, true);
+  EXPECT_FALSE(rest.sleep_limit(0s));
+  guard_table.revoke({2, 0}, false);
+  EXPECT_TRUE(rest.sleep_limit(0s));
+}
+
+// No verdict would follow to wake a sleeper that it had marked, if it died before the system call.
+TEST_F(SharedSegment, HasNoSleeperMarkedAsWokenByARevokedWriter) {
+  const MappingHandle handle;
+  const Doorbell doorbell(Secret("secret"), getpid());
+  const auto is_left_asleep_by = [&](const LocalPeer& writer) {
+    const WaitQueue::Entry rest(own.wait_queue(), {}, SleepState::kPolling);
+    writer.wake(doorbell, true);
+    return own.wait_queue().wake([](const WakeCondition&) { return true; });
+  };
+  const LocalPeer writer({0, 0}, file, *guard_table.admit({1, 0}, getpid()), getpid(), handle);
+  EXPECT_FALSE(is_left_asleep_by(writer));
+  guard_table.revoke({1, 0}, false);
+  EXPECT_TRUE(is_left_asleep_by(writer));
 }
 
 TEST_F(SharedSegment, DoesNotLetAThreadSleepThroughAWakeUpThatCameJustBefore) {
