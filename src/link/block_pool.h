@@ -4,7 +4,7 @@
 
 #include <array>
 #include <bit>
-#include <vector>
+#include <utility>
 
 #include "base/pooled_buffer.h"
 #include "link/thresholds.h"
@@ -17,30 +17,34 @@ class BlockPool final : private BufferPoolOwner {
   BlockPool() = default;
   BlockPool(const BlockPool&) = delete;
   ~BlockPool() {
-    for (const auto& blocks : free_)
-      for (std::byte* block : blocks) operator delete(block, kAlignment);
+    for (FreeBlock* block : free_)
+      while (block) operator delete(std::exchange(block, block->next), kAlignment);
   }
 
   PooledBuffer take(size_t bytes) {
     const size_t size = std::bit_ceil(std::max(bytes, kCacheLine));
-    auto& blocks = free_[std::countr_zero(size)];
-    if (blocks.empty()) return {static_cast<std::byte*>(operator new(size, kAlignment)), {this, size}};
-    PooledBuffer block(blocks.back(), {this, size});
-    blocks.pop_back();
+    FreeBlock*& first = free_[std::countr_zero(size)];
+    if (!first) return {static_cast<std::byte*>(operator new(size, kAlignment)), {this, size}};
     kept_bytes_ -= size;
-    return block;
+    return {reinterpret_cast<std::byte*>(std::exchange(first, first->next)), {this, size}};
   }
 
  private:
   static constexpr std::align_val_t kAlignment{kCacheLine};
 
+  // The lists are kept in the blocks themselves, since a destructor that gives one back cannot fail.
+  struct FreeBlock {
+    FreeBlock* next;
+  };
+
   void give_back(std::byte* block, size_t size) override {
     if (kept_bytes_ >= kMaxPooledBytes) return operator delete(block, kAlignment);
-    free_[std::countr_zero(size)].push_back(block);
+    FreeBlock*& first = free_[std::countr_zero(size)];
+    first = new (block) FreeBlock{first};
     kept_bytes_ += size;
   }
 
-  std::array<std::vector<std::byte*>, std::bit_width(kMaxPayload)> free_;
+  std::array<FreeBlock*, std::bit_width(kMaxPayload)> free_{};
   size_t kept_bytes_ = 0;
 };
 

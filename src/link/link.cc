@@ -41,9 +41,11 @@ bool Link::detach(StreamId stream, OperationId end, SourceCopies& copies, Functi
   Stream* own = send_queue_.find(stream);
   if (!own) return true;
   if (!send_queue_.copy_sources(*own, end, copies)) return false;
-  for (QueuedOperation& operation : own->queue)
-    if (operation.operation_id < end && operation.owner_thread && !std::exchange(operation.cancelled, true))
-      on_cancelled(operation.owner_thread);
+  for (QueuedOperation& operation : own->queue) {
+    if (operation.operation_id >= end || !operation.owner_thread || operation.cancelled) continue;
+    on_cancelled(operation.owner_thread);  // first, so that if it throws, the reply still comes
+    operation.cancelled = true;
+  }
   requests_.cancel(*own, end, [&](Token token, OwnerThread owner_thread) {
     on_cancelled(owner_thread);
     receiver_.discard_reply(token);
@@ -107,7 +109,9 @@ bool Link::transmit(Fragment& fragment, Time now) {
   if (room == 1) header.flags |= Header::kAckNow;
   // Only a path that carries a fragment has a loss timer. So if nothing is in flight, even a backlogged path gets this
   // fragment; otherwise a backlog that never drained would go unnoticed.
-  auto path = selector_.pick(transport_, header.length <= kSmallPayloadBytes || window_.none_sent());
+  // So does the oldest fragment, or small ones could keep up the backlog until a whole window of them had passed it.
+  const bool is_overtaken = fragment.transmissions == 0 && header.sequence == window_.begin();
+  auto path = selector_.pick(transport_, header.length <= kSmallPayloadBytes || window_.none_sent() || is_overtaken);
   if (!path) return false;
   if (std::exchange(fragment.use_second_path, false)) path = selector_.second_best(transport_, *path).value_or(*path);
 

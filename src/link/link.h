@@ -50,7 +50,8 @@ class Link final : private Receiver::Replies {
   bool in_flight() const { return !window_.empty(); }
   Sequence oldest() const { return window_.begin(); }  // the oldest fragment in flight
   bool backlogged() const { return window_.due() != 0 || send_queue_.has_queue(); }
-  bool unfinished() const { return in_flight() || !requests_.empty(); }
+  // The window can be empty while operations are queued: from an acknowledgement until the next `service`.
+  bool unfinished() const { return in_flight() || !requests_.empty() || send_queue_.has_queue(); }
   const SendQueue& send_queue() const { return send_queue_; }
   const PathSelector& paths() const { return selector_; }
   const LossRecovery& recovery() const { return recovery_; }

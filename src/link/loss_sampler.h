@@ -4,11 +4,14 @@
 #include <utility>
 
 #include "base/path_stats.h"
+#include "link/thresholds.h"
 
 namespace halyard {
 
 // On a network that only queues or stalls, TCP still retransmits, and the peer then reports a duplicate (a DSACK). So a
 // retransmission counts as a loss only if a later sample finds that the path has moved on and no report has come.
+// When packets overtake each other, the kernel counts only most of those reports, so what is left then shows loss only
+// if it is more than half of the retransmissions, by a wide margin.
 class LossSampler {
  public:
   struct Counts {
@@ -23,6 +26,15 @@ class LossSampler {
     const uint32_t fresh = stats.retransmissions - std::exchange(retransmissions_, stats.retransmissions);
     const uint32_t duplicates = stats.duplicates - std::exchange(duplicates_, stats.duplicates);
     const bool moved = std::exchange(bytes_acked_, stats.bytes_acked) != stats.bytes_acked;
+    if (std::exchange(reorderings_, stats.reorderings) != stats.reorderings) {
+      const uint64_t explained = 2 * uint64_t{duplicates};
+      const uint64_t excess = doubtful_ - std::min(doubtful_, explained);
+      const uint64_t lost = moved && excess >= kLeastLossesDespiteReordering ? excess : 0;
+      doubtful_ += std::exchange(unconfirmed_, 0) + fresh;
+      doubtful_ -= std::min(doubtful_, explained + lost);
+      return {packets, lost};
+    }
+    doubtful_ -= std::min<uint64_t>(doubtful_, 2 * uint64_t{duplicates});
 
     const uint64_t lost = moved ? unconfirmed_ - std::min<uint64_t>(unconfirmed_, duplicates) : 0;
     unconfirmed_ += fresh;
@@ -34,8 +46,10 @@ class LossSampler {
   uint32_t packets_ = 0;
   uint32_t retransmissions_ = 0;
   uint32_t duplicates_ = 0;
+  uint32_t reorderings_ = 0;
   uint64_t bytes_acked_ = 0;
   uint64_t unconfirmed_ = 0;  // retransmissions that may yet be reported as duplicates
+  uint64_t doubtful_ = 0;     // those that came with reordering, less two for each report
 };
 
 }  // namespace halyard

@@ -49,10 +49,17 @@ class Requests {
   void cancel(const Stream& stream, OperationId end, FunctionRef<void(Token, OwnerThread)> visit) {
     for (size_t token = 0; token < slots_.size(); ++token) {
       Request& request = slots_[token];
-      if (request.stream == &stream && request.operation_id < end && request.owner_thread &&
-          !std::exchange(request.cancelled, true))
-        visit(token, request.owner_thread);
+      if (request.stream != &stream || request.operation_id >= end || !request.owner_thread || request.cancelled)
+        continue;
+      visit(token, request.owner_thread);  // first, so that if it throws, the reply still comes
+      request.cancelled = true;
     }
+  }
+
+  // Visits the thread that made each of the stream's non-blocking requests, unless that has been cancelled.
+  void for_each_owner(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const {
+    for (const Request& request : slots_)
+      if (request.stream == &stream && request.owner_thread && !request.cancelled) visit(request.owner_thread);
   }
 
   void close(Token token) {

@@ -76,6 +76,22 @@ void SendQueue::refill(Offer offer) {
   }
 }
 
+// Room is freed a little at a time, and lesser operations would take all of it. So the first head of a queue that finds
+// too little has the next claim to it.
+bool SendQueue::claim_room(const Stream& stream, const Operation& operation, const Header& fragment) {
+  const auto claim = [&](const Stream*& waiting, bool fits) {
+    const bool is_head = !stream.queue.empty() && &stream.queue.front() == &operation;
+    if (waiting && (waiting != &stream || !is_head)) return false;
+    waiting = !fits && is_head ? &stream : nullptr;
+    return fits;
+  };
+  if (fragment.length > kSmallPayloadBytes) return claim(waiting_for_window_, window_.has_room(fragment.length, false));
+  if (waiting_for_window_ && fragment.length != 0 && window_.small_bytes() + fragment.length > kSmallShareBytes)
+    return false;
+  if (!window_.has_room(fragment.length, true)) return false;
+  return !fragment.is_request() || claim(waiting_for_requests_, requests_.has_room(operation.destination.size()));
+}
+
 // A write that needs several fragments sends its data without the signal, and then the signal in an empty fragment that
 // is fenced behind the data. A halved write has the signal on its second half, which is fenced behind the first.
 SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, Offer offer) {
@@ -87,11 +103,9 @@ SendQueue::Step SendQueue::admit_fragment(Stream& stream, Operation& operation, 
   header.length = operation.source.size() > most ? most - header.address % 8  // so as to split no word
                                                  : operation.source.size();
   const bool last = header.length == operation.source.size() && !(data_only && header.width != 0);
-  if (!window_.has_room(header.length, header.length <= kSmallPayloadBytes)) return Step::kNoRoom;
-  if (header.is_request()) {
-    if (!requests_.has_room(operation.destination.size())) return Step::kNoRoom;
-    header.token = requests_.open(operation, stream);
-  }
+  if (!claim_room(stream, operation, header)) return Step::kNoRoom;
+  if (header.is_request()) header.token = requests_.open(operation, stream);
+
   if (data_only) header.width = 0;
   if (!last) header.flags &= ~Header::kAckNow;
 
@@ -153,6 +167,12 @@ bool SendQueue::complete_before(StreamId id, OperationId end) const {
       return false;
   }
   return !requests_.awaits(*own, 0, end);
+}
+
+void SendQueue::for_each_requester(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const {
+  for (const QueuedOperation& operation : stream.queue)
+    if (operation.owner_thread && !operation.cancelled) visit(operation.owner_thread);
+  requests_.for_each_owner(stream, visit);
 }
 
 bool SendQueue::copy_sources(Stream& stream, OperationId end, SourceCopies& copies) {

@@ -40,6 +40,8 @@ class SendQueue {
   bool answered(StreamId id, OperationId operation_id) const;
   // Whether every operation of the stream before `end` is complete.
   bool complete_before(StreamId id, OperationId end) const;
+  // Visits the thread that made each of the stream's non-blocking requests whose reply is still wanted.
+  void for_each_requester(const Stream& stream, FunctionRef<void(OwnerThread)> visit) const;
   // Copies the borrowed sources of the stream's operations before `end`, so that their caller can have them back. It
   // copies one slice in each call, and returns false until it has finished.
   bool copy_sources(Stream& stream, OperationId end, SourceCopies& copies);
@@ -48,6 +50,7 @@ class SendQueue {
   enum class Step { kNoRoom, kMore, kDone };
 
   Stream& stream(StreamId id);
+  bool claim_room(const Stream& stream, const Operation& operation, const Header& fragment);
   Step admit_fragment(Stream& stream, Operation& operation, Offer offer);
   void copy_payload(Fragment& fragment);
 
@@ -57,6 +60,8 @@ class SendQueue {
   Transport& transport_;
   std::vector<std::unique_ptr<Stream>> streams_;
   size_t next_stream_ = 0;
+  const Stream* waiting_for_window_ = nullptr;
+  const Stream* waiting_for_requests_ = nullptr;
   size_t queued_ = 0;
   bool paused_ = false;
   OperationId next_operation_id_ = 0;

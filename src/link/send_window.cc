@@ -21,6 +21,7 @@ Fragment& SendWindow::push(const Header& header, Stream& stream, OperationId ope
   fragment.stream = &stream;
   change(fragment, State::kDue);
   bytes_ += header.length;
+  if (header.length <= kSmallPayloadBytes) small_bytes_ += header.length;
   ++stream.unfinished;
   return fragment;
 }
@@ -82,6 +83,7 @@ void SendWindow::finish(Fragment& fragment) {
   HALYARD_ASSERT(fragment.stream->unfinished != 0 && bytes_ >= fragment.header.length);
   change(fragment, State::kApplied);
   bytes_ -= fragment.header.length;
+  if (fragment.header.length <= kSmallPayloadBytes) small_bytes_ -= fragment.header.length;
   --fragment.stream->unfinished;
   fragment.copy.reset();
 }

@@ -48,13 +48,15 @@ class SendWindow {
 
   // Large fragments leave some room free, so that a small put can pass a long one.
   bool has_room(size_t length, bool small) const {
-    return end_ - begin_ < kWindowFragments && bytes_ + length <= (small ? kWindowBytes : kWindowBytes / 4 * 3);
+    return end_ - begin_ < kWindowFragments && bytes_ + length <= kWindowBytes &&
+           (small || bytes_ - small_bytes_ + length <= kWindowBytes - kSmallShareBytes);
   }
   // Appends a fragment that is due to be sent, gives it the next sequence number, and counts it as unfinished in its
   // stream.
   Fragment& push(const Header& header, Stream& stream, OperationId operation_id);
 
   size_t bytes() const { return bytes_; }
+  size_t small_bytes() const { return small_bytes_; }
   size_t due() const { return due_; }
   size_t sent_on(PathId path) const { return sent_on_[path]; }
   size_t sent() const { return std::accumulate(sent_on_.begin(), sent_on_.end(), size_t{0}); }
@@ -74,8 +76,9 @@ class SendWindow {
   std::vector<Fragment> ring_;  // a power of two, grown on demand
   Sequence begin_;
   Sequence end_;
-  size_t bytes_ = 0;  // of payload that is not known to be applied
-  size_t due_ = 0;    // fragments in state kDue
+  size_t bytes_ = 0;        // of payload that is not known to be applied
+  size_t small_bytes_ = 0;  // the part of that in small fragments
+  size_t due_ = 0;          // fragments in state kDue
   std::array<size_t, kMaxPaths> sent_on_{};
 };
 

@@ -58,6 +58,9 @@ constexpr Duration kLossMemory = 1500ms;
 constexpr Duration kLossDecayPeriod = 10ms;
 // Fewer recent packets count as this many, so that one early loss does not look like a high rate.
 constexpr double kMinLossSamplePackets = 500;
+// On a path that reorders packets, so many retransmissions must stay unexplained to count as losses. Reordering alone
+// left 3 of 83.
+constexpr uint64_t kLeastLossesDespiteReordering = 32;
 // A lower rate counts as none, because early probes would then cost more than the losses do.
 constexpr double kNegligibleLossRate = 1.0 / 8192;
 // From here until the rate is negligible again, loss is heavy, and sockets are tuned for it. Below it the usual
@@ -86,6 +89,8 @@ constexpr size_t kRestartFlightFragments = 32;
 
 // Larger payloads are bulk: they wait for a path with no backlog, and keep their order in the stream.
 constexpr size_t kSmallPayloadBytes = 4 * kKiB;
+// Bulk leaves this much of the window to small payloads, and they take no more while bulk is waiting.
+constexpr size_t kSmallShareBytes = 1 * kMiB;
 // The most that one service admits from the queues. Meanwhile the process reads nothing, and its waits cannot end.
 constexpr size_t kMaxBytesPerRefill = 512 * kKiB;
 // Free buffers that are kept for reuse: four send windows, which the copies of a halo exchange never exceed.

@@ -1,8 +1,13 @@
 #include "path/connection_manager.h"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <cerrno>
 
+#include "base/limits.h"
 #include "path/tcp_info.h"
+#include "path/unproven.h"
 
 namespace halyard {
 
@@ -10,6 +15,14 @@ ConnectionManager::ConnectionManager(const Setup& setup, Listeners& listeners, P
                                      Client& client)
     : setup_(setup), listeners_(listeners), poller_(poller), counters_(counters), client_(client) {
   listen(true);
+}
+
+ConnectionManager::~ConnectionManager() {
+  for (auto& [descriptor, pending] : pending_) pending.close();
+}
+
+void ConnectionManager::PendingConnection::close() {
+  if (socket && !tcp && !handshake.proven()) close_unproven(std::move(socket));
 }
 
 void ConnectionManager::start_connect(Fd socket, bool tcp, Identity to, Purpose purpose, uint16_t ordinal) {
@@ -50,13 +63,23 @@ void ConnectionManager::on_ready(int descriptor, uint32_t /*events*/) {
 void ConnectionManager::accept_from(const Fd& listener) {
   for (int count = 0; count < kMaxAcceptsPerPoll; ++count) {
     if (!make_room_for_incoming()) return listen(false);
-    Fd socket(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    const auto accept = [&] { return Fd(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)); };
+    Fd socket = accept();
     if (!socket && (errno == EMFILE || errno == ENFILE)) {
-      listen(false);  // first, since the client may throw
-      return client_.on_out_of_descriptors();
+      if (drop_silent_caller()) continue;
+      if (&listener == &listeners_.tcp) {  // a local caller needs more descriptors than its socket
+        const BorrowedDescriptors borrowed;
+        if (!(socket = accept()) && errno == EAGAIN) return;
+      }
+      if (!socket) {
+        listen(false);  // first, since the client may throw
+        return client_.on_out_of_descriptors();
+      }
     }
     if (!socket) return;
     const int descriptor = socket.get();
+    // The kernel gives out the lowest free number, so a high one means that few are left.
+    few_descriptors_ = descriptor + setup_.max_pending >= static_cast<size_t>(sysconf(_SC_OPEN_MAX));
     add({std::move(socket), &listener == &listeners_.tcp, false, now(), HandshakePump(Handshake(setup_.secret))});
     advance(pending_.find(descriptor));
   }
@@ -65,18 +88,30 @@ void ConnectionManager::accept_from(const Fd& listener) {
 // When too many handshakes are pending, the oldest that has sent no hello is dropped. A member of the job sends its
 // hello at once, so a flood of silent connections displaces only its own.
 bool ConnectionManager::make_room_for_incoming() {
-  if (pending_.size() - outgoing_ < setup_.max_pending) return true;
-  const auto priority = [](const PendingConnection& pending) {
-    return std::tuple(pending.outgoing, pending.handshake.state() != Handshake::State::kWantsHello, pending.began);
-  };
-  const auto least = std::min_element(pending_.begin(), pending_.end(), [&](const auto& a, const auto& b) {
-    return priority(a.second) < priority(b.second);
-  });
-  const PendingConnection& pending = least->second;
-  if (pending.handshake.state() != Handshake::State::kWantsHello && now() - pending.began < kHandshakeGracePeriod)
-    return false;
-  end(least, Outcome::kFailed);
+  const size_t most = few_descriptors_ ? std::min(setup_.max_pending, kMaxPendingWhenShort) : setup_.max_pending;
+  while (pending_.size() - outgoing_ >= most) {
+    if (drop_silent_caller()) continue;
+    const auto oldest = oldest_incoming();
+    if (oldest == pending_.end() || now() - oldest->second.began < kHandshakeGracePeriod) return false;
+    end(oldest, Outcome::kFailed);
+  }
   return true;
+}
+
+bool ConnectionManager::drop_silent_caller() {
+  const auto oldest = oldest_incoming();
+  if (oldest == pending_.end() || oldest->second.handshake.state() != Handshake::State::kWantsHello) return false;
+  end(oldest, Outcome::kFailed);
+  return true;
+}
+
+// Those that have sent no hello come first.
+ConnectionManager::PendingConnections::iterator ConnectionManager::oldest_incoming() {
+  const auto least = std::ranges::min_element(pending_, {}, [](const auto& entry) {
+    const PendingConnection& pending = entry.second;
+    return std::tuple(pending.outgoing, pending.handshake.state() != Handshake::State::kWantsHello, pending.began);
+  });
+  return least == pending_.end() || least->second.outgoing ? pending_.end() : least;
 }
 
 void ConnectionManager::listen(bool on) {
@@ -87,6 +122,8 @@ void ConnectionManager::listen(bool on) {
 }
 
 void ConnectionManager::add(PendingConnection pending) {
+  // Otherwise a read discards an out-of-band byte, with a descriptor that receive_only_bytes was not shown.
+  if (!pending.tcp) set_option(pending.socket, SOL_SOCKET, SO_OOBINLINE, 1);
   poller_.watch(pending.socket, pending.outgoing ? EPOLLOUT : EPOLLIN, *this);
   outgoing_ += pending.outgoing;
   due_ = std::min(due_, pending.began + kHandshakeTimeout);
@@ -116,27 +153,46 @@ ConnectionManager::Outcome ConnectionManager::conclude(PendingConnection& pendin
     return Outcome::kDone;
   }
   if (hello.purpose != Purpose::kAttach || pending.tcp) return Outcome::kFailed;
+  return pending.outgoing ? take_heap(pending) : grant_heap(pending);
+}
 
-  if (!pending.outgoing) {
-    const auto writer_guard = client_.on_attach(hello.from, peer_pid(pending.socket));
+// A writer that has no mapping handle just hangs up.
+ConnectionManager::Outcome ConnectionManager::grant_heap(PendingConnection& pending) {
+  const Identity writer = pending.handshake.hello().from;
+  if (!std::exchange(pending.granted, true)) {
+    const auto writer_guard = client_.on_attach(writer, peer_pid(pending.socket));
     return writer_guard && send_with_descriptor(pending.socket, bytes_of(*writer_guard), setup_.heap)
-               ? Outcome::kDone
+               ? Outcome::kPending
                : Outcome::kFailed;
   }
+  uint32_t writer_guard = 0;
+  Fd handle;
+  if (receive_with_descriptor(pending.socket, writable_bytes_of(writer_guard), handle) < 0 && would_block())
+    return Outcome::kPending;
+  if (handle) client_.on_mapping_handle(writer, std::move(handle));
+  return Outcome::kDone;
+}
+
+ConnectionManager::Outcome ConnectionManager::take_heap(PendingConnection& pending) {
   uint32_t writer_guard = 0;
   Fd heap;
   const ssize_t count = receive_with_descriptor(pending.socket, writable_bytes_of(writer_guard), heap);
   if (count < 0 && would_block()) return Outcome::kPending;
   if (count == sizeof writer_guard && !heap) client_.on_out_of_descriptors();
   if (count != sizeof writer_guard || !heap) return Outcome::kFailed;
-  client_.on_granted(hello.to, heap, writer_guard);
+  if (setup_.mapping_handle) send_with_descriptor(pending.socket, bytes_of(writer_guard), setup_.mapping_handle);
+  client_.on_granted(pending.handshake.hello().to, heap, writer_guard);
   return Outcome::kDone;
 }
 
 ConnectionManager::PendingConnections::iterator ConnectionManager::end(PendingConnections::iterator at,
                                                                        Outcome outcome) {
-  const PendingConnection& pending = at->second;
-  if (pending.socket) poller_.forget(pending.socket);
+  PendingConnection& pending = at->second;
+  if (pending.socket) {
+    poller_.forget(pending.socket);
+    shutdown(pending.socket.get(), SHUT_RDWR);  // a child that the program has forked may hold it open
+  }
+  pending.close();
   outgoing_ -= pending.outgoing;
   if (outcome == Outcome::kFailed)
     pending.outgoing ? client_.on_connect_failed(pending.handshake.hello()) : counters_.rejected.add();

@@ -21,6 +21,8 @@ class ConnectionManager final : private Poller::Handler {
     virtual void on_path(const Hello& hello, Fd& socket, bool tcp) = 0;
     // An authenticated process on this host asks to map our heap. Returns its writer guard, or nothing to refuse.
     virtual std::optional<uint32_t> on_attach(Identity writer, pid_t pid) = 0;
+    // That process has taken the heap, and sent its MappingHandle in return.
+    virtual void on_mapping_handle(Identity writer, Fd handle) = 0;
     // The answer to our own request for a heap.
     virtual void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) = 0;
     virtual void on_connect_failed(const Hello& hello) = 0;
@@ -36,10 +38,12 @@ class ConnectionManager final : private Poller::Handler {
     JobId job;
     Identity self;
     const Fd& heap;
-    size_t max_pending;  // in each direction
+    const Fd& mapping_handle;  // may be empty
+    size_t max_pending;        // in each direction
   };
 
   ConnectionManager(const Setup& setup, Listeners& listeners, Poller& poller, Counters& counters, Client& client);
+  ~ConnectionManager();
 
   bool can_connect() const { return outgoing_ < setup_.max_pending; }
   // Takes over a socket that is connecting. The client is told the outcome, unless `cancel_connects` comes first.
@@ -48,6 +52,9 @@ class ConnectionManager final : private Poller::Handler {
   // Visits the target of each outgoing connection that began before `before`, has connected, and whose handshake TCP is
   // now retransmitting.
   void for_each_timing_out(Time before, FunctionRef<void(Rank)> visit) const;
+
+  // Frees the descriptor of an incoming connection that has sent no hello, if there is one. Paths come before those.
+  bool drop_silent_caller();
 
   Time due() const { return due_; }
   void on_timer(Time now);
@@ -59,6 +66,9 @@ class ConnectionManager final : private Poller::Handler {
     bool outgoing;
     Time began;
     HandshakePump handshake;
+    bool granted = false;  // the heap has been sent
+
+    void close();
   };
   using PendingConnections = std::map<int, PendingConnection>;
   enum class Outcome { kPending, kDone, kFailed };
@@ -66,11 +76,14 @@ class ConnectionManager final : private Poller::Handler {
   void on_ready(int descriptor, uint32_t events) override;
   void accept_from(const Fd& listener);
   bool make_room_for_incoming();
+  PendingConnections::iterator oldest_incoming();
   void listen(bool on);
   void add(PendingConnection pending);
   void advance(PendingConnections::iterator at);
   Outcome shake_hands(PendingConnection& pending);
   Outcome conclude(PendingConnection& pending);
+  Outcome grant_heap(PendingConnection& pending);
+  Outcome take_heap(PendingConnection& pending);
   PendingConnections::iterator end(PendingConnections::iterator at, Outcome outcome);
 
   Setup setup_;
@@ -81,6 +94,7 @@ class ConnectionManager final : private Poller::Handler {
   PendingConnections pending_;
   size_t outgoing_ = 0;
   bool listening_ = false;
+  bool few_descriptors_ = false;
   Time due_ = kNever;
 };
 

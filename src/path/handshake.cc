@@ -1,18 +1,35 @@
 #include "path/handshake.h"
 
+#include <algorithm>
+
 namespace halyard {
 namespace {
 
 constexpr std::string_view kOpening = "handshake: opening";
 constexpr std::string_view kAcceptor = "handshake: acceptor";
 constexpr std::string_view kCaller = "handshake: caller";
+constexpr std::string_view kBinding = "handshake: binding";
+constexpr std::string_view kMessage = "handshake: message";
 
 }  // namespace
+
+Proof MessageProofs::prove_next(ByteView message) {
+  const uint64_t number = count_++;
+  return secret_->prove(kMessage, {binding_, bytes_of(number), message});
+}
+
+bool MessageProofs::verify_next(ByteView message, ByteView proof) {
+  Proof given;
+  if (proof.size() != given.size()) return false;
+  std::ranges::copy(proof, given.begin());
+  const uint64_t number = count_++;
+  return secret_->verify(given, kMessage, {binding_, bytes_of(number), message});
+}
 
 Handshake::Handshake(const Secret& secret) : secret_(&secret), state_(State::kWantsHello) {}
 
 Handshake::Handshake(const Secret& secret, const Hello& hello)
-    : secret_(&secret), state_(State::kWantsChallenge), opening_{.hello = hello} {
+    : secret_(&secret), is_caller_(true), state_(State::kWantsChallenge), opening_{.hello = hello} {
   fill_random(opening_.hello.nonce);
   opening_.proof = secret.prove(kOpening, {bytes_of(opening_.hello)});
 }
@@ -59,6 +76,10 @@ ByteView Handshake::answer_challenge() {
   proof_ = secret_->prove(kCaller, {bytes_of(hello()), challenge_.nonce});
   state_ = State::kProven;
   return proof_;
+}
+
+MessageProofs Handshake::proofs_from(bool caller) const {
+  return {*secret_, secret_->prove(kBinding, {bytes_of(hello()), challenge_.nonce, bytes_of(caller)})};
 }
 
 }  // namespace halyard

@@ -21,13 +21,14 @@ enum class Purpose : uint8_t {
   kAttach,      // to be handed the other's heap
   kRendezvous,  // between launchers
   kStatus,      // from a tool to a launcher
+  kAbort,       // from a rank to another host's launcher: see bootstrap/abort_notice.h
 };
 
 using Nonce = std::array<std::byte, 16>;
 
 struct Hello {
   static constexpr uint32_t kMagic = 0x44594c48;  // "HLYD"
-  static constexpr uint8_t kVersion = 2;
+  static constexpr uint8_t kVersion = 3;
 
   uint32_t magic = kMagic;
   uint8_t version = kVersion;
@@ -39,6 +40,21 @@ struct Hello {
   Nonce nonce{};  // filled in by the handshake
 };
 static_assert(sizeof(Hello) == 48);
+
+// Binds the messages that go one way on a connection to its handshake. Each is followed by a proof over the handshake,
+// the direction, its number and its bytes, so whoever passes them on can neither change, repeat nor leave out any.
+class MessageProofs {
+ public:
+  MessageProofs(const Secret& secret, const Proof& binding) : secret_(&secret), binding_(binding) {}
+
+  Proof prove_next(ByteView message);
+  bool verify_next(ByteView message, ByteView proof);
+
+ private:
+  const Secret* secret_;
+  Proof binding_;  // never sent
+  uint64_t count_ = 0;
+};
 
 // Feed it exactly the bytes that it wants, and send whatever it answers.
 class Handshake {
@@ -53,6 +69,12 @@ class Handshake {
   State state() const { return state_; }
   const Hello& hello() const { return opening_.hello; }
   ByteView opening() const { return bytes_of(opening_); }
+
+  // The caller speaks this protocol in another version.
+  bool is_other_version() const { return hello().magic == Hello::kMagic && hello().version != Hello::kVersion; }
+  // Once proven: for the messages that this end sends, and for those that it receives.
+  MessageProofs outgoing() const { return proofs_from(is_caller_); }
+  MessageProofs incoming() const { return proofs_from(!is_caller_); }
 
   // Where the next bytes from the other end go. Empty once proven or refused.
   ByteSpan space();
@@ -72,8 +94,10 @@ class Handshake {
 
   ByteView answer_hello();
   ByteView answer_challenge();
+  MessageProofs proofs_from(bool caller) const;
 
   const Secret* secret_;
+  bool is_caller_ = false;
   State state_;
   size_t filled_ = 0;
   Opening opening_{};

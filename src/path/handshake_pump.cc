@@ -5,6 +5,7 @@
 #include <cerrno>
 
 #include "path/sockets.h"
+#include "path/unproven.h"
 
 namespace halyard {
 
@@ -18,7 +19,7 @@ HandshakePump::Result HandshakePump::pump(const Fd& socket, FunctionRef<bool(con
     return Result::kPending;
   }
   for (ByteSpan space; !(space = handshake_.space()).empty();) {
-    const ssize_t count = recv(socket.get(), space.data(), space.size(), 0);
+    const ssize_t count = receive_only_bytes(socket, space);
     if (count <= 0) return failure_of(count);
     const ByteView answer = handshake_.received(count);
     if (state() == Handshake::State::kWantsProof && !is_for_us(hello())) return Result::kFailed;

@@ -23,6 +23,7 @@ class HandshakePump {
   Handshake::State state() const { return handshake_.state(); }
   bool proven() const { return state() == Handshake::State::kProven; }
   const Hello& hello() const { return handshake_.hello(); }
+  const Handshake& handshake() const { return handshake_; }
   // The errno with which the socket failed, if it did.
   int error() const { return error_; }
 

@@ -2,11 +2,13 @@
 
 #include <arpa/inet.h>
 #include <ifaddrs.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <cstring>
 #include <set>
 
 #include "base/error.h"
@@ -61,6 +63,38 @@ bool try_port(const Fd& socket, int type, const SocketAddress& local) {
   return false;
 }
 
+// The interfaces do not show every such address: a whole block can be routed to this machine itself.
+bool stays_on_this_machine(const IpAddress& address) {
+  const Fd kernel(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  if (!kernel && (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS))
+    fail_errno("open a socket");
+  struct Message {
+    nlmsghdr header;
+    rtmsg route;
+    rtattr attribute;
+    IpAddress destination;
+  } question{}, answer{};
+  const bool is_v4 = address.version() == IpVersion::k4;
+  const size_t bytes = is_v4 ? sizeof(in_addr) : sizeof(in6_addr);
+  question.header.nlmsg_len = offsetof(Message, destination) + bytes;
+  question.header.nlmsg_type = RTM_GETROUTE;
+  question.header.nlmsg_flags = NLM_F_REQUEST;
+  question.route.rtm_family = is_v4 ? AF_INET : AF_INET6;
+  question.route.rtm_dst_len = 8 * bytes;
+  question.attribute = {static_cast<uint16_t>(RTA_LENGTH(bytes)), RTA_DST};
+  std::memcpy(question.destination.words.data(), &address.words[is_v4 ? 3 : 0], bytes);
+  return send(kernel.get(), &question, question.header.nlmsg_len, 0) > 0 &&
+         recv(kernel.get(), &answer, sizeof answer, MSG_DONTWAIT) > 0 && answer.header.nlmsg_type == RTM_NEWROUTE &&
+         answer.route.rtm_type == RTN_LOCAL;
+}
+
+AddressList leave_out(const AddressList& addresses, auto is_own) {
+  AddressList others;
+  for (size_t index = 0; index < addresses.size(); ++index)
+    if (!is_own(addresses[index])) others.add(addresses[index]);
+  return others.size() == 0 ? addresses : others;
+}
+
 }  // namespace
 
 std::vector<Interface> list_interfaces() {
@@ -97,6 +131,15 @@ AddressList select_addresses(const Settings& settings, IpVersion otherwise) {
   for (const IpAddress& address : found)
     if (address.version() == version) chosen.add(address);
   return chosen;
+}
+
+AddressList without_own(const AddressList& addresses, const std::vector<Interface>& own) {
+  return leave_out(addresses,
+                   [&](const IpAddress& each) { return std::ranges::count(own, each, &Interface::address) > 0; });
+}
+
+AddressList without_own(const AddressList& addresses) {
+  return addresses.size() == 1 ? addresses : leave_out(addresses, stays_on_this_machine);
 }
 
 IpVersion preferred_version(const Settings& settings) {

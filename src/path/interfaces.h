@@ -26,6 +26,12 @@ std::vector<Interface> list_interfaces();
 // `otherwise`.
 AddressList select_addresses(const Settings& settings, IpVersion otherwise = IpVersion::k4);
 
+// A peer's addresses, without those that this machine has too, as every machine has that of Docker's bridge. A call to
+// one would stay here, where any user could take it and pass it on. If all are this machine's, then so is the peer.
+AddressList without_own(const AddressList& addresses, const std::vector<Interface>& own);
+// The same, by the routes that the kernel has at this moment.
+AddressList without_own(const AddressList& addresses);
+
 // The version to use where there is a choice: HALYARD_IP_VERSION, or else IPv4 unless only IPv6 can leave this host.
 IpVersion preferred_version(const Settings& settings);
 

@@ -152,6 +152,12 @@ bool Path::overflowing() const { return tcp_ && TcpInfo(socket_).overflowing(); 
 
 bool Path::timing_out() const { return tcp_ && TcpInfo(socket_).timing_out(); }
 
+Duration Path::waiting_for_ack() const {
+  if (!tcp_) return {};
+  const TcpInfo info(socket_);
+  return info.tcpi_unacked == 0 ? 0ms : info.tcpi_last_data_sent * 1ms;
+}
+
 PathStats Path::stats() const {
   const Duration added_delay = impairer_ ? 2 * impairer_->delay() : Duration::zero();
   if (!tcp_) return {.delivered = pending_.empty(), .min_round_trip = added_delay};
@@ -163,6 +169,7 @@ PathStats Path::stats() const {
           .packets = info.tcpi_data_segs_out,
           .retransmissions = info.tcpi_total_retrans,
           .duplicates = info.tcpi_dsack_dups,
+          .reorderings = info.tcpi_reord_seen,
           .min_round_trip = info.min_round_trip() + added_delay,
           .packet_bytes = info.packet_bytes()};
 }

@@ -63,6 +63,8 @@ class Path {
   // running.
   Duration host_silence() const;
   bool timing_out() const;
+  // For how long TCP has sent nothing, though it has data in flight. Zero if it has none.
+  Duration waiting_for_ack() const;
   bool overflowing() const;
 
  private:

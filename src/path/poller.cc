@@ -48,6 +48,13 @@ std::span<const epoll_event> Poller::collect(std::span<epoll_event> storage, Tim
   return storage.first(std::max(count, 0L));
 }
 
+void Poller::dispatch_until(std::span<const epoll_event> events, FunctionRef<bool(size_t handled)> must_stop) {
+  size_t handled = 0;
+  for (; handled < events.size() && !must_stop(handled); ++handled)
+    dispatch(events.subspan((first_event_ + handled) % events.size(), 1));
+  first_event_ = handled == events.size() ? 0 : first_event_ + handled;
+}
+
 void Poller::dispatch(std::span<const epoll_event> events) const {
   for (const epoll_event& event : events) {
     const auto index = static_cast<uint32_t>(event.data.u64);

@@ -11,6 +11,7 @@
 #include <span>
 #include <vector>
 
+#include "base/function_ref.h"
 #include "base/handles.h"
 #include "base/time.h"
 
@@ -40,6 +41,9 @@ class Poller {
   // Needs no lock. A deadline in the past does not wait. It returns no events if a signal interrupts the wait.
   std::span<const epoll_event> collect(std::span<epoll_event> storage, Time deadline) const;
   void dispatch(std::span<const epoll_event> events) const;
+  // The same, but asks before each event whether to stop, with the number handled so far. epoll lists busy descriptors
+  // in the same order each time, so a call that has stopped makes the next begin further on.
+  void dispatch_until(std::span<const epoll_event> events, FunctionRef<bool(size_t handled)> must_stop);
 
  private:
   struct Entry {
@@ -49,6 +53,7 @@ class Poller {
 
   Fd epoll_;
   std::vector<Entry> entries_;  // by descriptor
+  size_t first_event_ = 0;
 };
 
 }  // namespace halyard

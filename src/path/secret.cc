@@ -39,6 +39,10 @@ bool Secret::verify(const Proof& proof, std::string_view purpose, std::initializ
   return sodium_memcmp(prove(purpose, parts).data(), proof.data(), proof.size()) == 0;
 }
 
+bool Secret::same_as(const Secret& other) const {
+  return sodium_memcmp(key_.data(), other.key_.data(), key_.size()) == 0;
+}
+
 void fill_random(ByteSpan bytes) {
   start_sodium();
   randombytes_buf(bytes.data(), bytes.size());

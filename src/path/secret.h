@@ -20,6 +20,7 @@ class Secret {
   // `purpose` keeps a proof made for one protocol, or one side of it, from serving in another.
   Proof prove(std::string_view purpose, std::initializer_list<ByteView> parts) const;
   bool verify(const Proof& proof, std::string_view purpose, std::initializer_list<ByteView> parts) const;
+  bool same_as(const Secret& other) const;
 
  private:
   std::array<unsigned char, 32> key_{};

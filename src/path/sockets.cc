@@ -5,13 +5,18 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cinttypes>
+#include <cstddef>
+#include <cstdio>
 #include <cstring>
 
 #include "base/error.h"
+#include "base/limits.h"
 #include "path/interfaces.h"
 #include "path/secret.h"
 #include "path/tcp_tuning.h"
 #include "path/thresholds.h"
+#include "path/unproven.h"
 
 namespace halyard {
 namespace {
@@ -35,15 +40,17 @@ void set_option(const Fd& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
+// Ringing a doorbell makes one, after a put has landed, so this must not need memory.
 LocalName::LocalName(uint64_t token, std::string_view use) {
-  const std::string name = fmt::format("halyard-{:016x}-{}", token, use);
-  const char* end = std::ranges::copy(name, address_.sun_path + 1).out;
-  size_ = end - reinterpret_cast<const char*>(&address_);
+  const int length = std::snprintf(address_.sun_path + 1, sizeof address_.sun_path - 1, "halyard-%016" PRIx64 "-%.*s",
+                                   token, static_cast<int>(use.size()), use.data());
+  size_ = offsetof(sockaddr_un, sun_path) + 1 + length;
 }
 
 Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
   endpoint.pid = getpid();
   endpoint.token = random_word();
+  endpoint.set_compares_types(settings.compares_types);
   endpoint.status_port = settings.status_port;
   endpoint.addresses = addresses;
   const IpAddress bound = addresses.size() == 1 ? addresses[0] : any_address(addresses.version());
@@ -64,6 +71,10 @@ Listeners::Listeners(const Settings& settings, const AddressList& addresses) {
     fail_errno("listen for processes on this host");
 }
 
+Listeners::~Listeners() {
+  if (endpoint.pid == static_cast<uint32_t>(getpid())) close_listener(std::move(local));  // and not in a forked child
+}
+
 Fd connect_tcp(const IpAddress& to, uint16_t port) {
   const SocketAddress address(to, port);
   Fd socket = open_stream(address.family());
@@ -73,6 +84,19 @@ Fd connect_tcp(const IpAddress& to, uint16_t port) {
   if (errno == EADDRNOTAVAIL && to.version() == IpVersion::k4)
     fail(HALYARD_NO_RESOURCES, "this machine has no free port to connect from; widen net.ipv4.ip_local_port_range");
   return {};
+}
+
+Fd connect_peer(const Endpoint& peer, size_t number) {
+  const auto call = [&] {
+    const AddressList others = without_own(peer.addresses);
+    return connect_tcp(others[number % others.size()], peer.stream_port);
+  };
+  try {
+    return call();
+  } catch (const Error&) {
+    const BorrowedDescriptors borrowed;
+    return call();
+  }
 }
 
 Fd connect_local(uint64_t token) {
@@ -90,13 +114,13 @@ void set_writable_only_when_drained(const Fd& socket, bool on) {
   set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT, on ? 1 : 0);
 }
 
-bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed) {
+bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed, int flags) {
   DescriptorMessage envelope(const_cast<std::byte*>(bytes.data()), bytes.size());
   cmsghdr* header = CMSG_FIRSTHDR(&envelope.message);
   *header = {CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS};
   const int descriptor = passed.get();
   std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
-  return sendmsg(socket.get(), &envelope.message, MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes);
+  return sendmsg(socket.get(), &envelope.message, flags | MSG_DONTWAIT | MSG_NOSIGNAL) == std::ssize(bytes);
 }
 
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags) {

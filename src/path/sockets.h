@@ -27,6 +27,8 @@ class LocalName {
 // The sockets on which a process listens. They are opened before it joins its job, since its endpoint names them.
 struct Listeners {
   Listeners(const Settings& settings, const AddressList& addresses);
+  Listeners(const Listeners&) = delete;
+  ~Listeners();
 
   Endpoint endpoint;
   Fd tcp;
@@ -40,6 +42,9 @@ void set_option(const Fd& socket, int level, int name, int value);
 // Each starts a non-blocking connection. An empty Fd means that it failed at once; running out of descriptors or ports
 // throws.
 Fd connect_tcp(const IpAddress& to, uint16_t port);
+// Calls the peer's addresses in turn, by `number`, but not one that this machine has come to have too: see without_own.
+// It goes beyond the soft limit on descriptors if it must.
+Fd connect_peer(const Endpoint& peer, size_t number);
 Fd connect_local(uint64_t token);
 
 // Makes closing this socket send a reset and discard its unsent bytes.
@@ -49,7 +54,7 @@ void abort_on_close(const Fd& socket);
 void set_writable_only_when_drained(const Fd& socket, bool on);
 
 // Sends a few bytes and a descriptor in one message. False if it did not all go.
-bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed);
+bool send_with_descriptor(const Fd& socket, ByteView bytes, const Fd& passed, int flags = 0);
 // The result of recv with `flags`. `passed` is set if a descriptor came. Neither call blocks.
 ssize_t receive_with_descriptor(const Fd& socket, ByteSpan bytes, Fd& passed, int flags = 0);
 pid_t peer_pid(const Fd& socket);

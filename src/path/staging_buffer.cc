@@ -65,12 +65,13 @@ PooledBuffer StagingBuffer::take_for_borrowed(size_t bytes, Time now) {
 
 void StagingBuffer::open() {
   try {
+    retired_.reserve(retired_.size() + 1);  // destructors call `retire`, so it must not fail
     auto slab = std::make_unique<Slab>();
     *slab->memory.data() = {};  // MADV_COLLAPSE fails on a range with no page in it
     possible_ = madvise(slab->memory.data(), kStagingBytes, kCollapse) == 0;
     if (possible_) slab_ = std::move(slab);
-  } catch (const Error&) {
-    declined_bytes_ = 0;  // try again later, when a descriptor may be free
+  } catch (const std::exception&) {
+    declined_bytes_ = 0;  // try again later, when a descriptor or memory may be free
   }
 }
 
@@ -91,6 +92,8 @@ size_t StagingBuffer::send(const Fd& socket, ByteView bytes) const {
   sigemptyset(&broken_pipe);
   sigaddset(&broken_pipe, SIGPIPE);
   pthread_sigmask(SIG_BLOCK, &broken_pipe, &before);
+  if (sigset_t pending; sigismember(&before, SIGPIPE) && sigpending(&pending) == 0 && sigismember(&pending, SIGPIPE))
+    return 0;  // the program's own signal could not be told from that one
   off_t offset = bytes.data() - slab_->memory.data();
   const size_t sent = std::max<ssize_t>(sendfile(socket.get(), slab_->file.get(), &offset, bytes.size()), 0);
   if (const timespec at_once{}; sent < bytes.size()) sigtimedwait(&broken_pipe, nullptr, &at_once);

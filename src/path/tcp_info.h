@@ -18,6 +18,7 @@ struct TcpInfo : tcp_info {
   // The kernel's header has no names for the states, and the C library's lacks the newer fields.
   bool established() const { return tcpi_state == 1; }
   bool connecting() const { return tcpi_state == 2; }
+  bool has_carried() const { return tcpi_bytes_acked > 1; }  // the SYN counts as one
   // Before the first sample the kernel's minimum is the largest integer, and its smoothed time is zero.
   Duration min_round_trip() const { return std::min(tcpi_min_rtt, tcpi_rtt) * 1us; }
   // The send MSS would not do, since it starts at half of the peer's first window. 52 bytes are IPv4's and TCP's

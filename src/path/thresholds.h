@@ -42,6 +42,8 @@ constexpr std::chrono::seconds kDeferAcceptTimeout = 5s;
 constexpr Duration kHandshakeTimeout = 10s;
 // When there are too many, one that has named the right job keeps its place for this long.
 constexpr Duration kHandshakeGracePeriod = 250ms;
+// When the process is short of descriptors, only so many are accepted at once, which leaves the rest to its paths.
+constexpr size_t kMaxPendingWhenShort = 16;
 // Accepting pauses for this long when there is no room, so that a full listen queue does not keep the loop spinning.
 constexpr Duration kAcceptPause = 2ms;
 // Connections accepted in one poll, so that a flood of them cannot starve the open paths.

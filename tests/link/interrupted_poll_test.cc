@@ -78,5 +78,22 @@ TEST(InterruptedPoll, LeavesNoCombinedPutHiddenFromAQuiet) {
   }
 }
 
+// A direct store may pass a link only if that has nothing unfinished.
+TEST(InterruptedPoll, LeavesNoQueuedPutHiddenFromAFence) {
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  End sender(0, Fd(sockets[0]));
+  const Fd target(sockets[1]);
+  const Bytes source(2 * kWindowBytes);
+  sender.put(0, source);  // only its first fragment enters the window
+  ASSERT_TRUE(sender.connection->link().in_flight());
+  const Header ack{.kind = FrameKind::kAck, .ack = sender.connection->link().oldest() + 1};
+  ASSERT_EQ(write(target.get(), &ack, sizeof ack), std::ssize(bytes_of(ack)));
+  sender.read();
+  ASSERT_FALSE(sender.connection->link().in_flight());
+  ASSERT_TRUE(sender.has_unfinished_puts());
+  EXPECT_TRUE(sender.connection->link().unfinished());
+}
+
 }  // namespace
 }  // namespace halyard

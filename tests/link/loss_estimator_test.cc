@@ -83,6 +83,23 @@ TEST_F(LossSamples, DoNotCountRetransmissionsThatAreReportedAsDuplicatesASampleL
   EXPECT_EQ(after(0, 0), 0U);
 }
 
+TEST_F(LossSamples, DoNotCountRetransmissionsOfPacketsThatWereOvertaken) {
+  ++stats.reorderings;
+  EXPECT_EQ(after(5, 4), 0U);
+  EXPECT_EQ(after(1, 0), 0U);
+  EXPECT_EQ(after(0, 0), 1U);
+}
+
+TEST_F(LossSamples, CountLossesOnAPathThatAlwaysReordersOnlyIfMostRetransmissionsAreNoDuplicates) {
+  const auto lost_in_many_samples = [&](uint32_t duplicates_of_ten) {
+    uint64_t lost = 0;
+    for (int sample = 0; sample < 100; ++sample) ++stats.reorderings, lost += after(10, duplicates_of_ten);
+    return lost;
+  };
+  EXPECT_EQ(lost_in_many_samples(6), 0U);
+  EXPECT_GT(lost_in_many_samples(1), 700U);
+}
+
 TEST_F(LossSamples, DoNotCountRetransmissionsToAMachineThatIsPaused) {
   for (int sample = 0; sample < 5; ++sample) EXPECT_EQ(after(1, 0, 0), 0U);
   EXPECT_EQ(after(0, 5), 0U);

@@ -1,11 +1,14 @@
 #include "path/connection_manager.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <deque>
 
 #include "base/error.h"
 #include "path/interfaces.h"
+#include "path/lingering.h"
 
 namespace halyard {
 namespace {
@@ -17,23 +20,28 @@ constexpr Identity kHost{1, 2};
 // A process that does nothing but accept and open connections.
 struct Exchange final : ConnectionManager::Client {
   Exchange(Poller& poller, const char* passphrase, JobId job, Identity self)
-      : secret(passphrase), board({secret, job, self, heap, kMaxCalls}, listeners, poller, counters, *this) {}
+      : secret(passphrase),
+        board({secret, job, self, heap, mapping_handle, kMaxCalls}, listeners, poller, counters, *this) {}
 
   void on_path(const Hello& hello, Fd& /*socket*/, bool /*tcp*/) override { paths.push_back(hello); }
   std::optional<uint32_t> on_attach(Identity /*writer*/, pid_t /*pid*/) override { return ++attachments; }
+  void on_mapping_handle(Identity /*writer*/, Fd /*handle*/) override { ++handles; }
   void on_granted(Identity /*owner*/, const Fd& /*heap*/, uint32_t writer_guard) override { granted = writer_guard; }
   void on_connect_failed(const Hello& /*hello*/) override { ++failures; }
-  void on_out_of_descriptors() override {}
+  void on_out_of_descriptors() override { ++shortages; }
 
   Secret secret;
   Fd heap = make_memory_file("heap", 1);
+  Fd mapping_handle = make_memory_file("handle", 1);
   Listeners listeners{Settings::parse(), AddressList{loopback_address()}};
   Counters counters;
   ConnectionManager board;
   std::vector<Hello> paths;
   uint32_t attachments = 0;
   uint32_t granted = 0;
+  int handles = 0;
   int failures = 0;
+  int shortages = 0;
 };
 
 class ConnectionManagers : public testing::Test {
@@ -72,6 +80,17 @@ class ConnectionManagers : public testing::Test {
   std::deque<Fd> strangers;
 };
 
+// A copy of the descriptor stands for a child that was forked during the handshake.
+TEST_F(ConnectionManagers, HangUpADroppedConnectionThoughAChildHoldsIt) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+  const Fd far(ends[1]), inherited(dup(ends[0]));
+  member.board.start_connect(Fd(ends[0]), false, kHost, Purpose::kFrames, 0);
+  member.board.cancel_connects(kHost.rank);
+  char byte = 0;
+  EXPECT_EQ(recv(far.get(), &byte, 1, 0), 0);
+}
+
 TEST_F(ConnectionManagers, ConnectMembersOverBothKindsOfSocket) {
   EXPECT_TRUE(call(member, true));
   EXPECT_TRUE(call(member, false));
@@ -96,6 +115,7 @@ TEST_F(ConnectionManagers, HandOverTheHeapOnlyOnALocalSocket) {
   EXPECT_FALSE(call(member, true, kHost, Purpose::kAttach));
   EXPECT_TRUE(call(member, false, kHost, Purpose::kAttach));
   EXPECT_EQ(member.granted, 1U);
+  run_until([&] { return host.handles == 1; });
 }
 
 TEST_F(ConnectionManagers, HoldFewOfACrowdOfStrangersAndStillLetAMemberIn) {
@@ -115,6 +135,47 @@ TEST_F(ConnectionManagers, HoldFewOfACrowdOfStrangersAndStillLetAMemberIn) {
 
   host.board.on_timer(now() + 1h);
   EXPECT_EQ(host.counters.rejected.get(), strangers.size());
+}
+
+// Without care, this test and the next two block for an hour.
+TEST_F(ConnectionManagers, AreNotHeldUpByADescriptorThatAStrangerSends) {
+  Lingering lingering;
+  const Hello overheard{.job = kJob, .from = {0, 0}, .to = kHost};
+  ASSERT_TRUE(lingering.send_over(strangers.emplace_back(connect(false)), bytes_of(overheard)));
+  stranger_says(false, Bytes(200, std::byte{'x'}));  // this one is refused with its descriptor unread
+  ASSERT_TRUE(lingering.send_over(strangers.back(), bytes_of(overheard)));
+  run_until([&] { return host.counters.rejected.get() == 2; });
+  EXPECT_TRUE(call(member, false));
+}
+
+TEST_F(ConnectionManagers, AreNotHeldUpByADescriptorThatIsSentOutOfBand) {
+  Lingering lingering;
+  const Bytes byte(1, std::byte{'x'});
+  if (!lingering.send_over(strangers.emplace_back(connect(false)), byte, MSG_OOB))
+    GTEST_SKIP() << "this kernel's Unix sockets have no out-of-band data";
+  ASSERT_EQ(send(strangers.back().get(), byte.data(), byte.size(), 0), 1);
+  run_until([&] { return host.counters.rejected.get() == 1; });
+}
+
+TEST_F(ConnectionManagers, CanBeDestroyedWithSuchADescriptorInACallThatWasNotAccepted) {
+  Lingering lingering;
+  const Listeners listeners{Settings::parse(), AddressList{loopback_address()}};
+  ASSERT_TRUE(lingering.send_over(connect_local(listeners.endpoint.token), bytes_of(kJob)));
+}
+
+TEST_F(ConnectionManagers, DropStrangersAndNotPathsWhenDescriptorsRunOut) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer needs a pipe to check an object's type";
+#endif
+  for (size_t count = 0; count < kMaxCalls; ++count) stranger_says(false, {});
+  member.board.start_connect(connect(false), false, kHost, Purpose::kFrames, 0);
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit tight{static_cast<rlim_t>(Fd(open("/", O_PATH | O_CLOEXEC)).get()) + 3, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &tight);
+  run_until([&] { return !host.paths.empty() || host.shortages > 0; });
+  setrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(host.shortages, 0);
 }
 
 }  // namespace

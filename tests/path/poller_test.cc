@@ -41,5 +41,16 @@ TEST(Poller, KeepsAnEventWhenOnlyTheHandlerHasChanged) {
   EXPECT_EQ(std::pair(earlier.calls, later.calls), std::pair(0, 1));
 }
 
+TEST(Poller, ComesToEachBusyDescriptorThoughEveryPollStopsAfterOne) {
+  Poller poller;
+  Poller::Events storage;
+  std::array<CountingHandler, 3> handlers;
+  std::vector<Fd> busy;
+  for (CountingHandler& handler : handlers) poller.watch(busy.emplace_back(eventfd(1, 0)), EPOLLIN, handler);
+  for (size_t poll = 0; poll < handlers.size(); ++poll)
+    poller.dispatch_until(poller.collect(storage, {}), [](size_t handled) { return handled != 0; });
+  for (const CountingHandler& handler : handlers) EXPECT_EQ(handler.calls, 1);
+}
+
 }  // namespace
 }  // namespace halyard

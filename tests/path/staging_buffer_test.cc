@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/threads.h"
+
 namespace halyard {
 namespace {
 
@@ -78,6 +80,17 @@ TEST_F(StagingBuffers, AreAllocatedForBorrowedSourcesOnlyAtAHighRate) {
 TEST_F(StagingBuffers, RaiseNoSignalWhenTheFarEndHasClosed) {
   far = {};
   EXPECT_EQ(staging.send(near, filled(staging.take(kStrip), kStrip, 1)), 0U);
+}
+
+TEST_F(StagingBuffers, LeaveTheProgramASignalThatItHadBlocked) {
+  far = {};
+  const SignalsBlocked blocked;
+  raise(SIGPIPE);
+  EXPECT_EQ(staging.send(near, filled(staging.take(kStrip), kStrip, 1)), 0U);
+  sigset_t broken_pipe{};
+  sigaddset(&broken_pipe, SIGPIPE);
+  const timespec at_once{};
+  EXPECT_EQ(sigtimedwait(&broken_pipe, nullptr, &at_once), SIGPIPE);
 }
 
 }  // namespace
