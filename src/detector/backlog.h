@@ -10,8 +10,11 @@ struct Backlog {
   Identity peer;
   Endpoint endpoint;
   Time owed_since;
-  Time machine_last_heard;  // anything from the peer's machine, even a bare TCP acknowledgement
-  bool timing_out = false;  // TCP is retransmitting on a timeout, on a path or on a connection attempt
+  Time machine_last_heard;      // anything from the peer's machine, even a bare TCP acknowledgement
+  bool timing_out = false;      // TCP is retransmitting on a timeout, on a path or on a connection attempt
+  bool tcp_is_overdue = false;  // it has waited as long as a ping does for an acknowledgement, and has yet to resend
+  // Until then a first contact may be waiting for a slow route, so it counts only while the route is seen to be open.
+  Time slow_route_until{};
 };
 
 }  // namespace halyard

@@ -10,9 +10,12 @@
 #include <map>
 #include <mutex>
 #include <set>
+#include <thread>
 
+#include "base/start_up.h"
 #include "detector/datagram_socket.h"
 #include "detector/local_monitor.h"
+#include "detector/lock_monitor.h"
 #include "detector/stall_monitor.h"
 #include "membership/membership.h"
 
@@ -40,9 +43,10 @@ struct FailureDetector::Inbox {
 
 class FailureDetector::Running {
  public:
-  Running(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket, Counters& counters,
-          Listener& listener)
-      : setup_{job.endpoints,
+  Running(FailureDetector& owner, const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,
+          Counters& counters, Listener& listener)
+      : owner_(owner),
+        setup_{job.endpoints,
                job.rank,
                mine,
                job.replacement,
@@ -62,9 +66,12 @@ class FailureDetector::Running {
   }
 
   Incarnation join(Time deadline) {
-    thread_ = start_thread("halyard-detect", [this] { run(); });
+    thread_ = start_thread("halyard-detect", [this] { run_while_memory_lasts(); });
     std::unique_lock lock(mutex_);
-    if (!changed_.wait_until(lock, deadline, [&] { return incarnation_ || failure_; }))
+    const auto is_settled = [&](Time until) {
+      return changed_.wait_until(lock, std::min(until, deadline), [&] { return incarnation_ || failure_; });
+    };
+    if (!wait_in_start_up(deadline, is_settled))
       fail(HALYARD_TIMED_OUT, "rank {} {} by the start-up deadline; check that UDP passes between the hosts",
            setup_.rank, setup_.replacement ? "was not let back into the job" : "did not hear from all its observers");
     if (!incarnation_) std::rethrow_exception(failure_);
@@ -90,29 +97,85 @@ class FailureDetector::Running {
     eventfd_write(wake_.get(), 1);
   }
 
+  static inline thread_local Running* of_this_thread = nullptr;
+
+  void carry_on() noexcept {
+    if (stop_ || failure_in_listener_ || now() < turned_at_ + thresholds::kEventDeliverySlice) return;
+    try {
+      take_turn(true, Membership::Owner::kBehind);
+      lock_.look(listener_.lock_hold(), false, turned_at_);
+    } catch (...) {
+      failure_in_listener_ = std::current_exception();
+    }
+  }
+
  private:
+  struct Protocol {
+    Membership membership;
+    ExitMonitor exits{};
+  };
+
+  // The protocol's state may be half changed, so nothing more is sent. The job finds this process silent.
+  void run_while_memory_lasts() {
+    try {
+      run();
+    } catch (const std::bad_alloc&) {
+      of_this_thread = nullptr;
+      listener_.on_out_of_memory();
+      owner_.may_act_until_ = kLongAgo;
+      owner_.told_of_exclusion_ = true;
+      announce([&] { failure_ = std::current_exception(), gone_ = true; });
+    }
+  }
+
   void run() {
     setpriority(PRIO_PROCESS, gettid(), thresholds::kDetectorNiceness);
-    Membership membership(setup_, now());
-    ExitMonitor exits;
-    for (bool stop = false, busy = true; !stop;) {
-      std::vector<Identity> exited = exits.follow(membership.exits_to_monitor(), membership.view());
-      const Time deadline = std::min({membership.next_wake(), socket_.next_delayed(), stalls_.due()});
-      if (exited.empty())
-        exited = exits.sleep({socket_.descriptor(), wake_.get(), stalls_.descriptor()}, busy ? kLongAgo : deadline);
-
-      // A process sends its leave message before it exits, so the socket is read before exits are handled.
-      receive(membership);
-      for (const Identity process : exited) membership.handle_exit(process);
-      liveness_.take(membership);
-      stop = read_inbox(membership);
-      const Time time = now();
-      counters_.clock_ns.set(time.time_since_epoch().count());
-      membership.advance(time);
-      for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
-      socket_.send_delayed(stop ? kNever : time);
-      busy = !stop && !holds_changes_back(membership, time) && tell_events(membership);
+    Protocol protocol{Membership(setup_, now())};
+    Membership& membership = protocol.membership;
+    protocol_ = &protocol;
+    of_this_thread = this;
+    for (bool busy = true; !stop_;) {
+      take_turn(busy, Membership::Owner::kUpToDate);
+      busy = !stop_ && !finds_lock_blocked(membership, turned_at_) && !holds_changes_back(membership, turned_at_) &&
+             tell_events(membership);
+      if (failure_in_listener_) std::rethrow_exception(failure_in_listener_);
     }
+  }
+
+  // Sleeps until there is something to do, unless `at_once`. Then handles all input, and sends what is due.
+  void take_turn(bool at_once, Membership::Owner owner) {
+    auto& [membership, exits] = *protocol_;
+    std::vector<Identity> exited = exits.follow(membership.exits_to_monitor(), membership.view());
+    const Time deadline = std::min({membership.next_wake(), socket_.next_delayed(), stalls_.due(), retry_events_at_});
+    if (exited.empty())
+      exited = exits.sleep({socket_.descriptor(), wake_.get(), stalls_.descriptor()}, membership.view(),
+                           at_once ? kLongAgo : deadline);
+
+    const Duration lead = calendar_lead(coarse_now());
+    if (thresholds::is_clock_jump(lead - owner_.calendar_lead_.load())) membership.handle_clock_jump(now());
+
+    // A process sends its leave message before it exits, so the socket is read before exits are handled.
+    receive(membership);
+    for (const Identity process : exited) membership.handle_exit(process);
+    liveness_.take(membership);
+    stop_ = read_inbox(membership);
+    const Time time = turned_at_ = now();
+    counters_.clock_ns.set(time.time_since_epoch().count());
+    membership.blocked_since(lock_.blocked_since());
+    membership.advance(time, owner);
+    owner_.may_act_until_ = membership.may_act_until();  // before a leave message says that this process has stopped
+    owner_.calendar_lead_ = lead;
+    for (const auto& [to, bytes, urgent] : membership.take_outgoing()) socket_.send(to, bytes, urgent, time);
+    socket_.send_delayed(stop_ ? kNever : time);
+  }
+
+  // To queue for such a lock would only hold up the threads that have no priority.
+  bool finds_lock_blocked(const Membership& membership, Time time) {
+    const bool has_events = membership.has_events();
+    lock_.look(listener_.lock_hold(), has_events, time);
+    const bool blocked = lock_.blocked_since() != kNever;
+    retry_events_at_ = blocked && has_events ? time + thresholds::kBlockedLockRetry : kNever;
+    return blocked;
   }
 
   // The program may exit on hearing a verdict, which would discard the datagrams that HALYARD_IMPAIR is delaying. So
@@ -146,7 +209,7 @@ class FailureDetector::Running {
     for (const Rank rank : inbox.released) membership.release(rank);
     if (inbox.backlogs) stalls_.set_backlogs(std::move(*inbox.backlogs), time);
     stalls_.poll(membership);
-    if (inbox.congested_until) membership.found_congestion(*inbox.congested_until);
+    if (inbox.congested_until) membership.found_congestion(*inbox.congested_until, time);
     for (const auto& [peer, when] : inbox.heard)
       if (!stalls_.is_stalled(peer)) membership.heard(peer, when);
     for (const EpochBroadcast& broadcast : inbox.broadcasts) membership.broadcast_epoch(broadcast);
@@ -167,7 +230,7 @@ class FailureDetector::Running {
       if (after_verdict && !is_verdict) listener_.after_verdicts();
       after_verdict = is_verdict;
       std::visit([this](const auto& each) { tell(each); }, *event);
-      if (now() >= until) break;
+      if (stop_ || failure_in_listener_ || now() >= until) break;
     }
     if (after_verdict) listener_.after_verdicts();
     return any;
@@ -185,6 +248,7 @@ class FailureDetector::Running {
   }
   void tell(const Membership::Excluded& out) {
     listener_.on_excluded(out.reason);
+    owner_.told_of_exclusion_ = true;
     announce([&] { failure_ = std::make_exception_ptr(Error(out.reason)); });
   }
   void tell(const Membership::Refused& refused) {
@@ -200,6 +264,7 @@ class FailureDetector::Running {
     changed_.notify_all();
   }
 
+  FailureDetector& owner_;
   const Membership::Setup setup_;
   Counters& counters_;
   Listener& listener_;
@@ -207,6 +272,12 @@ class FailureDetector::Running {
   LivenessMonitor liveness_;
   StallMonitor stalls_;
   Fd wake_;
+  LockMonitor lock_;
+  Protocol* protocol_ = nullptr;  // on the thread's stack
+  Time turned_at_;
+  bool stop_ = false;
+  std::exception_ptr failure_in_listener_;  // of a turn that was taken inside one of its calls
+  Time retry_events_at_ = kNever;
   std::optional<Time> changes_due_;
 
   std::mutex mutex_;  // guards the rest
@@ -221,11 +292,20 @@ class FailureDetector::Running {
 
 FailureDetector::FailureDetector(const Settings& settings, const Job& job, const Endpoint& mine, Fd socket,
                                  Counters& counters, Listener& listener)
-    : running_(std::make_unique<Running>(settings, job, mine, std::move(socket), counters, listener)) {}
+    : running_(std::make_unique<Running>(*this, settings, job, mine, std::move(socket), counters, listener)) {}
 
 FailureDetector::~FailureDetector() = default;
 
 Incarnation FailureDetector::join(Time deadline) { return running_->join(deadline); }
+
+void FailureDetector::carry_on() noexcept {
+  if (Running::of_this_thread) Running::of_this_thread->carry_on();
+}
+
+bool FailureDetector::await_lease() const {
+  while (lease_in_question()) std::this_thread::sleep_for(thresholds::kLeasePollPeriod);
+  return !told_of_exclusion_.load();
+}
 
 void FailureDetector::monitor_data_peer(Identity peer, bool lasting, Time grace_until) {
   running_->post([&](Inbox& inbox) {

@@ -2,6 +2,7 @@
 // behind data or waits for the agent's lock.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -10,10 +11,12 @@
 #include "base/endpoint.h"
 #include "base/error.h"
 #include "base/handles.h"
+#include "base/lock_hold.h"
 #include "base/settings.h"
 #include "base/threads.h"
 #include "bootstrap/bootstrap.h"
 #include "detector/backlog.h"
+#include "detector/thresholds.h"
 #include "wire/datagram.h"
 
 namespace halyard {
@@ -23,7 +26,8 @@ class FailureDetector {
   // Called on the detector's thread, one call at a time, with no lock held.
   class Listener {
    public:
-    // Another process has failed or left.
+    // Another process has failed or left. If the cause is HALYARD_CAUSE_UNCONFIRMED it is to be fenced all the same,
+    // and either its true verdict or `on_excluded` follows.
     virtual void on_verdict(const Verdict& verdict) = 0;
     // Follows each run of verdicts, before any other call and before the detector sleeps. Returns once nothing more
     // from those processes, or from earlier incarnations of their ranks, can land here: a fraction of a second at
@@ -36,6 +40,10 @@ class FailureDetector {
     virtual void on_epoch_broadcast(const EpochBroadcast& broadcast) = 0;
     // This process has ended a partial partition by evicting one of its ends. The verdict follows.
     virtual void on_eviction(const Eviction& eviction) = 0;
+    // The detector has stopped for lack of memory, so the job will evict this process. No call follows this one.
+    virtual void on_out_of_memory() = 0;
+    // Who has the lock that the calls above need. While that thread is blocked, they are put off.
+    virtual LockHold lock_hold() { return {}; }
 
    protected:
     ~Listener() = default;
@@ -50,6 +58,16 @@ class FailureDetector {
   // replacement first learns the membership, which the listener receives as verdicts and joins, and returns when every
   // living process has fenced its predecessor.
   Incarnation join(Time deadline);
+
+  // Whether the lease has run out and the listener has not yet been told what that means, as just after a long pause.
+  // The process may have been replaced, so meanwhile it must apply no frame. It costs no system call.
+  bool lease_in_question() const { return !holds_lease() && !told_of_exclusion_.load(); }
+  // Waits until the lease is not in question. Returns false if the listener has been told of this process's exclusion.
+  bool confirm_lease() const { return holds_lease() || await_lease(); }
+
+  // For the listener, while one of its calls has to wait: keeps the protocol going, and tells it nothing meanwhile.
+  // It acts on the detector whose thread calls it, since the owner may already be destroying that.
+  static void carry_on() noexcept;
 
   // The functions below never block for long, and may be called with the agent's lock held.
 
@@ -80,6 +98,18 @@ class FailureDetector {
  private:
   struct Inbox;
   class Running;
+  bool holds_lease() const {
+    const Duration known_lead = calendar_lead_.load();  // first, since it is stored last
+    const Time until = may_act_until_.load();
+    if (until == kNever) return true;
+    // After a virtual machine's pause, the coarse clock is behind by all of it until the next scheduler tick.
+    return now() < until && !thresholds::is_clock_jump(calendar_lead(coarse_now()) - known_lead);
+  }
+  bool await_lease() const;
+
+  std::atomic<Time> may_act_until_{kNever};
+  std::atomic<Duration> calendar_lead_{calendar_lead(coarse_now())};  // when `may_act_until_` was worked out
+  std::atomic<bool> told_of_exclusion_{false};
   std::unique_ptr<Running> running_;
 };
 

@@ -15,12 +15,13 @@ Fd open_datagram_socket(const Endpoint& to) {
 
 }  // namespace
 
-void announce_exit(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, Identity exited,
-                   FunctionRef<bool(Rank)> failed) noexcept {
+void announce_verdict(const Secret& secret, JobId job, std::span<const Endpoint> endpoints, const Verdict& verdict,
+                      FunctionRef<bool(Rank)> failed) noexcept {
   try {
-    DatagramSocket socket(open_datagram_socket(endpoints[exited.rank]), secret, job, endpoints[exited.rank].host, {});
-    Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {{exited, HALYARD_CAUSE_EXITED}}};
-    for (const Rank observer : observers_to_tell(endpoints, exited.rank, failed)) {
+    DatagramSocket socket(open_datagram_socket(endpoints[verdict.process.rank]), secret, job,
+                          endpoints[verdict.process.rank].host, {});
+    Datagram notice{.header = {.kind = Datagram::Kind::kFailureNotice}, .verdicts = {verdict}};
+    for (const Rank observer : observers_to_tell(endpoints, verdict.process.rank, failed)) {
       notice.header.to = {observer, endpoints[observer].incarnation};
       for (int copy = 0; copy < Membership::kFinalMessageCopies; ++copy)
         socket.send(endpoints[observer], notice.encode(), true, {});

@@ -1,13 +1,16 @@
 #include "detector/local_monitor.h"
 
 #include <poll.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 
+#include "base/error.h"
 #include "base/proc.h"
+#include "path/sockets.h"
 
 namespace halyard {
 namespace {
@@ -24,6 +27,20 @@ void poll_until(std::span<pollfd> polled, Time deadline) {
   }
 }
 
+// A pid means nothing outside its own namespace. The process's socket shows if it still runs under another pid here.
+bool runs_in_other_pid_namespace(const Endpoint& endpoint) {
+  ucred listener{};
+  socklen_t size = sizeof listener;
+  Fd socket;
+  try {
+    socket = connect_local(endpoint.token);
+  } catch (const Error&) {
+    return false;
+  }
+  return socket && getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
+         listener.pid != static_cast<pid_t>(endpoint.pid);
+}
+
 }  // namespace
 
 std::vector<Identity> ExitMonitor::follow(const std::vector<Identity>& processes, const View& view) {
@@ -33,13 +50,14 @@ std::vector<Identity> ExitMonitor::follow(const std::vector<Identity>& processes
     if (pidfds_.contains(process) || is_under_valgrind()) continue;
     // If the system gives no pidfd, the exit is detected by silence instead.
     const long pidfd = syscall(SYS_pidfd_open, view.endpoint(process.rank).pid, 0);
-    if (pidfd < 0 && errno == ESRCH) gone.push_back(process);
+    if (pidfd < 0 && errno == ESRCH && !runs_in_other_pid_namespace(view.endpoint(process.rank)))
+      gone.push_back(process);
     pidfds_.emplace(process, Fd(static_cast<int>(pidfd)));
   }
   return gone;
 }
 
-std::vector<Identity> ExitMonitor::sleep(std::initializer_list<int> others, Time deadline) const {
+std::vector<Identity> ExitMonitor::sleep(std::initializer_list<int> others, const View& view, Time deadline) {
   std::vector<pollfd> polled;
   polled.reserve(pidfds_.size() + others.size());
   for (const auto& [process, pidfd] : pidfds_) polled.push_back({pidfd.get(), POLLIN, 0});
@@ -48,8 +66,13 @@ std::vector<Identity> ExitMonitor::sleep(std::initializer_list<int> others, Time
 
   std::vector<Identity> exited;
   auto result = polled.begin();
-  for (const auto& [process, pidfd] : pidfds_)
-    if (result++->revents & POLLIN) exited.push_back(process);
+  for (auto& [process, pidfd] : pidfds_) {
+    if (!(result++->revents & POLLIN)) continue;
+    if (runs_in_other_pid_namespace(view.endpoint(process.rank)))
+      pidfd = {};
+    else
+      exited.push_back(process);
+  }
   return exited;
 }
 

@@ -17,7 +17,7 @@ class ExitMonitor {
   // Monitors these processes and no others. Returns those that have already exited.
   std::vector<Identity> follow(const std::vector<Identity>& processes, const View& view);
   // Sleeps until one of them exits, one of `others` is readable, or the deadline. Returns those that exited.
-  std::vector<Identity> sleep(std::initializer_list<int> others, Time deadline) const;
+  std::vector<Identity> sleep(std::initializer_list<int> others, const View& view, Time deadline);
 
  private:
   std::map<Identity, Fd> pidfds_;

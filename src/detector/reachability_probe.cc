@@ -16,8 +16,6 @@ bool send_noise(const Fd& socket, size_t bytes) {
   return send(socket.get(), noise.data(), noise.size(), MSG_NOSIGNAL) > 0;
 }
 
-bool has_carried(const Fd& socket) { return TcpInfo(socket).tcpi_bytes_acked > 1; }  // the SYN counts as one
-
 }  // namespace
 
 void ReachabilityProbe::proceed(bool full_size, Time now) {
@@ -43,7 +41,7 @@ bool ReachabilityProbe::many_lost() const {
 const ReachabilityProbe::Findings& ReachabilityProbe::look(Time now) {
   int lost = 0;
   for (auto ping = pings_.begin(); ping != pings_.end();) {
-    if (!ping->full_size || !has_carried(ping->socket)) {
+    if (!ping->full_size || !TcpInfo(ping->socket).has_carried()) {
       lost += ping++->full_size;
       continue;
     }
@@ -64,7 +62,7 @@ void ReachabilityProbe::ping(Duration least_gap, Time now) {
   if (machine_.run.last_sent() != now) machine_.run.note_sent(now);  // a full queue drops a burst as one
   full_size_tried_ += full_size_;
   try {
-    Fd socket = connect_tcp(endpoint_.addresses[number % endpoint_.addresses.size()], endpoint_.stream_port);
+    Fd socket = connect_peer(endpoint_, number);
     if (!socket) return;
     abort_on_close(socket);
     poller_.watch(socket, EPOLLOUT, *this);

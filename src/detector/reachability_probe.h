@@ -29,11 +29,11 @@ class ReachabilityProbe final : private Poller::Handler {
  public:
   // The latest time at which each of these happened.
   struct Findings {
-    Time began{};               // a series of pings began
-    Time answered{};            // a ping connected, or the machine was heard in another way
-    Time congested{};           // a ping was slow, or many were lost before one connected
-    Time severely_congested{};  // dozens were lost in a row, and yet the next connected
-    Time carried{};             // the peer's machine acknowledged a full-size packet
+    Time began{};                        // a series of pings began
+    Time answered{};                     // a ping connected, or the machine was heard in another way
+    Time congested = kLongAgo;           // a ping was slow, or many were lost before one connected
+    Time severely_congested = kLongAgo;  // dozens were lost in a row, and yet the next connected
+    Time carried{};                      // the peer's machine acknowledged a full-size packet
   };
 
   ReachabilityProbe(const Endpoint& endpoint, MachineFindings& machine, Duration failure_timeout, Poller& poller)

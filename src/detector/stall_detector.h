@@ -37,8 +37,8 @@ class StallDetector {
   size_t max_sockets_;
   std::map<std::pair<HostIndex, uint32_t>, MachineFindings> machines_;  // by host and launcher
   std::map<Rank, ReachabilityProbe> probes_;                            // one for each backlog
-  Time congested_{};                                                    // when any probe last found congestion
-  Time severely_congested_{};                                           // when any probe last found severe congestion
+  Time congested_ = kLongAgo;                                           // when any probe last found congestion
+  Time severely_congested_ = kLongAgo;                                  // when any probe last found severe congestion
   int lost_ = 0;  // the sum of the probes' present runs of lost pings
   Time due_ = kNever;
 };

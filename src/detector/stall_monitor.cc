@@ -18,7 +18,9 @@ size_t probe_socket_limit() {
 }  // namespace
 
 StallMonitor::StallMonitor(const Settings& settings, const Endpoint& mine)
-    : failure_timeout_(settings.failure_timeout), detector_(settings, mine, poller_, probe_socket_limit()) {}
+    : failure_timeout_(settings.failure_timeout),
+      detector_(settings, mine, poller_, probe_socket_limit()),
+      sizes_(mine, failure_timeout_, probe_socket_limit() / 2) {}
 
 void StallMonitor::set_backlogs(std::vector<Backlog> backlogs, Time now) {
   std::ranges::sort(backlogs, {}, &Backlog::peer);
@@ -29,7 +31,8 @@ void StallMonitor::set_backlogs(std::vector<Backlog> backlogs, Time now) {
 }
 
 void StallMonitor::poll(Membership& membership) {
-  if (review_at_ == kNever && detector_.due() == kNever) return;
+  witnesses_.poll(membership, now());
+  if (due() == kNever) return;
   Poller::Events storage;
   for (size_t count = storage.size(); count == storage.size();) {
     const std::span<const epoll_event> events = poller_.collect(storage, Time());
@@ -37,6 +40,7 @@ void StallMonitor::poll(Membership& membership) {
     count = events.size();
   }
   const Time time = now();
+  if (sizes_.due() <= time) sizes_.on_timer(time);
   if (review_at_ <= time) review(membership, time);
   if (detector_.due() <= time) detector_.on_timer(time);
 }
@@ -48,13 +52,24 @@ void StallMonitor::review(Membership& membership, Time now) {
     return failed;
   });
   stalled_.clear();
-  for (const Backlog& backlog : backlogs_) {
-    const Stall stall = detector_.examine(backlog, membership.may_have_paused(backlog.peer.rank, now), now);
+  std::vector<Backlog> unexcused;
+  for (Backlog backlog : backlogs_) {
+    if (const Time excused = backlog.slow_route_until - failure_timeout_; backlog.owed_since < excused) {
+      membership.probe_route(backlog.peer, now);
+      backlog.owed_since =
+          std::max(backlog.owed_since, std::min(excused, membership.route_open_since(backlog.peer, now)));
+    }
+    if (backlog.owed_since < now - thresholds::ping_after(failure_timeout_)) unexcused.push_back(backlog);
+    const Stall pinged = detector_.examine(backlog, membership.may_have_paused(backlog.peer.rank, now), now);
+    const Stall stall = std::ranges::min(pinged, sizes_.stall_of(backlog, now), {}, &Stall::since);
+    if (backlog.owed_since <= now - failure_timeout_) membership.remind(backlog.peer, now);
     if (stall.since >= now - failure_timeout_ / 2) continue;
     membership.stalled(backlog.peer, stall, now);
     stalled_.insert(backlog.peer);
   }
-  if (now < detector_.congested_until()) membership.found_congestion(detector_.congested_until());
+  const bool congested = now < detector_.congested_until();
+  if (congested) membership.found_congestion(detector_.congested_until(), now);
+  sizes_.choose(unexcused, congested, now);
   review_at_ = backlogs_.empty() ? kNever : now + thresholds::kStallReviewPeriod;
 }
 

@@ -7,6 +7,8 @@
 #include <set>
 #include <vector>
 
+#include "detector/data_witnesses.h"
+#include "detector/size_comparison.h"
 #include "detector/stall_detector.h"
 #include "membership/membership.h"
 
@@ -18,7 +20,7 @@ class StallMonitor {
 
   // Readable when a probe has connected.
   int descriptor() const { return poller_.descriptor().get(); }
-  Time due() const { return std::min(review_at_, detector_.due()); }
+  Time due() const { return std::min({review_at_, detector_.due(), sizes_.due(), witnesses_.due()}); }
 
   // The agent's complete list, which replaces the last.
   void set_backlogs(std::vector<Backlog> backlogs, Time now);
@@ -32,6 +34,8 @@ class StallMonitor {
   Duration failure_timeout_;
   Poller poller_;
   StallDetector detector_;
+  SizeComparison sizes_;
+  DataWitnesses witnesses_{failure_timeout_, poller_};
   std::vector<Backlog> backlogs_;
   std::set<Identity> stalled_;
   Time review_at_ = kNever;

@@ -12,6 +12,15 @@ namespace halyard::thresholds {
 constexpr int kDetectorNiceness = -10;
 // After delivering events for this long, the thread reads its socket and sends heartbeats, however many are left.
 constexpr Duration kEventDeliverySlice = 20ms;
+// How soon events are tried again, if the thread that has the agent's lock is blocked.
+constexpr Duration kBlockedLockRetry = 2ms;
+// A thread that has run for this long in one hold of that lock counts as blocked. Long work is done in slices of less.
+constexpr Duration kLongestWorkUnderLock = 200ms;
+// How often a thread looks whether a lease that ran out has been renewed. The detector's next turn decides that.
+constexpr Duration kLeasePollPeriod = 1ms;
+// A change in the calendar's lead that may be a sleep of the machine. Two coarse readings can differ by a scheduler
+// tick.
+constexpr bool is_clock_jump(Duration change) { return change > 50ms || change < -50ms; }
 
 // The datagram socket.
 
@@ -54,6 +63,21 @@ constexpr int kLostPingsForCongestedCut = 160;
 // The same under severe congestion: nearly all that the full rate has time for.
 constexpr int kLostPingsForSeverelyCongestedCut = 320;
 
+// Comparisons of packet sizes.
+
+// So many trials must lose their large packet and no small one, before any large one arrives. In a queue, or under
+// random loss, each is less likely than that arrival, and far less if the losses come in bursts.
+constexpr int kDifferencesForLargePacketCut = 16;
+// Trials that may be under way at once: those, and a few that come to nothing.
+constexpr size_t kMostTrials = 24;
+// The small packets are no larger than IPv6 must carry, unless they would then be too many.
+constexpr size_t kSmallPacketBytes = 1200;
+constexpr size_t kLeastSmallPackets = 2;
+constexpr size_t kMostSmallPackets = 8;
+
+// Unanswered pings that are kept for each witness to a cut of data.
+constexpr size_t kMostPingsToWitness = 5;
+
 // Fractions of the failure timeout. The times in the comments are for the default of 2 s.
 
 // 0.5 s: an acknowledgement that is owed for longer starts a series of pings.
@@ -64,6 +88,17 @@ constexpr Duration first_ping_gap(Duration timeout) { return timeout / 8; }
 constexpr Duration least_ping_gap(Duration timeout, bool congested) { return timeout / (congested ? 800 : 200); }
 // 25 ms between pings that can show only when a machine is back, since their loss would prove nothing.
 constexpr Duration idle_ping_gap(Duration timeout) { return timeout / 80; }
+// 0.5 s between the trials that compare packet sizes, until one has shown a difference.
+constexpr Duration comparison_gap(Duration timeout) { return timeout / 4; }
+// 25 ms between looks at a comparison's sockets, or 8 ms, with a trial each time, once one has shown a difference.
+constexpr Duration comparison_tick(Duration timeout, bool differs) { return timeout / (differs ? 250 : 80); }
+// 1 s and 2 s from its start: how long a connection is kept for a trial, and how long for that trial's result.
+constexpr Duration call_lifetime(Duration timeout) { return timeout / 2; }
+constexpr Duration trial_lifetime(Duration timeout) { return timeout; }
+// 4 s: how long a comparison goes on from its start, or from its latest difference. That spans two rounds of trials.
+constexpr Duration comparison_length(Duration timeout) { return 2 * timeout; }
+// 0.1 s between pings to such a witness, and between the calls that replace a comparison's lost ones.
+constexpr Duration witness_ping_gap(Duration timeout) { return timeout / 20; }
 // 0.6 s: how much of the silence before a series counts, since a starved process may have begun the series late.
 constexpr Duration silence_before_pings(Duration timeout) { return timeout * 3 / 10; }
 // 0.2 s: a ping that takes longer to connect has met a long queue.

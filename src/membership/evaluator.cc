@@ -1,6 +1,7 @@
 #include "membership/evaluator.h"
 
 #include <algorithm>
+#include <set>
 
 #include "membership/observer_graph.h"
 
@@ -35,9 +36,23 @@ void Evaluator::suspect(Time now) {
 
   const bool majority = vector_.alerted(now) && vector_.quorum_since(now - timing_.recent);
   quorum_since_ = majority ? std::min(quorum_since_, now) : kNever;
-  if (!majority && vector_.listened(now) >= timing_.round_trip) reports_.report_no_quorum(own_rank_, now);
+  if (!vector_.congestion_explains(now - timing_.recent, now)) uncongested_at_ = now;
+  const bool missed = misses_majority(now);
+  if (missed) majority_missed_at_ = now;
+  if ((!majority || missed) && vector_.listened(now) >= timing_.round_trip) reports_.report_no_quorum(own_rank_, now);
   const bool cut_off = remote == 0 ? vector_.listened(now) >= timing_.heal_grace : lost_remote > remote / 2;
   if (cut_off && !vector_.quorum_since(now - timing_.suspect_after)) peers_.add_gossip_partners(now);
+}
+
+// Whether the observers that have just fallen silent leave no majority. The vector would take a second more to show it.
+bool Evaluator::misses_majority(Time now) const {
+  const Time lately = now - timing_.deaf_after;
+  if (!vector_.alerted(now) || vector_.congested(now) || awake_since_ > lately) return false;
+  std::set<HostIndex> missed;
+  for (const auto& [rank, peer] : peers_)
+    if (peer.fixed && peer.ever_heard() && vector_.host_alive(view_.host_of(rank)) < lately)
+      missed.insert(view_.host_of(rank));
+  return !missed.empty() && !vector_.is_quorum([&](HostIndex host) { return !missed.contains(host); });
 }
 
 // Whether a cut between this process and the peer holds up some call, so that one of the two must be evicted.
@@ -46,7 +61,7 @@ bool Evaluator::needs(const PeerState& peer, Time now) const {
   if (host == view_.host_of(own_rank_)) return true;
   // The final barrier can go round a cut, unless a rank is missing. The intact groups then meet on their own trees.
   if (finalizing()) return view_.living_count() < view_.size() && peers_.needs(peer.id, now);
-  return peers_.needs(peer.id, now) || stalled_since(peer, now) != kNever;
+  return (peers_.needs(peer.id, now) && !peer.has_released_us) || stalled_since(peer, now) != kNever;
 }
 
 bool Evaluator::finalize_is_blocked(Time now) const {
@@ -131,16 +146,35 @@ bool Evaluator::has_stalled_for(Duration limit, const PeerState& peer, Time now)
 // No short pause explains such a stall unless a link is congested too. So it is enough whether or not the peer's host
 // is still heard, which matters when the cut goes on to take one of the two hosts from everyone.
 bool Evaluator::stall_is_conclusive(const PeerState& peer, Time now) const {
-  return peer.suspicion && has_stalled_for(timing_.stalled_after, peer, now) && !vector_.congested(now) &&
-         needs(peer, now);
+  return peer.suspicion && has_stalled_for(timing_.stalled_after, peer, now) &&
+         !vector_.congestion_explains(peer.stall.since, now) && needs(peer, now);
 }
 
 bool Evaluator::has_conclusive_stall(Time now) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) { return stall_is_conclusive(entry.second, now); });
 }
 
+bool Evaluator::is_end_of_stall(Time now) const {
+  const auto is_stalled = [&](const auto& entry) {
+    return stalled_since(entry.second, now) != kNever && view_.host_of(entry.first) != view_.host_of(own_rank_);
+  };
+  const auto is_data_peer = [&](Rank rank) { return peers_.needs(view_.holder(rank), now); };
+  return std::ranges::any_of(peers_, is_stalled) || std::ranges::any_of(reports_.accusers_of(own_rank_), is_data_peer);
+}
+
+// The same for a process that only waits. The peer ran while it failed to answer many probes, and has gone silent
+// since.
+bool Evaluator::silence_is_conclusive(const PeerState& peer, Time now) const {
+  const Time quiet = peer.evictably_quiet_since();
+  const HostIndex host = view_.host_of(peer.id.rank);
+  return peer.suspicion && quiet <= now - timing_.stalled_after && peer.ever_heard() &&
+         peer.unanswered >= thresholds::kLeastUnanswered && !vector_.congestion_explains(quiet, now) &&
+         needs(peer, now) && vector_.host_alive(host) >= quiet + timing_.probe_after &&
+         vector_.has_fallen_silent(host, now);
+}
+
 bool Evaluator::partition_is_confirmed(const PeerState& peer, Time now) const {
-  if (stall_is_conclusive(peer, now)) return true;
+  if (stall_is_conclusive(peer, now) || silence_is_conclusive(peer, now)) return true;
   if (!peer.suspicion || peer.suspicion->partitioned > now - timing_.round_trip) return false;
   // The peer must have been alive while it was being probed. One that has paused since could not have answered.
   if (last_alive(peer) < std::max(now - timing_.recent, peer.suspicion->partitioned + timing_.least_probing))
@@ -154,22 +188,43 @@ bool Evaluator::partition_is_confirmed(const PeerState& peer, Time now) const {
          (has_stalled_for(timing_.congested_stalled_after, peer, now) && last_alive(peer) >= peer.suspicion->run.until);
 }
 
-Evaluator::Decision Evaluator::decide(Time now) const {
+// The other end may have been cut off from everyone in the last half second. If this process went all the same, that
+// side would never hear of it, and both might be left without a majority. So it goes only once that end has been heard
+// again, unless news of everyone is slow. The other end's own verdict does not wait, since it gets out only if that end
+// is in touch.
+bool Evaluator::awaits_winner(Rank winner, Suspicion& suspicion, Time now) const {
+  if (vector_.congested(now) || reports_.lacks_quorum(view_.host_of(own_rank_), now)) return false;
+  suspicion.lost_at = std::min(suspicion.lost_at, now);
+  const Time since = suspicion.lost_at - timing_.tick;
+  return vector_.host_alive(view_.host_of(winner)) < since &&
+         (now < suspicion.lost_at + timing_.confirmation || vector_.quorum_since(since));
+}
+
+Evaluator::Decision Evaluator::decide(Time now) {
   Decision decision;
   auto& [verdicts, evictions] = decision;
   if (quorum_since_ > now - timing_.heal_grace) return decision;
-  for (const auto& [rank, peer] : peers_) {
+  const auto fail_machine_of = [&](Rank rank, halyard_cause cause) {
+    for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
+      if (view_.living(lost) && same_machine(view_.endpoint(lost), view_.endpoint(rank)))
+        decision.verdicts.push_back({view_.holder(lost), cause});
+  };
+  for (auto& [rank, peer] : peers_) {
     if (host_is_silent(peer, now)) {
-      for (const Rank lost : view_.ranks_on(view_.host_of(rank)))
-        if (view_.living(lost) && same_machine(view_.endpoint(lost), view_.endpoint(rank)))
-          verdicts.push_back({view_.holder(lost), HALYARD_CAUSE_SILENT});
+      fail_machine_of(rank, HALYARD_CAUSE_SILENT);
     } else if (rank_is_silent(peer, now)) {
       verdicts.push_back({peer.id, HALYARD_CAUSE_SILENT});
     } else if (partition_is_confirmed(peer, now)) {
       const Rank loser = reports_.loser(own_rank_, rank, now);
+      const bool heartbeats_pass = peer.heard_at > now - timing_.suspect_after;
+      if (loser == own_rank_ && !heartbeats_pass && peer.suspicion && awaits_winner(rank, *peer.suspicion, now))
+        continue;
       verdicts.push_back({view_.holder(loser), HALYARD_CAUSE_UNREACHABLE});
-      evictions.push_back(
-          {.peer = rank, .loser = loser, .heartbeats_passed = peer.heard_at > now - timing_.suspect_after});
+      // A machine that passes data to nobody goes whole, since only then does a spare take its place.
+      if (heartbeats_pass && reports_.lacks_quorum(view_.host_of(loser), now) &&
+          !reports_.lacks_quorum(view_.host_of(loser == rank ? own_rank_ : rank), now))
+        fail_machine_of(loser, HALYARD_CAUSE_UNREACHABLE);
+      evictions.push_back({.peer = rank, .loser = loser, .heartbeats_passed = heartbeats_pass});
     }
   }
   return decision;
@@ -191,16 +246,72 @@ std::optional<Identity> Evaluator::verdict_out_of_reach(Time now) const {
   if (!overdue || awake_since_ > lately || vector_.quorum_since(lately)) return std::nullopt;
   int outlived = 0;
   int heard = 0;
+  Time last_lost = kLongAgo;
+  std::set<HostIndex> lost;
   for (const auto& [rank, peer] : peers_) {
     if (!peer.fixed || view_.host_of(rank) == view_.host_of(own_rank_)) continue;
     outlived += peer.heard_at > overdue->silent_since + timing_.heartbeat;
     heard += peer.heard_at > lately;
+    if (peer.heard_at > lately) continue;
+    last_lost = std::max(last_lost, peer.heard_at);
+    if (peer.heard_at > overdue->silent_since + timing_.heartbeat) lost.insert(view_.host_of(rank));
   }
+  // One host may only have paused. The caller then gets an early answer.
+  if (lost.size() == 1 && last_lost > now - timing_.longest_pause && majority_missed_at_ == now) return std::nullopt;
+  // Those observers are the ones that are cut off, if a majority has been heard since.
+  if (vector_.quorum_since(last_lost + timing_.deaf_after)) return std::nullopt;
   return 2 * heard < outlived ? std::optional(overdue->process) : std::nullopt;
+}
+
+// One fault alone has led to a verdict before this, unless a link is full. So the evidence must be as direct as for
+// that verdict: this process has asked the peer in vain, or it has seen its own observers leave it without a majority.
+std::vector<Identity> Evaluator::overdue_for_callers(Time now) const {
+  std::vector<Identity> overdue;
+  if (!vector_.alerted(now) || awake_since_ > now - timing_.deaf_after || finalizing()) return overdue;
+  const Time since = now - timing_.answer_due;
+  // A cut that heals looks like congestion too, but a full link would have shown early in the silence, or just before.
+  if (uncongested_at_ < since + timing_.recent) return overdue;
+  const auto add_from_machine_of = [&](Rank rank, FunctionRef<bool(Identity)> is_chosen) {
+    for (const Rank other : view_.ranks_on(view_.host_of(rank)))
+      if (other != own_rank_ && view_.living(other) && same_machine(view_.endpoint(other), view_.endpoint(rank)) &&
+          (other == rank || is_chosen(view_.holder(other))))
+        overdue.push_back(view_.holder(other));
+  };
+  const auto has_heard_host = [&](HostIndex host) {
+    return host == view_.host_of(own_rank_) || std::ranges::any_of(peers_, [&](const auto& entry) {
+             return view_.host_of(entry.first) == host && entry.second.heard_at > now - timing_.suspect_after;
+           });
+  };
+  for (const auto& [rank, peer] : peers_) {
+    if (!peer.suspicion || !peer.ever_heard() || peer.evictably_quiet_since() > since ||
+        peer.unanswered < thresholds::kLeastUnanswered || !needs(peer, now))
+      continue;
+    const Time healed = now - timing_.heal_grace;
+    if (quorum_since_ != kNever && quorum_since_ > healed && vector_.host_alive(view_.host_of(rank)) > healed) continue;
+    const bool whole_host = !has_heard_host(view_.host_of(rank)) && vector_.has_fallen_silent(view_.host_of(rank), now);
+    add_from_machine_of(rank, [&](Identity other) { return whole_host && peers_.needs(other, now); });
+  }
+  if (majority_missed_at_ < now - timing_.round_trip) return overdue;
+  for (const Identity process : pending_.silent_since(since)) {
+    const bool whole_host = vector_.host_alive(view_.host_of(process.rank)) <= since + timing_.heartbeat;
+    add_from_machine_of(process.rank, [&](Identity) { return whole_host; });
+  }
+  return overdue;
 }
 
 bool Evaluator::troubled_for(Duration span, Time now) const {
   return std::ranges::any_of(peers_, [&](const auto& entry) { return trouble_since(entry.second, now) <= now - span; });
+}
+
+Identity Evaluator::least_in_touch() const {
+  const auto in_touch = [&](Rank rank) {
+    const bool counts = rank != own_rank_ && !view_.has_stopped(view_.holder(rank));
+    return counts ? vector_.in_touch(view_.endpoint(rank).host) : kNever;
+  };
+  Rank least = 0;
+  for (Rank rank = 1; rank < view_.size(); ++rank)
+    if (in_touch(rank) < in_touch(least)) least = rank;
+  return view_.holder(least);
 }
 
 std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) const {
@@ -211,9 +322,14 @@ std::optional<Identity> Evaluator::missing_from_quorum(Duration span, Time now) 
     return view_.living(rank) && vector_.host_alive(view_.host_of(rank)) < now - within;
   };
   for (const auto& [rank, peer] : peers_)
-    if (peer.ever_heard() && missed(rank, timing_.recent)) return peer.id;
+    if (peer.ever_heard() && peer.heard_at < now - timing_.recent && missed(rank, timing_.recent)) return peer.id;
+  // A host that nobody here observes may be on this side, and only out of the gossip's reach.
+  for (const Identity reported : pending_.silent_since(now - timing_.recent))
+    if (missed(reported.rank, timing_.recent)) return reported;
   for (Rank rank = 0; rank < view_.size(); ++rank)
     if (missed(rank, span)) return view_.holder(rank);
+  for (const Rank rank : view_.unstopped())
+    if (rank != own_rank_) return view_.holder(rank);
   return std::nullopt;
 }
 

@@ -30,16 +30,22 @@ class Evaluator {
     std::vector<Verdict> verdicts;
     std::vector<Eviction> evictions;
   };
-  Decision decide(Time now) const;
+  Decision decide(Time now);
 
   // Whether some peer has been silent or stalled for at least this long.
   bool troubled_for(Duration span, Time now) const;
+  // Whether data is stalled on its way to a remote peer, or may be on its way from one.
+  bool is_end_of_stall(Time now) const;
   // Whether some stall calls for an eviction now.
   bool has_conclusive_stall(Time now) const;
   // If no majority has been heard from within `span`, despite an alert, one of the processes that have not been heard.
   std::optional<Identity> missing_from_quorum(Duration span, Time now) const;
+  // The process that has been out of touch with this one for longest, of those that have not stopped.
+  Identity least_in_touch() const;
   // If a verdict is overdue and this process has stopped hearing the job, the process that the verdict is about.
   std::optional<Identity> verdict_out_of_reach(Time now) const;
+  // The processes that a call may have waited for as long as it can, and that still have no verdict.
+  std::vector<Identity> overdue_for_callers(Time now) const;
 
   // From now on this process needs no data from anyone, as long as every rank is alive. See FinalBarrier.
   void enter_finalize(Time now) { finalizing_since_ = std::min(finalizing_since_, now); }
@@ -49,12 +55,14 @@ class Evaluator {
 
   void note_reports(const Datagram& heartbeat);
   void note_own_pause(Time now) { awake_since_ = now; }
+  Time awake_since() const { return awake_since_; }
 
  private:
   Time stalled_since(const PeerState& peer, Time now) const;
   Time trouble_since(const PeerState& peer, Time now) const;
   Time last_alive(const PeerState& peer) const { return std::max(peer.heard_at, vector_.rank_alive(peer.id.rank)); }
   bool needs(const PeerState& peer, Time now) const;
+  bool misses_majority(Time now) const;
   void follow_suspicion(PeerState& peer, Time since, Time now);
   void follow_pauses(const PeerState& peer, Suspicion& suspicion) const;
 
@@ -65,7 +73,9 @@ class Evaluator {
   bool rank_is_silent(const PeerState& peer, Time now) const;
   bool has_stalled_for(Duration limit, const PeerState& peer, Time now) const;
   bool stall_is_conclusive(const PeerState& peer, Time now) const;
+  bool silence_is_conclusive(const PeerState& peer, Time now) const;
   bool partition_is_confirmed(const PeerState& peer, Time now) const;
+  bool awaits_winner(Rank winner, Suspicion& suspicion, Time now) const;
 
   const Timing& timing_;
   const View& view_;
@@ -78,6 +88,8 @@ class Evaluator {
   Time finalizing_since_ = kNever;
   Time awake_since_ = kLongAgo;
   Time quorum_since_ = kNever;  // since when a majority has been heard without a break
+  Time majority_missed_at_ = kLongAgo;
+  Time uncongested_at_ = kLongAgo;
 };
 
 }  // namespace halyard

@@ -31,8 +31,10 @@ void FenceBarrier::begin_wait() {
 
 bool FenceBarrier::wait_is_over() {
   HALYARD_ASSERT(!unfenced_from_.empty());
-  for (Rank checked = 0; checked < view_.size(); ++checked, awaited_ = (awaited_ + 1) % view_.size())
-    if (view_.living(awaited_) && view_.holder(awaited_).incarnation >= unfenced_from_[awaited_]) return false;
+  for (Rank checked = 0; checked < view_.size(); ++checked, awaited_ = (awaited_ + 1) % view_.size()) {
+    const Identity holder = view_.holder(awaited_);
+    if (holder.incarnation >= unfenced_from_[awaited_] && !view_.has_stopped(holder)) return false;
+  }
   return true;
 }
 

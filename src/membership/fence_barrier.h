@@ -31,7 +31,7 @@ class FenceBarrier {
 
   // This process has been admitted as a joiner, and remembers the arrivals from now on.
   void begin_wait();
-  // Whether every living process has arrived since then.
+  // Whether every process has arrived since then, or has stopped.
   bool wait_is_over();
 
   // Ignores a bitmap for another view.

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "base/function_ref.h"
 #include "membership/job_clock.h"
 #include "membership/thresholds.h"
 #include "membership/view.h"
@@ -28,16 +29,48 @@ class HeartbeatVector {
   // together look like a cut, so the rules for eviction are stricter meanwhile.
   bool congested(Time now) const { return clock_.stamp(now) < congested_until_; }
   Duration congested_until() const { return congested_until_; }
-  void note_congestion(Duration until) { congested_until_ = std::max(congested_until_, until); }
+  void note_congestion(Duration until, Time now) {
+    if (until > congested_until_) congested_until_ = until, congestion_found_at_ = now;
+  }
+  // Whether congestion may explain a trouble that began then. A link that loses most pings keeps showing that it is
+  // full, until it loses them all.
+  bool congestion_explains(Time began, Time now) const {
+    return congested(now) && congestion_found_at_ + timing_.recent > began;
+  }
 
   // Records that `rank` was alive at `stamp` on the job's clock.
   void note_alive(Rank rank, Duration stamp);
+  void note_rank_alive(Rank rank, Duration stamp);  // says nothing of its host
   void probe_indirectly(Rank rank, Time now);
 
   Time host_alive(HostIndex host) const { return clock_.start_of(hosts_[host]); }
   Time rank_alive(Rank rank) const;  // known only while the rank is being probed indirectly
-  // Whether the hosts heard from since that time, with this one, hold more than half of the living ranks.
+  bool is_probed(Rank rank) const { return probed_.contains(rank); }
+  // When this process first had that probe. Others may have heard the rank until it reached them, and not have said so.
+  Time probed_since(Rank rank) const { return clock_.start_of(probed_.at(rank).since); }
+  // Goes on probing a failed rank. If nobody was probing it, it may have been heard until now.
+  void keep_probing(Rank rank, Time now);
+
+  // Records that this process and one on `host` could each hear the other at `stamp`.
+  void note_in_touch(HostIndex host, Duration stamp);
+  // When the host was last heard by a route that worked both ways.
+  Time in_touch(HostIndex host) const { return clock_.start_of(in_touch_[host]); }
+  // The last sign of any kind that a process was running there, an exit included.
+  Time last_sign(HostIndex host) const;
+
+  // A replacement has been admitted there. Its host is not missed for the time before that.
+  void note_admission(HostIndex host, Time now) { admitted_at_[host] = now; }
+  // Records that a voter has exited. `in_doubt` is as in Lease.
+  void note_exit(HostIndex host, bool in_doubt, Time now);
+  // The exits that came while this process was in doubt no longer count against it.
+  void end_doubt() { doubtful_exits_ = 0; }
+
+  // Whether the hosts heard from since that time, with this one, are a majority.
   bool quorum_since(Time since) const;
+  bool quorum_in_touch_since(Time since) const;
+  bool is_quorum(FunctionRef<bool(HostIndex)> chosen) const;
+  // The latest time after `earliest` since which a majority has been in touch, or kLongAgo.
+  Time in_touch_with_quorum(Time earliest, Time now) const;
   // Whether nobody has heard from the host for a while, though a majority has been heard. If this process hears nothing
   // itself, no host has fallen silent.
   bool has_fallen_silent(HostIndex host, Time now) const {
@@ -52,8 +85,16 @@ class HeartbeatVector {
 
  private:
   struct ProbedRank {
+    Tick since;
     Tick asked = kNeverHeard;
     Tick alive = kNeverHeard;
+  };
+
+  ProbedRank& probe_of(Rank rank, Tick now) { return probed_.try_emplace(rank, ProbedRank{now}).first->second; }
+
+  struct Exits {
+    Tick latest = kNeverHeard;
+    Rank count = 0;  // of those that came with the latest, while this process was not in doubt
   };
 
   const Timing& timing_;
@@ -62,9 +103,14 @@ class HeartbeatVector {
   Rank own_rank_;
   Duration alert_until_{};
   Duration congested_until_{};
+  Time congestion_found_at_ = kLongAgo;  // when this process last heard of a new sign
   Time listening_since_;
   std::vector<Tick> hosts_;
+  std::vector<Tick> in_touch_;
   std::map<Rank, ProbedRank> probed_;
+  std::map<HostIndex, Exits> exits_;
+  std::map<HostIndex, Time> admitted_at_;
+  Rank doubtful_exits_ = 0;
 };
 
 }  // namespace halyard

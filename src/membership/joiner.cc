@@ -7,6 +7,11 @@
 #include "membership/observer_graph.h"
 
 namespace halyard {
+namespace {
+
+constexpr uint64_t kHostStride = 1'000'003;  // a prime, so that it comes to every host of any job
+
+}  // namespace
 
 Joiner::Joiner(const Timing& timing, const View& view, Rank rank, const Endpoint& endpoint, Time now)
     : timing_(timing),
@@ -50,20 +55,38 @@ std::vector<Joiner::Seed> Joiner::take_seeds(Time now) {
   auto other_joiner = other_joiners_.begin();
   for (size_t count = 0; other_joiner != other_joiners_.end() && count < thresholds::kSeedsAtOnce;
        ++other_joiner, ++count)
-    seeds.push_back({other_joiner->first, other_joiner->second});
+    seeds.push_back({other_joiner->first, other_joiner->second.endpoint});
+  if (no_member_since_ != kNever) add_lapsed_joiners(seeds, now);
   return seeds;
 }
 
+// This joiner is the lowest, and waits only for the others to ask it. One that has its request does so in every round.
+void Joiner::add_lapsed_joiners(std::vector<Seed>& seeds, Time now) {
+  auto other = other_joiners_.upper_bound(last_reminded_);
+  for (size_t seen = 0, added = 0; seen < other_joiners_.size() && added < thresholds::kSeedsAtOnce; ++seen, ++other) {
+    if (other == other_joiners_.end()) other = other_joiners_.begin();
+    if (other->second.asked_at >= now - timing_.heartbeat) continue;
+    seeds.push_back({other->first, other->second.endpoint});
+    last_reminded_ = other->first;
+    ++added;
+  }
+}
+
 // On a large network each new pair of hosts is costly, and a host that was cut off must not flood the network when the
-// cut heals. So joiners keep to their nearest seeds, and try one other host a second. All the joiners of a host pick
-// the same one.
+// cut heals. So joiners keep to their nearest seeds, and at first try one other host a second. But few members may be
+// left, so they speed up, and try every host in turn. All the joiners of a host keep the same order.
 std::vector<Rank> Joiner::seeds_in_large_job(Time now) {
   std::vector<Rank> ranks = nearest_seeds();
   if (now < next_distant_seed_at_) return ranks;
   next_distant_seed_at_ = now + timing_.leave_period;
-  const std::span<const Rank> distant =
-      view_.ranks_on(mix(endpoint_.host, distant_hosts_tried_++) % view_.host_count());
-  std::ranges::remove_copy(distant, std::back_inserter(ranks), rank_);
+  uint32_t hosts = 1;
+  for (uint32_t round = ++search_rounds_;
+       round > thresholds::kSlowSearchRounds && hosts < thresholds::kMostHostsSearchedAtOnce; --round)
+    hosts *= 2;
+  for (; hosts > 0; --hosts) {
+    const uint64_t host = mix(endpoint_.host) % view_.host_count() + kHostStride * distant_hosts_tried_++;
+    std::ranges::remove_copy(view_.ranks_on(host % view_.host_count()), std::back_inserter(ranks), rank_);
+  }
   return ranks;
 }
 
@@ -88,7 +111,7 @@ void Joiner::start_over(Time now) {
   answered_at_ = kLongAgo;
   if (granted()) return;  // the admission is still valid, and only the introducer was lost
   const uint64_t random = mix(endpoint_.token, view_.holder(rank_).incarnation);
-  quiet_until_ = now + Duration(random % (timing_.leave_period.count() + 1));
+  quiet_until_ = now + timing_.lease_proof + timing_.round_trip + Duration(random % (timing_.leave_period.count() + 1));
 }
 
 bool Joiner::refused(Time now) const {
@@ -99,7 +122,7 @@ bool Joiner::holder_is_rejoining(Rank rank) const {
   if (rank == rank_) return granted();
   const auto other_joiner = other_joiners_.find(rank);
   return other_joiner != other_joiners_.end() && view_.living(rank) && view_.holder(rank).incarnation > 0 &&
-         view_.endpoint(rank).token == other_joiner->second.token;
+         view_.endpoint(rank).token == other_joiner->second.endpoint.token;
 }
 
 std::vector<Identity> Joiner::exits_to_monitor() const {
@@ -115,13 +138,19 @@ std::vector<Identity> Joiner::exits_to_monitor() const {
 bool Joiner::must_admit_itself(Time now) {
   const auto rejoining = std::ranges::count_if(
       other_joiners_, [&](const auto& other_joiner) { return holder_is_rejoining(other_joiner.first); });
+  const auto may_run_elsewhere = [&](Rank rank) { return !same_machine(view_.endpoint(rank), endpoint_); };
   const bool no_member_left = view_.living_count() == int{granted()} + rejoining &&
+                              std::ranges::none_of(view_.unstopped(), may_run_elsewhere) &&
                               now - answered_at_ > timing_.leave_period &&
                               (other_joiners_.empty() || other_joiners_.begin()->first >= rank_);
   no_member_since_ = no_member_left ? std::min(no_member_since_, now) : kNever;
   // Another joiner may have been admitted just before the last member failed. After this wait it would have replied, or
   // have sent a new join request that shows which incarnations are used.
-  return no_member_left &&
+  // One that has stopped asking may be a member behind a cut.
+  const auto still_asks = [&](const auto& entry) {
+    return same_machine(entry.second.endpoint, endpoint_) || entry.second.asked_at >= now - 2 * timing_.heartbeat;
+  };
+  return no_member_left && std::ranges::all_of(other_joiners_, still_asks) &&
          (view_.size() == 1 || now - no_member_since_ >= timing_.leave_period + 2 * timing_.heartbeat);
 }
 

@@ -25,8 +25,11 @@ class Joiner {
 
   void answered_by(Rank introducer, Time now);
   // Records a join request from another joiner, whose endpoint is newer than any other known for that rank.
-  void met(const Admission& other_joiner) { other_joiners_[other_joiner.rank] = other_joiner.endpoint; }
-  // The join failed. After a verdict this waits a random time, in case a rival for the same rank is about to retry too.
+  void met(const Admission& other_joiner, Time now) {
+    other_joiners_[other_joiner.rank] = {other_joiner.endpoint, now};
+  }
+  // The join failed. After a verdict this waits until the rank can be given out again, and then for a random time, in
+  // case a rival for the same rank is about to retry too.
   void start_over(Time now);
 
   bool granted() const { return view_.living(rank_) && view_.holder(rank_).incarnation > 0 && is_mine(); }
@@ -39,8 +42,14 @@ class Joiner {
   bool must_admit_itself(Time now);
 
  private:
+  struct OtherJoiner {
+    Endpoint endpoint;
+    Time asked_at;
+  };
+
   std::vector<Rank> nearest_seeds() const;
   std::vector<Rank> seeds_in_large_job(Time now);
+  void add_lapsed_joiners(std::vector<Seed>& seeds, Time now);
   bool is_mine() const { return view_.endpoint(rank_).token == endpoint_.token; }
   // Whether the rank's holder was admitted, but lost its introducer and is sending join requests again.
   bool holder_is_rejoining(Rank rank) const;
@@ -52,8 +61,10 @@ class Joiner {
   std::vector<Rank> untried_;  // seeds; the next to try is last
   Rank next_seed_;
   Time next_distant_seed_at_;
+  uint32_t search_rounds_ = 0;
   uint32_t distant_hosts_tried_ = 0;
-  std::map<Rank, Endpoint> other_joiners_;
+  std::map<Rank, OtherJoiner> other_joiners_;
+  Rank last_reminded_ = kNoRank;
   Rank introducer_ = kNoRank;
   Time answered_at_ = kLongAgo;
   Time quiet_until_;

@@ -34,19 +34,29 @@ void Membership::pursue_join(Time now) {
 void Membership::send_join_request(const Joiner::Seed& seed, const Admission& request, Time now) {
   Datagram join_request = draft(Datagram::Kind::kJoinRequest, now);
   join_request.admissions = {request};
-  for (const Rank rank : {self_.rank, seed.rank})
-    if (const auto verdict = view_.latest_verdict(rank)) join_request.verdicts.push_back(*verdict);
+  for (const Rank rank : {self_.rank, seed.rank}) {
+    const auto verdict = view_.latest_verdict(rank);
+    if (!verdict) continue;
+    join_request.verdicts.push_back(*verdict);
+    if (view_.has_stopped(verdict->process))
+      join_request.standings.push_back({verdict->process, Standing::Kind::kExited});
+  }
   send(join_request, {seed.rank, 0}, seed.endpoint);
 }
 
 void Membership::handle_join_request(const Datagram& join_request, Time now) {
   if (join_request.admissions.size() != 1) return;
   const Admission& request = join_request.admissions.front();
-  for (const Verdict& verdict : join_request.verdicts) view_.add(verdict);
+  learn_verdicts(join_request.verdicts, now);
+  // A member trusts only other members on who has stopped. The sender may have been admitted on the far side of a cut.
+  if (phase_ == Phase::kRequesting)
+    for (const Standing& standing : join_request.standings) view_.add(standing);
   if (joiner_ && request.rank != self_.rank) {
-    joiner_->met(request);  // kept even after admission, in case the introducer is lost
-    const bool used = view_.verdict_on({request.rank, request.endpoint.incarnation}).has_value();
-    if (used && phase_ == Phase::kRequesting)
+    joiner_->met(request, now);  // kept even after admission, in case the introducer is lost
+    // Only news is answered, or two joiners whose ranks are held by rivals would answer each other without end.
+    const std::optional<Verdict> latest = view_.latest_verdict(request.rank);
+    const bool is_news = latest && !std::ranges::count(join_request.verdicts, latest->process, &Verdict::process);
+    if (is_news && phase_ == Phase::kRequesting)
       send_join_request({request.rank, request.endpoint}, joiner_->request(), now);
   }
   follow_view(now);
@@ -54,7 +64,7 @@ void Membership::handle_join_request(const Datagram& join_request, Time now) {
 
   // A request names the incarnation that it wants, so a replayed request asks for one that is already used.
   const Identity holder = view_.holder(request.rank);
-  if (!view_.living(holder) && request.endpoint.incarnation == holder.incarnation + 1) view_.add(request);
+  if (view_.has_stopped(holder) && request.endpoint.incarnation == holder.incarnation + 1) view_.add(request);
 
   Datagram answer = draft(Datagram::Kind::kJoinReply, now);
   view_.copy_update_about(request.rank, answer);
@@ -66,6 +76,7 @@ void Membership::handle_join_reply(const Datagram& answer, Time now) {
   if (phase_ != Phase::kRequesting || !joiner_ || answer.header.to.rank != self_.rank) return;
   const Identity introducer = answer.header.from;
   const Incarnation asked_for = joiner_->request().endpoint.incarnation;
+  learn_verdicts(answer.verdicts, now);
   view_.add_updates_of(answer);
   if (!view_.living(introducer) || introducer.rank == self_.rank) return;
   joiner_->answered_by(introducer.rank, now);
@@ -109,7 +120,8 @@ void Membership::finish_starting(Time now) {
   if (replacement_) barrier_.keep_active(clock_.stamp(now) + timing_.alert);
   if (view_.has_changes()) return;
   if (replacement_) {
-    if (!barrier_.wait_is_over()) return;
+    if (!barrier_.wait_is_over() || (timing_.enforced && lease_.since() < now - timing_.recent)) return;
+    view_.add(Standing{self_, Standing::Kind::kVoter});
     for (auto& [rank, peer] : peers_) peer.gossip_until = std::min(peer.gossip_until, awake_at_ + timing_.linger);
   } else {
     // If there is already a verdict, start-up ends without the slow observers, so that the caller learns of it in time.
@@ -117,6 +129,7 @@ void Membership::finish_starting(Time now) {
       grace_until_ = std::min(grace_until_, awake_at_ + timing_.linger);
     else if (view_.digest() == 0)
       return;
+    lease_.restart(now);
   }
   phase_ = Phase::kRunning;
   joiner_.reset();

@@ -12,15 +12,15 @@ class LogSync {
   // `newest` is false for a datagram that was overtaken by a later one.
   void receive(const Datagram& datagram, bool newest, const View& view, Duration resend, Time now);
   uint32_t received() const { return received_; }
+  uint32_t acknowledged() const { return acked_; }
 
-  // When there will be something to send: kLongAgo for at once, or kNever.
+  bool may_send(const View& view) const;
+  // When there will be something that cannot wait for a heartbeat: kLongAgo for at once, or kNever.
   Time due(const View& view) const;
   // Adds the next updates that are due, if any, to the datagram.
   void fill(Datagram& datagram, const View& view, const Timing& timing, Duration resend, Time now);
 
  private:
-  bool may_send(const View& view) const;
-
   uint32_t received_ = 0;  // entries of the peer's log
   uint32_t acked_ = 0;     // entries of this process's log
   uint32_t sent_ = 0;

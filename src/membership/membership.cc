@@ -70,6 +70,19 @@ void Membership::monitor_data_peer(Identity process, bool lasting, Time grace_un
   if (is_member()) peers_.monitor_data_peer(process, lasting && !evaluator_.finalizing(), grace_until, now);
 }
 
+void Membership::handle_clock_jump(Time now) {
+  woke_at_ = now;
+  lease_.put_in_question(now);
+}
+
+// TCP passes data only while it passes both ways. But a frame that is read just after a pause may have come before it.
+void Membership::heard(Identity process, Time when) {
+  peers_.heard(process, when);
+  if (!view_.living(process) || when > awake_at_ + timing_.pause_gap || when < woke_at_ + timing_.round_trip) return;
+  vector_.note_in_touch(view_.host_of(process.rank), clock_.stamp(when));
+  if (PeerState* peer = peers_.find(process)) peer->in_touch_at = std::max(peer->in_touch_at, when);
+}
+
 void Membership::leave(Time now) {
   leaving_ = true;
   if (is_member()) end_job({self_, HALYARD_CAUSE_LEFT}, now);
@@ -81,17 +94,19 @@ void Membership::resign(Time now) {
     exclude_self({self_, HALYARD_CAUSE_EXITED}, HALYARD_CAUSE_EXITED, now);
 }
 
-void Membership::advance(Time now) {
+void Membership::advance(Time now, Owner owner) {
   wake(now);
   advanced_at_ = now;
   follow_view(now);
   if (!is_member()) pursue_join(now);
+  if (is_member()) keep_lease(now);
   if (is_member()) evaluate_suspicions(now);
   if (phase_ == Phase::kRunning && evaluator_.finalizing() &&
       final_barrier_.advance(self_, evaluator_.finalize_is_blocked(now)))
     end_job({self_, HALYARD_CAUSE_LEFT}, now);
   const bool forming = is_member() && measure_depth();
-  if (is_member() && !view_.has_changes() && (joiner_ || barrier_.active(now))) barrier_.arrive(self_.rank);
+  const bool has_fenced = owner == Owner::kUpToDate && !view_.has_changes();
+  if (is_member() && has_fenced && (joiner_ || barrier_.active(now))) barrier_.arrive(self_.rank);
   if (phase_ == Phase::kStarting) finish_starting(now);
 
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return send_leave_messages(now);
@@ -113,10 +128,11 @@ Time Membership::next_wake() const {
   if (phase_ == Phase::kOver || phase_ == Phase::kExcluded) return next_heartbeat_;
   Time due = kNever;
   for (const auto& [rank, peer] : peers_) {
-    if (peer.owed_answer || lacks_barrier_bits(peer, awake_at_)) due = kLongAgo;
-    if (peer.gossips(awake_at_)) due = std::min(due, peer.log_sync.due(view_));
+    if (peer.owed_answer || lacks_barrier_bits(peer, awake_at_) || lacks_confirmations(peer, awake_at_)) due = kLongAgo;
+    if (peer.gossips(awake_at_)) due = std::min(due, log_due(peer));
   }
-  return std::min({next_heartbeat_, next_fast_probe_, next_makeup_probe_, std::max(due, next_flush_)});
+  return std::min(
+      {next_heartbeat_, next_fast_probe_, next_makeup_probe_, unconfirmed_.due(), std::max(due, next_flush_)});
 }
 
 std::optional<Membership::Event> Membership::take_event() {
@@ -125,10 +141,21 @@ std::optional<Membership::Event> Membership::take_event() {
     events_.pop_front();
     return event;
   }
-  if (!is_member()) return std::nullopt;
-  const std::optional<Update> update = view_.take_change();
-  if (!update) return std::nullopt;
-  return std::visit([](const auto& change) { return Event(change); }, *update);
+  if (!is_member() || !view_.has_changes()) return std::nullopt;
+  Update update = view_.next_change();
+  if (auto* verdict = std::get_if<Verdict>(&update)) {
+    const std::optional<Verdict> released = unconfirmed_.release(*verdict);
+    if (!released) return std::nullopt;
+    *verdict = *released;
+  }
+  view_.take_change();
+  return std::visit([](const auto& change) { return Event(change); }, update);
+}
+
+Time Membership::may_act_until() const {
+  if (phase_ == Phase::kExcluded) return kLongAgo;
+  if (phase_ != Phase::kRunning || !timing_.enforced) return kNever;
+  return lease_.is_in_question() ? kLongAgo : std::min(lease_.until(), awake_at_ + timing_.timeout);
 }
 
 std::vector<Identity> Membership::exits_to_monitor() const {
@@ -148,6 +175,21 @@ std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
   return unheard;
 }
 
+// A full link would lose those pings too.
+std::vector<Rank> Membership::data_witnesses(Time now) const {
+  std::vector<Rank> witnesses;
+  if (!is_member() || !vector_.alerted(now) || vector_.congested(now) || !evaluator_.is_end_of_stall(now))
+    return witnesses;
+  std::set<HostIndex> used{mine_.host};
+  for (const auto& [rank, peer] : peers_) {
+    const HostIndex host = view_.host_of(rank);
+    if (peer.fixed && peer.ever_heard() && !peer.suspicion && !reports_.any_between(mine_.host, host) &&
+        witnesses.size() < thresholds::kDataWitnesses && used.insert(host).second)
+      witnesses.push_back(rank);
+  }
+  return witnesses;
+}
+
 // The addresses tell machines apart where there is no launcher id.
 bool Membership::shares_machine(Rank rank) const {
   const Endpoint& endpoint = view_.endpoint(rank);
@@ -158,25 +200,36 @@ bool Membership::shares_machine(Rank rank) const {
 // than the failure timeout acts on nothing that it finds when it wakes.
 void Membership::wake(Time now) {
   const Duration gap = now - std::exchange(awake_at_, now);
-  if (gap > 2 * timing_.heartbeat) {
-    vector_.discount(gap, now);
-    evaluator_.note_own_pause(now);
+  if (gap <= 2 * timing_.heartbeat) return;
+  vector_.discount(gap, now);
+  evaluator_.note_own_pause(now);
+  if (gap > timing_.pause_gap) woke_at_ = now;
+  if (was_suspended_ && was_suspended_()) {
+    advanced_at_ = now;
+    lease_.restart(now);
+    return peers_.restart_timeouts(now);
   }
-  // After the whole job has been stopped, timeouts restart for a while and not just once: a report from before the stop
-  // may still come, and `PeerState::hear` would then set the timeout back.
-  if (gap > timing_.pause_gap && was_suspended_ && was_suspended_()) resuming_until_ = now + 2 * timing_.heartbeat;
-  if (now < resuming_until_) return peers_.restart_timeouts(now);
   if (gap > timing_.pause_gap && vector_.congested(now)) peers_.discount_own_pause(gap - timing_.heartbeat);
   if (timing_.enforced && phase_ == Phase::kRunning && gap > timing_.timeout)
     exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
 }
 
+// A lock that was held before a pause of the whole process, and again after it, may have been free in between.
+bool Membership::is_blocked(Time now) const {
+  return std::max(blocked_since_, evaluator_.awake_since()) <= now - timing_.blocked_after;
+}
+
 void Membership::follow_view(Time now) {
+  for (const HostIndex host : view_.take_exits())
+    if (is_member()) vector_.note_exit(host, phase_ == Phase::kRunning && lease_.in_doubt(now), now);
+  for (const HostIndex host : view_.take_admissions()) vector_.note_admission(host, now);
   if (!is_member() && phase_ != Phase::kCatchingUp) return;
   if (const auto verdict = view_.verdict_on(self_)) {
     if (joiner_) return restart_join(now);
     return exclude_self(*verdict, verdict->cause, now);
   }
+  for (const auto& [rank, peer] : peers_)
+    if (!view_.living(peer.id)) vector_.note_rank_alive(rank, peer.stamp);
   for (const Identity failed : peers_.prune(now))
     if (may_still_run(view_.verdict_on(failed))) failed_peers_.push_back({failed, now + timing_.leave_period});
   if (!is_member() || graph_digest_ == view_.digest()) return;
@@ -188,25 +241,66 @@ void Membership::follow_view(Time now) {
   for (const Rank rank : exit_observers(view_, self_.rank)) exit_observers_.push_back(view_.holder(rank));
 }
 
+void Membership::keep_lease(Time now) {
+  vector_.note_in_touch(mine_.host, clock_.stamp(now));
+  lease_.renew(formed_, now);
+  if (timing_.enforced && phase_ == Phase::kRunning && now >= lease_.until())
+    return exclude_self({evaluator_.least_in_touch(), HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  if (now < next_heartbeat_) return;
+  for (const Identity process : lease_.find_expired(now)) view_.add(Standing{process, Standing::Kind::kExpired});
+}
+
 void Membership::evaluate_suspicions(Time now) {
   if (!timing_.enforced) return;
   vector_.note_alive(self_.rank, clock_.stamp(now));
   for (bool more = true; more && is_member();) {  // a verdict gives this process new peers to judge
     evaluator_.suspect(now);
+    if (now < woke_at_ + timing_.resend) break;  // its peers are being asked whether they spoke during its pause
     const auto [verdicts, evictions] = evaluator_.decide(now);
     events_.insert(events_.end(), evictions.begin(), evictions.end());
     HALYARD_SLOW_ASSERT(verdicts.empty() || vector_.quorum_since(now - timing_.recent));
-    for (const Verdict& verdict : verdicts) view_.add(verdict);
+    for (const Verdict& verdict : verdicts) {
+      view_.add(verdict);
+      using Source = UnconfirmedVerdicts::Source;
+      const bool is_held = phase_ == Phase::kRunning || verdict.cause == HALYARD_CAUSE_UNREACHABLE;
+      unconfirmed_.add(verdict, is_held ? Source::kOwn : Source::kBeforeStart, now);
+    }
     more = !verdicts.empty();
     if (more) follow_view(now);
   }
+  if (!is_member()) return;
+  if (const std::optional<Identity> lost = find_lost_majority(now))
+    return exclude_self({*lost, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  for (const Verdict& verdict : unconfirmed_.take_confirmed()) events_.emplace_back(verdict);
+  if (phase_ == Phase::kRunning) answer_early(now);
+}
+
+void Membership::answer_early(Time now) {
+  if (early_answers_.any_refuted(now))
+    return exclude_self({self_, HALYARD_CAUSE_UNREACHABLE}, HALYARD_CAUSE_UNREACHABLE, now);
+  if (const std::optional<Identity> lost = evaluator_.missing_from_quorum(timing_.timeout, now))
+    long_cut_ = {*lost, now};
+  const std::vector<Identity> overdue = evaluator_.overdue_for_callers(now);
+  if (overdue.empty()) return;
+  // No short pause of the others explains this, so there is nothing left to wait for. If the cut has only just healed,
+  // those that are still missed are healthy too.
+  if (long_cut_.seen_at >= now - timing_.round_trip)
+    return exclude_self({long_cut_.lost, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  for (const Identity process : overdue)
+    if (early_answers_.add(process, now)) events_.emplace_back(Verdict{process, HALYARD_CAUSE_UNCONFIRMED});
+}
+
+// If this process is cut off from the job, one of the processes that it has lost.
+std::optional<Identity> Membership::find_lost_majority(Time now) {
+  const bool awaited_confirmation = !unconfirmed_.empty();
+  if (const std::optional<Identity> evicted = unconfirmed_.update(now)) return evicted;
+  if (awaited_confirmation && unconfirmed_.empty()) next_flush_ = kLongAgo;  // the program may exit on hearing it
   // While the job is still starting, a majority may not have started yet.
-  if (!is_member() || !(formed_ || evaluator_.troubled_for(timing_.no_quorum_after, now))) return;
+  if (!formed_ && !evaluator_.troubled_for(timing_.no_quorum_after, now)) return std::nullopt;
   // A stall that is still conclusive has had no verdict for want of a majority, and its caller is due an answer.
   const Duration span = evaluator_.has_conclusive_stall(now) ? timing_.recent : timing_.no_quorum_after;
-  std::optional<Identity> silent = evaluator_.missing_from_quorum(span, now);
-  if (!silent) silent = evaluator_.verdict_out_of_reach(now);
-  if (silent) exclude_self({*silent, HALYARD_CAUSE_NO_MAJORITY}, HALYARD_CAUSE_UNREACHABLE, now);
+  const std::optional<Identity> silent = evaluator_.missing_from_quorum(span, now);
+  return silent ? silent : evaluator_.verdict_out_of_reach(now);
 }
 
 // Updates `depth_` (see Datagram::Header) and `formed_`. Returns whether to send the new depth at once, which is the
@@ -226,7 +320,10 @@ bool Membership::measure_depth() {
 void Membership::exclude_self(const Verdict& reason, halyard_cause told, Time now) {
   HALYARD_ASSERT(phase_ != Phase::kExcluded && phase_ != Phase::kOver);
   leave_verdicts_ = verdicts_on_host({self_, told});
-  leave_flags_ = reason.cause == HALYARD_CAUSE_NO_MAJORITY ? Datagram::kNoQuorum : 0;
+  leave_flags_ =
+      reason.cause == HALYARD_CAUSE_NO_MAJORITY || unconfirmed_.awaits_own_eviction() ? Datagram::kNoQuorum : 0;
+  if (phase_ == Phase::kRunning && reason == Verdict{self_, HALYARD_CAUSE_UNREACHABLE})
+    rival_ = reports_.rival_of(mine_.host);
   // A joiner that has not been admitted has no incarnation to report as failed.
   if (phase_ == Phase::kRequesting) peers_.clear();
   phase_ = Phase::kExcluded;

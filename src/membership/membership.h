@@ -1,8 +1,7 @@
 // One process's side of the membership protocol, which decides who is in the job. docs/membership.md explains it.
 //
 // This class does no I/O. Datagrams and the time go in through `handle_*`. After any input, and at `next_wake`, the
-// owner calls `advance`, sends what `take_outgoing` returns, and acts on each event. The next `advance` assumes that
-// the owner has acted on every event taken.
+// owner calls `advance`, sends what `take_outgoing` returns, and acts on each event.
 #pragma once
 
 #include <deque>
@@ -12,11 +11,15 @@
 #include <variant>
 #include <vector>
 
+#include "membership/early_answers.h"
 #include "membership/evaluator.h"
 #include "membership/fence_barrier.h"
 #include "membership/final_barrier.h"
 #include "membership/gossip_limiter.h"
 #include "membership/joiner.h"
+#include "membership/lease.h"
+#include "membership/open_routes.h"
+#include "membership/unconfirmed_verdicts.h"
 #include "membership/witnesses.h"
 
 namespace halyard {
@@ -64,31 +67,58 @@ class Membership {
   // address to reply to if the sender is not in the view.
   bool handle_datagram(ByteView bytes, const Endpoint& source, Time now);
   void handle_exit(Identity process);
+  // The clock may have stood still for any time, as it does while the machine sleeps.
+  void handle_clock_jump(Time now);
   // Reports that at `now`, one of `liveness_stamps_to_read` had not run since `when`.
   void handle_liveness_stamp(Identity process, Time when, Time now);
 
   // See the functions of the same names in detector/failure_detector.h.
   void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
   void release(Rank rank) { peers_.release(rank); }
-  void heard(Identity process, Time when) { peers_.heard(process, when); }
-  void stalled(Identity process, Stall stall, Time now) { peers_.stalled(process, stall, now); }
-  void found_congestion(Time until) { vector_.note_congestion(clock_.stamp(until)); }
+  void heard(Identity process, Time when);
+  void stalled(Identity process, Stall stall, Time now) {
+    peers_.stalled(process, stall, route_open_since(process, now), now);
+  }
+  // Call it ten times a second while a first contact with that process is late.
+  void probe_route(Identity process, Time now);
+  // Since when those probes have shown that the route is not merely slow to open, or kNever.
+  Time route_open_since(Identity process, Time now) const;
+  // A finding that is repeated is no new sign, though its stamp grows whenever the job's clock catches up.
+  void found_congestion(Time until, Time now) {
+    if (until > congestion_found_until_) vector_.note_congestion(clock_.stamp(congestion_found_until_ = until), now);
+  }
+  // The peer has owed an acknowledgement for the failure timeout. If its library is blocked, it then excludes itself.
+  void remind(Identity process, Time now) {
+    if (is_member() && !vector_.congested(now)) send_probe(process, Datagram::kOverdue, now);
+  }
+  // This process's library has been blocked since then, or kNever.
+  void blocked_since(Time since) { blocked_since_ = since; }
+  void found_no_data_route(Time now) { reports_.report_no_quorum(self_.rank, now); }
   void broadcast_epoch(const EpochBroadcast& broadcast) { view_.add(broadcast); }
   void enter_finalize(Time now) { evaluator_.enter_finalize(now); }
   void leave(Time now);
   // This process gives up without having passed the final barrier.
   void resign(Time now);
 
-  void advance(Time now);
+  // The owner is behind if it has yet to finish acting on some event that it has taken.
+  enum class Owner { kUpToDate, kBehind };
+  void advance(Time now, Owner owner = Owner::kUpToDate);
   Time next_wake() const;
   std::vector<Outgoing> take_outgoing() { return std::exchange(outgoing_, {}); }
+  bool has_events() const { return !events_.empty() || (is_member() && view_.has_changes()); }
   std::optional<Event> take_event();
+  // Until when the process may act as part of the job, unless a later `advance` extends that. From then on it may have
+  // been replaced.
+  Time may_act_until() const;
 
   // The processes on this machine whose exits the owner must report with `handle_exit`.
   std::vector<Identity> exits_to_monitor() const;
   // Local peers that this process has just begun to observe. They may have stopped together with their previous
   // observers, so the owner should report when each last ran.
   std::vector<Identity> liveness_stamps_to_read(Time now) const;
+  // While this process is one end of a stall, ranks on a few other hosts. If data reaches none of them either, the
+  // owner should say so with `found_no_data_route`.
+  std::vector<Rank> data_witnesses(Time now) const;
   // Whether nobody seems to have heard from the rank's host for as long as a pause. Pings that are lost meanwhile show
   // no cut on a congested network.
   bool may_have_paused(Rank rank, Time now) const {
@@ -111,8 +141,12 @@ class Membership {
   // membership.cc
   bool shares_machine(Rank rank) const;
   void wake(Time now);
+  bool is_blocked(Time now) const;
   void follow_view(Time now);
+  void keep_lease(Time now);
   void evaluate_suspicions(Time now);
+  std::optional<Identity> find_lost_majority(Time now);
+  void answer_early(Time now);
   bool measure_depth();
   void exclude_self(const Verdict& reason, halyard_cause told, Time now);
   void end_job(const Verdict& left, Time now);
@@ -127,6 +161,7 @@ class Membership {
   void finish_starting(Time now);
 
   // receiving.cc
+  void learn_verdicts(std::span<const Verdict> verdicts, Time now);
   void handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now);
   void handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bool newest, Time now);
   void handle_failure_notice(const Datagram& notice, Time now);
@@ -143,9 +178,13 @@ class Membership {
   void send_fast_probes(Time now);
   void send_makeup_probes(Time now);
   void probe_witnesses(Time now);
+  bool withholds_log_from(const PeerState& peer) const;
+  Time log_due(const PeerState& peer) const;
   bool lacks_barrier_bits(const PeerState& peer, Time now) const;
+  bool lacks_confirmations(const PeerState& peer, Time now) const;
   void send_due(bool heartbeat, bool urgent, Time now);
-  void send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data, Time now);
+  void send_heartbeat(PeerState& peer, uint8_t flags, bool periodic, bool urgent, std::span<const Datagram> alert_data,
+                      Time now);
   std::vector<Datagram> draft_alert_data(Time now);
   std::vector<Verdict> verdicts_on_host(const Verdict& first) const;
   void notify_failed_peers(Time now);
@@ -156,7 +195,6 @@ class Membership {
   const Endpoint mine_;
   const bool replacement_;
   std::function<bool()> was_suspended_;
-  Time resuming_until_ = kLongAgo;
   const Time started_at_;
   Time grace_until_;  // for observers that have never been heard, and may not have started yet
   Identity self_;
@@ -166,9 +204,13 @@ class Membership {
   PeerTable peers_;
   GossipLimiter limiter_;
   HeartbeatVector vector_;
+  Lease lease_{timing_, view_, clock_, peers_, vector_};
   PartitionReports reports_;
   Witnesses witnesses_;
+  OpenRoutes open_routes_{timing_};
   Evaluator evaluator_;
+  UnconfirmedVerdicts unconfirmed_{timing_, view_, peers_, vector_, mine_.host};
+  EarlyAnswers early_answers_{timing_, view_, peers_};
   FenceBarrier barrier_;
   FinalBarrier final_barrier_{view_};
 
@@ -180,14 +222,23 @@ class Membership {
   uint8_t depth_ = 0;    // see Datagram::Header
   bool formed_ = false;  // every process nearby in the graph has started, so a new peer's silence counts
 
+  Time blocked_since_ = kNever;
   Time awake_at_;
-  Time advanced_at_;  // a datagram that is read now arrived after this time
+  Time woke_at_ = kLongAgo;  // from its latest long pause
+  Time advanced_at_;         // a datagram that is read now arrived after this time
   Time next_heartbeat_;
   Time next_flush_;
   Time next_fast_probe_ = kNever;
   Time next_makeup_probe_ = kNever;
+  Time congestion_found_until_ = kLongAgo;  // by this process itself
   Time latest_change_ = kLongAgo;
   bool alert_passed_on_ = false;
+
+  // When this process last found that it had heard no majority for the whole failure timeout.
+  struct {
+    Identity lost;
+    Time seen_at = kLongAgo;
+  } long_cut_;
 
   struct FailedPeer {
     Identity process;
@@ -196,6 +247,7 @@ class Membership {
   std::vector<FailedPeer> failed_peers_;  // they may receive but not be heard, so they are told their verdicts unasked
   std::vector<Verdict> leave_verdicts_;  // the LEFT verdict, or the verdicts on this process and its host's other ranks
   uint8_t leave_flags_ = 0;
+  std::optional<HostIndex> rival_;  // see Standing
   Time leave_until_ = kLongAgo;
   bool leaving_ = false;
 

@@ -93,6 +93,23 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   }
 }
 
+std::vector<Rank> PartitionReports::accusers_of(Rank rank) const {
+  std::vector<Rank> accusers;
+  for (const auto& [parties, report] : reports_)
+    if (parties.are_hosts && report.target == rank && report.reporter != rank) accusers.push_back(report.reporter);
+  return accusers;
+}
+
+std::optional<HostIndex> PartitionReports::rival_of(HostIndex host) const {
+  std::optional<HostIndex> rival;
+  for (const auto& [parties, report] : reports_) {
+    if (!parties.are_hosts || (parties.lower == host) == (parties.higher == host)) continue;
+    const HostIndex other = parties.lower == host ? parties.higher : parties.lower;
+    if (!rival || vector_.host_alive(other) > vector_.host_alive(*rival)) rival = other;
+  }
+  return rival;
+}
+
 bool PartitionReports::any_within(HostIndex host) const {
   return std::ranges::any_of(reports_, [&](const auto& entry) {
     return !entry.first.are_hosts && view_.host_of(entry.second.target) == host;

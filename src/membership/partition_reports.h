@@ -27,6 +27,12 @@ class PartitionReports {
   bool any_between(HostIndex one, HostIndex other) const {
     return reports_.contains({true, std::min(one, other), std::max(one, other)});
   }
+  // Whether the host has lately reported that it hears no majority, or that its data reaches nobody.
+  bool lacks_quorum(HostIndex host, Time now) const;
+  // The ranks of other hosts that have lately reported this one.
+  std::vector<Rank> accusers_of(Rank rank) const;
+  // Of the hosts that are in a broken pair with this one, the one that has been heard most lately.
+  std::optional<HostIndex> rival_of(HostIndex host) const;
   // Whether a rank of this host has lately reported another rank of the same host.
   bool any_within(HostIndex host) const;
 
@@ -68,7 +74,6 @@ class PartitionReports {
   uint32_t evictions_on(const Parties& parties) const;
   void settle(const Parties& parties, const Report& report);
   bool both_alive(Rank one, Rank other, Time since) const;
-  bool lacks_quorum(HostIndex host, Time now) const;
 
   const Timing& timing_;
   const View& view_;

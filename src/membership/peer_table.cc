@@ -8,11 +8,6 @@
 #include "membership/observer_graph.h"
 
 namespace halyard {
-namespace {
-
-std::pair<HostIndex, uint32_t> machine_of(const Endpoint& endpoint) { return {endpoint.host, endpoint.launcher_id}; }
-
-}  // namespace
 
 PeerTable::PeerTable(const Timing& timing, const View& view, Rank own_rank)
     : timing_(timing), view_(view), own_rank_(own_rank), frame_seen_(view.size()) {}
@@ -155,19 +150,23 @@ bool PeerTable::needs(Identity process, Time now) const {
 
 void PeerTable::heard(Identity process, Time when) {
   if (!is_peer(process)) return;
+  when = std::max(when, restarted_at_);
   frame_seen_[process.rank] = true;
   if (const auto found = first_frames_.find(process.rank); found != first_frames_.end())
-    found->second.note_heard(when, timing_);
+    found->second.note_frame(when, timing_);
   PeerState* peer = find(process);
   if (!peer) return;
   peer->note_heard(when, timing_);
   if (when > peer->stall.since) peer->stall = {};
 }
 
-void PeerTable::stalled(Identity process, Stall stall, Time now) {
+void PeerTable::stalled(Identity process, Stall stall, Time route_open_since, Time now) {
   if (!is_peer(process) || (!find(process) && peers_.size() >= thresholds::kMostPeers)) return;
-  if (const auto found = first_frames_.find(process.rank); found != first_frames_.end())
-    stall.since = std::max(stall.since, found->second.deadline() - timing_.timeout);
+  if (const auto found = first_frames_.find(process.rank); found != first_frames_.end()) {
+    found->second.note_stall(stall.since);
+    stall.since = std::max(stall.since, std::min(found->second.deadline() - timing_.timeout, route_open_since));
+  }
+  stall.since = std::max(stall.since, restarted_at_);
   if (stall.since > now) return;
   PeerState& peer = to(process.rank, now);
   peer.stall = stall;
@@ -175,7 +174,11 @@ void PeerTable::stalled(Identity process, Stall stall, Time now) {
 }
 
 void PeerTable::restart_timeouts(Time now) {
-  for (auto& [rank, peer] : peers_) peer.counts_from = std::max(peer.counts_from, now);
+  restarted_at_ = now;
+  for (auto& [rank, peer] : peers_) {
+    peer.counts_from = std::max(peer.counts_from, now);
+    peer.stall = {};
+  }
 }
 
 void PeerTable::discount_own_pause(Duration pause_gap) {

@@ -18,6 +18,7 @@ struct Suspicion {
   Time began;
   Time probed_indirectly = kNever;  // when the peer's host was found to be alive, so that only the rank is in doubt
   Time partitioned = kNever;        // when the peer was found to be alive and needed, so that the route is at fault
+  Time lost_at = kNever;            // when this process first found that it is the end to be evicted
   Time last_seen = began;           // the latest time at which any process heard it
   Time reappeared = kLongAgo;       // when it was last heard again after a gap that may have been a pause
 
@@ -41,6 +42,7 @@ struct PeerState {
   Time exchanges_data_until = kLongAgo;  // this process exchanges data with it
 
   Time heard_at = kLongAgo;
+  Time in_touch_at = kLongAgo;  // when each of the two is last known to have heard the other
   Time counts_from = kLongAgo;  // silence before this time is not held against the peer
   FirstContact first_contact;   // nobody is evicted for silence before its deadline
   bool route_is_cut = false;    // data was sent to it across a standing cut, so it gets no grace for a first contact
@@ -54,7 +56,9 @@ struct PeerState {
   Time read_at = kLongAgo;
   uint64_t digest = 0;
   uint8_t depth = 0;
-  Rank barrier_bits_sent = 0;  // how many bits were set in the last bitmap that it was sent for `digest`
+  Rank barrier_bits_sent = 0;       // how many bits were set in the last bitmap that it was sent for `digest`
+  uint32_t confirmations_sent = 0;  // see UnconfirmedVerdicts::edition
+  bool has_released_us = false;
   bool owed_answer = false;
   bool knows_job_is_over = false;
   LogSync log_sync;
@@ -101,11 +105,12 @@ class PeerTable {
   // See the functions of the same names in detector/failure_detector.h.
   void monitor_data_peer(Identity process, bool lasting, Time grace_until, Time now);
   void release(Rank rank);
+  bool has_released(Rank rank) const { return released_.contains(rank); }
   void heard(Identity process, Time when);
-  void stalled(Identity process, Stall stall, Time now);
+  void stalled(Identity process, Stall stall, Time route_open_since, Time now);
   // This process did not run for so long, and may have lost datagrams, so remote peers' silence is shortened by it.
   void discount_own_pause(Duration pause_gap);
-  // Counts every peer's silence from now.
+  // Counts every peer's silence and stall from now, whatever is reported later about the time before.
   void restart_timeouts(Time now);
 
   // Whether this process has used, or has said that it will use, a connection to that one. A partial partition between
@@ -131,8 +136,9 @@ class PeerTable {
   std::map<HostIndex, Rank> kept_warm_;
   std::map<Identity, Time> needed_until_;  // of every data peer, whether or not it has an entry
   std::set<Rank> released_;
-  // When a partial partition was last seen between this process and a machine, by host index and launcher id.
-  std::map<std::pair<HostIndex, uint32_t>, Time> lost_routes_;
+  // When a partial partition was last seen between this process and a machine.
+  std::map<MachineId, Time> lost_routes_;
+  Time restarted_at_ = kLongAgo;
   Time next_warming_ = kLongAgo;
   uint32_t pruned_log_size_ = 0;
 };

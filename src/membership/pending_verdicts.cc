@@ -41,4 +41,11 @@ std::optional<PendingVerdicts::Overdue> PendingVerdicts::overdue(Time now) const
   return Overdue{longest->first, longest->second.silent_since};
 }
 
+std::vector<Identity> PendingVerdicts::silent_since(Time since) const {
+  std::vector<Identity> silent;
+  for (const auto& [process, suspect] : suspects_)
+    if (suspect.silent_since <= since) silent.push_back(process);
+  return silent;
+}
+
 }  // namespace halyard

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <optional>
+#include <vector>
 
 #include "membership/heartbeat_vector.h"
 
@@ -30,6 +31,7 @@ class PendingVerdicts {
   };
   // The process that has been silent for longest, if its verdict should have come by now.
   std::optional<Overdue> overdue(Time now) const;
+  std::vector<Identity> silent_since(Time since) const;
 
  private:
   struct Suspect {

@@ -33,19 +33,39 @@ bool Membership::handle_datagram(ByteView bytes, const Endpoint& source, Time no
   return true;
 }
 
+void Membership::learn_verdicts(std::span<const Verdict> verdicts, Time now) {
+  using Source = UnconfirmedVerdicts::Source;
+  for (const Verdict& verdict : verdicts) {
+    const bool is_news = !view_.verdict_on(verdict.process);
+    view_.add(verdict);
+    if (is_news && timing_.enforced)
+      unconfirmed_.add(verdict, phase_ == Phase::kRunning ? Source::kHeard : Source::kBeforeStart, now);
+  }
+}
+
 void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& source, Time now) {
   const Datagram::Header& header = datagram.header;
   const Identity from = header.from;
   if (view_.living(from) && from.incarnation > 0 && view_.endpoint(from.rank).token != header.token)
     view_.add(Verdict{from, HALYARD_CAUSE_UNREACHABLE});  // two joiners were admitted as one incarnation
   if (const auto verdict = view_.verdict_on(from)) return send_failure_notice(from, source, {*verdict}, 0, now);
+  learn_verdicts(datagram.verdicts, now);
   view_.add_updates_of(datagram);  // these may include the sender's own admission
   if (!view_.living(from)) return;
 
-  if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) vector_.discount(jump, now);
+  if (const Duration jump = clock_.catch_up(header.stamp, now); jump > timing_.heartbeat) {
+    vector_.discount(jump, now);
+    if (formed_ && phase_ == Phase::kRunning) handle_clock_jump(now);  // this machine's clocks have stood still
+  }
   vector_.note_alive(from.rank, header.stamp);
-  vector_.note_congestion(header.congested_until);
+  vector_.note_in_touch(view_.host_of(from.rank), header.echo);
+  vector_.note_congestion(header.congested_until, now);
   witnesses_.note_heard(from.rank, now);
+  const bool is_answer =
+      header.kind == Kind::kProbe && !datagram.has(Datagram::kAnswerMe) && !datagram.has(Datagram::kOverdue);
+  if (is_answer) open_routes_.note_answer(view_.endpoint(from.rank), now);
+  if (datagram.has(Datagram::kOverdue) && phase_ == Phase::kRunning && is_blocked(now))
+    return exclude_self({self_, HALYARD_CAUSE_PAUSED}, HALYARD_CAUSE_PAUSED, now);
 
   PeerState* peer = datagram.has(Datagram::kWantsGossip) ? &peers_.to(from.rank, now) : peers_.find(from);
   if (!peer) {
@@ -56,6 +76,8 @@ void Membership::handle_sign_of_life(const Datagram& datagram, const Endpoint& s
   if (header.stamp > peer->stamp) {  // neither a duplicate nor a replay
     peer->stamp = header.stamp;
     peer->read_at = now;
+    peer->has_released_us = datagram.has(Datagram::kReleased);
+    peer->in_touch_at = std::max(peer->in_touch_at, clock_.local(header.echo));
     peer->note_heard(std::max(clock_.local(header.stamp), advanced_at_), timing_);
     if (datagram.has(Datagram::kAnswerMe) && header.kind == Kind::kProbe)
       send_probe(from, 0, now);
@@ -77,6 +99,7 @@ void Membership::handle_heartbeat(const Datagram& heartbeat, PeerState& peer, bo
   if (header.alert_until > clock_.stamp(now)) vector_.raise_alert(header.alert_until, now);
   vector_.merge(heartbeat);
   reports_.merge(heartbeat, now);
+  unconfirmed_.merge(heartbeat);
   evaluator_.note_reports(heartbeat);
   barrier_.keep_active(header.joining_until);
   barrier_.merge(heartbeat);
@@ -94,8 +117,10 @@ void Membership::handle_failure_notice(const Datagram& notice, Time now) {
   }
   const Identity from = notice.header.from;
   const bool is_leave_message = !notice.verdicts.empty() && notice.verdicts.front().process == from;
-  if (from.rank != kNoRank && view_.verdict_on(from) && !is_leave_message) return;
+  // Two processes on one machine each count its votes, so if each has a verdict on the other, neither may stay.
+  if (from.rank != kNoRank && view_.verdict_on(from) && !is_leave_message && !shares_machine(from.rank)) return;
 
+  if (notice.has(Datagram::kNoQuorum)) unconfirmed_.note_peer_without_quorum();
   // The sender has lost its majority. If this process has too, they are on the same side of a partition, and its error
   // must name a rank on the other side and not the sender.
   if (notice.has(Datagram::kNoQuorum) && (phase_ == Phase::kRunning || (is_member() && formed_))) {
@@ -105,6 +130,9 @@ void Membership::handle_failure_notice(const Datagram& notice, Time now) {
     }
   }
   for (const Verdict& verdict : notice.verdicts) view_.add(verdict);
+  if (is_leave_message && view_.endpoint(from.rank).token == notice.header.token)
+    view_.add(Standing{from, Standing::Kind::kExited,
+                       notice.standings.empty() ? Standing::kNoRival : notice.standings.front().rival});
 }
 
 void Membership::handle_after_the_end(const Datagram& datagram, Time now) {

@@ -23,6 +23,9 @@ Datagram Membership::draft(Kind kind, Time now) const {
 
 void Membership::send(Datagram& datagram, Identity to, const Endpoint& endpoint, bool urgent) {
   datagram.header.to = to;
+  if (peers_.has_released(to.rank)) datagram.header.flags |= Datagram::kReleased;
+  const PeerState* peer = peers_.find(to);
+  datagram.header.echo = peer ? std::max(peer->stamp, Duration::zero()) : Duration::zero();
   outgoing_.push_back({endpoint, datagram.encode(), urgent});
 }
 
@@ -31,6 +34,7 @@ void Membership::send_failure_notice(Identity to, const Endpoint& endpoint, std:
   Datagram notice = draft(Kind::kFailureNotice, now);
   notice.header.flags = flags;
   notice.verdicts = std::move(verdicts);
+  if (rival_) notice.standings = {{self_, Standing::Kind::kExited, *rival_}};
   send(notice, to, endpoint);
 }
 
@@ -38,6 +42,16 @@ void Membership::send_probe(Identity to, uint8_t flags, Time now) {
   Datagram probe = draft(Kind::kProbe, now);
   probe.header.flags = flags;
   send(probe, to, view_.endpoint(to.rank));
+}
+
+void Membership::probe_route(Identity process, Time now) {
+  if (is_member() && open_routes_.ask(view_.endpoint(process.rank), now)) send_probe(process, Datagram::kAnswerMe, now);
+}
+
+// The probes begin only once the contact is late, so that much of the time before the first answer counts too.
+Time Membership::route_open_since(Identity process, Time now) const {
+  const Time since = open_routes_.open_since(view_.endpoint(process.rank), now);
+  return since == kNever ? kNever : since - timing_.pause_gap;
 }
 
 void Membership::repeat_outgoing() {
@@ -59,14 +73,19 @@ void Membership::send_fast_probes(Time now) {
 }
 
 // Under congestion, lost heartbeats followed by a short pause could add up to a verdict. So a peer whose heartbeat is
-// missing is probed at once.
+// missing is probed at once. So is a peer that some call may be waiting for, on any network.
 void Membership::send_makeup_probes(Time now) {
   next_makeup_probe_ = kNever;
-  if (!vector_.congested(now)) return;
+  const auto is_missed = [&](Time heard, Duration after) {
+    return heard <= now - after && heard > now - timing_.suspect_after;
+  };
   for (const auto& [rank, peer] : peers_) {
-    if (!peer.fixed || view_.host_of(rank) == mine_.host) continue;
-    const Duration quiet = now - peer.read_at;  // data does not count, as it is not gossiped
-    if (quiet < timing_.makeup_probe_after || quiet >= timing_.suspect_after) continue;
+    if (view_.host_of(rank) == mine_.host) continue;
+    // For an observer, data does not count, as it is not gossiped. An idle data peer has had one probe to answer.
+    if (!(peer.fixed && vector_.congested(now) && is_missed(peer.read_at, timing_.makeup_probe_after)) &&
+        !(timing_.enforced && is_missed(peer.heard_at, timing_.probe_after + timing_.heartbeat) &&
+          peers_.needs(peer.id, now)))
+      continue;
     send_probe(peer.id, Datagram::kAnswerMe, now);
     next_makeup_probe_ = now + jittered(timing_.makeup_probe, mix(self_.rank, rank, now.time_since_epoch().count()));
   }
@@ -79,6 +98,14 @@ void Membership::probe_witnesses(Time now) {
   if (!ranks.empty()) reports_.report_missed_witnesses(self_.rank, witnesses_.missed(now), now);
 }
 
+bool Membership::withholds_log_from(const PeerState& peer) const {
+  return unconfirmed_.awaits_own_eviction() && view_.host_of(peer.id.rank) == mine_.host;
+}
+
+Time Membership::log_due(const PeerState& peer) const {
+  return withholds_log_from(peer) ? kNever : peer.log_sync.due(view_);
+}
+
 // Whether the FenceBarrier's bitmap has bits that have not been sent to this peer. A peer with another view would
 // ignore the bitmap, so it gets the updates first, and its answer shows its new view.
 bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
@@ -86,15 +113,20 @@ bool Membership::lacks_barrier_bits(const PeerState& peer, Time now) const {
          peer.barrier_bits_sent < barrier_.arrived();
 }
 
+bool Membership::lacks_confirmations(const PeerState& peer, Time now) const {
+  return peer.gossips(now) && peer.confirmations_sent != unconfirmed_.edition();
+}
+
 void Membership::send_due(bool heartbeat, bool urgent, Time now) {
   const size_t sent_before = outgoing_.size();
   if (heartbeat) probe_witnesses(now);
-  const std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
+  std::vector<Datagram> alert_data = heartbeat ? draft_alert_data(now) : std::vector<Datagram>();
+  unconfirmed_.copy_to(alert_data, draft(Kind::kHeartbeat, now));
   std::vector<Datagram> with_bitmap = alert_data;
   if (barrier_.active(now)) barrier_.copy_to(with_bitmap, draft(Kind::kHeartbeat, now));
   for (auto& [rank, peer] : peers_) {
     // Each heartbeat repeats the bitmap, in case it was lost, unless the peer has updates to learn first.
-    const bool bitmap = lacks_barrier_bits(peer, now) || (heartbeat && peer.log_sync.due(view_) > now);
+    const bool bitmap = lacks_barrier_bits(peer, now) || (heartbeat && log_due(peer) > now);
     send_to_peer(peer, heartbeat, urgent, bitmap ? with_bitmap : alert_data, now);
   }
   for (const Rank rank : peers_.take_keep_warm_due(now)) send_probe(view_.holder(rank), Datagram::kAnswerMe, now);
@@ -110,10 +142,12 @@ void Membership::send_to_peer(PeerState& peer, bool heartbeat, bool urgent, std:
   peer.unanswered += missed && peer.suspicion;
   const bool gossips = peer.gossips(now);
   const bool new_bits = lacks_barrier_bits(peer, now);
-  const bool due = gossips ? heartbeat || new_bits || peer.log_sync.due(view_) <= now : missed && timing_.enforced;
+  const bool confirms = lacks_confirmations(peer, now);
+  const bool due = gossips ? heartbeat || new_bits || confirms || log_due(peer) <= now : missed && timing_.enforced;
   if (!due && !owed) return;
   if (new_bits) peer.barrier_bits_sent = barrier_.arrived();
-  gossips ? send_heartbeat(peer, ask, urgent || owed || missed || new_bits, alert_data, now)
+  if (confirms) peer.confirmations_sent = unconfirmed_.edition();
+  gossips ? send_heartbeat(peer, ask, heartbeat, urgent || owed || missed || new_bits || confirms, alert_data, now)
           : send_probe(peer.id, ask, now);
 }
 
@@ -133,19 +167,20 @@ std::vector<Datagram> Membership::draft_alert_data(Time now) {
   return alert_data;
 }
 
-void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool urgent, std::span<const Datagram> alert_data,
-                                Time now) {
+void Membership::send_heartbeat(PeerState& peer, uint8_t flags, bool periodic, bool urgent,
+                                std::span<const Datagram> alert_data, Time now) {
   if (peer.wants_gossip(now)) flags |= Datagram::kWantsGossip;
+  if (unconfirmed_.empty()) flags |= Datagram::kConfirmed;
   const auto post = [&](Datagram& datagram) {
     datagram.header.flags = flags;
     datagram.header.log_acked = peer.log_sync.received();
     send(datagram, peer.id, view_.endpoint(peer.id.rank), urgent || datagram.header.log_next > 0);
   };
-  for (int sent = 0; sent < thresholds::kMostLogDatagramsAtOnce &&
-                     ((sent == 0 && alert_data.empty()) || peer.log_sync.due(view_) <= now);
-       ++sent) {
+  const bool one_at_least = alert_data.empty() || (periodic && peer.log_sync.may_send(view_));
+  for (int sent = 0;
+       sent < thresholds::kMostLogDatagramsAtOnce && ((sent == 0 && one_at_least) || log_due(peer) <= now); ++sent) {
     Datagram heartbeat = draft(Kind::kHeartbeat, now);
-    peer.log_sync.fill(heartbeat, view_, timing_, limiter_.resend(now), now);
+    if (!withholds_log_from(peer)) peer.log_sync.fill(heartbeat, view_, timing_, limiter_.resend(now), now);
     post(heartbeat);
   }
   for (Datagram datagram : alert_data) post(datagram);

@@ -8,8 +8,6 @@
 
 namespace halyard {
 
-constexpr Time kLongAgo = Time(Duration::min() / 2);  // far enough from the limit to subtract from
-
 namespace thresholds {
 
 // A network with more hosts than this may take seconds to set up the route between a new pair.
@@ -39,9 +37,14 @@ constexpr int kMostExtraPartners = 8;
 // losses would otherwise look like a cut.
 constexpr int kLeastUnanswered = 8;
 
+// Machines at a time that are probed because a first contact with them is late. Any others keep their grace.
+constexpr size_t kMostRoutesInQuestion = 32;
+
 // Hosts that each end of a broken pair probes. A host that has lost a third of the job misses fewer than three of them
 // about once in 3,000 times.
 constexpr size_t kWitnesses = 32;
+// Hosts that each end of a cut of data pings.
+constexpr size_t kDataWitnesses = 3;
 // Broken pairs by which one end must lead the other for witnesses not to matter. They are the weaker evidence, because
 // a route that is slow to open looks like a cut.
 constexpr size_t kClearLeadInPairs = 2;
@@ -66,6 +69,10 @@ constexpr size_t kMoreReportsWithinHosts = 512;
 // Seeds that a joiner asks in each round, and local replacements whose exits it monitors.
 constexpr size_t kSeedsAtOnce = 8;
 constexpr size_t kExitsAtOnce = 8;
+// Seconds for which a joiner in a large job tries one new host a second. It then doubles that each second, up to a
+// limit.
+constexpr uint32_t kSlowSearchRounds = 6;
+constexpr uint32_t kMostHostsSearchedAtOnce = 32;
 // Admissions of one joiner. Each that ends in a verdict is one more failure for the whole job to handle.
 constexpr int kMostAdmissions = 5;
 
@@ -105,10 +112,24 @@ struct Timing {
   Duration stalled_after = percent(125);    // 2.5 s: the same if only data is cut
   Duration no_quorum_after = percent(125);  // 2.5 s: a process that has heard no majority excludes itself
   Duration verdict_overdue = percent(133);  // 2.66 s: a verdict should have come; giving up now still answers in 3 s
+  Duration answer_due = percent(138);       // 2.76 s: the caller is answered, with or without a verdict
+  Duration longest_pause = percent(88);     // 1.76 s: how long a pause of 1.5 s can look
   Duration deaf_after = percent(20);        // 0.4 s: four fast heartbeats, missed from most observers, show a cut then
-  Duration linger = percent(200);           // 4 s for which a peer is monitored after the reason for it has ended
-  Duration slow_contact = percent(50);      // 1 s: a new route that delays a packet this long may stall again...
-  Duration settling = percent(250);         // ...until it has worked for 5 s without such a delay
+  Duration confirmation = percent(15);      // 0.3 s for others to acknowledge a verdict, which is sent four times in it
+  Duration eviction_hold = percent(5);      // 0.1 s for all observers to do so, once it is known to have got out
+  Duration blocked_after = percent(80);  // 1.6 s for which a lock is seen blocked, and so about 2 s since it was taken
+  Duration linger = percent(200);        // 4 s for which a peer is monitored after the reason for it has ended
+  Duration slow_contact = percent(50);   // 1 s: a new route that delays a packet this long may stall again...
+  Duration settling = percent(250);      // ...until it has worked for 5 s without such a delay
+
+  // The lease.
+
+  Duration lease = percent(150);        // 3 s; a process that hears no majority has excluded itself well before
+  Duration lease_proof = percent(155);  // 3.1 s of silence show that it has run out, though clocks differ by 0.1 s
+  Duration doubt_after = percent(90);   // 1.8 s out of touch: exits then count against this process...
+  Duration doubt_lasts = percent(55);   // ...until it has been back in touch for 1.1 s
+  Duration doubt_proof = percent(95);   // 1.9 s of silence show that a process is in such doubt
+  Duration last_word = percent(50);     // 1 s: how recently a process that exits must have been heard to keep its vote
 
   // Gossip.
 

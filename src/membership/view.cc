@@ -33,6 +33,7 @@ View::View(std::span<const Endpoint> endpoints, Rank own_rank)
     ++living_on_[endpoint.host];
     relocate(rank, endpoint.home(), endpoint.host);
   }
+  voters_on_ = counted_on_ = living_on_;
 }
 
 HostIndex View::host_of(Rank rank) const {
@@ -45,10 +46,31 @@ std::span<const Rank> View::ranks_on(HostIndex host) const {
   return std::span(by_home_).subspan(home_starts_[host], home_starts_[host + 1] - home_starts_[host]);
 }
 
-Rank View::votes_of(HostIndex host) const {
-  const auto found = split_host_votes_.find(host);
-  return found == split_host_votes_.end() ? living_on_[host] : found->second;
+bool View::has_stopped(Identity process) const {
+  return verdict_on(process) && (process != holder(process.rank) || !unstopped_.contains(process.rank));
 }
+
+std::optional<HostIndex> View::last_host(Rank rank) const {
+  const Record& record = records_.at(rank);
+  return record.located ? std::optional(record.endpoint.host) : std::nullopt;
+}
+
+View::Votes View::votes_of(HostIndex host) const {
+  const auto found = split_hosts_.find(host);
+  return found == split_hosts_.end() ? Votes{voters_on_[host]} : found->second.votes;
+}
+
+std::optional<HostIndex> View::tie_breaker(FunctionRef<bool(HostIndex)> is_heard) const {
+  Rank lowest = size();
+  for (const auto& [rank, record] : records_)
+    if (has_stopped(holder(rank)) || (!is_voter(rank) && is_heard(record.endpoint.host)))
+      lowest = std::min(lowest, rank);
+  if (lowest == size()) return std::nullopt;
+  const HostIndex rival = records_.at(lowest).rival;
+  return rival != Standing::kNoRival && counted_on(rival) > 0 ? std::optional(rival) : std::nullopt;
+}
+
+bool View::is_voter(Rank rank) const { return living(rank) && (!replaced_[rank] || records_.at(rank).voted); }
 
 const Endpoint& View::endpoint(Rank rank) const {
   const auto found = records_.find(rank);
@@ -72,11 +94,49 @@ uint64_t View::round_of(uint64_t topic) const {
 
 void View::add(const Verdict& verdict) {
   const Rank rank = verdict.process.rank;
-  if (verdict_on(verdict.process)) return;
-  Endpoint last = endpoint(rank);
-  last.incarnation = verdict.process.incarnation;
-  record(rank, last, verdict.cause, false);
-  if (rank != own_rank_) changes_.emplace_back(verdict);
+  if (!verdict_on(verdict.process)) {
+    Endpoint last = endpoint(rank);
+    last.incarnation = verdict.process.incarnation;
+    record(rank, last, verdict.cause, false);
+    only_exits_ = only_exits_ && verdict.cause == HALYARD_CAUSE_EXITED;
+    if (rank != own_rank_) changes_.emplace_back(verdict);
+  }
+  if (verdict.cause == HALYARD_CAUSE_EXITED) add(Standing{verdict.process, Standing::Kind::kExited});
+}
+
+void View::add(const Standing& standing) {
+  add_standing(standing);
+  const Rank rank = standing.process.rank;
+  if (standing.rival != Standing::kNoRival && standing.process == last_to_stop(rank) &&
+      std::exchange(records_.at(rank).rival, standing.rival) == Standing::kNoRival)
+    log_record(rank);
+}
+
+// The process whose rival counts for the rank: its stopped holder, or the one that a joiner is replacing.
+std::optional<Identity> View::last_to_stop(Rank rank) const {
+  if (living(rank) && !is_voter(rank)) return Identity{rank, holder(rank).incarnation - 1};
+  return has_stopped(holder(rank)) ? std::optional(holder(rank)) : std::nullopt;
+}
+
+void View::add_standing(const Standing& standing) {
+  const Rank rank = standing.process.rank;
+  const bool joins = standing.kind == Standing::Kind::kVoter;
+  if (standing.process != holder(rank) || (joins ? !living(rank) || is_voter(rank) : !unstopped_.contains(rank)))
+    return;
+  Record& record = records_.at(rank);
+  const HostIndex host = record.endpoint.host;
+  record.standing = standing.kind;
+  if (joins) {
+    record.voted = true;
+    record.rival = Standing::kNoRival;
+    ++voters_on_[host];
+  } else {
+    unstopped_.erase(rank);
+    --counted_on_[host];
+    if (standing.kind == Standing::Kind::kExited && record.voted) exits_.push_back(host);
+  }
+  if (joins || record.cause != HALYARD_CAUSE_EXITED) log_record(rank);  // otherwise the verdict says it
+  if (split_hosts_.contains(host)) count_votes(host);
 }
 
 void View::add(const Admission& admission) {
@@ -89,6 +149,7 @@ void View::add(const Admission& admission) {
   }
   add(Verdict{{newcomer.rank, newcomer.incarnation - 1}, admission.cause});
   record(newcomer.rank, admission.endpoint, admission.cause, true);
+  admissions_.push_back(admission.endpoint.host);
   if (newcomer.rank != own_rank_) changes_.emplace_back(admission);
 }
 
@@ -97,12 +158,14 @@ void View::add(const EpochBroadcast& broadcast) {
   if (found != topics_.end() && found->second.broadcast.round >= broadcast.round) return;
   topics_[broadcast.topic] = {broadcast, log_size()};
   log_.push_back({true, broadcast.topic});
+  urgent_log_size_ = log_size();
   changes_.emplace_back(broadcast);
 }
 
 void View::add_updates_of(const Datagram& datagram) {
   for (const Verdict& verdict : datagram.verdicts) add(verdict);
   for (const Admission& admission : datagram.admissions) add(admission);
+  for (const Standing& standing : datagram.standings) add(standing);
   for (const EpochBroadcast& broadcast : datagram.broadcasts) add(broadcast);
 }
 
@@ -113,6 +176,16 @@ void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool
   HALYARD_ASSERT(!living || !living_[rank]);  // a replacement is admitted only after its predecessor's verdict
   const HostIndex old_host = host_of(rank);
   const HostIndex new_host = living ? endpoint.host : endpoints_[rank].home();
+  const bool same_process = endpoint.incarnation == holder(rank).incarnation;
+  const bool was_voter = is_voter(rank);
+  const bool inherits = living && records_.contains(rank) && endpoint.incarnation == holder(rank).incarnation + 1;
+  const HostIndex rival = inherits ? records_.at(rank).rival : Standing::kNoRival;
+  // A later incarnation is admitted only when this one has stopped, so it takes its place in the count.
+  const HostIndex counted_host = this->endpoint(rank).host;
+  counted_on_[counted_host] -= int{living_[rank] || unstopped_.erase(rank) > 0};
+  ++counted_on_[endpoint.host];
+  if (!living) unstopped_.insert(rank);
+  voters_on_[old_host] -= int{was_voter};
   living_on_[old_host] -= int{living_[rank]};
   living_on_[new_host] += int{living};
   living_count_ += int{living} - int{living_[rank]};
@@ -123,10 +196,22 @@ void View::record(Rank rank, const Endpoint& endpoint, halyard_cause cause, bool
   digest_ ^= digest_of(rank);
   living_[rank] = living;
   replaced_[rank] = endpoint.incarnation != 0;
-  records_[rank] = {endpoint, cause, log_size()};
+  records_[rank] = {.endpoint = endpoint,
+                    .cause = cause,
+                    .rival = rival,
+                    .voted = same_process && was_voter,
+                    .located = living || same_process};
   digest_ ^= digest_of(rank);
+  log_record(rank);
+  if (split_hosts_.contains(counted_host)) count_votes(counted_host);
+  if (living) count_votes(new_host);
+}
+
+void View::log_record(Rank rank) {
+  records_.at(rank).entry = log_size();
   log_.push_back({false, static_cast<uint64_t>(rank)});
-  if (living || split_host_votes_.contains(old_host)) count_votes(living ? new_host : old_host);
+  // A new vote matters only in a failure, which takes many heartbeats to be decided.
+  if (records_.at(rank).standing != Standing::Kind::kVoter) urgent_log_size_ = log_size();
 }
 
 void View::relocate(Rank rank, HostIndex from, HostIndex to) {
@@ -145,14 +230,23 @@ void View::relocate(Rank rank, HostIndex from, HostIndex to) {
 }
 
 void View::count_votes(HostIndex host) {
-  std::map<uint32_t, Rank> by_launcher;
+  std::map<uint32_t, Votes> by_launcher;  // if only that machine has been heard
+  const auto count = [&](Rank rank) {
+    Votes& votes = by_launcher.try_emplace(endpoint(rank).launcher_id, Votes{0, counted_on_[host]}).first->second;
+    votes.in_favour += int{is_voter(rank)};
+    --votes.against;
+  };
   for (const Rank rank : ranks_on(host))
-    if (living(rank)) ++by_launcher[endpoint(rank).launcher_id];
+    if (living(rank)) count(rank);
+  const bool living_apart = by_launcher.size() > 1;
+  for (const Rank rank : unstopped_)
+    if (endpoint(rank).host == host) count(rank);
+
+  const auto margin = [](const auto& entry) { return entry.second.in_favour - entry.second.against; };
   if (by_launcher.size() > 1)
-    split_host_votes_[host] =
-        std::ranges::min_element(by_launcher, {}, [](auto& entry) { return entry.second; })->second;
+    split_hosts_[host] = {std::ranges::min_element(by_launcher, {}, margin)->second, living_apart};
   else
-    split_host_votes_.erase(host);
+    split_hosts_.erase(host);
 }
 
 uint64_t View::digest_of(Rank rank) const {
@@ -162,7 +256,7 @@ uint64_t View::digest_of(Rank rank) const {
 
 uint32_t View::copy_log(uint32_t first, Datagram& datagram) const {
   uint32_t next = first;
-  for (; next < log_size() && datagram.room() >= sizeof(Admission); ++next) {
+  for (; next < log_size() && datagram.room() >= sizeof(Admission) + sizeof(Standing); ++next) {
     const auto [is_topic, key] = log_[next];
     if (is_topic) {
       if (const Topic& topic = topics_.at(key); topic.entry == next) datagram.broadcasts.push_back(topic.broadcast);
@@ -181,6 +275,10 @@ void View::copy_update_about(Rank rank, Datagram& datagram) const {
     datagram.admissions.push_back({rank, record.cause, record.endpoint});
   else
     datagram.verdicts.push_back({holder(rank), record.cause});
+  if (const std::optional<Identity> stopped = last_to_stop(rank); stopped && record.rival != Standing::kNoRival)
+    datagram.standings.push_back({*stopped, record.standing.value_or(Standing::Kind::kExited), record.rival});
+  else if (record.standing && (living(rank) || record.cause != HALYARD_CAUSE_EXITED))
+    datagram.standings.push_back({holder(rank), *record.standing});
 }
 
 std::optional<Update> View::take_change() {

@@ -45,10 +45,12 @@ class Told : public FailureDetector::Listener {
   }
 
   std::atomic<Duration> fencing_takes{};
+  std::atomic<bool> carries_on = false;  // meanwhile
 
  private:
   void on_verdict(const Verdict& verdict) override {
-    std::this_thread::sleep_for(fencing_takes.load());
+    for (const Time end = now() + fencing_takes.load(); now() < end; std::this_thread::sleep_for(1ms))
+      if (carries_on) FailureDetector::carry_on();
     unfinished_.push_back(verdict);
   }
   void after_verdicts() override {
@@ -67,6 +69,7 @@ class Told : public FailureDetector::Listener {
     note([&] { record_.broadcasts.push_back(broadcast); });
   }
   void on_eviction(const Eviction&) override {}
+  void on_out_of_memory() override {}
   void note(FunctionRef<void()> change) {
     const std::lock_guard lock(mutex_);
     change();

@@ -36,6 +36,7 @@ class Child {
       job.endpoints[rank].pid = pid_;
       return;
     }
+    setpgid(0, 0);  // as in tests/agent/forked_job.cc: a stopped member must not get the tests' own group hung up
     job.start(job[rank]).wait();
     eventfd_write(joined_.get(), 1);
     if (manner == Manner::kExitsOnAVerdict) job[rank].told.verdicts(1), _exit(1);
@@ -124,7 +125,7 @@ TEST(FailureDetector, ALauncherSpeaksForARankThatWasAloneOnItsHost) {
   const Child child(job, 2);
   job.start_all(2);
   child.signal(SIGKILL);
-  announce_exit(job.secret, DetectorJob::kId, job.endpoints, {2, 0}, nobody);
+  announce_verdict(job.secret, DetectorJob::kId, job.endpoints, {{2, 0}, HALYARD_CAUSE_EXITED}, nobody);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
 }
 
@@ -213,6 +214,20 @@ TEST(FailureDetector, AReplacementReturnsOnlyOnceEveryoneHasFencedItsPredecessor
   EXPECT_THAT(replacement->told.record().broadcasts, ElementsAre(testing::Field(&EpochBroadcast::round, 2)));
 }
 
+TEST(FailureDetector, ThatCarriesOnInsideAVerdictHasNotYetFencedThatProcess) {
+  DetectorJob job(3, 1, {kSilenceIsFine});
+  job.start_all();
+  job[2].told.fencing_takes = 1s;
+  job[2].told.carries_on = true;
+  job[0].detector.reset();
+
+  const auto replacement = job.make(0);
+  replacement->job.replacement = true;
+  replacement->job.seen_exit = 0;
+  EXPECT_EQ(job.start(*replacement).get(), 1);
+  EXPECT_THAT(job[2].told.record().verdicts, ElementsAre(exited(0)));
+}
+
 TEST(FailureDetector, OneVerdictTellsEveryoneThatTheJobIsOver) {
   DetectorJob job(12, 3, {kSilenceIsFine});
   job.start_all();
@@ -226,9 +241,9 @@ TEST(FailureDetector, OneVerdictTellsEveryoneThatTheJobIsOver) {
 TEST(FailureDetector, AnotherJobOrAnotherSecretCannotCauseAVerdict) {
   DetectorJob job(3, 1, {kSilenceIsFine});
   job.start_all();
-  announce_exit(Secret("a guess"), DetectorJob::kId, job.endpoints, {1, 0}, nobody);
-  announce_exit(job.secret, DetectorJob::kId + 1, job.endpoints, {1, 0}, nobody);
-  announce_exit(job.secret, DetectorJob::kId, job.endpoints, {2, 0}, nobody);
+  announce_verdict(Secret("a guess"), DetectorJob::kId, job.endpoints, {{1, 0}, HALYARD_CAUSE_EXITED}, nobody);
+  announce_verdict(job.secret, DetectorJob::kId + 1, job.endpoints, {{1, 0}, HALYARD_CAUSE_EXITED}, nobody);
+  announce_verdict(job.secret, DetectorJob::kId, job.endpoints, {{2, 0}, HALYARD_CAUSE_EXITED}, nobody);
   EXPECT_THAT(job[0].told.verdicts(1), ElementsAre(exited(2)));
 }
 

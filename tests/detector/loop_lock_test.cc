@@ -1,4 +1,4 @@
-// The detector needs the loop's lock for each verdict, and sends no heartbeats while it waits for it.
+// The detector needs the loop's lock for each verdict, and no call is answered while it waits for it.
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -43,7 +43,7 @@ struct SlowWork final : Loop::Work {
     return {};
   }
 
-  Loop loop{*this, random_word()};
+  Loop loop{*this, Secret("test"), random_word()};
   std::optional<Asker> detector;
 };
 
@@ -72,7 +72,7 @@ struct WorkWithSlowWaiters final : Loop::Work {
 
   std::atomic<bool> has_verdict = false;
   std::atomic<bool> is_answered = false;
-  Loop loop{*this, random_word()};
+  Loop loop{*this, Secret("test"), random_word()};
   std::array<std::optional<Asker>, 2> waiters;
 };
 

@@ -1,24 +1,43 @@
 add_library(membership_world STATIC sim/world.cc sim/trial.cc sim/faults.cc sim/restarts.cc sim/spares.cc
-                                    sim/large_losses.cc)
+                                    sim/splits.cc sim/one_side.cc sim/large_losses.cc)
 target_link_libraries(membership_world PUBLIC halyard_layers)
 
 add_executable(membership_sim sim/main.cc sim/losses_command.cc)
 target_link_libraries(membership_sim PRIVATE membership_world)
 
-halyard_unit_tests(membership SHARDS 8) # it takes 20 s in all, and up to 18 times as long under a sanitizer
+halyard_unit_tests(membership SHARDS 16) # a sanitizer makes it up to 18 times as slow
 target_link_libraries(membership_test PRIVATE membership_world)
 
 if(HALYARD_SANITIZE)
   add_test(NAME membership_sim COMMAND membership_sim 0 60)
   add_test(NAME membership_spares COMMAND membership_sim spares 0 18)
+  add_test(NAME membership_splits COMMAND membership_sim splits 0 12)
 else()
   add_test(NAME membership_sim COMMAND membership_sim 0 1000)
   add_test(NAME membership_spares COMMAND membership_sim spares 0 300)
+  add_test(NAME membership_splits COMMAND membership_sim splits 0 450)
 endif()
-add_test(NAME membership_spares_seed_8401 COMMAND membership_sim spares 8401 1) # once lost a healthy rank
-foreach(seed 36396 95364) # each once evicted the wrong end of a broken pair
+foreach(seed 8401 7001648 7017608) # each once lost a healthy rank
+  add_test(NAME membership_spares_seed_${seed} COMMAND membership_sim spares ${seed} 1)
+endforeach()
+foreach(seed 36396 95364 7024189 7092540) # each once evicted the wrong end of a broken pair
   add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
 endforeach()
+add_test(NAME membership_splits_seed_401071 COMMAND membership_sim splits 401071 1) # once kept a lease while forming
+add_test(NAME membership_splits_seed_100016248 COMMAND membership_sim splits 100016248 1) # once replaced a rank that acted
+foreach(seed 104007850 104138098) # each once named a healthy rank as its own cut healed
+  add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
+endforeach()
+add_test(NAME membership_seed_8027366 COMMAND membership_sim 8027366 1) # once blamed a rank on its own side
+add_test(NAME membership_spares_seed_31000088 COMMAND membership_sim spares 31000088 1) # once left a plain cut unconfirmed
+add_test(NAME membership_seed_41087926 COMMAND membership_sim 41087926 1) # once took 28 s to replace every rank
 add_test(NAME membership_scale COMMAND membership_sim scale)
 set_tests_properties(membership_scale PROPERTIES LABELS unsanitized)
-set_tests_properties(membership_sim membership_spares membership_scale PROPERTIES TIMEOUT 600)
+set_tests_properties(membership_sim membership_spares membership_splits membership_scale PROPERTIES TIMEOUT 600)
+
+set(open_bug $<TARGET_FILE:membership_test> --gtest_also_run_disabled_tests)
+halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMMAND ${open_bug} --gtest_filter=OpenBug.*TheMajorityGoesOn*)
+halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
+halyard_known_bug(pause_that_stops_every_clock SHOWS "acts beside its replacement" COMMAND ${open_bug} --gtest_filter=OpenBug.*ClocksAllStoodStill*)
+halyard_known_bug(two_pauses_in_turn SHOWS "a healthy rank was lost" COMMAND ${open_bug} --gtest_filter=OpenBug.*TwoShortPauses*)
+halyard_known_bug(healthy_end_on_a_cold_network SOMETIMES SHOWS "was falsely told" COMMAND $<TARGET_FILE:membership_sim> 105091164 1)

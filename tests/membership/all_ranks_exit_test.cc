@@ -1,4 +1,4 @@
-// A job on one host whose ranks all exit, while their launcher is already replacing the first of them.
+// A job whose ranks all exit, while their launchers are already replacing the first of them.
 #include <gmock/gmock.h>
 
 #include <algorithm>
@@ -64,6 +64,24 @@ std::vector<std::string> storm(uint64_t seed) {
 
 TEST(AllRanksExit, NeedsNoSurvivorHoweverTheExitsAndAdmissionsFall) {
   for (uint64_t seed = 0; seed < 400; ++seed) EXPECT_THAT(storm(seed), testing::IsEmpty()) << "seed " << seed;
+}
+
+// The lowest joiner must be asked by all the others at once, and they are too many to ask it in every round unbidden.
+TEST(AllRanksExit, AreSoonReplacedOnSeveralHostsOfALossyNetwork) {
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    Trial trial(seed, even_placement(3, 20));
+    trial.start_job();
+    trial.world.conditions.loss = 0.1;
+    for (Process* process : trial.everyone()) trial.world.kill(*process);
+    Processes joiners;
+    for (const int rank : trial.dice.some(trial.size(), trial.size())) {
+      trial.world.run_for(trial.dice.up_to(20ms));
+      joiners.push_back(&trial.world.start_replacement(rank, 0, trial.newest_endpoints()));
+    }
+    trial.world.run_for(6s);
+    EXPECT_TRUE(std::ranges::all_of(joiners, &Process::in_job)) << "seed " << seed;
+    EXPECT_THAT(trial.world.violations, testing::IsEmpty());
+  }
 }
 
 }  // namespace

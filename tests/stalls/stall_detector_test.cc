@@ -69,13 +69,17 @@ class Pings : public testing::Test {
     return false;
   }
 
+  bool is_congested() const { return present < stalls_.congested_until(); }
+
   Stall latest_;
   bool may_have_paused_ = false;
+  bool peers_data_comes_ = false;
 
  private:
   bool review() {
     review_at_ = present + kReviewPeriod;
-    return std::ranges::any_of(peers_, [&](const Backlog& peer) {
+    return std::ranges::any_of(peers_, [&](Backlog& peer) {
+      if (peers_data_comes_) peer.machine_last_heard = present;
       latest_ = stalls_.examine(peer, may_have_paused_, present);
       return latest_.since <= present - kVerdict;
     });
@@ -184,6 +188,44 @@ TEST_F(Pings, BehindAFullLinkThatPassesNoLargePacketAreNoExcuseAfterTheStartUpTi
   add_peers(1);
   EXPECT_FALSE(stalls_within(59s, {.room_every = 12}));
   EXPECT_TRUE(stalls_within(2s, {.room_every = 12}));
+}
+
+// The queue is full in one direction only, and TCP's few packets that pass it are acknowledged.
+TEST_F(Pings, BehindAFullLinkMakeNoStallWhileThePeersMachineIsHeard) {
+  add_peers(1);
+  ASSERT_FALSE(stalls_within(5s, {.room_every = 45}));
+  peers_data_comes_ = true;
+  EXPECT_FALSE(stalls_within(20s, {.room_every = 1000}));
+}
+
+struct FreshlyBooted {
+  Time before = std::exchange(present, Time(1s));
+  ~FreshlyBooted() { present = before; }
+};
+class PingsOfAMachineThatHasJustBooted : FreshlyBooted, public Pings {};
+
+TEST_F(PingsOfAMachineThatHasJustBooted, FindNoCongestionInACut) {
+  add_peers(1);
+  EXPECT_TRUE(stalls_within(2800ms));
+  EXPECT_FALSE(is_congested());
+}
+
+// These are open bugs: journal/bugs/pings-behind-a-full-link.md.
+TEST_F(Pings, DISABLED_OfAStarvedProcessMakeAStallInTime) {
+  add_peers(8);
+  EXPECT_TRUE(stalls_within(2800ms, {300ms})) << "the answer is late";
+}
+
+TEST_F(Pings, DISABLED_BehindAFullLinkShowACutOfOneDirectionInTime) {
+  add_peers(1);
+  ASSERT_FALSE(stalls_within(5s, {.room_every = 45}));
+  peers_data_comes_ = true;
+  EXPECT_TRUE(stalls_within(2800ms)) << "the answer is late";
+}
+
+TEST_F(Pings, DISABLED_BehindALinkThatPassesOneInAThousandMakeNoStall) {
+  add_peers(1);
+  EXPECT_FALSE(stalls_within(10s, {.room_every = 1000})) << "a full link acts as a cut";
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // usage: membership_sim FIRST COUNT    runs those seeds, and names any that break a promise
 //        membership_sim SEED           replays one, and prints what every process was told
 //        membership_sim spares ...     the first two forms, for the scenarios in which ranks change machine
+//        membership_sim splits ...     the same, for those that try to split the job in two
 //        membership_sim scale          what monitoring costs, and how long answers take, up to 4,096 ranks
 //        membership_sim losses ...     cuts off hosts of a large halo exchange; --help lists the options
 #include <cmath>
@@ -107,11 +108,13 @@ int main(int count, char** arguments) {
   std::vector<std::string> words(arguments + 1, arguments + count);
   if (words == std::vector<std::string>{"scale"}) return run_scale();
   if (!words.empty() && words[0] == "losses") return run_losses_command(count - 1, arguments + 1);
-  const bool spares = !words.empty() && words[0] == "spares";
-  if (spares) words.erase(words.begin());
-  const std::vector<Scenario> scenarios = spares ? spare_scenarios() : all_scenarios();
+  const std::string set = words.empty() ? "" : words[0];
+  if (set == "spares" || set == "splits") words.erase(words.begin());
+  const std::vector<Scenario> scenarios = set == "spares"   ? spare_scenarios()
+                                          : set == "splits" ? split_scenarios()
+                                                            : all_scenarios();
   if (words.size() == 1) return run_seeds(scenarios, std::stoull(words[0]), 1, true);
   if (words.size() == 2) return run_seeds(scenarios, std::stoull(words[0]), std::stoull(words[1]), false);
-  fmt::print(stderr, "usage: membership_sim [spares] FIRST COUNT | [spares] SEED | scale | losses [OPTIONS]\n");
+  fmt::print(stderr, "usage: membership_sim [spares|splits] SEED [COUNT] | scale | losses [OPTIONS]\n");
   return 2;
 }

@@ -193,6 +193,9 @@ void Trial::expect_no_false_verdicts() {
 void Trial::expect_agreement() {
   for (const Process& listener : world.processes) {
     if (!listener.in_job()) continue;
+    for (const auto& [rank, told] : listener.verdicts)
+      expect(told.back().verdict.cause != HALYARD_CAUSE_UNCONFIRMED, "rank {} never learnt what became of rank {}",
+             listener.rank, rank);
     for (const Process& other : world.processes) {
       if (other.rank == listener.rank) {
         expect(&other == &listener || !other.in_job(), "two processes hold rank {}", other.rank);

@@ -86,5 +86,6 @@ struct Scenario {
 std::vector<Scenario> fault_scenarios();
 std::vector<Scenario> restart_scenarios();
 std::vector<Scenario> spare_scenarios();
+std::vector<Scenario> split_scenarios();
 
 }  // namespace halyard::sim

@@ -36,6 +36,7 @@ World::World(const std::vector<HostIndex>& placement, Duration failure_timeout, 
   for (const HostIndex host : placement) {
     endpoints_.push_back(
         {.host = host, .pid = static_cast<uint32_t>(processes.size()), .token = dice.word(), .launcher_id = host});
+    endpoints_.back().addresses.add(IpAddress::from_v4(1));  // as its replacements will have
     processes.push_back({.rank = static_cast<Rank>(processes.size()), .endpoint = endpoints_.back()});
   }
   report_flows();
@@ -71,9 +72,9 @@ void World::run_until(Time end) {
 
 void World::start(Process& process) {
   if (process.dead) return;
-  process.membership = std::make_unique<Membership>(
-      Membership::Setup{endpoints_, process.rank, process.endpoint, false, {}, failure_timeout_, kStartupTimeout},
-      now_);
+  Membership::Setup setup{endpoints_, process.rank, process.endpoint, false, {}, failure_timeout_, kStartupTimeout};
+  setup.was_suspended = [this] { return suspended; };
+  process.membership = std::make_unique<Membership>(setup, now_);
   wake(process, now_);
 }
 
@@ -81,6 +82,7 @@ Process& World::start_replacement(Rank rank, std::optional<Incarnation> seen_exi
                                   std::optional<Site> site) {
   const HostIndex home = endpoints_[rank].host;
   Endpoint endpoint{.pid = static_cast<uint32_t>(processes.size()), .token = dice_.word()};
+  endpoint.addresses.add(IpAddress::from_v4(1));  // an admission must have one
   endpoint.set_host(site ? site->host : home, home);
   endpoint.launcher_id = site ? site->machine : home;
   Process& process =
@@ -135,17 +137,18 @@ void World::run(Process& process) {
   if (process.dead) return;
   if (now_ < process.paused_until) return wake(process, process.paused_until);
   ++traffic.wakes;
-  if (process.incarnation) process.last_ran = now_;
+  if (process.incarnation) process.last_ran = now_ - process.clock_lag;
 
   Membership& membership = *process.membership;
+  const Time clock = now_ - process.clock_lag;
   for (const auto& [source, datagram, urgent] : std::exchange(process.received, {}))
-    if (!membership.handle_datagram(datagram, *source, now_)) violations.emplace_back("a datagram did not parse");
+    if (!membership.handle_datagram(datagram, *source, clock)) violations.emplace_back("a datagram did not parse");
   for (bool busy = true; busy;) {
     for (const Identity peer : membership.exits_to_monitor())
       if (has_exited(membership.view().endpoint(peer.rank))) membership.handle_exit(peer);
-    for (const Identity peer : membership.liveness_stamps_to_read(now_))
-      membership.handle_liveness_stamp(peer, processes[membership.view().endpoint(peer.rank).pid].last_ran, now_);
-    membership.advance(now_);
+    for (const Identity peer : membership.liveness_stamps_to_read(clock))
+      membership.handle_liveness_stamp(peer, processes[membership.view().endpoint(peer.rank).pid].last_ran, clock);
+    membership.advance(clock);
     for (const auto& outgoing : membership.take_outgoing()) transmit(process.endpoint, outgoing);
 
     process.exits_monitored = membership.exits_to_monitor();
@@ -157,12 +160,14 @@ void World::run(Process& process) {
       if (done == now_ && std::holds_alternative<Verdict>(*event)) done += dice_.up_to(conditions.fencing);
       record(process, *event, done);
     }
+    one_side_.after_turn(process, now_);
     if (done > now_) {
       pause(process, done - now_);
       return wake(process, done);
     }
   }
-  wake(process, std::max(membership.next_wake(), now_ + 10us));
+  if (const Time due = membership.next_wake(); due != kNever)
+    wake(process, std::max(due + process.clock_lag, now_ + 10us));
 }
 
 void World::transmit(const Endpoint& source, const Membership::Outgoing& outgoing) {
@@ -214,6 +219,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
                  [&](const Admission& admission) {
                    trace(fmt::format("rank {} joined as {}", admission.rank, admission.endpoint.incarnation));
                    process.joined[admission.rank] = admission.endpoint;
+                   one_side_.on_admission({admission.rank, admission.endpoint.incarnation}, now_);
                    if (process.told_of({admission.rank, admission.endpoint.incarnation - 1}) == kNever)
                      violations.push_back(fmt::format("rank {} joined before any verdict on it", admission.rank));
                  },
@@ -225,6 +231,7 @@ void World::record(Process& process, const Membership::Event& event, Time when) 
                    trace(fmt::format("ready as {}", ready.incarnation));
                    process.incarnation = ready.incarnation;
                    process.ready_at = now_;
+                   one_side_.on_ready(process, now_);
                    on_ready(process);
                  },
                  [&](const Membership::Refused&) { process.refused = true; },
@@ -284,7 +291,7 @@ void World::report_flows() {
       const bool proven = std::max(since + failure_timeout_ / 2, end->paused_until) <= half_ago;
       if (since <= half_ago && !flows)
         end->membership->stalled(peer->identity(), {since, proven ? half_ago : kNever}, now_);
-      if (finds_congestion(end->machine())) end->membership->found_congestion(now_ + 5 * failure_timeout_);
+      if (finds_congestion(end->machine())) end->membership->found_congestion(now_ + 5 * failure_timeout_, now_);
     }
     flow.monitored = true;
   }

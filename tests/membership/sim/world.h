@@ -11,6 +11,7 @@
 
 #include "membership/membership.h"
 #include "membership/sim/dice.h"
+#include "membership/sim/one_side.h"
 
 namespace halyard::sim {
 
@@ -54,6 +55,7 @@ struct Process {
   bool dead = false;
   Time paused_until = kLongAgo;
   bool keeps_packets = true;  // while paused; a paused machine may not
+  Duration clock_lag{};       // for which all of its clocks have stood still
   Time runs_at = kNever;
   Time last_ran = kNever;  // once it is ready
   std::vector<Packet> received;
@@ -70,6 +72,8 @@ struct Process {
   bool gone = false;
 
   bool in_job() const { return !dead && incarnation && !out; }
+  // Whether its waits would succeed, and its agent apply frames, if it ran now.
+  bool acts(Time now) const { return in_job() && now - clock_lag < membership->may_act_until(); }
   Machine machine() const { return endpoint.launcher_id; }
   Identity identity() const { return {rank, incarnation.value_or(0)}; }
   // When it was first told that `process`, or a successor, had failed.
@@ -110,6 +114,8 @@ class World {
   // What a launcher does on seeing an exit.
   void announce_exit(const Process& process, const std::vector<Endpoint>& endpoints);
   void pause(Process& process, Duration span, bool keeps_packets = true);
+  // A pause that none of its clocks counts. The process must have no flows of data.
+  void freeze(Process& process, Duration span) { pause(process, span, false), process.clock_lag += span; }
   void leave(Process& process);
   void broadcast_epoch(Process& process, const EpochBroadcast& broadcast);
   // Keeps data flowing between two processes, as their agents would report it. A set-up call leaves their route warm.
@@ -117,6 +123,7 @@ class World {
   void start_flow(Process& one, Process& other, Route route = Route::kWarm);
 
   Conditions conditions;
+  bool suspended = false;  // the launcher says that it has stopped the whole job
   std::function<bool(Machine from, Machine to)> is_cut = [](HostIndex, HostIndex) { return false; };
   std::function<Duration(Machine from, Machine to)> queueing = [](HostIndex, HostIndex) { return Duration(); };
   std::set<std::pair<Rank, Rank>> black_holes;  // these carry datagrams but no data
@@ -161,6 +168,7 @@ class World {
   Duration failure_timeout_;
   std::vector<Endpoint> endpoints_;
   Machine machines_;
+  OneSideJudge one_side_{processes, violations, failure_timeout_};
   Time now_{1h};
   std::priority_queue<Scheduled, std::vector<Scheduled>, std::greater<>> queue_;
   std::vector<Event> events_;

@@ -1,0 +1,137 @@
+// Scenarios that try to split the job in two. Any rank may be lost to them, so OneSideJudge does most of the judging.
+#include <algorithm>
+
+#include "membership/sim/trial.h"
+
+namespace halyard::sim {
+namespace {
+
+// When each direction between two machines is cut, and when it heals.
+class Cuts {
+ public:
+  explicit Cuts(World& world) : spans_(std::make_shared<Spans>()) {
+    world.is_cut = [&world, spans = spans_](Machine from, Machine to) {
+      const auto [first, last] = spans->equal_range({from, to});
+      return std::any_of(first, last, [&](const auto& entry) {
+        return entry.second.first <= world.now() && world.now() < entry.second.second;
+      });
+    };
+  }
+  void add(Machine from, Machine to, Time begin, Time end = kNever) { spans_->insert({{from, to}, {begin, end}}); }
+
+ private:
+  using Spans = std::multimap<std::pair<Machine, Machine>, std::pair<Time, Time>>;
+  std::shared_ptr<Spans> spans_;
+};
+
+// Launchers that agree on nothing. Each machine tries once to replace any rank that one of its own has heard to have
+// failed, so membership alone must keep the rivals out.
+void run_with_eager_launchers(Trial& trial, Duration span) {
+  World& world = trial.world;
+  std::set<std::pair<Rank, Machine>> tried;
+  for (const Time end = world.now() + span; world.now() < end; world.run_for(100ms)) {
+    for (const Process* member : trial.everyone()) {
+      if (!member->in_job() || std::ssize(tried) >= 12) continue;
+      for (const auto& [rank, told] : member->verdicts) {
+        if (member->joined.contains(rank) || !trial.dice.chance(0.2) || !tried.emplace(rank, member->machine()).second)
+          continue;
+        world.start_replacement(rank, {}, world.first_endpoints(), Site{member->endpoint.host, member->machine()});
+      }
+    }
+  }
+  for (Process* process : trial.everyone())
+    if (!process->incarnation) world.kill(*process);
+  world.is_cut = [](Machine, Machine) { return false; };
+  world.run_for(trial.scaled(4s) + world.conditions.cold_hold);
+}
+
+// Divides the hosts in two, and cuts each direction between the sides at one of a few moments, or not at all.
+Cuts cut_in_stages(Trial& trial, Time first) {
+  const std::vector<int> hosts = trial.dice.some(trial.host_count(), trial.host_count());
+  const int small_side = trial.dice.between(1, trial.host_count() / 2);
+  std::vector<Time> stages{first};
+  for (int more = trial.dice.between(1, 3); more > 0; --more)
+    stages.push_back(stages.back() + trial.dice.up_to(trial.scaled(3s)));
+  if (trial.dice.chance(0.2)) stages.push_back(kNever);
+
+  enum Shape { kByPair, kByDirection, kOutThenIn, kInThenOut };
+  const int shape = trial.dice.between(kByPair, kInThenOut);
+  Cuts cuts(trial.world);
+  for (int one = 0; one < small_side; ++one) {
+    for (int other = small_side; other < trial.host_count(); ++other) {
+      const Time out = shape == kOutThenIn ? first : shape == kInThenOut ? stages.back() : trial.dice.one_of(stages);
+      const Time in = shape == kByPair ? out : shape == kInThenOut ? first : trial.dice.one_of(stages);
+      cuts.add(hosts[one], hosts[other], out);
+      cuts.add(hosts[other], hosts[one], in);
+    }
+  }
+  return cuts;
+}
+
+void begin(Trial& trial) {
+  trial.start_job();
+  trial.fault(trial.everyone());
+}
+
+void staged_cut(Trial& trial) {
+  begin(trial);
+  cut_in_stages(trial, trial.world.now());
+  run_with_eager_launchers(trial, trial.scaled(16s));
+}
+
+// Some ranks crash before the cut or during it, and most are restarted where they were.
+void crashes_and_a_cut(Trial& trial) {
+  begin(trial);
+  World& world = trial.world;
+  cut_in_stages(trial, world.now() + trial.dice.up_to(trial.scaled(1s)));
+  const Duration window = trial.scaled(trial.dice.one_of<Duration>({1s, 6s}));
+  for (Process* process : trial.some_ranks(trial.dice.between(1, trial.size() - 1))) {
+    world.after(trial.dice.up_to(window), [&trial, &world, process] {
+      world.kill(*process);
+      world.announce_exit(*process, world.first_endpoints());
+      if (trial.dice.chance(0.3)) return;
+      world.after(trial.dice.up_to(1s),
+                  [&world, process] { world.start_replacement(process->rank, 0, world.first_endpoints()); });
+    });
+  }
+  run_with_eager_launchers(trial, trial.scaled(16s));
+}
+
+// As a program does that cannot recover.
+void exit_on_a_verdict(World& world, Process& process) {
+  if (process.dead) return;
+  if (process.verdicts.empty()) return world.after(20ms, [&] { exit_on_a_verdict(world, process); });
+  world.kill(process);
+  world.announce_exit(process, world.first_endpoints());
+}
+
+// The cut heals for a moment, in some directions, about when the verdicts are due.
+void flapping_cut(Trial& trial) {
+  begin(trial);
+  World& world = trial.world;
+  const std::set<HostIndex> side = trial.minority_of_hosts(trial.host_count() / 2);
+  const Time heals = world.now() + trial.scaled(trial.dice.between(1500ms, 3200ms));
+  const Time returns = heals + trial.dice.up_to(trial.scaled(600ms));
+  Cuts cuts(world);
+  for (Machine from = 0; from < Machine(trial.host_count()); ++from) {
+    for (Machine to = 0; to < Machine(trial.host_count()); ++to) {
+      if (side.contains(from) == side.contains(to)) continue;
+      cuts.add(from, to, world.now(), trial.dice.chance(0.6) ? heals : kNever);
+      cuts.add(from, to, returns, trial.dice.chance(0.1) ? returns + 1s : kNever);
+    }
+  }
+  for (Process* process : trial.some_ranks(trial.dice.between(0, trial.size() / 2))) exit_on_a_verdict(world, *process);
+  run_with_eager_launchers(trial, trial.scaled(14s));
+}
+
+}  // namespace
+
+std::vector<Scenario> split_scenarios() {
+  return {
+      {"a cut in stages", {.least_hosts = 2}, staged_cut},
+      {"crashes and a cut", {.least_hosts = 2, .least_ranks = 3}, crashes_and_a_cut},
+      {"a flapping cut", {.least_hosts = 3}, flapping_cut},
+  };
+}
+
+}  // namespace halyard::sim
