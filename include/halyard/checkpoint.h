@@ -41,7 +41,7 @@ typedef struct halyard_checkpoint_options {
    * share the directory, or each have one of its own under this path. It is made if it is missing. */
   const char* directory;
   /* Tells apart the objects that share a directory. The default is made from the rank of the group's first member.
-   * halyard_checkpoint_create refuses a name that another of the process's objects has in that directory. */
+   * A name that another object is using in that directory is refused, and so is a finished loop's for the next. */
   const char* name;
   /* Whatever must be equal for a checkpoint to be valid, such as "model 9f3c, 64x64x64 cells". Members that differ in
    * it, and files that differ in it, are refused with HALYARD_MISMATCH. */
@@ -80,7 +80,8 @@ HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint che
                                                           const void* pointer, size_t bytes);
 /* Adds the array to which each of the grid's fields is bound now, and notes which block they hold, so that files from a
  * job with another decomposition or placement are refused. If time levels rotate, add the other levels too, and choose
- * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. */
+ * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. The
+ * loop fails if a step exchanges other levels after a restore than it did before. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
@@ -97,10 +98,12 @@ HALYARD_API int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_s
 /* Every member calls this before each step, when its memory holds the state from which `step` is computed. If a
  * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, which
  * moves its ranks to other hosts, the call saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have
- * gone. The first call must be for the step that the loop or the restore gave.
+ * gone, or HALYARD_OK if the drain is called off. The first call must be for the step that the loop or the restore
+ * gave.
  *
  * HALYARD_NO_RESOURCES at every member means that an earlier checkpoint could not be written to the directory. It was
- * saved in memory, the older files are whole, and the program may go on. */
+ * saved in memory, the older files are whole, and the program may go on. At one member it means a lack of memory, and
+ * the group is broken. */
 HALYARD_API halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t step);
 
 /* The parts of halyard_checkpoint_loop and halyard_checkpoint_step, for a program with a loop of its own. All three are
@@ -128,8 +131,8 @@ typedef struct halyard_checkpoint_info {
   halyard_origin origin;
   uint64_t saves;          /* checkpoints that this process has seen saved */
   uint64_t saved_step;     /* the step of the latest of those */
-  int hosts_lost;          /* how many hosts that checkpoint can lose; 0 for a group on one host */
-  int ranks_lost;          /* how many ranks it can lose */
+  int hosts_lost;          /* how many hosts it can lose with a majority of the job left; 0 for a group on one host */
+  int ranks_lost;          /* how many processes it can lose, on hosts that stay */
   int in_directory;        /* whether it is in the directory too */
   uint64_t failures;       /* failures that the group has recovered from; drains do not count */
   double cost_seconds;     /* how much a checkpoint delays the work */

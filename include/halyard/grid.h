@@ -128,7 +128,8 @@ HALYARD_API halyard_status halyard_grid_bind(halyard_grid grid, int field, void*
  * same fields, in any order. They travel in one put to each neighbour.
  *
  * The block's own cells have been copied when it returns, and may then be changed. Do not read or write the ghost
- * cells until the exchange is complete. Ghost cells that lie beyond an open end, along any axis, are never written. */
+ * cells until the exchange is complete. Ghost cells that lie beyond an open end, along any axis, are never written.
+ * A refused start may be repeated as halyard_halo_start may, with the block's cells unchanged. */
 HALYARD_API halyard_status halyard_grid_start(halyard_grid grid, const int* fields, size_t count);
 /* Completes the exchange. If it fails, the ghost cells may hold old values or new ones. */
 HALYARD_API halyard_status halyard_grid_wait(halyard_grid grid);

@@ -2,7 +2,12 @@
  *
  * Members make a group's collective calls in the same order, one at a time. Different groups are independent, and may
  * be used from different threads at once. A "member" is a position in the group; a "rank" is always a rank of the job.
- * Members that make different calls, or give different sizes, all get HALYARD_MISMATCH, and nothing is changed.
+ * Members that make different calls, or give different sizes, all get HALYARD_MISMATCH, and nothing is changed. They
+ * also get it if one has destroyed the group, or has called halyard_finalize.
+ *
+ * A call that returns HALYARD_INVALID_ARGUMENT has not met the others' calls. If they are making that call, its member
+ * may now be a call behind. All then get HALYARD_MISMATCH, from every collective call on the group until
+ * halyard_recover. Only halyard_free, halyard_halo_destroy and a group's creation can be repeated by one member alone.
  */
 #ifndef HALYARD_GROUP_H
 #define HALYARD_GROUP_H
@@ -19,14 +24,16 @@ typedef struct halyard_group_s* halyard_group;
  *
  * A member that gives a different list or tag cannot be told apart from one that is late. Once any member has waited
  * for HALYARD_STARTUP_TIMEOUT, all those that are waiting get HALYARD_TIMED_OUT, and the error names the rank that each
- * was waiting for. No member has the group then. To wait longer, call it again. */
+ * was waiting for. No member has the group then. To wait longer, call it again. It comes sooner if a member has
+ * called halyard_finalize, and calling again then returns HALYARD_MISMATCH. If a member goes on to use a group
+ * that it was refused, later creations with that list and tag return HALYARD_MISMATCH, until a recovery. */
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
 /* As halyard_group_create, but the new group also breaks whenever `parent` does. Recover `parent` first, and then this
  * group. Use it if some members would leave this group's work to recover `parent`, since the other members would
  * otherwise wait for them for ever. */
 HALYARD_API halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count,
                                                        uint64_t tag, halyard_group* group);
-/* Destroying a group needs no communication, and works after a failure. Destroy the group's halo objects first. */
+/* Destroying a group needs no other member, and works after a failure. Destroy the group's halo objects first. */
 HALYARD_API halyard_status halyard_group_destroy(halyard_group group);
 
 HALYARD_API halyard_status halyard_group_size(halyard_group group, int* members);
@@ -41,7 +48,7 @@ HALYARD_API halyard_status halyard_sync(halyard_group group);
 HALYARD_API halyard_status halyard_barrier(halyard_group group);
 
 /* The buffers of broadcasts, gathers and reductions need not be symmetric. Each call takes O(log members) steps. `root`
- * is a member. */
+ * is a member, whose buffer is only read. */
 HALYARD_API halyard_status halyard_broadcast(halyard_group group, void* data, size_t bytes, int root);
 HALYARD_API halyard_status halyard_allgather(halyard_group group, const void* mine, void* all, size_t bytes);
 
@@ -75,7 +82,7 @@ HALYARD_API halyard_status halyard_allreduce(halyard_group group, const void* mi
  * process has been evicted. On HALYARD_TIMED_OUT no replacement came within HALYARD_STARTUP_TIMEOUT, or none can ever
  * come, which is reported at once. On HALYARD_MISMATCH with the cause HALYARD_CAUSE_LEFT in halyard_last_error, a
  * member has gone on to halyard_finalize. With any other cause the program has a mistake: the members' allocations or
- * halo objects differ. */
+ * halo objects differ, or a member has destroyed the group or waits for this one in another call. */
 HALYARD_API halyard_status halyard_recover(halyard_group group);
 
 /* Whether this process has been evicted from the job, or has left it, as it does when it was paused for too long or

@@ -1,4 +1,4 @@
-/* The halo exchange. The object owns its buffers and counters, and alternates them by step:
+/* The halo exchange. The object owns its buffers and counters. Each step is:
  *
  *   fill each outbox;  halyard_halo_start;  compute;  halyard_halo_wait;  read each inbox
  *
@@ -49,13 +49,12 @@ HALYARD_API halyard_status halyard_halo_create_typed(halyard_group group, const 
 /* Collective over the group. The object is gone whatever the status. */
 HALYARD_API halyard_status halyard_halo_destroy(halyard_halo halo);
 
-/* Where to write the strip that the next start sends along `edge`. Ask again at each step, after the wait.
- *
- * A program may instead ask once, as with MPI's persistent requests, and keep the pointer. The library then copies the
- * strip at each start. Once the program has asked at eight steps in a row, the library stops copying. The program must
- * then ask at every step, or halyard_halo_start returns an error. */
+/* Where to write the strip that the next start sends along `edge`. It is the same memory at every step, and keeps its
+ * contents. So a program may ask once, as with MPI's persistent requests, or after each wait. */
 HALYARD_API halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip);
-/* Begins a step: sends every outbox to its neighbour, and does not wait for the neighbours' strips. */
+/* Begins a step: sends every outbox to its neighbour, and does not wait for the neighbours' strips. A member may
+ * repeat a refused start alone, with the outboxes unchanged. If it goes on with other strips it has missed a step: the
+ * waits at both ends of its edges fail, unless the neighbour has missed one too, and the group must be recovered. */
 HALYARD_API halyard_status halyard_halo_start(halyard_halo halo);
 /* Returns when every neighbour's strip of this step has arrived. It returns HALYARD_MISMATCH if a neighbour has
  * destroyed the object, or called halyard_finalize, without starting this step. */
@@ -64,10 +63,8 @@ HALYARD_API halyard_status halyard_halo_wait(halyard_halo halo);
  * `done` to 0. It does not block. Once `done` has been 1, and until the next start, a test or a wait returns at
  * once. */
 HALYARD_API halyard_status halyard_halo_test(halyard_halo halo, int* done);
-/* The strip that the latest wait received along `edge`. It may be read until the next start. A program may ask once and
- * keep the pointer, and each later wait then copies its strip there. Once the program has asked at eight steps in a
- * row, the library stops copying, and the program must ask before every read: the library cannot detect a read through
- * an older pointer. */
+/* The strip that the latest wait received along `edge`. It may be read until the next start. It is the same memory at
+ * every step, so a program may keep the pointer. */
 HALYARD_API halyard_status halyard_halo_inbox(halyard_halo halo, size_t edge, const void** strip);
 /* Returns when the strips that this member has sent have landed. The exchange never needs it, and halyard_quiet does
  * not cover them. */

@@ -22,7 +22,7 @@ typedef struct halyard_init_options {
   /* Global variables that will be passed to halyard_register. If the process has one
    * thread, their pages move to shared memory for good, where ranks on this host reach them as fast as the heap. A
    * child of fork() gets a copy as usual; one made by _Fork() or a bare system call gets none, and crashes if it
-   * uses them. Do not protect, remap or discard those pages afterwards, nor fork on a stack that lies in them. */
+   * uses them. Do not remap or discard those pages afterwards, nor fork on a stack that lies in them. */
   void* variables;
   size_t variables_bytes;
   /* For a program that recovers. If it is not 0, another rank's failure does not fail halyard_init, halyard_alloc,
@@ -32,9 +32,16 @@ typedef struct halyard_init_options {
    * Make none of them while another thread is in halyard_recover. If only some ranks ask for it, halyard_init returns
    * HALYARD_MISMATCH. */
   int set_up_despite_failure;
-  /* If it is not 0, the symmetric heap stays mapped after halyard_finalize, with its last contents. This is for
-   * bindings to languages whose arrays may outlive the job. */
+  /* If it is not 0, the symmetric heap and the halo objects' strips stay mapped after halyard_finalize, with their
+   * last contents. This is for bindings to languages whose arrays may outlive the job. */
   uint64_t keep_memory;
+  /* The Python package sets it. Its ranks compare their arrays' types in calls of their own, which they must leave out
+   * in a group with a rank that has not set it. */
+  uint64_t compares_types;
+  /* For the bindings of interpreted languages, whose calls all come from one place: where the interpreted program is
+   * (see halyard_finalize). Digests of its main file, of the calls there that have led here, of the other files that
+   * they have led through, and of the calls in those. */
+  uint32_t call_path[4];
 } halyard_init_options;
 
 /* Joins the job. Collective, except in a replacement, where it returns once every living process has fenced off its
@@ -44,14 +51,17 @@ HALYARD_API halyard_status halyard_init(const halyard_init_options* options);
 HALYARD_API halyard_status halyard_init_resilient(const halyard_init_options* options);
 
 /* Completes this process's writes, waits for every rank to do the same, and leaves. The library is shut down whatever
- * the status. No other thread may be inside a call. If failed ranks may be replaced, it waits for their replacements
- * too. Once it has succeeded, the ranks may call halyard_init again, and start a new job. */
+ * the status. If another thread is still inside a wait or a transfer, that call may fail or never return, and the
+ * library's threads and memory stay until the process exits. No thread may be inside any other call. If failed ranks
+ * may be replaced, it waits for their replacements too. Once it has succeeded, the ranks may call halyard_init again,
+ * and start a new job. A replacement is let into that one only if it calls halyard_init from that job's own place
+ * in the code, or with that job's own HALYARD_JOB_NAME: it must skip the jobs that have ended. */
 HALYARD_API halyard_status halyard_finalize(void);
 
 /* Leaves the job as a failed process. Every call that other threads are blocked in, and every later one, returns
  * HALYARD_PEER_FAILED, no more writes land in this process, and the other ranks treat it as having crashed. The process
- * should then exit. It is how a language's runtime interrupts a blocked call. It must not be called from a signal
- * handler. */
+ * should then exit. It is how a language's runtime interrupts a blocked call, halyard_finalize included, and
+ * halyard_init, though not while its allgather callback runs. It must not be called from a signal handler. */
 HALYARD_API halyard_status halyard_resign(void);
 
 /* Asks the launcher to end the whole job with `exit_status`. It returns; the caller should then exit. If ranks can be
@@ -75,8 +85,13 @@ HALYARD_API halyard_status halyard_host_of(int rank, int* host);
  * host runs the ranks of one that was lost. A group's members agree on it for each other after the group recovers. */
 HALYARD_API halyard_status halyard_current_host_of(int rank, int* host);
 
+/* Whether `rank` has set compares_types in its halyard_init_options. It needs no communication. */
+HALYARD_API halyard_status halyard_compares_types(int rank, int* does);
+
 /* Connects to these ranks within HALYARD_STARTUP_TIMEOUT, and from then on monitors them even when no data flows. It is
- * optional, since the first operation with a rank connects to it. */
+ * optional, since the first operation with a rank connects to it. That long wait is for a route that carries nothing
+ * yet: if datagrams pass and TCP does not, it is a cut, and one of the two ranks fails. With set_up_despite_failure,
+ * and in a replacement that has not recovered yet, it leaves out the ranks that have failed. */
 HALYARD_API halyard_status halyard_connect(const int* ranks, size_t count);
 
 /* Reads one of this process's counters, such as "retransmits". `halyard info` lists them. */

@@ -12,7 +12,7 @@ HALYARD_BEGIN
 HALYARD_API halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory);
 
 /* Frees memory from halyard_alloc. Collective over the job. It first completes every rank's writes on the default
- * context. */
+ * context. NULL frees nothing, and waits for nobody. */
 HALYARD_API halyard_status halyard_free(void* memory);
 
 /* The size that `memory` was allocated with. */
@@ -25,9 +25,13 @@ HALYARD_API halyard_status halyard_register(void* memory, size_t bytes);
 /* HALYARD_OK if the whole range lies in one symmetric region, else HALYARD_INVALID_ARGUMENT. */
 HALYARD_API halyard_status halyard_is_symmetric(const void* memory, size_t bytes);
 
-/* A plain pointer to `rank`'s copy of `memory`, or NULL if it cannot be mapped here. Stores through it are outside the
- * contract: they can still land after the process that makes them has been declared failed. */
+/* A plain pointer to `rank`'s copy of `memory`, or NULL if it cannot be mapped here. If a process that has been given
+ * one is declared failed while it lives, `rank` cuts its mapping off, or kills it: where userfaultfd is refused, or if
+ * the pointer has been the local buffer of a transfer over a socket. */
 HALYARD_API halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer);
+
+/* Sets `can` to whether halyard_pointer_to would give a pointer, without taking one. */
+HALYARD_API halyard_status halyard_can_point_to(const void* memory, int rank, int* can);
 
 HALYARD_END
 

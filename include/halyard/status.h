@@ -41,7 +41,9 @@ typedef enum halyard_cause {
   HALYARD_CAUSE_UNREACHABLE, /* it and another rank could not reach each other, and it was the one evicted */
   HALYARD_CAUSE_NO_MAJORITY, /* this process is cut off from most of the job, the named rank included */
   HALYARD_CAUSE_LEFT,        /* it has finalized */
-  HALYARD_CAUSE_RECOVERING   /* it has entered halyard_recover for the group, and waits for this process to do so */
+  HALYARD_CAUSE_RECOVERING,  /* it has entered halyard_recover for the group, and waits for this process to do so */
+  HALYARD_CAUSE_UNCONFIRMED  /* either it or this process is out of the job, and the answer could not wait to say which
+                              */
 } halyard_cause;
 
 typedef struct halyard_error {

@@ -35,7 +35,11 @@ typedef struct halyard_condition {
 } halyard_condition;
 
 /* Zero the structure, set `size`, then set what you need. NULL options mean: depend on every rank, and never time out.
- * A wait or test returns HALYARD_PEER_FAILED if a rank that it depends on has failed, even if its condition holds. */
+ * A wait or test returns HALYARD_PEER_FAILED if a rank that it depends on has failed, even if its condition holds.
+ * One that stays unsatisfied does so too if a listed rank is in halyard_recover for a group of the caller's. A wait
+ * with no timeout returns HALYARD_MISMATCH once every other rank that it depends on has called halyard_finalize, unless
+ * it depends on its own rank as well and the process has other threads. One with a timeout times out as usual, but
+ * before long with the cause HALYARD_CAUSE_LEFT, whatever threads there are. */
 typedef struct halyard_wait_options {
   size_t size;      /* sizeof(halyard_wait_options) */
   const int* ranks; /* if not NULL, the wait depends on these ranks of the job... */

@@ -6,13 +6,13 @@ Agent::Agent(Settings settings, Fd segment_file, const SharedData& shared_data, 
     : core_(std::move(settings), std::move(segment_file), shared_data, std::move(bootstrap)),
       view_(core_.job.endpoints),
       working_set_(last_level_cache_bytes() / core_.local_ranks()),
-      progress_(core_, view_),
+      progress_(core_, view_, [this](Progress::Locked& locked, const Error& error) { fencing_.resign(locked, error); }),
       completion_(size(), view_, progress_, working_set_),
       routes_(core_, view_, progress_, completion_),
       sender_(core_, view_, progress_, routes_),
       transfers_(core_, view_, progress_, completion_, routes_, sender_, working_set_),
       waits_(core_, view_, progress_, working_set_),
-      messages_(core_, view_, progress_, sender_),
+      messages_(core_, view_, progress_, routes_, sender_),
       fencing_(core_, view_, progress_, completion_, routes_) {
   try {
     start();
@@ -34,10 +34,9 @@ void Agent::start() {
   fencing_.on_admitted(detector.join(now() + settings().startup_timeout));
 
   const auto on_granted = [this](Identity owner, const Fd& file, uint32_t guard) { routes_.map(owner, file, guard); };
-  progress_.start(
-      {settings(), core_.job, self(), core_.listeners, core_.segment_file, regions(), view_, fencing_.guard_table(),
-       messages_.mailbox(), detector, progress_.poller(), counters(), core_.recorder, on_granted},
-      [this](Progress::Locked& locked, const Error& error) { fencing_.resign(locked, error); });
+  progress_.start({settings(), core_.job, self(), core_.listeners, core_.segment_file,
+                   core_.mapping_handle.descriptor(), regions(), view_, fencing_.guard_table(), messages_.mailbox(),
+                   detector, progress_.poller(), counters(), core_.recorder, on_granted});
   core_.recorder.note_joined(self().incarnation);
   bootstrap().report_joined(self().rank, endpoint);
 }
@@ -51,6 +50,7 @@ void Agent::stop() {
 void Agent::leave() {
   bootstrap().report_finalized();
   core_.detector->leave();
+  has_left_ = true;
 }
 
 void Agent::resign() {

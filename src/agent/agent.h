@@ -26,6 +26,7 @@ class Agent {
   ~Agent();
 
   Identity self() const { return core_.self; }
+  JobId job_id() const { return core_.job.id; }
   Rank size() const { return core_.job.size(); }
   // Where the rank's newest known incarnation runs. This changes when a replacement starts on another host.
   HostIndex host_of(Rank rank) const { return view_.endpoint(rank).host; }
@@ -50,6 +51,10 @@ class Agent {
   // Call this after the final barrier. The other ranks get a verdict with HALYARD_CAUSE_LEFT, from which they conclude
   // that every rank has reached that barrier.
   void leave();
+  // Call this when no thread is in a call. Without `leave`, a local peer may still be reading through a pointer.
+  void discard_heap() const {
+    if (has_left_ && !settings().keep_memory) core_.segment.discard_heap();
+  }
   // This process has completed its writes, and is about to wait in the final barrier.
   void enter_finalize() { core_.detector->enter_finalize(); }
   // Leaves as a failed process, and fails every call, those in progress too.
@@ -71,6 +76,7 @@ class Agent {
   Waits waits_;
   Messages messages_;
   Fencing fencing_;
+  bool has_left_ = false;
 };
 
 }  // namespace halyard

@@ -11,12 +11,15 @@ Connection* connection_to(Progress::Locked& locked, Identity peer) {
   return connection && connection->peer() == peer ? connection : nullptr;
 }
 
-bool throws(AbortCheck abort_check) {
+// What `part` throws. An error's message takes memory, and a caller whose buffers are in use must not be left for that.
+std::optional<Error> error_from(FunctionRef<void()> part) {
   try {
-    abort_check();
-    return false;
-  } catch (const Error&) {
-    return true;
+    part();
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error;
+  } catch (const std::bad_alloc&) {
+    return out_of_memory_error();
   }
 }
 
@@ -53,6 +56,13 @@ bool Completion::is_complete(const Context& context) {
   return !has_operations(guard, context);
 }
 
+bool Completion::is_idle() {
+  Progress::Guard guard(progress_);
+  bool any = false;
+  guard.network().for_each_active([&](const Connection& connection) { any |= connection.link().unfinished(); });
+  return !any;
+}
+
 void Completion::destroy_context(Context& context, AbortCheck abort_check) {
   try {
     quiet(context, abort_check);
@@ -71,14 +81,16 @@ void Completion::quiet(Context& context, AbortCheck abort_check) {
     view_.check([&](Rank rank) { return context.touched(rank) || context.lost(rank); });
   };
   const auto anyone = [](Rank) { return true; };
-  std::optional<Identity> lost;
-  if (context.has_sent_frames()) lost = flush_or_detach(context, anyone, [&] { check_used_ranks(), abort_check(); });
-  std::atomic_thread_fence(std::memory_order_seq_cst);  // completes the direct stores
-  if (view_.generation() != 0) {
-    const Progress::Guard guard(progress_);
-    check_used_ranks();
-  }
-  if (lost) view_.check(*lost);                    // even if another thread has acknowledged that failure meanwhile
+  reporting_lost_replies(context, anyone, [&] {
+    std::optional<Identity> lost;
+    if (context.has_sent_frames()) lost = flush_or_detach(context, anyone, [&] { check_used_ranks(), abort_check(); });
+    std::atomic_thread_fence(std::memory_order_seq_cst);  // completes the direct stores
+    if (view_.generation() != 0) {
+      const Progress::Guard guard(progress_);
+      check_used_ranks();
+    }
+    if (lost) view_.check(*lost);  // even if another thread has acknowledged that failure meanwhile
+  });
   if (!context.untouch_all()) progress_.assist();  // programs repeat an empty quiet while they poll
 }
 
@@ -88,18 +100,34 @@ void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abo
     view_.check(chosen);
     view_.check_since(began, chosen);
   };
-  if (context.has_sent_frames()) flush_or_detach(context, chosen, [&] { check_chosen(), abort_check(); });
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  check_chosen();
+  reporting_lost_replies(context, chosen, [&] {
+    if (context.has_sent_frames()) flush_or_detach(context, chosen, [&] { check_chosen(), abort_check(); });
+    std::atomic_thread_fence(std::memory_order_seq_cst);
+    check_chosen();
+  });
+}
+
+// Runs a quiet of the chosen ranks, and fails it if this thread has yet to be told that one of their replies is lost.
+template <typename Quiet>
+void Completion::reporting_lost_replies(Context& context, RankFilter chosen, const Quiet& quiet) {
+  try {
+    quiet();
+    progress_.confirm_membership();
+    if (view_.generation() == 0) return;
+    const Progress::Guard guard(progress_);
+    if (const std::optional<Error> untold = context.lost_replies_.take_untold(chosen)) throw Error(*untold);
+  } catch (const Error&) {
+    const FairLock::Priority priority;
+    const Progress::Guard guard(progress_);
+    context.lost_replies_.note_told(chosen);
+    throw;
+  }
 }
 
 void Completion::free_buffers(Context& context, AbortCheck abort_check) {
   PendingFlush flush = start_flush([&](StreamId stream, Rank) { return stream == context.stream(); });
-  try {
-    wait(flush, abort_check);
-  } catch (const Error& failure) {
-    detach(context, flush, failure);
-  }
+  if (const std::optional<Error> failure = error_from([&] { wait(flush, abort_check); }))
+    detach(context, flush, *failure);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 
@@ -107,6 +135,7 @@ void Completion::drain(RankFilter chosen, AbortCheck abort_check) {
   PendingFlush flush = start_flush([&](StreamId stream, Rank rank) { return stream != kReplyStream && chosen(rank); });
   wait(flush, abort_check);
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  progress_.confirm_membership();
   view_.check_not_evicted();
 }
 
@@ -116,14 +145,18 @@ void Completion::flush(const Context& context, Rank rank) {
   wait(flush);
 }
 
-void Completion::note_lost(Progress::Locked& locked, Rank rank) {
-  const Connection* connection = locked.network().find(rank);
+void Completion::note_lost(Progress::Locked& locked, const Verdict& verdict) {
+  const Rank rank = verdict.process.rank;
+  const Connection* connection = locked.has_network() ? locked.network().find(rank) : nullptr;
   if (!connection) return;
-  for (const auto& stream : connection->link().send_queue().streams()) {
+  const SendQueue& queue = connection->link().send_queue();
+  const Error failure = view_.error_for(verdict);
+  for (const auto& stream : queue.streams()) {
     if (stream->id < kFirstContextStream || stream->unfinished == 0) continue;
     Context* context = stream->id == kFirstContextStream ? &default_context_ : slot_of(stream->id).get();
     HALYARD_ASSERT(context);  // a context outlives its operations, even once it has been destroyed
     context->note_lost(rank);
+    queue.for_each_requester(*stream, [&](OwnerThread owner) { context->lost_replies_.add(owner, rank, failure); });
   }
 }
 
@@ -131,6 +164,7 @@ void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
   const auto forget = [&](Context& context) {
     context.untouch(rank);
     context.forget_lost(rank);
+    context.lost_replies_.note_told([&](Rank lost) { return lost == rank; });
   };
   forget(default_context_);
   for (const auto& context : contexts_)
@@ -141,19 +175,22 @@ void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
 // issue later are not part of the flush.
 Completion::PendingFlush Completion::start_flush(FunctionRef<bool(StreamId, Rank)> chosen) {
   PendingFlush flush{.began_after_failure = view_.generation() != 0 ? now() : kNever};
-  const Progress::Guard guard(progress_);
+  Progress::Guard guard(progress_);
   const Time present = now();
-  guard.network().for_each_active([&](Connection& connection) {
+  const auto add_points = [&](Connection& connection) {
     const SendQueue& queue = connection.link().send_queue();
     for (const auto& stream : queue.streams()) {
       if (stream->unfinished == 0 || !chosen(stream->id, connection.peer().rank)) continue;
-      connection.on_quiet(stream->id,
-                          present);  // this comes first, since it issues the puts that were being combined
+      connection.on_quiet(stream->id, present);  // first, since it issues the puts that were being combined
       flush.points.push_back({connection.peer(), stream->id, queue.next_operation_id()});
       guard.network().used(connection);
     }
+  };
+  // A flush that could not begin would return with the caller's buffers still in use.
+  guard.complete_or_resign([&] {
+    guard.network().for_each_active(add_points);
+    if (!flush.points.empty()) guard.schedule(present);
   });
-  if (!flush.points.empty()) guard.schedule(present);
   return flush;
 }
 
@@ -187,19 +224,14 @@ void Completion::wait(PendingFlush& flush, AbortCheck abort_check, Time deadline
 // slow peer does not delay the report of a failed one. Returns a peer that failed during the flush, if any did.
 std::optional<Identity> Completion::flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check) {
   std::optional<FairLock::Priority> priority;  // from when the call is known to fail
-  if (view_.generation() != 0 && throws(abort_check)) priority.emplace();
+  if (view_.generation() != 0 && error_from(abort_check)) priority.emplace();
   PendingFlush flush =
       start_flush([&](StreamId stream, Rank rank) { return stream == context.stream() && chosen(rank); });
-  try {
-    wait(flush, abort_check);
-  } catch (const Error& failure) {
+  if (const std::optional<Error> failure = error_from([&] { wait(flush, abort_check); })) {
     priority.emplace();
-    detach(context, flush, failure);
-    take_cancelled(context, chosen);
-    throw;
-  }
-  if (const std::optional<Error> failure = view_.generation() != 0 ? take_cancelled(context, chosen) : std::nullopt)
+    detach(context, flush, *failure);
     throw Error(*failure);
+  }
   return flush.lost;
 }
 
@@ -214,7 +246,7 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
   try {
     progress_.run_in_slices(thresholds::kLongestLockHold, [&](Progress::Locked& locked) {
       const FlushPoint& point = flush.points.back();
-      const auto note = [&](OwnerThread owner) { context.cancelled_.try_emplace({owner, point.peer.rank}, failure); };
+      const auto note = [&](OwnerThread owner) { context.lost_replies_.add(owner, point.peer.rank, failure); };
       Connection* connection = connection_to(locked, point.peer);
       if (!connection || connection->detach(point.stream, point.end, copies, note)) flush.points.pop_back();
       return flush.points.empty();
@@ -222,19 +254,6 @@ void Completion::detach(Context& context, PendingFlush& flush, const Error& fail
   } catch (const std::bad_alloc&) {
     wait(flush);  // with no memory for copies, this is the only way to free the buffers
   }
-}
-
-// Another thread's failed quiet may have cancelled replies that this thread asked for. Returns that failure, once.
-std::optional<Error> Completion::take_cancelled(Context& context, RankFilter chosen) {
-  const Progress::Guard guard(progress_);
-  std::optional<Error> failure;
-  std::erase_if(context.cancelled_, [&](const auto& entry) {
-    const auto [owner, rank] = entry.first;
-    if (owner != this_owner_thread() || !chosen(rank)) return false;
-    failure = entry.second;
-    return true;
-  });
-  return failure;
 }
 
 }  // namespace halyard

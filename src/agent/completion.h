@@ -36,12 +36,15 @@ class Completion {
   void drain(RankFilter chosen, AbortCheck abort_check);
   // Whether none of the context's operations is under way. It does not wait, and does not report failures.
   bool is_complete(const Context& context);
+  // The same for all of this process's operations and control messages.
+  bool is_idle();
   // Waits for the context's operations with one rank, or until that rank fails, which it does not report.
   void flush(const Context& context, Rank rank);
 
-  // The connection to `rank` is about to be dropped. Each context with operations on it will fail its next quiet.
-  void note_lost(Progress::Locked& locked, Rank rank);
-  // The program has acknowledged the rank's failure, so quiets stop reporting it.
+  // The connection to that process is about to be dropped. Each context with operations on it will fail its next quiet.
+  void note_lost(Progress::Locked& locked, const Verdict& verdict);
+  // The calling thread has acknowledged the rank's failure, so quiets stop reporting it. Other threads are still told
+  // of the replies that it cost.
   void forget_failure(Progress::Locked& locked, Rank rank);
 
  private:
@@ -62,7 +65,8 @@ class Completion {
   void wait(PendingFlush& flush, AbortCheck abort_check = kNoAbortCheck, Time deadline = kNever);
   std::optional<Identity> flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check);
   void detach(Context& context, PendingFlush& flush, const Error& failure);
-  std::optional<Error> take_cancelled(Context& context, RankFilter chosen);
+  template <typename Quiet>
+  void reporting_lost_replies(Context& context, RankFilter chosen, const Quiet& quiet);
   std::unique_ptr<Context>& slot_of(StreamId stream) { return contexts_[stream - kFirstContextStream - 1]; }
 
   Rank ranks_;

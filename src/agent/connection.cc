@@ -69,6 +69,10 @@ void Connection::on_quiet(StreamId stream, Time now) {
   service(now);
 }
 
+void Connection::require_answer(Time now) {
+  if (!link_.in_flight()) give_to_link(kMessageStream, {.header = {.kind = FrameKind::kWrite}}, now);
+}
+
 void Connection::on_path(const Hello& hello, Fd socket, bool tcp, Time now) {
   if (hello.from.rank == shared_.self) {
     --connecting_;
@@ -153,6 +157,12 @@ Time Connection::host_last_heard(Time now) const {
 bool Connection::timing_out() const {
   for (const PathId path : paths_.open())
     if (paths_.timing_out(path)) return true;
+  return false;
+}
+
+bool Connection::has_waited_for_ack(Duration span) const {
+  for (const PathId path : paths_.open())
+    if (paths_.waiting_for_ack(path) >= span) return true;
   return false;
 }
 

@@ -58,6 +58,8 @@ class Connection final : private Poller::Handler, private Target {
   }
   // Opens a path although there is nothing to send yet.
   void open() { opening_ = true; }
+  // The same, but a peer that does not answer is reported to the failure detector, as for any unacknowledged write.
+  void require_answer(Time now);
 
   void on_path(const Hello& hello, Fd socket, bool tcp, Time now);
   void on_connect_failed(Time now);
@@ -82,6 +84,8 @@ class Connection final : private Poller::Handler, private Target {
   Time host_last_heard(Time now) const;
   // Whether TCP's retransmit timer has fired on some path, and the retransmission is still unacknowledged.
   bool timing_out() const;
+  // Whether TCP has waited that long for an acknowledgement on some path. Behind a long queue its timer takes seconds.
+  bool has_waited_for_ack(Duration span) const;
   // Whether some path leads through a long queue that drops packets.
   bool overflowing() const { return paths_.overflowing(); }
   // While throttled, it offers that queue as little as it can. Returns true if the connection needs service.

@@ -1,21 +1,13 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <vector>
 
-#include "base/error.h"
+#include "agent/lost_replies.h"
 #include "base/ids.h"
 #include "link/operation.h"
 
 namespace halyard {
-
-// A number for the calling thread that is never used again. A pthread_t would not do, since a later thread can get it.
-inline OwnerThread this_owner_thread() {
-  static std::atomic<OwnerThread> threads{0};
-  [[gnu::tls_model("initial-exec")]] static thread_local const OwnerThread own = ++threads;
-  return own;
-}
 
 // A stream of operations that is fenced and completed apart from the others. Its atomics are relaxed, because a program
 // whose threads share a context orders their calls itself.
@@ -66,8 +58,7 @@ class Context {
   std::vector<std::atomic<uint64_t>> lost_;
 
   // Completion uses these two, with the lock of Progress held.
-  // For each thread and live rank whose replies a failed quiet cancelled, that quiet's error, until the thread is told.
-  std::map<std::pair<OwnerThread, Rank>, Error> cancelled_;
+  LostReplies lost_replies_;
   bool destroyed_ = false;  // but its stream cannot be reused until its operations have finished
 };
 

@@ -7,6 +7,7 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
       bootstrap(std::move(opened)),
       segment_file(std::move(file)),
       segment(segment_file, Segment::kOwnHeapAlignment, shared_data),
+      mapping_handle(settings.use_shm ? MappingHandle::of_this_process() : MappingHandle()),
       listeners(settings, bootstrap->addresses()),
       job(bootstrap->exchange(listeners.endpoint, now() + settings.startup_timeout)),
       recorder(job, segment_file, segment.start()),
@@ -18,9 +19,10 @@ Core::Core(Settings given, Fd file, const SharedData& shared_data, std::unique_p
   listeners.endpoint = job.locate(listeners.endpoint);
 }
 
-size_t Core::local_ranks_below(Rank end) const {
+size_t Core::local_ranks() const {
   size_t count = 0;
-  for (Rank rank = 0; rank < end; ++rank) count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
+  for (Rank rank = 0; rank < job.size(); ++rank)
+    count += rank == job.rank || job.endpoints[rank].host == endpoint().host;
   return count;
 }
 

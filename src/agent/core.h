@@ -21,13 +21,13 @@ struct Core {
 
   const Endpoint& endpoint() const { return listeners.endpoint; }
   // How many ranks started on this process's host, itself included.
-  size_t local_ranks() const { return local_ranks_below(job.size()); }
-  size_t local_ranks_below(Rank end) const;
+  size_t local_ranks() const;
 
   Settings settings;
   std::unique_ptr<Bootstrap> bootstrap;
   Fd segment_file;
   Segment segment;
+  MappingHandle mapping_handle;  // on this process's mappings of its peers' segments
   Regions regions;
   Listeners listeners;
   Job job;

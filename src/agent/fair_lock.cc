@@ -1,6 +1,7 @@
 #include "agent/fair_lock.h"
 
 #include <thread>
+#include <utility>
 
 #include "agent/thresholds.h"
 #include "base/threads.h"
@@ -9,11 +10,20 @@ namespace halyard {
 namespace {
 
 thread_local int priorities = 0;  // that this thread holds
+thread_local void (*while_waiting)() noexcept = nullptr;
 
 }  // namespace
 
-FairLock::Priority::Priority() { ++priorities, ++count_; }
-FairLock::Priority::~Priority() { --priorities, --count_; }
+FairLock::Priority::Priority() : Priority(while_waiting) {}
+
+FairLock::Priority::Priority(void (*meanwhile)() noexcept) : outer_meanwhile_(std::exchange(while_waiting, meanwhile)) {
+  ++priorities, ++count_;
+}
+
+FairLock::Priority::~Priority() {
+  while_waiting = outer_meanwhile_;
+  --priorities, --count_;
+}
 
 bool FairLock::spin_for_lock() {
   for (const Time end = now() + thresholds::kLockSpin; !has_priority_waiter() && now() < end;)
@@ -33,7 +43,8 @@ void FairLock::wait_for_lock() {
   const bool is_first = asked_++ == granted_;
   if (priorities != 0) {
     ++priority_waiters_;
-    while (!try_lock_briefly()) continue;
+    while (!try_lock_briefly())
+      if (while_waiting) while_waiting();
     --priority_waiters_;
   } else if (!spin_for_lock()) {
     for (;;) {

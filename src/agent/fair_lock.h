@@ -1,10 +1,13 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <atomic>
 #include <mutex>
 #include <thread>
 
 #include "base/function_ref.h"
+#include "base/lock_hold.h"
 #include "base/time.h"
 
 namespace halyard {
@@ -20,6 +23,8 @@ class FairLock {
   class Priority {
    public:
     Priority();
+    // `meanwhile` is called again and again while the thread waits for a lock. It must not take one.
+    explicit Priority(void (*meanwhile)() noexcept);
     Priority(const Priority&) = delete;
     ~Priority();
 
@@ -28,12 +33,19 @@ class FairLock {
 
    private:
     static inline std::atomic<int> count_{0};
+    void (*outer_meanwhile_)() noexcept;
   };
 
   void lock() {
     if (has_priority_waiter() || !mutex_.try_lock()) wait_for_lock();
+    hold_.store({this_thread(), ++holds_}, std::memory_order_relaxed);
   }
-  void unlock() { mutex_.unlock(); }
+  void unlock() {
+    hold_.store({}, std::memory_order_relaxed);
+    mutex_.unlock();
+  }
+  // Any thread may ask. The answer guards no data.
+  LockHold hold() const { return hold_.load(std::memory_order_relaxed); }
   bool has_priority_waiter() const { return priority_waiters_.load(std::memory_order_relaxed) != 0; }
 
   static constexpr auto kNoHurry = [] { return false; };
@@ -47,11 +59,17 @@ class FairLock {
   void run_in_slices(Duration slice, FunctionRef<bool()> step);
 
  private:
+  static pid_t this_thread() {
+    [[gnu::tls_model("initial-exec")]] static thread_local pid_t id = 0;
+    return id != 0 ? id : id = gettid();
+  }
   void wait_for_lock();
   bool spin_for_lock();
   bool try_lock_briefly();
 
   std::timed_mutex mutex_;
+  uint32_t holds_ = 0;
+  std::atomic<LockHold> hold_;
   std::atomic<int> priority_waiters_{0};  // it only orders the waiters, and guards no data
   std::atomic<uint64_t> asked_{0};
   std::atomic<uint64_t> granted_{0};

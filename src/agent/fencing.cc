@@ -14,8 +14,12 @@ void Fencing::on_verdict(const Verdict& verdict) {
   core_.recorder.note_verdict(verdict, false);
   core_.bootstrap->report_verdict(verdict);
   if (verdict.process.rank == core_.job.rank) return;  // the verdict is about this process's predecessor
+  if (verdict.cause == HALYARD_CAUSE_UNCONFIRMED
+          ? !unconfirmed_.insert(verdict.process).second
+          : verdict.cause != HALYARD_CAUSE_LEFT && unconfirmed_.erase(verdict.process) > 0)
+    return;  // it is fenced already
   try {
-    guard_table_.revoke(verdict.process);
+    guard_table_.revoke(verdict.process, verdict.cause == HALYARD_CAUSE_EXITED || verdict.cause == HALYARD_CAUSE_LEFT);
   } catch (const Error& error) {
     Progress::Guard guard(progress_);
     return resign(guard, error);
@@ -26,29 +30,34 @@ void Fencing::on_verdict(const Verdict& verdict) {
 // The verdicts on a host's ranks come together, and take the lock once. On an overloaded core, each time that it is
 // given up another thread may take it and be preempted.
 void Fencing::after_verdicts() {
-  const FairLock::Priority priority;
+  const FairLock::Priority priority(FailureDetector::carry_on);
   Progress::Guard guard(progress_);
-  for (const Verdict& verdict : std::exchange(revoked_, {})) {
-    const Rank rank = verdict.process.rank;
-    if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
-      LocalPeer* peer = disconnect(guard, rank);
-      if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
-    }
-    view_.record(verdict);
-    if (view_.peer_status(rank).failure) routes_.set_blocked(guard, rank, true);
-    core_.counters.verdicts.add();
-  }
+  guard.complete_or_resign([&] {
+    for (const Verdict& verdict : std::exchange(revoked_, {})) record(guard, verdict);
+  });
   progress_.wake_everyone();
+}
+
+void Fencing::record(Progress::Locked& locked, const Verdict& verdict) {
+  const Rank rank = verdict.process.rank;
+  if (view_.peer_status(rank).incarnation <= verdict.process.incarnation) {
+    completion_.note_lost(locked, verdict);
+    LocalPeer* peer = disconnect(locked, rank);
+    if (peer && verdict.cause != HALYARD_CAUSE_LEFT) peer->release_in_background();
+  }
+  view_.record(verdict);
+  if (view_.peer_status(rank).failure) routes_.set_blocked(locked, rank, true);
+  core_.counters.verdicts.add();
 }
 
 void Fencing::on_joined(Rank rank, const Endpoint& endpoint) {
   core_.bootstrap->report_joined(rank, endpoint);
-  const FairLock::Priority priority;
+  const FairLock::Priority priority(FailureDetector::carry_on);
   Progress::Guard guard(progress_);
   if (rank == core_.job.rank) return;
   core_.recorder.note_host(endpoint);
   if (view_.endpoint(rank) != endpoint) disconnect(guard, rank);
-  view_.record(rank, endpoint);
+  guard.complete_or_resign([&] { view_.record(rank, endpoint); });
   routes_.on_replaced(guard, rank, endpoint);
   progress_.wake_everyone();
 }
@@ -56,8 +65,8 @@ void Fencing::on_joined(Rank rank, const Endpoint& endpoint) {
 void Fencing::on_excluded(const Verdict& reason) {
   core_.recorder.note_verdict(reason, true);
   core_.bootstrap->report_evicted(reason);
-  guard_table_.revoke_all();
-  const FairLock::Priority priority;
+  guard_table_.revoke_all(reason.process);
+  const FairLock::Priority priority(FailureDetector::carry_on);
   Progress::Guard guard(progress_);
   stop(guard, view_.error_for(reason));
 }
@@ -69,8 +78,24 @@ void Fencing::on_epoch_broadcast(const EpochBroadcast& broadcast) {
 
 void Fencing::broadcast_epoch(uint64_t topic, uint64_t round) {
   const EpochBroadcast broadcast{topic, round, core_.self};
-  core_.detector->broadcast_epoch(broadcast);
-  on_epoch_broadcast(broadcast);
+  // The others may be waiting for this process until they hear of it.
+  resign_if_out_of_memory([&] {
+    core_.detector->broadcast_epoch(broadcast);
+    on_epoch_broadcast(broadcast);
+  });
+}
+
+void Fencing::resign_if_out_of_memory(FunctionRef<void()> duty) {
+  try {
+    duty();
+  } catch (const std::bad_alloc&) {
+    on_out_of_memory();
+  }
+}
+
+void Fencing::on_out_of_memory() {
+  Progress::Guard guard(progress_);
+  resign(guard, out_of_memory_error());
 }
 
 void Fencing::acknowledge_failure(Identity replacement) {
@@ -89,17 +114,15 @@ void Fencing::resign(Progress::Locked& locked, const Error& reason) {
 // rank's local peer, if its segment was mapped.
 LocalPeer* Fencing::disconnect(Progress::Locked& locked, Rank rank) {
   LocalPeer* peer = routes_.unmap(locked, rank);
-  if (locked.has_network()) {
-    completion_.note_lost(locked, rank);
-    locked.network().drop(rank);
-  }
+  if (locked.has_network()) locked.network().drop(rank);
   return peer;
 }
 
 void Fencing::stop(Progress::Locked& locked, const Error& reason) {
   for (Rank rank = 0; rank < core_.job.size(); ++rank) {
     routes_.set_blocked(locked, rank, true);
-    if (rank != core_.job.rank) disconnect(locked, rank);
+    LocalPeer* peer = rank != core_.job.rank ? disconnect(locked, rank) : nullptr;
+    if (peer && peer->is_in_use()) peer->release_in_background();  // which frees a thread that the peer has blocked
   }
   view_.stop(reason);
   progress_.wake_everyone();

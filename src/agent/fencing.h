@@ -3,6 +3,7 @@
 // can land here.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "agent/routes.h"
@@ -34,15 +35,21 @@ class Fencing final : public FailureDetector::Listener {
   void on_admitted(Incarnation incarnation);
   // This process cannot go on. Every call throws `reason` from now on, and the other ranks are told that it has failed.
   void resign(Progress::Locked& locked, const Error& reason);
+  // Resigns, with no need for memory. The lock must not be held.
+  void on_out_of_memory() override;
+  // For something without which the other ranks would wait for ever.
+  void resign_if_out_of_memory(FunctionRef<void()> duty);
 
  private:
   void on_verdict(const Verdict& verdict) override;
   void after_verdicts() override;
   void on_joined(Rank rank, const Endpoint& endpoint) override;
+  LockHold lock_hold() override { return progress_.lock_hold(); }
   void on_excluded(const Verdict& reason) override;
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
   void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }
 
+  void record(Progress::Locked& locked, const Verdict& verdict);
   LocalPeer* disconnect(Progress::Locked& locked, Rank rank);
   void stop(Progress::Locked& locked, const Error& reason);
 
@@ -52,7 +59,8 @@ class Fencing final : public FailureDetector::Listener {
   Completion& completion_;
   Routes& routes_;
   GuardTable guard_table_;
-  std::vector<Verdict> revoked_;  // and not yet recorded; only the detector's thread uses it
+  std::vector<Verdict> revoked_;    // and not yet recorded; only the detector's thread uses it
+  std::set<Identity> unconfirmed_;  // fenced ahead of their verdicts; only the detector's thread uses it
 };
 
 }  // namespace halyard

@@ -28,10 +28,13 @@ void FrameSender::issue(Progress::Guard& guard, Connection& connection, StreamId
                         Until until) {
   const Time present = now();
   const bool held_batch = connection.holds_batch();
-  const OperationId id = connection.issue(stream, operation, present);
-  // The first operation of a batch has queued the connection for service, which then sets all of its timers.
-  if (!held_batch || !connection.holds_batch()) guard.network().used(connection);
-  guard.after_sending(present);
+  OperationId id = 0;
+  guard.complete_or_resign([&] {
+    id = connection.issue(stream, operation, present);
+    // The first operation of a batch has queued the connection for service, which then sets all of its timers.
+    if (!held_batch || !connection.holds_batch()) guard.network().used(connection);
+    guard.after_sending(present);
+  });
 
   const SendQueue& queue = connection.link().send_queue();
   if (until != Until::kAnswered) {
@@ -45,6 +48,7 @@ void FrameSender::issue(Progress::Guard& guard, Connection& connection, StreamId
     view_.check(peer);  // throws if the connection, and so `queue`, has been dropped
     return until == Until::kAnswered ? queue.answered(stream, id) : queue.admitted(stream, id);
   });
+  progress_.confirm_membership();
 }
 
 }  // namespace halyard

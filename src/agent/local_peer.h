@@ -17,14 +17,18 @@ namespace halyard {
 
 class LocalPeer {
  public:
-  LocalPeer(Identity identity, const Fd& segment_file, uint32_t writer_guard, uint64_t token)
+  LocalPeer(Identity identity, const Fd& segment_file, uint32_t writer_guard, uint64_t token,
+            const MappingHandle& own_handle)
       : identity_(identity),
         mapped_(std::in_place, segment_file),
         wait_queue_(mapped_->wait_queue()),
         writer_guard_(mapped_->writer_guard(writer_guard)),
         token_(token),
         sparse_data_(mapped_->sparse_data()),
-        guard_index_(writer_guard) {}
+        guard_index_(writer_guard),
+        own_handle_(&own_handle) {
+    writer_guard_.set_mapped_at(mapped_->start());
+  }
   // This process itself, all of whose registered regions can be reached.
   LocalPeer(const Segment& own, const Regions& regions, uint64_t token)
       : own_regions_(&regions), wait_queue_(own.wait_queue()), writer_guard_(own_guard_), token_(token) {}
@@ -41,6 +45,7 @@ class LocalPeer {
   std::byte* locate(Address address, uint64_t bytes) const {
     return own_regions_ ? own_regions_->locate(address, bytes) : mapped_->locate(address, bytes);
   }
+  bool contains(const void* pointer) const { return mapped_->contains(pointer); }
 
   // See Segment::sparse_data.
   bool is_sparse(const std::byte* located) const {
@@ -54,13 +59,30 @@ class LocalPeer {
     if (wait_queue_.any()) wake_some(doorbell, after_poll);
   }
 
-  // For a peer that has failed. Closing the guard first tells a thread that is still inside that what it read is
-  // invalid.
+  // For what must be read from the peer's memory outside its writer guard. Once that is closed, `read` is not run.
+  template <typename Read>
+  void read_if_open(const Read& read) const {
+    ++readers_;  // sequentially consistent, as in WriterGuard
+    if (writer_guard_.is_open()) read();
+    --readers_;
+  }
+
+  // These two need the lock of Progress. The first returns false if the peer may not be given to the program.
+  bool allow_pointers() {
+    writer_guard_.note_pointer();
+    return writer_guard_.is_open();
+  }
+
+  // For a peer that has failed. Closing the guard stops the library's threads, within a slice of a copy.
   void detach() {
     writer_guard_.close();
-    mapped_->detach();
+    if (writer_guard_.has_pointer()) cover();
   }
-  // After `detach`: frees the peer's pages, which its replacement may need. That can take seconds, so it has a thread.
+  // Whether a thread of the library may be touching the peer's memory.
+  bool is_in_use() const { return writer_guard_.occupied() || readers_ != 0; }
+
+  // After `detach`: frees the peer's addresses and pages, which its replacement may need. That can take seconds, so it
+  // has a thread.
   void release_in_background() {
     releasing_ = true;
     // The thread must not end before it is detached. If the process exited just then, the thread sanitizer would report
@@ -71,26 +93,37 @@ class LocalPeer {
       // The release swaps the mapping of the writer guards for a private copy. A thread still inside the guard would
       // then record its exit in that copy, and a peer that was only paused would see the shared guard occupied for
       // ever.
-      while (writer_guard_.occupied()) std::this_thread::sleep_for(thresholds::kGuardPollPeriod);
+      for (; is_in_use(); std::this_thread::sleep_for(thresholds::kGuardPollPeriod))
+        if (writer_guard_.is_cut_off() && !writer_guard_.is_unmapped()) cover();
+      if (!writer_guard_.has_pointer()) writer_guard_.note_unmapped();
       mapped_->release(guard_index_);
       releasing_ = false;
     };
     try {
       start_thread("halyard-release", work).detach();
-    } catch (const std::system_error&) {
+    } catch (const std::exception&) {
       releasing_ = false;  // the pages are then freed at halyard_finalize
     }
   }
 
  private:
+  // Puts zeros in the place of the peer's memory, where the threads that it has blocked can go on.
+  void cover() {
+    if (!mapped_->detach()) return;
+    writer_guard_.note_unmapped();
+    mapped_->unblock(*own_handle_);
+  }
+
   [[gnu::noinline]] void wake_some(const Doorbell& doorbell, bool after_poll) const {
-    const bool ring = wait_queue_.wake([&](const WakeCondition& wake_on) {
+    const auto is_due = [&](const WakeCondition& wake_on) {
       if (wake_on.kind != WakeCondition::Kind::kWord)
         return after_poll || wake_on.kind == WakeCondition::Kind::kAnyWrite;
       const std::byte* word = locate(wake_on.address, width_of(wake_on.condition.type));
       return word && satisfies(peek_word(word, wake_on.condition.type), wake_on.condition);
+    };
+    read_if_open([&] {
+      if (wait_queue_.wake(is_due)) doorbell.ring(token_);
     });
-    if (ring) doorbell.ring(token_);
   }
 
   WriterGuard own_guard_;
@@ -103,6 +136,8 @@ class LocalPeer {
   ByteSpan sparse_data_;
   CopyTrial trial_;
   uint32_t guard_index_ = 0;
+  const MappingHandle* own_handle_ = nullptr;
+  mutable std::atomic<int> readers_{0};
   std::atomic<bool> releasing_{false};
   std::mutex release_start_;
 };

@@ -15,10 +15,10 @@ void control(const Fd& epoll, int operation, const Fd& descriptor, uint32_t even
 
 }  // namespace
 
-Loop::Loop(Work& work, uint64_t token)
+Loop::Loop(Work& work, const Secret& secret, uint64_t token)
     : work_(work),
       token_(token),
-      doorbell_(token),
+      doorbell_(secret, token),
       background_epoll_(Fd::checked(epoll_create1(EPOLL_CLOEXEC), "create an event loop")),
       alarm_(Fd::checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "create a timer")) {
   poller_.watch(doorbell_.descriptor(), EPOLLIN, *this);
@@ -76,8 +76,12 @@ void Loop::on_ready(int /*descriptor*/, uint32_t /*events*/) { doorbell_.silence
 void Loop::run_in_background() {
   ask_for_prompt_wakeups();  // the program may be computing on every core
   Time awake_until{};
+  bool standing_in = false;
   for (Poller::Events storage;;) {
-    if (epoll_wait(background_epoll_.get(), storage.data(), 2, now() < awake_until ? 0 : -1) <= 0) continue;
+    const auto pause = standing_in ? thresholds::kStandInPeriod : thresholds::kLeaderWatchPeriod;
+    const int count = epoll_wait(background_epoll_.get(), storage.data(), 2, now() < awake_until ? 0 : pause.count());
+    if (count == 0 && now() >= awake_until) standing_in = stand_in_for_leader(storage);
+    if (count <= 0) continue;
     lock_.yield_to_waiters();
     const std::lock_guard guard(lock_);
     if (stopping_) return;
@@ -94,6 +98,19 @@ void Loop::run_in_background() {
     if (!events.empty() && handoff_delay_.program_polls(began) && sched_getcpu() != program_core_)
       awake_until = now() + thresholds::kStayAwakeForPoller;
   }
+}
+
+// A leader that leaves events waiting is held up outside the loop, as in a signal handler. Returns whether it was.
+bool Loop::stand_in_for_leader(Poller::Events& storage) {
+  const uint64_t turns = leader_turns_.load(std::memory_order_relaxed);
+  if (std::exchange(turns_seen_, turns) != turns || !has_leader_.load()) return false;
+  const auto events = poller_.collect(storage, {});
+  if (events.empty() && now() < due_.load()) return false;
+  const std::lock_guard guard(lock_);
+  if (stopping_ || !has_leader_) return false;
+  due_ = work_.poll(events);
+  doorbell_.ring(token_);  // it may have been only asleep, and this poll may have taken what would have woken it
+  return true;
 }
 
 void Loop::note_call(Time now) {
@@ -121,8 +138,9 @@ void Loop::set_alarm(Time when) {
 
 Loop::Leader::Leader(Loop& loop) : loop_(loop) {
   const std::lock_guard guard(loop.lock_);
-  if (std::exchange(loop.has_leader_, true)) return;
+  if (loop.has_leader_.exchange(true)) return;
   leading_ = true;
+  count_turn();
   loop.note_call(now());
   loop.listen(false);
 }
@@ -145,6 +163,7 @@ Loop::Leader::~Leader() {
 }
 
 bool Loop::Leader::poll(Time now, bool look, FunctionRef<bool()> in_a_hurry) {
+  count_turn();
   if (look && collected_.empty()) collected_ = loop_.poller_.collect(storage_, {});
   const bool work = !collected_.empty() || loop_.due_.load() <= now;
   const bool alarm_near = loop_.alarm_at_.load() < now + thresholds::kShortHandoff / 4;

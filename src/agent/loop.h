@@ -2,7 +2,7 @@
 //
 // A thread that waits runs the loop itself, as its *leader*, so that what arrives needs no second wake-up. Other
 // waiting threads are *followers*. A background thread runs the loop while the program computes, but takes over only
-// when a hand-off delay has passed since the program last sent or waited.
+// when a hand-off delay has passed since the program last sent or waited. It also stands in for a leader that is stuck.
 #pragma once
 
 #include <atomic>
@@ -44,14 +44,18 @@ class Loop final : private Poller::Handler {
     void sleep(Time deadline);
 
    private:
+    void count_turn() {
+      loop_.leader_turns_.store(loop_.leader_turns_.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    }
+
     Loop& loop_;
     bool leading_ = false;
     Poller::Events storage_;
     std::span<const epoll_event> collected_;
   };
 
-  // `token` names this process's doorbell.
-  Loop(Work& work, uint64_t token);
+  // `secret` and `token` name this process's doorbell.
+  Loop(Work& work, const Secret& secret, uint64_t token);
   ~Loop();
   void start();
   void stop();
@@ -73,6 +77,7 @@ class Loop final : private Poller::Handler {
  private:
   void on_ready(int descriptor, uint32_t events) override;
   void run_in_background();
+  bool stand_in_for_leader(Poller::Events& storage);
   void note_call(Time now);
   void hand_over();
   void listen(bool on);
@@ -88,7 +93,7 @@ class Loop final : private Poller::Handler {
   Fd alarm_;
 
   HandoffDelay handoff_delay_;
-  bool has_leader_ = false;
+  std::atomic<bool> has_leader_{false};  // written with the lock held
   bool listening_ = false;
   bool stopping_ = false;
   int program_core_ = -1;  // where a program that polls its memory made its last call
@@ -97,6 +102,8 @@ class Loop final : private Poller::Handler {
   // These are written with the lock held. The leader reads them without it, and is woken if `due_` becomes earlier.
   std::atomic<Time> due_{kNever};
   std::atomic<Time> alarm_at_{kNever};
+  std::atomic<uint64_t> leader_turns_{0};  // only the leader writes it
+  uint64_t turns_seen_ = 0;                // by the background thread
   std::jthread background_;
 };
 

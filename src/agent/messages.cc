@@ -11,7 +11,7 @@ void Messages::send(Identity to, uint64_t tag, ByteView body) {
                             .ordered = true};
   Progress::Guard guard(progress_);
   view_.check(to);
-  Connection& connection = guard.network().connection(to.rank, now() + core_.settings.startup_timeout);
+  Connection& connection = guard.network().connection(to.rank, routes_.first_contact_deadlines());
   sender_.issue(guard, connection, kMessageStream, operation, Until::kQueued);
 }
 

@@ -13,8 +13,8 @@ class Messages {
  public:
   static constexpr size_t kMaxBytes = 64 * kKiB;
 
-  Messages(Core& core, const MembershipView& view, Progress& progress, FrameSender& sender)
-      : core_(core), view_(view), progress_(progress), sender_(sender) {}
+  Messages(Core& core, const MembershipView& view, Progress& progress, const Routes& routes, FrameSender& sender)
+      : core_(core), view_(view), progress_(progress), routes_(routes), sender_(sender) {}
 
   // Throws if that incarnation has failed.
   void send(Identity to, uint64_t tag, ByteView body);
@@ -29,6 +29,7 @@ class Messages {
   Core& core_;
   const MembershipView& view_;
   Progress& progress_;
+  const Routes& routes_;
   FrameSender& sender_;
   Mailbox mailbox_;
 };

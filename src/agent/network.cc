@@ -12,8 +12,8 @@ namespace {
 
 using thresholds::kReviewPeriod;
 
-// Paths may use half of the process's descriptors, unfinished handshakes an eighth in each direction, and the failure
-// detector's reachability probes an eighth.
+// Paths may use half of the process's descriptors, unfinished handshakes an eighth in each direction, the failure
+// detector's reachability probes an eighth, and local peers' mapping handles a sixteenth.
 size_t descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
@@ -29,8 +29,9 @@ Network::Network(Setup setup)
       path_shared_{setup_.poller, setup_.counters},
       shared_{*this,           path_shared_,     link_shared_, setup_.regions, setup_.mailbox,
               setup_.settings, setup_.self.rank, poll_began_,  burst_},
-      connection_manager_({setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, descriptor_limit() / 8},
-                          setup_.listeners, setup_.poller, setup_.counters, *this),
+      connection_manager_(
+          {setup_.job.secret, setup_.job.id, setup_.self, setup_.heap, setup_.mapping_handle, descriptor_limit() / 8},
+          setup_.listeners, setup_.poller, setup_.counters, *this),
       send_batch_(setup_.settings.io_uring),
       entries_(setup_.job.size()) {}
 
@@ -38,19 +39,28 @@ bool Network::is_local(const Endpoint& endpoint) const {
   return setup_.settings.use_shm && same_machine(endpoint, setup_.listeners.endpoint);
 }
 
-Connection& Network::connection(Rank rank, Time first_contact_deadline) {
+Connection& Network::connection(Rank rank, ContactDeadlines deadlines) {
   std::unique_ptr<Entry>& entry = entries_[rank];
   if (!entry) {
-    const Endpoint endpoint = setup_.view.endpoint(rank);
+    Endpoint endpoint = setup_.view.endpoint(rank);
+    endpoint.addresses = without_own(endpoint.addresses, own_interfaces_);
     if (!is_local(endpoint) && !setup_.settings.use_tcp)
       fail(HALYARD_BAD_SETTING, "rank {} is on another host, and HALYARD_PATHS does not allow tcp", rank);
     entry = std::make_unique<Entry>(
         shared_, rank, endpoint,
         is_local(endpoint) ? 1 : std::max(setup_.settings.tcp_paths, endpoint.addresses.size()));
-    entry->first_contact_deadline = now() + setup_.settings.first_contact_timeout;
+    entry->first_contact.whatever_the_cause = now() + setup_.settings.first_contact_timeout;
   }
-  entry->first_contact_deadline = std::max(entry->first_contact_deadline, first_contact_deadline);
+  ContactDeadlines& own = entry->first_contact;
+  own = {std::max(own.whatever_the_cause, deadlines.whatever_the_cause),
+         std::max(own.on_a_slow_route, deadlines.on_a_slow_route)};
   return entry->connection;
+}
+
+void Network::await_path(Connection& connection, Time now) {
+  connection.open();
+  Entry& entry = *entries_[connection.peer().rank];
+  if (std::exchange(entry.path_awaited_until, now + thresholds::kPathAwaitedFor) < now) entry.path_awaited_since = now;
 }
 
 Network::Entry& Network::activate(Connection& connection) {
@@ -74,8 +84,7 @@ void Network::used(Connection& connection) {
   holds_batch_.store(true, std::memory_order_relaxed);
 }
 
-void Network::add_to_batch(Rank rank, StreamId stream, const Operation& operation, Time now) {
-  Connection& target = connection(rank);
+void Network::add_to_batch(Connection& target, StreamId stream, const Operation& operation, Time now) {
   if (std::ranges::find(batched_, &target) == batched_.end()) batched_.push_back(&target);
   activate(target);
   target.add_to_batch(stream, operation, now);
@@ -109,9 +118,10 @@ void Network::drop(Rank rank) {
 
 void Network::poll(std::span<const epoll_event> events) {
   poll_began_ = now();
-  const auto must_stop = [](size_t handled) { return handled != 0 && FairLock::Priority::exists(); };
-  for (size_t index = 0; index < events.size() && !must_stop(index); ++index)
-    setup_.poller.dispatch(events.subspan(index, 1));  // epoll reports the others again
+  const auto must_stop = [this](size_t handled) {
+    return (handled != 0 && FairLock::Priority::exists()) || setup_.detector.lease_in_question();
+  };
+  setup_.poller.dispatch_until(events, must_stop);  // epoll reports the others again
   const Time present = events.empty() ? poll_began_ : now();
   if (connection_manager_.due() <= present) connection_manager_.on_timer(present);
   if (review_at_ <= present) review(present);
@@ -195,16 +205,23 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
   const Connection& connection = entry.connection;
   const Duration timeout = setup_.settings.failure_timeout;
   const bool ever_heard = connection.last_heard() != Time();
-  const Time owed = std::max(connection.stuck_since(), ever_heard ? Time() : entry.first_contact_deadline - timeout);
+  // A call that waits for a path times out by itself, so its wait must not count as a backlog that has lasted as long.
+  const bool awaits_path =
+      connection.stuck_since() == kNever && connection.path_count() == 0 && now < entry.path_awaited_until;
+  const Time since = awaits_path ? std::max(entry.path_awaited_since, now - setup_.settings.startup_timeout / 2)
+                                 : connection.stuck_since();
+  const ContactDeadlines grace = awaits_path || !ever_heard ? entry.first_contact : ContactDeadlines();
+  const Time owed = std::max(since, grace.whatever_the_cause - timeout);
   const bool connect_timing_out = std::exchange(entry.connect_timing_out, false);
   if (timeout > Duration::zero() && owed < now - thresholds::ping_after(timeout))
     backlogs.push_back({connection.peer(), connection.endpoint(), owed,
                         std::max(connection.last_heard(), connection.host_last_heard(now)),
-                        connect_timing_out || connection.timing_out()});
+                        connect_timing_out || connection.timing_out(),
+                        connection.has_waited_for_ack(thresholds::ping_after(timeout)), grace.on_a_slow_route});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {
-    setup_.detector.monitor_data_peer(connection.peer(), false, entry.first_contact_deadline);
+    setup_.detector.monitor_data_peer(connection.peer(), false, entry.first_contact.latest());
     entry.monitoring_renewed_at = now;
   }
 }
@@ -237,14 +254,13 @@ void Network::attach(Identity owner) {
 
 Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
   try {
-    Fd socket = is_local(endpoint)
-                    ? connect_local(endpoint.token)
-                    : connect_tcp(endpoint.addresses[address % endpoint.addresses.size()], endpoint.stream_port);
+    Fd socket = is_local(endpoint) ? connect_local(endpoint.token) : connect_peer(endpoint, address);
     shortage_since_ = kNever;
     return socket;
   } catch (const Error& error) {
     shortage_since_ = std::min(shortage_since_, now());
-    if (!close_least_used(nullptr, false) && now() - shortage_since_ > thresholds::kDescriptorShortageTimeout) {
+    if (!connection_manager_.drop_silent_caller() && !close_least_used(nullptr, false) &&
+        now() - shortage_since_ > thresholds::kDescriptorShortageTimeout) {
       // The next poll throws it. Thrown from here, it could end a call whose operation is queued and still uses its
       // buffer.
       shortage_ = error;
@@ -290,6 +306,10 @@ void Network::on_path(const Hello& hello, Fd& socket, bool tcp) {
 std::optional<uint32_t> Network::on_attach(Identity writer, pid_t pid) {
   shortage_since_ = kNever;
   return setup_.view.is_current(writer) ? setup_.guard_table.admit(writer, pid) : std::nullopt;
+}
+
+void Network::on_mapping_handle(Identity writer, Fd handle) {
+  setup_.guard_table.keep_handle(writer, MappingHandle(std::move(handle)), descriptor_limit() / 16);
 }
 
 void Network::on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) {

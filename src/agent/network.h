@@ -11,10 +11,19 @@
 #include "agent/sparse_array.h"
 #include "memory/guard_table.h"
 #include "path/connection_manager.h"
+#include "path/interfaces.h"
 #include "path/send_batch.h"
 #include "status/recorder.h"
 
 namespace halyard {
+
+// Until when a peer that has never answered may stay silent.
+struct ContactDeadlines {
+  Time whatever_the_cause{};
+  Time on_a_slow_route{};  // unless the failure detector finds the route open
+
+  Time latest() const { return std::max(whatever_the_cause, on_a_slow_route); }
+};
 
 class Network final : private Connection::Owner, private ConnectionManager::Client {
  public:
@@ -27,6 +36,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
     Identity self;
     Listeners& listeners;
     const Fd& heap;
+    const Fd& mapping_handle;
     const Regions& regions;
     const MembershipView& view;
     GuardTable& guard_table;
@@ -41,14 +51,15 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   explicit Network(Setup setup);
 
   Connection* find(Rank rank) const { return entries_[rank] ? &entries_[rank]->connection : nullptr; }
-  // The connection to the rank's current incarnation, which is made if need be. A peer that has never answered is not
-  // reported to the failure detector before `first_contact_deadline`.
-  Connection& connection(Rank rank, Time first_contact_deadline = {});
+  // The connection to the rank's current incarnation, which is made if need be.
+  Connection& connection(Rank rank, ContactDeadlines deadlines = {});
+  // A call is waiting for the connection's first path, with nothing to send. It says so again while it waits.
+  void await_path(Connection& connection, Time now);
   // Must be called after each use of a connection outside `poll`, so that its timers run.
   void used(Connection& connection);
   // Operations that are added to the batch are sent by `submit`, which must be called before the lock is released. It
   // calls `used` for them.
-  void add_to_batch(Rank rank, StreamId stream, const Operation& operation, Time now);
+  void add_to_batch(Connection& target, StreamId stream, const Operation& operation, Time now);
   void submit(Time now);
   void drop(Rank rank);
 
@@ -83,7 +94,9 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
     Connection connection;
     bool active = false;
     bool queued = false;  // for service at the end of this poll
-    Time first_contact_deadline{};
+    ContactDeadlines first_contact;
+    Time path_awaited_since{};
+    Time path_awaited_until{};
     Time monitoring_renewed_at{};
     bool connect_timing_out = false;
   };
@@ -92,6 +105,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void needs_service(Connection& connection) override;
   void on_path(const Hello& hello, Fd& socket, bool tcp) override;
   std::optional<uint32_t> on_attach(Identity writer, pid_t pid) override;
+  void on_mapping_handle(Identity writer, Fd handle) override;
   void on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) override;
   void on_connect_failed(const Hello& hello) override;
   void on_out_of_descriptors() override;
@@ -106,6 +120,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   void record_overdue_acks(Time now);
 
   Setup setup_;
+  const std::vector<Interface> own_interfaces_ = list_interfaces();
   size_t max_paths_;
   Time poll_began_{};
   Burst burst_;

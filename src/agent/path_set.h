@@ -44,6 +44,7 @@ class PathSet final : public Transport {
 
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
+  Duration waiting_for_ack(PathId path) const { return slots_[path]->path.waiting_for_ack(); }
   bool overflowing() const;
   void throttle(bool on);
   void tune_for_loss();

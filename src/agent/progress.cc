@@ -21,17 +21,18 @@ void Progress::Locked::after_sending(Time now) const {
   schedule(now);
 }
 
-Progress::Progress(Core& core, const MembershipView& view)
-    : core_(core), view_(view), loop_(*this, core.endpoint().token) {}
+Progress::Progress(Core& core, const MembershipView& view, OnFatalError on_fatal_error)
+    : core_(core),
+      view_(view),
+      on_fatal_error_(std::move(on_fatal_error)),
+      loop_(*this, core.job.secret, core.endpoint().token) {}
 
-void Progress::start(Network::Setup setup, OnFatalError on_fatal_error) {
+void Progress::start(Network::Setup setup) {
   const bool rationed = exceeds_cpu_quota(core_.local_ranks());
   {
     const Guard guard(*this);
-    on_fatal_error_ = std::move(on_fatal_error);
     network_.emplace(std::move(setup));
-    waiter_.emplace(loop_, *network_, view_, core_.segment.wait_queue(), core_.counters,
-                    PreferredCore(core_.local_ranks_below(core_.job.rank), core_.local_ranks()), rationed);
+    waiter_.emplace(loop_, *network_, view_, *core_.detector, core_.segment.wait_queue(), core_.counters, rationed);
   }
   loop_.start();
 }
@@ -46,7 +47,7 @@ Time Progress::poll(std::span<const epoll_event> events) {
   } catch (const Error& error) {
     on_fatal_error_(locked, error);
   } catch (const std::bad_alloc&) {
-    on_fatal_error_(locked, Error(HALYARD_NO_RESOURCES, "this process is out of memory"));
+    on_fatal_error_(locked, out_of_memory_error());
   }
   return network_->due();
 }

@@ -27,6 +27,21 @@ class Progress final : private Loop::Work {
     void schedule(Time now) const { progress_.loop_.attend(now, network().due()); }
     void after_sending(Time now) const;
 
+    // Runs `change`, which leaves a link or the membership view half changed if it throws: a socket may have taken part
+    // of a frame, for example. So this process then resigns, before the lock is released and the exception passed on.
+    template <typename Change>
+    void complete_or_resign(const Change& change) {
+      try {
+        change();
+      } catch (const Error& error) {
+        progress_.on_fatal_error_(*this, error);
+        throw;
+      } catch (const std::bad_alloc&) {
+        progress_.on_fatal_error_(*this, out_of_memory_error());
+        throw;
+      }
+    }
+
    private:
     friend class Progress;
     explicit Locked(Progress& progress) : progress_(progress) {}
@@ -45,14 +60,14 @@ class Progress final : private Loop::Work {
     std::unique_lock<FairLock> lock_;
   };
 
-  // Called when the event loop has met an error that this process cannot survive.
+  // Called at an error that this process cannot survive. It must not need memory.
   using OnFatalError = std::function<void(Locked&, const Error&)>;
 
-  Progress(Core& core, const MembershipView& view);
+  Progress(Core& core, const MembershipView& view, OnFatalError on_fatal_error);
 
   Poller& poller() { return loop_.poller(); }
   // Creates the network and starts the background thread.
-  void start(Network::Setup setup, OnFatalError on_fatal_error);
+  void start(Network::Setup setup);
   void stop() { loop_.stop(); }
 
   // Calls `step` until it returns true, and lets other threads have the lock after each `slice`.
@@ -67,8 +82,14 @@ class Progress final : private Loop::Work {
   void wake_everyone();
 
   // The rest need no lock.
+  // For a call that is about to succeed, after its last access to shared memory, and with the lock not held. It throws
+  // if this process was out of the job by then, though its failure detector may not have run since.
+  void confirm_membership() const {
+    waiter_->confirm_membership([this] { view_.check_not_evicted(); });
+  }
   // For a call that shows that the program is polling its own memory: lets this thread apply what has arrived.
   [[gnu::noinline]] void assist();
+  LockHold lock_hold() { return loop_.lock().hold(); }
   Waiter& waiter() { return *waiter_; }
   const Doorbell& doorbell() const { return loop_.doorbell(); }
   // A sequence lock: it is odd while the kernel is reading a payload from a socket straight into a region.

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "agent/thresholds.h"
+#include "membership/thresholds.h"
 
 namespace halyard {
 
@@ -47,16 +48,50 @@ void Routes::note_frames(Progress::Locked& /*locked*/, Rank rank) {
   route.framed.store(true, std::memory_order_relaxed);
 }
 
-void Routes::connect(std::span<const Rank> ranks, AbortCheck abort_check) { reach(ranks, false, abort_check); }
+void Routes::connect(std::span<const Rank> ranks, AbortCheck abort_check, ContactGrace grace, Need need) {
+  if (need == Need::kOwn) {
+    const Progress::Guard guard(progress_);
+    own_needs_.insert(ranks.begin(), ranks.end());
+  }
+  reach(ranks, false, abort_check, starting_up_ || grace == ContactGrace::kPatient);
+}
+
+void Routes::release(std::span<const Rank> ranks) {
+  const Progress::Guard guard(progress_);
+  for (const Rank rank : ranks)
+    if (!own_needs_.contains(rank)) core_.detector->release(rank);
+}
+
+void Routes::forget_own_needs(std::span<const Rank> ranks) {
+  const Progress::Guard guard(progress_);
+  for (const Rank rank : ranks) own_needs_.erase(rank);
+}
+
+// A large job opens thousands of routes in its first set-up calls and saves, and a few of those take seconds.
+void Routes::end_start_up() {
+  starting_up_ = false;
+  if (is_large_network()) cold_until_ = now() + core_.settings.startup_timeout;
+}
+
+bool Routes::is_large_network() const {
+  return std::ranges::any_of(core_.job.endpoints,
+                             [](const Endpoint& each) { return each.home() >= thresholds::kLargeNetworkHosts; });
+}
+
+ContactDeadlines Routes::first_contact_deadlines() const {
+  return {now() + (starting_up_ ? core_.settings.startup_timeout : core_.settings.first_contact_timeout), cold_until_};
+}
 
 // Returns when each rank's segment is mapped or, unless `segments_only`, a path to it is open.
-void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check) {
+void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check, bool patient) {
   const Time deadline = now() + core_.settings.startup_timeout;
+  ContactDeadlines grace = first_contact_deadlines();
+  if (patient) grace.on_a_slow_route = deadline;
   std::vector<Identity> missing;
   for (const Rank rank : ranks) {
     if (rank == core_.self.rank) continue;
     missing.push_back({rank, view_.peer_status(rank).incarnation});
-    if (!segments_only) core_.detector->monitor_data_peer(missing.back(), true, deadline);
+    if (!segments_only) core_.detector->monitor_data_peer(missing.back(), true, grace.latest());
   }
   const auto needs_segment = [&](Identity peer) { return segments_only || routes_[peer.rank].direct; };
   const auto all_reached = [&](Progress::Locked& locked) {
@@ -81,13 +116,15 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
       Network& network = guard.network();
       for (const Identity peer : missing) {
         if (needs_segment(peer)) {
-          network.attach(peer);
+          guard.complete_or_resign([&] { network.attach(peer); });
           continue;
         }
-        Connection& connection = network.connection(peer.rank, deadline);
-        connection.open();
-        connection.service(present);
-        network.used(connection);
+        Connection& connection = network.connection(peer.rank, grace);
+        guard.complete_or_resign([&] {
+          patient ? network.await_path(connection, present) : connection.require_answer(present);
+          connection.service(present);
+          network.used(connection);
+        });
       }
       guard.schedule(present);
     }
@@ -96,18 +133,41 @@ void Routes::reach(std::span<const Rank> ranks, bool segments_only, AbortCheck a
   }
 }
 
-std::byte* Routes::pointer_to(Rank rank, Address address) {
+bool Routes::can_point_to(Rank rank, Address address) { return mapped_with(rank, address) != nullptr; }
+
+// Null if the rank cannot be mapped, or has just failed, or the address is outside its segment.
+LocalPeer* Routes::mapped_with(Rank rank, Address address) {
   const bool mappable =
       core_.settings.use_shm && core_.segment.holds(address) && same_machine(view_.endpoint(rank), core_.endpoint());
   if (rank != core_.self.rank && !mappable) return nullptr;
   view_.check_rank(rank);
   if (!routes_[rank].mapped) reach({&rank, 1}, true);
   LocalPeer* peer = routes_[rank].mapped;
-  if (!peer) return nullptr;  // it has just failed, or cannot be mapped
+  return peer && peer->locate(address, 0) ? peer : nullptr;
+}
+
+std::byte* Routes::pointer_to(Rank rank, Address address) {
+  LocalPeer* peer = mapped_with(rank, address);
+  if (const Progress::Guard guard(progress_); !peer || routes_[rank].mapped != peer || !peer->allow_pointers())
+    return nullptr;
+
+  if (rank != core_.self.rank) has_given_pointers_ = true;
   // Stores through the pointer wake nobody, so the peer's sleeping threads must change to timed sleeps.
   if (peer->wait_queue().expose() && peer->wait_queue().wake([](const WakeCondition&) { return true; }))
     progress_.doorbell().ring(view_.endpoint(rank).token);
+  progress_.confirm_membership();
   return peer->locate(address, 0);
+}
+
+LocalPeer* Routes::note_buffer(const void* buffer) {
+  if (!has_given_pointers_.load(std::memory_order_relaxed)) return nullptr;  // the program orders it after the pointer
+  const Progress::Guard guard(progress_);
+  for (const auto& peer : local_peers_) {
+    if (routes_[peer->identity().rank].mapped != peer.get() || !peer->contains(buffer)) continue;
+    peer->writer_guard().note_pointer_as_buffer();
+    return peer.get();
+  }
+  return nullptr;
 }
 
 void Routes::map(Identity owner, const Fd& segment_file, uint32_t guard) {
@@ -115,7 +175,8 @@ void Routes::map(Identity owner, const Fd& segment_file, uint32_t guard) {
     return fall_back_to_frames(owner.rank, "with the present sizes, ulimit -v would have to be " +
                                                std::to_string(*needed / kKiB + 1) + " KiB");
   try {
-    local_peers_.push_back(std::make_unique<LocalPeer>(owner, segment_file, guard, view_.endpoint(owner.rank).token));
+    local_peers_.push_back(std::make_unique<LocalPeer>(owner, segment_file, guard, view_.endpoint(owner.rank).token,
+                                                       core_.mapping_handle));
   } catch (const Error& error) {
     if (error.status() != HALYARD_NO_RESOURCES) throw;
     return fall_back_to_frames(owner.rank, "the address space is full");

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -11,6 +12,15 @@
 
 namespace halyard {
 
+// How long a peer that has never been reached may stay silent.
+enum class ContactGrace {
+  kPrompt,   // until Routes::first_contact_deadlines. Then one of the two is evicted.
+  kPatient,  // the start-up timeout, and then the call times out; but as kPrompt once the route is seen to be open
+};
+
+// Why a peer is connected. One that only the world's tree needs is released in a process that is in a smaller group.
+enum class Need { kWorldTree, kOwn };
+
 class Routes {
  public:
   Routes(Core& core, const MembershipView& view, Progress& progress, Completion& completion);
@@ -18,15 +28,26 @@ class Routes {
   // Opens a path to each rank, or maps its segment, within the start-up timeout, and has the failure detector observe
   // it from then on. Like a message, this reaches a replacement whose predecessor's failure is unacknowledged. It
   // throws if one of the ranks fails, or if it has to wait and `abort_check` throws.
-  void connect(std::span<const Rank> ranks, AbortCheck abort_check = kNoAbortCheck);
-  // Undoes `connect` as far as the failure detector is concerned. See FailureDetector::release.
-  void release(Rank rank) { core_.detector->release(rank); }
+  void connect(std::span<const Rank> ranks, AbortCheck abort_check = kNoAbortCheck,
+               ContactGrace grace = ContactGrace::kPatient, Need need = Need::kOwn);
+  // Until this, other ranks may still be starting, and every first contact is patient.
+  void end_start_up();
+  bool is_large_network() const;
+  // Until when a peer that this process first turns to now, in a set-up call or with a message, may stay silent.
+  ContactDeadlines first_contact_deadlines() const;
+  // Undoes `connect` as far as the failure detector is concerned, for those of the ranks that only the world's tree
+  // needs. See FailureDetector::release.
+  void release(std::span<const Rank> ranks);
+  void forget_own_needs(std::span<const Rank> ranks);
   // A pointer to the rank's memory. Null if the rank is on another host, or the address is outside its segment.
   std::byte* pointer_to(Rank rank, Address address);
+  bool can_point_to(Rank rank, Address address);
 
   // The local peer that holds both addresses, or null if the operation must go as frames. `signal` may be null. It
   // takes no lock in the usual case.
   LocalPeer* route(Context& context, Rank rank, Address target, const Address* signal = nullptr);
+  // If a local buffer for frames lies in a local peer's segment, notes that in its writer guard and returns that peer.
+  [[gnu::noinline]] LocalPeer* note_buffer(const void* buffer);
   // Call this before sending frames to `rank`. It throws if the rank's failure is unacknowledged.
   void note_frames(Progress::Locked& locked, Rank rank);
 
@@ -50,17 +71,25 @@ class Routes {
   };
 
   void fall_back_to_frames(Rank rank, const std::string& cause);
+  LocalPeer* mapped_with(Rank rank, Address address);
   bool allows_direct(const Endpoint& endpoint) const;
   [[gnu::noinline]] LocalPeer* route_slowly(Context& context, Rank rank);
-  void reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check = kNoAbortCheck);
+  void reach(std::span<const Rank> ranks, bool segments_only, AbortCheck abort_check = kNoAbortCheck,
+             bool patient = true);
 
   Core& core_;
   const MembershipView& view_;
   Progress& progress_;
   Completion& completion_;
+  // These two are set before the program can make a call.
+  bool starting_up_ = true;
+  Time cold_until_{};
+
+  std::set<Rank> own_needs_;  // under the lock
+  std::atomic<bool> has_given_pointers_{false};
   bool warned_of_address_space_ = false;
   SparseArray<Route> routes_;  // by rank
-  // None is freed before the agent ends, since a thread may still be storing into a peer that has failed.
+  // None is freed before the agent ends, since a thread may have chosen a peer just before it failed.
   std::vector<std::unique_ptr<LocalPeer>> local_peers_;
 };
 

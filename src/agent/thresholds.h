@@ -27,6 +27,8 @@ constexpr size_t kMaxDetachedBytes = 64 * kMiB;
 // The blocks of a strided put are packed into frames of this size, which is small enough to stay in the L2 cache.
 constexpr size_t kScatterFrameBytes = 64 * kKiB;
 
+// A direct copy looks whether its peer has failed after this much, which takes about a millisecond into fresh pages.
+constexpr size_t kDirectCopySliceBytes = 2 * kMiB;
 // Control messages that have not been taken may use this much memory, which is a thousand of the largest.
 constexpr size_t kMaxMailboxBytes = 64 * kMiB;
 
@@ -47,6 +49,10 @@ constexpr size_t kLargestCombinedPutBytes = 1 * kKiB;
 constexpr Duration kLongHandoff = 8ms;
 // The short delay covers the moments between a program's calls, and bounds the delay of a get or a quiet from a peer.
 constexpr Duration kShortHandoff = 1ms;
+// The background thread looks this often whether the leader is stuck. Two looks take less than the failure timeout.
+constexpr std::chrono::milliseconds kLeaderWatchPeriod = 500ms;
+// While it is, the background thread polls in its place this often.
+constexpr std::chrono::milliseconds kStandInPeriod = 1ms;
 // A link whose probe timeout is below this needs the short delay. The long one at most triples any other timeout.
 constexpr Duration kUrgentTimeout = kLongHandoff / 2;
 // A program that never stops sending gets this many times as long as the background thread took, up to kLongHandoff.
@@ -82,18 +88,6 @@ constexpr int kMostSharedYields = 3;
 constexpr int kLooksBetweenClocks = 32;
 constexpr unsigned kTestsBetweenYields = 64;
 
-// The preferred core
-
-// A thread moves at most this often, since a move takes tens of microseconds.
-constexpr Duration kBetweenCoreMoves = 500us;
-// A thread with no preferred core looks this often whether its affinity now gives it one.
-constexpr Duration kPreferredCoreRetry = 1s;
-// A yield this long has gone to a thread that computes for its whole time slice. It is also the first backoff.
-constexpr Duration kLongYield = 500us;
-// Another long yield within this time of returning makes the backoff four times as long, up to the limit below.
-constexpr Duration kLongYieldMemory = 50ms;
-constexpr Duration kLongestCoreBackoff = 30s;
-
 // Routes
 
 // A request for a local peer's segment is repeated at intervals that double from the first of these to the second. It
@@ -107,6 +101,8 @@ constexpr Duration kLongestAttachRetry = 100ms;
 constexpr Duration kReviewPeriod = 100ms;
 // How often the failure detector is reminded of a peer that this process is talking to.
 constexpr Duration kMonitoringRenewal = 1s;
+// A call that waits for a path is taken to have ended if it has not asked again for this long: five of its retries.
+constexpr Duration kPathAwaitedFor = 5 * kLongestAttachRetry;
 // A spare path is closed after this long unused, and a suspect one after this long without an answer.
 constexpr Duration kPathIdleTimeout = 2s;
 // A connection is reviewed for this long after its last use, which must be long enough to close its spare paths.

@@ -30,16 +30,56 @@ std::byte* locate_in(const LocalPeer& peer, Address address, size_t bytes) {
   return found;
 }
 
+// Calls `visit(offset, bytes)` for each slice of the `bytes` at `start`, until the peer's guard is closed. No slice
+// ends within a word.
+template <typename Visit>
+void in_slices(const LocalPeer& peer, const std::byte* start, size_t bytes, const Visit& visit) {
+  size_t at = 0;
+  while (bytes - at > thresholds::kDirectCopySliceBytes) [[unlikely]] {
+      const size_t slice = thresholds::kDirectCopySliceBytes - reinterpret_cast<uintptr_t>(start + at) % kCacheLine;
+      visit(at, slice);
+      if (!peer.writer_guard().is_open()) return;
+      at += slice;
+    }
+  visit(at, bytes - at);
+}
+
+void copy_in_slices(const LocalPeer& peer, std::byte* to, ByteView from, bool stream = false) {
+  in_slices(peer, to, from.size(), [&](size_t at, size_t bytes) {
+    stream ? stream_whole_words(to + at, from.subspan(at, bytes)) : store_whole_words(to + at, from.subspan(at, bytes));
+  });
+}
+
+// As `store_blocks`, until the peer's guard is closed.
+void copy_blocks_in_slices(const LocalPeer& peer, std::byte* to, const std::byte* from, Blocks blocks) {
+  // A block may touch a page of its own, which takes as long as copying one.
+  const size_t per_slice = thresholds::kDirectCopySliceBytes / std::max(blocks.bytes, 4 * kKiB);
+  for (size_t left = blocks.count; left != 0 && peer.writer_guard().is_open(); left -= blocks.count) {
+    blocks.count = std::clamp<size_t>(per_slice, 1, left);
+    per_slice != 0 ? store_blocks(to, from, blocks) : copy_in_slices(peer, to, {from, blocks.bytes});
+    to += blocks.count * blocks.to_stride;
+    from += blocks.count * blocks.from_stride;
+  }
+}
+
+[[gnu::noinline]] void fill_holes(const LocalPeer& peer, const std::byte* start, size_t bytes) {
+  peer.read_if_open([&] {
+    in_slices(peer, start, bytes, [&](size_t at, size_t slice) { SharedData::fill_holes({start + at, slice}); });
+  });
+}
+
 // Call this before entering the peer's writer guard.
 std::byte* locate_for_writing(const LocalPeer& peer, Address address, size_t bytes) {
   std::byte* found = locate_in(peer, address, bytes);
   if (peer.is_sparse(found)) [[unlikely]]
-    SharedData::fill_holes({found, bytes});
+    fill_holes(peer, found, bytes);
   return found;
 }
 
-void apply_signal(std::byte* word, const Signal* signal) {
-  if (signal) update_word(word, 8, static_cast<halyard_atomic_op>(signal->op), signal->value, 0);
+// A closed guard may have cut the copy short.
+void apply_signal(const LocalPeer& peer, std::byte* word, const Signal* signal) {
+  if (signal && peer.writer_guard().is_open())
+    update_word(word, 8, static_cast<halyard_atomic_op>(signal->op), signal->value, 0);
 }
 
 ByteView local_block(const std::byte* source, const halyard_strides& strides, size_t i, size_t j) {
@@ -50,10 +90,10 @@ size_t remote_offset(const halyard_strides& strides, size_t i, size_t j) {
   return i * strides.remote_stride[0] + j * strides.remote_stride[1];
 }
 
-void fill_holes_under_blocks(const std::byte* target, const halyard_strides& strides) {
+void fill_holes_under_blocks(const LocalPeer& peer, const std::byte* target, const halyard_strides& strides) {
   for (size_t j = 0; j < strides.count[1]; ++j)
     for (size_t i = 0; i < strides.count[0]; ++i)
-      SharedData::fill_holes({target + remote_offset(strides, i, j), strides.block_bytes});
+      fill_holes(peer, target + remote_offset(strides, i, j), strides.block_bytes);
 }
 
 }  // namespace
@@ -68,10 +108,12 @@ void Transfers::inside_guard(LocalPeer& peer, const Access& access) {
     access();
   sanitizer::acquire_from_other_processes();
   guard.leave(entry);
-  // LocalPeer::detach closes the guard before it replaces the peer's pages with zeros. So what `access` read is valid
-  // if the guard is still open afterwards.
+  // Closing the guard cuts a long copy short, and comes before any replacement of the peer's pages. So `access` was
+  // complete, and what it read is valid, if the guard is still open afterwards.
   std::atomic_thread_fence(std::memory_order_acquire);
   if (!guard.is_open()) await_verdict(peer.identity());
+  // The guard stays open if the peer is this process itself, or was paused or cut off together with it.
+  progress_.confirm_membership();
 }
 
 // A closed guard means that either the peer or this process has been declared failed, and the verdict is on its way.
@@ -81,6 +123,12 @@ void Transfers::await_verdict(Identity peer) {
     return false;
   };
   for (;;) progress_.await({Activity::kVerdict, {&peer.rank, 1}}, throw_at_verdict);
+}
+
+// For an operation that goes as frames. A peer whose guard is closed may have cut its segment off already.
+void Transfers::prepare_buffer(const void* buffer) {
+  const LocalPeer* peer = routes_.note_buffer(buffer);
+  if (peer && !peer->writer_guard().is_open()) await_verdict(peer->identity());
 }
 
 void Transfers::after_direct_put(LocalPeer& peer, const Signal* signal, size_t bytes) {
@@ -98,9 +146,9 @@ void Transfers::put(Context& context, Rank rank, Address target, ByteView source
   std::byte* to = locate_for_writing(*peer, target, source.size());
   std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
-    const auto copy = [&](bool stream) { stream ? stream_whole_words(to, source) : store_whole_words(to, source); };
+    const auto copy = [&](bool stream) { copy_in_slices(*peer, to, source, stream); };
     working_set_.store_outgrows_cache(to, source.size()) ? copy(true) : peer->trial().run(source.size(), copy, now);
-    apply_signal(word, signal);
+    apply_signal(*peer, word, signal);
   });
   after_direct_put(*peer, signal, source.size());
 }
@@ -115,6 +163,7 @@ Operation Transfers::framed_put(Address target, ByteView source, const Signal* s
 
 void Transfers::put_as_frames(Context& context, Rank rank, Address target, ByteView source, const Signal* signal,
                               Buffer buffer) {
+  prepare_buffer(source.data());
   sender_.send(context, rank, framed_put(target, source, signal, buffer),
                buffer == Buffer::kReleased ? Until::kAdmitted : Until::kQueued);
 }
@@ -129,8 +178,10 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
   Progress::Guard guard(progress_);
   const Time present = now();
   const auto submit = [&] {
-    guard.network().submit(present);
-    guard.after_sending(present);
+    guard.complete_or_resign([&] {
+      guard.network().submit(present);
+      guard.after_sending(present);
+    });
   };
   try {
     for (const auto& [rank, target, source, signal, step] : puts) {
@@ -141,7 +192,8 @@ void Transfers::put_together(Context& context, std::span<const BorrowedPut> puts
       // the two ends swap paths at every step, and each strip carries the acknowledgement of the last one on its path.
       operation.use_second_path = (step % 2 == 0) == (core_.self.rank < rank);
       sender_.prepare(guard, context, rank, operation);
-      guard.network().add_to_batch(rank, context.stream(), operation, present);
+      Connection& connection = guard.network().connection(rank);
+      guard.complete_or_resign([&] { guard.network().add_to_batch(connection, context.stream(), operation, present); });
     }
   } catch (...) {
     submit();
@@ -161,13 +213,13 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
 
   const size_t extent = remote_offset(strides, strides.count[0] - 1, strides.count[1] - 1) + strides.block_bytes;
   std::byte* to = locate_in(*peer, target, extent);
-  if (peer->is_sparse(to)) fill_holes_under_blocks(to, strides);
+  if (peer->is_sparse(to)) fill_holes_under_blocks(*peer, to, strides);
   std::byte* word = signal ? locate_for_writing(*peer, signal->word, 8) : nullptr;
   inside_guard(*peer, [&] {
     for (size_t j = 0; j < strides.count[1]; ++j)
-      store_blocks(to + remote_offset(strides, 0, j), local_block(source, strides, 0, j).data(),
-                   {strides.count[0], strides.block_bytes, strides.remote_stride[0], strides.local_stride[0]});
-    apply_signal(word, signal);
+      copy_blocks_in_slices(*peer, to + remote_offset(strides, 0, j), local_block(source, strides, 0, j).data(),
+                            {strides.count[0], strides.block_bytes, strides.remote_stride[0], strides.local_stride[0]});
+    apply_signal(*peer, word, signal);
   });
   after_direct_put(*peer, signal, bytes);
 }
@@ -175,6 +227,7 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
 // Packs the blocks of each row into scatter frames. A block that would fill such a frame goes as a plain write.
 void Transfers::put_strided_as_frames(Context& context, Rank rank, Address target, const std::byte* source,
                                       const halyard_strides& strides, const Signal* signal) {
+  prepare_buffer(source);
   const size_t block = strides.block_bytes;
   const size_t blocks_per_frame = std::max<size_t>(1, thresholds::kScatterFrameBytes / block);
   const uint64_t began = view_.generation();
@@ -205,9 +258,10 @@ void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destin
   core_.recorder.note_get(rank, target, destination.size());
   if (LocalPeer* peer = routes_.route(context, rank, target)) {
     const ByteView from(locate_in(*peer, target, destination.size()), destination.size());
-    return inside_guard(*peer, [&] { store_whole_words(destination.data(), from); });
+    return inside_guard(*peer, [&] { copy_in_slices(*peer, destination.data(), from); });
   }
   if (destination.empty()) return view_.check_rank(rank);
+  prepare_buffer(destination.data());
   const uint64_t began = view_.generation();
   const bool blocking = buffer == Buffer::kReleased;
   const bool one_blocking_request = blocking && destination.size() <= kMaxPayload;
@@ -224,6 +278,7 @@ void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destin
 
 void Transfers::await_replies(Context& context, Rank rank, uint64_t began) {
   if (context.has_sent_frames()) completion_.flush(context, rank);
+  progress_.confirm_membership();
   view_.check_rank(rank);
   view_.check_since(began, [&](Rank failed) { return failed == rank; });
 }
@@ -246,6 +301,7 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
                       .word = atomic.word.bits(),
                       .operand = atomic.operand,
                       .extra = atomic.expected};
+  prepare_buffer(fetched);
   Operation operation{.header = header};
   if (fetched) operation.destination = {static_cast<std::byte*>(fetched), atomic.width};
   if (fetched && buffer == Buffer::kBorrowed) operation.owner_thread = this_owner_thread();

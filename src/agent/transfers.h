@@ -69,6 +69,7 @@ class Transfers {
  private:
   template <typename Access>
   void inside_guard(LocalPeer& peer, const Access& access);
+  void prepare_buffer(const void* buffer);
   void after_direct_put(LocalPeer& peer, const Signal* signal, size_t bytes);
   [[noreturn, gnu::noinline]] void await_verdict(Identity peer);
 

@@ -159,9 +159,7 @@ class Waiter::Wait {
   }
 
   void yield() {
-    waiter_.preferred_core_.seek(last_clock_);
     yield_core(last_clock_);
-    if (spin_state.core_is_shared) waiter_.preferred_core_.after_yield(last_clock_, now());
     // On a shared core, yielding beats sleeping only while a look costs no system call.
     if (spin_state.core_is_shared && leading() && ++shared_yields_ >= thresholds::kMostSharedYields) sleep_at_ = began_;
   }
@@ -202,7 +200,10 @@ bool Waiter::wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortC
   send_batches();
   const uint64_t generation = view_.generation();
   if (generation != 0) abort_check();
-  return done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline, idle_work);
+  const bool satisfied =
+      done() || Wait(*this, wake_on, done, abort_check, wait_recorder, generation).run(deadline, idle_work);
+  if (satisfied) confirm_membership(abort_check);
+  return satisfied;
 }
 
 bool Waiter::poll_network(Time now) {

@@ -6,7 +6,6 @@
 #include "agent/loop.h"
 #include "agent/membership_view.h"
 #include "agent/network.h"
-#include "agent/preferred_core.h"
 #include "base/function_ref.h"
 #include "memory/wait_queue.h"
 #include "status/wait_recorder.h"
@@ -24,19 +23,24 @@ using IdleWork = std::optional<FunctionRef<bool()>>;
 class Waiter {
  public:
   // `rationed` says that the host's ranks share a CPU quota which they would use up if they all stayed awake.
-  Waiter(Loop& loop, Network& network, const MembershipView& view, WaitQueue& wait_queue, Counters& counters,
-         PreferredCore preferred_core, bool rationed)
+  Waiter(Loop& loop, Network& network, const MembershipView& view, const FailureDetector& detector,
+         WaitQueue& wait_queue, Counters& counters, bool rationed)
       : loop_(loop),
         network_(network),
         view_(view),
+        detector_(detector),
         wait_queue_(wait_queue),
         counters_(counters),
-        preferred_core_(preferred_core),
         rationed_(rationed) {}
 
   // Returns false at the deadline. Once `done` has returned true it is not called again.
   bool wait(const WakeCondition& wake_on, FunctionRef<bool()> done, AbortCheck abort_check, WaitRecorder& wait_recorder,
             Time deadline, IdleWork idle_work = {});
+  // For a wait or a test that is about to succeed. A process that wakes from a long pause may have been replaced, and
+  // its failure detector may not have run yet.
+  void confirm_membership(AbortCheck abort_check) const {
+    if (!detector_.confirm_lease()) abort_check();
+  }
   // Sends the small operations that are being held in batches, since the program may be about to wait for an answer.
   void send_batches() {
     network_.end_burst();
@@ -55,9 +59,9 @@ class Waiter {
   Loop& loop_;
   Network& network_;
   const MembershipView& view_;
+  const FailureDetector& detector_;
   WaitQueue& wait_queue_;
   Counters& counters_;
-  PreferredCore preferred_core_;
   bool rationed_;
 };
 

@@ -49,10 +49,13 @@ std::optional<Waits::Met> Waits::test_any(std::span<const halyard_condition> con
   working_set_.end_round();
   progress_.waiter().send_batches();
   if (view_.generation() != 0) abort_check();
-  if (const std::optional<Met> met = first_met(conditions)) return met;
-  progress_.waiter().between_tests(wait_recorder);
-  const std::optional<Met> met = first_met(conditions);
+  std::optional<Met> met = first_met(conditions);
+  if (!met) {
+    progress_.waiter().between_tests(wait_recorder);
+    met = first_met(conditions);
+  }
   if (!met) wait_recorder.note_unsatisfied();
+  progress_.waiter().confirm_membership(abort_check);
   return met;
 }
 

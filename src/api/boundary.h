@@ -4,6 +4,7 @@
 #include <span>
 #include <system_error>
 
+#include "base/callers.h"
 #include "base/error.h"
 
 namespace halyard {
@@ -12,6 +13,7 @@ namespace halyard {
 
 template <typename Body>
 halyard_status guarded(const Body& body) {
+  const InsideCall inside;
   try {
     body();
     return HALYARD_OK;

@@ -16,8 +16,17 @@ using namespace halyard::checkpoint;
 
 namespace {
 
+std::set<std::string> describe_blocks() {
+  Process::Grids& grids = process().grids();
+  const std::lock_guard lock(grids.mutex);
+  std::set<std::string> blocks;
+  for (const std::shared_ptr<Grid>& grid : grids.living) blocks.insert(describe_block(*grid));
+  return blocks;
+}
+
 struct CheckpointObject {
-  CheckpointObject(Group& group, Options options) : checkpoint(group, std::move(options)) {}
+  CheckpointObject(Group& group, Options options)
+      : checkpoint(group, std::move(options), describe_blocks, process().groups().has_caught_up()) {}
 
   Checkpoint checkpoint;
   RecoveryLoop loop{checkpoint};
@@ -50,6 +59,7 @@ Options checked_options(const halyard_checkpoint_options* pointer, const Group& 
 
   Options options{
       .directory = given.directory ? std::filesystem::absolute(given.directory) : std::filesystem::path(),
+      .directory_was_relative = given.directory && *given.directory != '/',
       .name = given.name ? given.name : fmt::format("group-{}", group.members().rank_of(0)),
       .description = given.description ? given.description : "",
       .program = given.program ? given.program : program_invocation_short_name,
@@ -74,9 +84,13 @@ halyard_status halyard_checkpoint_create(halyard_group handle, const halyard_che
       fail(HALYARD_INVALID_ARGUMENT,
            "call halyard_init_resilient in place of halyard_init (in Python, init(resilient=True)), or a failure "
            "during set-up would end the job");
-    auto made = std::make_shared<CheckpointObject>(group, checked_options(options, group));
-    result = make_handle<halyard_checkpoint>(*made, &group);
-    self.own_until_finalize(std::move(made));
+    NewHandle reserved;
+    const auto made = std::make_shared<CheckpointObject>(group, checked_options(options, group));
+    self.own_until_finalize(made, [&object = made->checkpoint] {
+      object.close();
+      return object.may_hand_over();
+    });
+    result = reserved.give_to<halyard_checkpoint>(*made, &group);
   });
 }
 
@@ -92,6 +106,7 @@ halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char*
   return guarded([&] {
     KeptMemory& kept = object(checkpoint).checkpoint.memory_to_add_to();
     kept.add(&required(name, "name"), {items(static_cast<std::byte*>(memory), bytes, "memory")});
+    object(checkpoint).checkpoint.note_added();
   });
 }
 
@@ -100,6 +115,7 @@ halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, con
   return guarded([&] {
     KeptMemory& kept = object(checkpoint).checkpoint.memory_to_add_to();
     kept.add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"), bytes);
+    object(checkpoint).checkpoint.note_added();
   });
 }
 
@@ -116,10 +132,11 @@ int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* statu
     int outcome = 0;
     static_assert(sizeof outcome == sizeof *status);
     std::memcpy(&outcome, &required(status, "status"), sizeof outcome);
-    from = looping.loop.next(
-        outcome, [&] { recover(process().groups(), looping.checkpoint.group(), process().heap().layout()); });
+    from =
+        looping.loop.next(outcome, [&] { recover(process().groups(), looping.checkpoint.group(), process().heap()); });
     if (outcome == HALYARD_OK) *status = HALYARD_OK;
     if (from) result = *from;
+    if (!from && outcome == HALYARD_OK) process().groups().note_caught_up();
   });
   if (own != HALYARD_OK && status) *status = own;
   return from.has_value();
@@ -131,11 +148,12 @@ halyard_status halyard_checkpoint_step(halyard_checkpoint checkpoint, uint64_t s
 
 halyard_status halyard_checkpoint_restore(halyard_checkpoint checkpoint, uint64_t* step) {
   return guarded([&] {
-    Checkpoint& restoring = object(checkpoint).checkpoint;
-    uint64_t& result = required(step, "step");
+    Checkpoint& restoring =
+        process().object_for<CheckpointObject>(CollectiveCall::kCheckpointRestore, checkpoint).checkpoint;
+    restoring.group().check_arguments(CollectiveCall::kCheckpointRestore, [&] { required(step, "step"); });
     const std::optional<uint64_t> restored = restoring.restore();
-    if (!restored) fail_no_checkpoint(restoring.info().origin);
-    result = *restored;
+    if (!restored) restoring.fail_no_checkpoint();
+    *step = *restored;
   });
 }
 

@@ -37,6 +37,12 @@ Grid::FieldList field_list(const int* fields, size_t count) {
   return items(fields, count, "fields, when their count is not 0,");
 }
 
+Grid& start(halyard_grid handle, const int* fields, size_t count) {
+  Grid& grid = process().object_to_start<Grid>(handle);
+  grid.start([&] { return field_list(fields, count); });
+  return grid;
+}
+
 }  // namespace
 
 halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_options* given, halyard_grid* grid) {
@@ -46,12 +52,13 @@ halyard_status halyard_grid_create(halyard_group handle, const halyard_grid_opti
     const halyard_grid_options& options = checked_struct(given, "options", "halyard_grid_options");
     checked_choice(options.order, HALYARD_ORDER_FORTRAN, "an order of arrays");
     checked_choice(options.placement, HALYARD_PLACE_FIRST_FASTEST, "a placement");
+    NewHandle reserved;
     const auto made = std::make_shared<Grid>(group, options);
 
     Process::Grids& grids = process().grids();
     const std::lock_guard lock(grids.mutex);
     grids.living.push_back(made);
-    result = make_handle<halyard_grid>(*made, &group);
+    result = reserved.give_to<halyard_grid>(*made, &group);
   });
 }
 
@@ -59,7 +66,8 @@ halyard_status halyard_grid_destroy(halyard_grid grid) {
   return guarded([&] {
     Process::Grids& grids = process().grids();
     std::unique_lock lock(grids.mutex);
-    const auto place = std::ranges::find(grids.living, &object(grid), &std::shared_ptr<Grid>::get);
+    const auto place = std::ranges::find(grids.living, &process().object_for<Grid>(CollectiveCall::kHaloDestroy, grid),
+                                         &std::shared_ptr<Grid>::get);
     const std::shared_ptr<Grid> destroyed = std::move(*place);
     grids.living.erase(place);
     retire_handle(grid);
@@ -91,7 +99,7 @@ halyard_status halyard_grid_add_field(halyard_grid handle, const halyard_field* 
 }
 
 halyard_status halyard_grid_commit(halyard_grid grid) {
-  return guarded([&] { object(grid).commit(); });
+  return guarded([&] { process().object_for<Grid>(CollectiveCall::kHaloCreate, grid).commit(); });
 }
 
 halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_t bytes) {
@@ -99,7 +107,7 @@ halyard_status halyard_grid_bind(halyard_grid grid, int field, void* data, size_
 }
 
 halyard_status halyard_grid_start(halyard_grid grid, const int* fields, size_t count) {
-  return guarded([&] { object(grid).start(field_list(fields, count)); });
+  return guarded([&] { start(grid, fields, count); });
 }
 
 halyard_status halyard_grid_wait(halyard_grid grid) {
@@ -115,11 +123,7 @@ halyard_status halyard_grid_test(halyard_grid grid, int* done) {
 }
 
 halyard_status halyard_grid_exchange(halyard_grid handle, const int* fields, size_t count) {
-  return guarded([&] {
-    Grid& grid = object(handle);
-    grid.start(field_list(fields, count));
-    grid.wait();
-  });
+  return guarded([&] { start(handle, fields, count).wait(); });
 }
 
 halyard_status halyard_grid_regions(halyard_grid grid, const int* fields, size_t count, halyard_regions* regions) {

@@ -18,28 +18,43 @@ std::span<Byte> buffer(Void* memory, size_t count, size_t item_bytes, const char
   return items(static_cast<Byte*>(memory), bytes, name);
 }
 
-void reduce(Group& group, const CollectiveCall& call, const Reduction& reduction, const void* mine, void* result,
-            size_t count) {
-  const ByteView given = buffer<const std::byte>(mine, count, reduction.element_bytes, "mine");
-  allreduce(group, call, reduction, given, buffer<std::byte>(result, count, reduction.element_bytes, "result"));
+void reduce(halyard_group handle, const CollectiveCall& call, FunctionRef<Reduction()> checked_reduction,
+            const void* mine, void* result, size_t count) {
+  Group& group = process().group_for(call.kind, handle);
+  Reduction reduction{};
+  ByteView given;
+  ByteSpan wanted;
+  group.check_arguments(call.kind, [&] {
+    reduction = checked_reduction();
+    given = buffer<const std::byte>(mine, count, reduction.element_bytes, "mine");
+    wanted = buffer<std::byte>(result, count, reduction.element_bytes, "result");
+  });
+  allreduce(group, call, reduction, given, wanted);
 }
 
-void create(const GroupState* parent, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
+void create(std::optional<halyard_group> within, const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
   Groups& groups = process().groups();
-  halyard_group& handle = required(group, "group");
-  const std::span list = items(ranks, count, "ranks");
-  handle = make_handle<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent));
+  const GroupState* parent = nullptr;
+  std::span<const int> list;
+  std::optional<NewHandle> reserved;
+  groups.refused_creations().check_arguments(tag, [&] {
+    if (within) parent = &process().group(*within).state();
+    required(group, "group");
+    list = items(ranks, count, "ranks");
+    reserved.emplace();
+  });
+  *group = reserved->give_to<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent));
 }
 
 }  // namespace
 
 halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group) {
-  return guarded([&] { create(nullptr, ranks, count, tag, group); });
+  return guarded([&] { create(std::nullopt, ranks, count, tag, group); });
 }
 
 halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count, uint64_t tag,
                                            halyard_group* group) {
-  return guarded([&] { create(&process().group(parent).state(), ranks, count, tag, group); });
+  return guarded([&] { create(parent, ranks, count, tag, group); });
 }
 
 halyard_status halyard_group_destroy(halyard_group handle) {
@@ -48,8 +63,7 @@ halyard_status halyard_group_destroy(halyard_group handle) {
     if (!handle) fail(HALYARD_INVALID_ARGUMENT, "HALYARD_WORLD cannot be destroyed");
     if (const HandleKind* child = handle_table().child_of(&group))
       fail(HALYARD_INVALID_ARGUMENT, "destroy the group's {}s first", child->name);
-    retire_handle(handle);
-    process().groups().destroy(&group);
+    process().destroy_group(handle);
   });
 }
 
@@ -70,53 +84,60 @@ halyard_status halyard_group_rank_of(halyard_group group, int member, int* rank)
 }
 
 halyard_status halyard_sync(halyard_group group) {
-  return guarded([&] { process().group(group).agree({CollectiveCall::kSync}); });
+  return guarded([&] { process().group_for(CollectiveCall::kSync, group).agree({CollectiveCall::kSync}); });
 }
 
 halyard_status halyard_barrier(halyard_group group) {
-  return guarded([&] { barrier(process().group(group)); });
+  return guarded([&] { barrier(process().group_for(CollectiveCall::kBarrier, group)); });
 }
 
 halyard_status halyard_broadcast(halyard_group handle, void* data, size_t bytes, int root) {
   return guarded([&] {
-    Group& group = process().group(handle);
-    group.members().require(root, "the root");
-    broadcast(group, buffer<std::byte>(data, 1, bytes, "data"), root);
+    Group& group = process().group_for(CollectiveCall::kBroadcast, handle);
+    ByteSpan given;
+    group.check_arguments(CollectiveCall::kBroadcast, [&] {
+      group.members().require(root, "the root");
+      given = buffer<std::byte>(data, 1, bytes, "data");
+    });
+    broadcast(group, given, root);
   });
 }
 
 halyard_status halyard_allgather(halyard_group handle, const void* mine, void* all, size_t bytes) {
   return guarded([&] {
-    Group& group = process().group(handle);
-    const ByteView given = buffer<const std::byte>(mine, 1, bytes, "mine");
-    allgather(group, given, buffer<std::byte>(all, group.members().size(), bytes, "all"));
+    Group& group = process().group_for(CollectiveCall::kAllgather, handle);
+    ByteView given;
+    ByteSpan wanted;
+    group.check_arguments(CollectiveCall::kAllgather, [&] {
+      given = buffer<const std::byte>(mine, 1, bytes, "mine");
+      wanted = buffer<std::byte>(all, group.members().size(), bytes, "all");
+    });
+    allgather(group, given, wanted);
   });
 }
 
 halyard_status halyard_allreduce_with(halyard_group handle, const void* mine, void* result, size_t count,
                                       size_t element_bytes, halyard_combine combine, void* argument) {
-  return guarded([&] {
-    Group& group = process().group(handle);
+  const CollectiveCall call{CollectiveCall::kAllreduceWith, {count, element_bytes}};
+  const auto checked_reduction = [&] {
     required(combine, "combine");
     if (element_bytes == 0) fail(HALYARD_INVALID_ARGUMENT, "element_bytes must not be 0");
-    reduce(group, {CollectiveCall::kAllreduceWith, {count, element_bytes}}, {element_bytes, combine, argument}, mine,
-           result, count);
-  });
+    return Reduction{element_bytes, combine, argument};
+  };
+  return guarded([&] { reduce(handle, call, checked_reduction, mine, result, count); });
 }
 
 halyard_status halyard_allreduce(halyard_group handle, const void* mine, void* result, size_t count,
                                  halyard_datatype type, halyard_reduction reduction) {
   const CollectiveCall call{CollectiveCall::kAllreduce, {count, type, reduction}};
-  return guarded([&] {
-    Group& group = process().group(handle);
-    reduce(group, call, built_in_reduction(call.arguments[1], call.arguments[2]), mine, result, count);
-  });
+  const auto checked_reduction = [&] { return built_in_reduction(call.arguments[1], call.arguments[2]); };
+  return guarded([&] { reduce(handle, call, checked_reduction, mine, result, count); });
 }
 
 halyard_status halyard_recover(halyard_group group) {
   return guarded([&] {
     Process& self = process();
-    recover(self.groups(), self.group(group), self.heap().layout());
+    recover(self.groups(), self.group(group), self.heap());
   });
 }
 

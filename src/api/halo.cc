@@ -34,29 +34,34 @@ std::vector<HaloEdge> halo_edges(std::span<const halyard_edge> edges, std::span<
   return result;
 }
 
+void create_halo(halyard_group handle, FunctionRef<std::vector<HaloEdge>()> checked_edges, halyard_halo* halo) {
+  Group& group = process().group_for(CollectiveCall::kHaloCreate, handle);
+  std::vector<HaloEdge> edges;
+  std::optional<NewHandle> reserved;
+  group.check_arguments(CollectiveCall::kHaloCreate, [&] {
+    required(halo, "halo");
+    edges = checked_edges();
+    reserved.emplace();
+  });
+  *halo = reserved->give_to<halyard_halo>(Halo::create(group, std::move(edges)), &group);
+}
+
 }  // namespace
 
 halyard_status halyard_halo_create(halyard_group handle, const halyard_edge* edges, size_t count, halyard_halo* halo) {
-  return guarded([&] {
-    Group& group = process().group(handle);
-    halyard_halo& result = required(halo, "halo");
-    result = make_handle<halyard_halo>(Halo::create(group, halo_edges(items(edges, count, "edges"), {})), &group);
-  });
+  const auto checked_edges = [&] { return halo_edges(items(edges, count, "edges"), {}); };
+  return guarded([&] { create_halo(handle, checked_edges, halo); });
 }
 
 halyard_status halyard_halo_create_typed(halyard_group handle, const halyard_edge* edges,
                                          const halyard_strip_type* types, size_t count, halyard_halo* halo) {
-  return guarded([&] {
-    Group& group = process().group(handle);
-    halyard_halo& result = required(halo, "halo");
-    result = make_handle<halyard_halo>(
-        Halo::create(group, halo_edges(items(edges, count, "edges"), items(types, count, "types"))), &group);
-  });
+  const auto checked_edges = [&] { return halo_edges(items(edges, count, "edges"), items(types, count, "types")); };
+  return guarded([&] { create_halo(handle, checked_edges, halo); });
 }
 
 halyard_status halyard_halo_destroy(halyard_halo halo) {
   return guarded([&] {
-    Halo& destroyed = object(halo);
+    Halo& destroyed = process().object_for<Halo>(CollectiveCall::kHaloDestroy, halo);
     retire_handle(halo);
     Halo::destroy(destroyed);
   });
@@ -67,7 +72,7 @@ halyard_status halyard_halo_outbox(halyard_halo halo, size_t edge, void** strip)
 }
 
 halyard_status halyard_halo_start(halyard_halo halo) {
-  return guarded([&] { object(halo).start(); });
+  return guarded([&] { process().object_to_start<Halo>(halo).start(); });
 }
 
 halyard_status halyard_halo_wait(halyard_halo halo) {
@@ -77,6 +82,7 @@ halyard_status halyard_halo_wait(halyard_halo halo) {
 halyard_status halyard_halo_test(halyard_halo halo, int* done) {
   return guarded([&] {
     int& result = required(done, "done");
+    result = 0;
     result = object(halo).test();
   });
 }

@@ -1,5 +1,7 @@
 #include "api/handles.h"
 
+#include <bit>
+
 #include "base/error.h"
 
 namespace halyard {
@@ -11,15 +13,27 @@ HandleTable& handle_table() {
   return *table;
 }
 
-uintptr_t HandleTable::add(void* object, const HandleKind* kind, const void* parent) {
+size_t HandleTable::reserve() {
   const std::lock_guard lock(mutex_);
   if (free_.empty()) {
     if (used_ == kSlots) fail(HALYARD_NO_RESOURCES, "this process has {} objects; destroy some", kSlots);
-    free_.push_back(used_++);
+    free_.reserve(std::bit_ceil(used_ + 1));
+    return used_++;
   }
-  Slot& slot = slots_[free_.back()];
-  const uintptr_t handle = ++serial_ * kSlots + free_.back();
+  const size_t index = free_.back();
   free_.pop_back();
+  return index;
+}
+
+void HandleTable::release(size_t index) {
+  const std::lock_guard lock(mutex_);
+  free_.push_back(index);
+}
+
+uintptr_t HandleTable::add(size_t index, void* object, const HandleKind* kind, const void* parent) {
+  const std::lock_guard lock(mutex_);
+  Slot& slot = slots_[index];
+  const uintptr_t handle = ++serial_ * kSlots + index;
   slot.kind = kind;
   slot.object = object;
   slot.parent = parent;
@@ -43,9 +57,8 @@ const HandleKind* HandleTable::child_of(const void* parent) {
 
 void HandleTable::clear() {
   const std::lock_guard lock(mutex_);
-  for (size_t index = 0; index < used_; ++index) slots_[index].handle = 0;
-  used_ = 0;
-  free_.clear();
+  for (size_t index = 0; index < used_; ++index)
+    if (slots_[index].handle.exchange(0) != 0) free_.push_back(index);
 }
 
 void HandleTable::fail_unknown(uintptr_t handle, const HandleKind* kind) {

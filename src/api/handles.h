@@ -15,8 +15,11 @@ struct HandleKind {
 
 class HandleTable {
  public:
+  // Takes a slot, which either `add` or `release` must be given. Neither of those can fail.
+  size_t reserve();
+  void release(size_t index);
   // Kinds are compared by address. `parent` is the object that must outlive this one, if there is one.
-  uintptr_t add(void* object, const HandleKind* kind, const void* parent);
+  uintptr_t add(size_t index, void* object, const HandleKind* kind, const void* parent);
   void remove(uintptr_t handle);
   // The kind of some living object that has this parent, or null.
   const HandleKind* child_of(const void* parent);
@@ -49,7 +52,7 @@ class HandleTable {
   static Slot slots_[kSlots];
   std::mutex mutex_;
   size_t used_ = 0;
-  std::vector<size_t> free_;
+  std::vector<size_t> free_;  // it always has room for every slot that has been used
   uintptr_t serial_ = 0;
 };
 
@@ -60,11 +63,26 @@ HandleTable& handle_table();
 template <typename Object>
 extern const HandleKind kHandleKind;
 
-template <typename Handle, typename Object>
-Handle make_handle(Object& object, const void* parent = nullptr) {
-  // NOLINTNEXTLINE(performance-no-int-to-ptr)
-  return reinterpret_cast<Handle>(handle_table().add(&object, &kHandleKind<Object>, parent));
-}
+// A handle for an object that has yet to be made. It is taken first, so that no object is left without one.
+class NewHandle {
+ public:
+  NewHandle() : index_(handle_table().reserve()) {}
+  NewHandle(const NewHandle&) = delete;
+  ~NewHandle() {
+    if (!is_given_) handle_table().release(index_);
+  }
+
+  template <typename Handle, typename Object>
+  Handle give_to(Object& object, const void* parent = nullptr) {
+    is_given_ = true;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    return reinterpret_cast<Handle>(handle_table().add(index_, &object, &kHandleKind<Object>, parent));
+  }
+
+ private:
+  const size_t index_;
+  bool is_given_ = false;
+};
 
 // Throws HALYARD_INVALID_ARGUMENT unless the handle names a living object of this type.
 template <typename Object>

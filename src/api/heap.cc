@@ -7,17 +7,14 @@ using namespace halyard;
 
 halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory) {
   return guarded([&] {
-    Heap& heap = process().heap();
-    void*& result = required(memory, "memory");
-    result = heap.allocate(bytes, alignment);
+    Process& self = process();
+    self.groups().world().check_arguments(CollectiveCall::kAlloc, [&] { required(memory, "memory"); });
+    *memory = self.heap().allocate(bytes, alignment);
   });
 }
 
 halyard_status halyard_free(void* memory) {
-  return guarded([&] {
-    Heap& heap = process().heap();
-    if (memory) heap.free(memory);
-  });
+  return guarded([&] { process().heap().free(memory); });
 }
 
 halyard_status halyard_allocation_size(const void* memory, size_t* bytes) {
@@ -26,7 +23,10 @@ halyard_status halyard_allocation_size(const void* memory, size_t* bytes) {
 
 halyard_status halyard_register(void* memory, size_t bytes) {
   return guarded([&] {
-    Heap& heap = process().heap();
-    heap.add_region(items(static_cast<std::byte*>(memory), bytes, "memory"));
+    Process& self = process();
+    ByteSpan region;
+    self.groups().world().check_arguments(CollectiveCall::kRegister,
+                                          [&] { region = items(static_cast<std::byte*>(memory), bytes, "memory"); });
+    self.heap().add_region(region);
   });
 }

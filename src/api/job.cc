@@ -36,12 +36,17 @@ halyard_status halyard_current_host_of(int rank, int* host) {
   });
 }
 
-halyard_status halyard_connect(const int* ranks, size_t count) {
+halyard_status halyard_compares_types(int rank, int* does) {
   return guarded([&] {
     Agent& agent = process().agent();
-    const auto chosen = checked_ranks(agent, ranks, count);
-    agent.view().check([&](Rank rank) { return contains(chosen, rank); });
-    agent.routes().connect(chosen);
+    required(does, "does") = agent.view().endpoint(checked_rank(agent, rank)).compares_types();
+  });
+}
+
+halyard_status halyard_connect(const int* ranks, size_t count) {
+  return guarded([&] {
+    Process& self = process();
+    self.groups().connect(checked_ranks(self.agent(), ranks, count));
   });
 }
 
@@ -69,5 +74,13 @@ halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) 
     Agent& agent = process().agent();
     void*& result = required(pointer, "pointer");
     result = agent.routes().pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
+  });
+}
+
+halyard_status halyard_can_point_to(const void* memory, int rank, int* can) {
+  return guarded([&] {
+    Agent& agent = process().agent();
+    int& result = required(can, "can");
+    result = agent.routes().can_point_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
   });
 }

@@ -2,24 +2,33 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <cstring>
 #include <mutex>
+#include <optional>
 
 #include "api/boundary.h"
+#include "base/start_up.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
 #include "collective/recover.h"
+#include "halo/halo.h"
 
 namespace halyard {
 namespace {
 
 std::mutex lifetime;
+// halyard_init and halyard_finalize hold `lifetime` throughout. By these halyard_resign reaches them all the same.
+std::mutex reach_mutex;
+Agent* reachable_agent = nullptr;
+bool is_starting = false;
 std::atomic<bool> finalized{false};
 bool forked_from_rank = false;  // written only in a new child, which has one thread
 
 // A child has none of the library's threads, and shares its parent's sockets and heap. A call would hang, or would act
 // for the parent. If `lifetime` is held, a thread of the parent was joining or leaving, and nothing will unlock it.
 void after_fork_in_child() {
+  forget_other_callers();
   const bool was_idle = lifetime.try_lock();
   if (was_idle) lifetime.unlock();
   forked_from_rank |= running_process.exchange(nullptr) != nullptr || !was_idle;
@@ -38,6 +47,33 @@ halyard_init_options complete(const halyard_init_options& given) {
   return options;
 }
 
+// Nothing can call a thread back from the middle of a call. So the process stays, and that call ends as it would have.
+void destroy_unless_in_use(Process* process) {
+  struct Kept {
+    Process* process;
+    const Kept* earlier;
+  };
+  [[gnu::used]] static const Kept* kept = nullptr;
+  if (is_another_thread_inside_a_call()) {
+    kept = new (std::nothrow) Kept{process, kept};
+    return;
+  }
+  process->agent().discard_heap();
+  delete process;
+}
+
+// While it lives, halyard_resign abandons the start-up, and resigns only a process that it can reach.
+struct Starting {
+  Starting() { set(true); }
+  Starting(const Starting&) = delete;
+  ~Starting() { set(false); }
+
+  static void set(bool starting) {
+    const std::lock_guard lock(reach_mutex);
+    is_starting = starting;
+  }
+};
+
 }  // namespace
 
 std::atomic<Process*> running_process{nullptr};
@@ -52,6 +88,17 @@ void fail_if_forked() {
 void fail_not_started() {
   fail_if_forked();
   fail(HALYARD_NOT_STARTED, "{}", finalized ? "halyard_finalize has been called" : "call halyard_init first");
+}
+
+Reachable::Reachable(Agent& agent) {
+  const std::lock_guard lock(reach_mutex);
+  if (is_starting && is_start_up_abandoned()) agent.resign();
+  reachable_agent = &agent;
+}
+
+Reachable::~Reachable() {
+  const std::lock_guard lock(reach_mutex);
+  reachable_agent = nullptr;
 }
 
 Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap)
@@ -70,12 +117,40 @@ Process::Process(Settings settings, Fd heap, const SharedData& shared_data, std:
           [&] { leave(); });  // all leave together, so that each gets this error and not a peer's exit
     throw;
   }
+  agent_.routes().end_start_up();
+  starting_.reset();
 }
 
-void Process::own_until_finalize(std::shared_ptr<void> object) {
+// A destroyed group's handle can stand only for a group that the same ranks have made again.
+Group& Process::group_for(CollectiveCall::Kind kind, halyard_group handle) {
+  try {
+    return group(handle);
+  } catch (const Error&) {
+    const std::lock_guard lock(destroyed_mutex_);
+    const auto found = std::ranges::find(destroyed_groups_, handle, [](const auto& entry) { return entry.first; });
+    groups_.note_left_out(kind, found == destroyed_groups_.end() ? nullptr : found->second);
+    throw;
+  }
+}
+
+void Process::note_unnamed_start() const { Halo::note_unnamed_start(groups_); }
+
+void Process::destroy_group(halyard_group handle) {
+  constexpr size_t kRemembered = 64;
+  Group& destroyed = group(handle);
+  {
+    const std::lock_guard lock(destroyed_mutex_);
+    destroyed_groups_.emplace_back(handle, &destroyed.members());
+    if (destroyed_groups_.size() > kRemembered) destroyed_groups_.pop_front();
+  }
+  retire_handle(handle);
+  groups_.destroy(&destroyed);
+}
+
+void Process::own_until_finalize(std::shared_ptr<void> object, std::function<bool()> close) {
   const std::lock_guard lock(owned_mutex_);
   const void* const key = object.get();
-  owned_.emplace(key, std::move(object));
+  owned_.emplace(key, Owned{std::move(object), std::move(close)});
 }
 
 void Process::destroy_owned(const void* object) {
@@ -85,7 +160,8 @@ void Process::destroy_owned(const void* object) {
 }
 
 void Process::leave() {
-  owned_.clear();
+  std::map<const void*, Owned> kept = std::exchange(owned_, {});
+  std::erase_if(kept, [](const auto& each) { return !each.second.close(); });
   try {
     finalize_barrier(groups_, replaces_ranks(agent_));
   } catch (...) {
@@ -104,12 +180,15 @@ halyard_status halyard_init(const halyard_init_options* given) {
     fail_if_forked();
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
+    std::optional<Starting> starting(std::in_place);
 
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
     settings.set_up_despite_failure = options.set_up_despite_failure != 0;
     settings.keep_memory = options.keep_memory != 0;
+    settings.compares_types = options.compares_types != 0;
+    settings.call_path = std::to_array(options.call_path);
     ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
     if (!settings.use_shm || !settings.share_variables) variables = {};
     Fd heap =
@@ -117,8 +196,10 @@ halyard_status halyard_init(const halyard_init_options* given) {
     // The variables can be moved only while there is one thread, and the bootstrap may start more.
     const SharedData shared_data = Segment::make_shared_data(variables, heap);
     std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
-    running_process.store(new Process(std::move(settings), std::move(heap), shared_data, std::move(bootstrap)),
-                          std::memory_order_release);
+    auto joined = std::make_unique<Process>(std::move(settings), std::move(heap), shared_data, std::move(bootstrap));
+    starting.reset();
+    if (is_start_up_abandoned()) joined->agent().resign();
+    running_process.store(joined.release(), std::memory_order_release);
   });
 }
 
@@ -132,8 +213,13 @@ halyard_status halyard_init_resilient(const halyard_init_options* given) {
 halyard_status halyard_resign() {
   return guarded([] {
     const std::unique_lock lock(lifetime, std::try_to_lock);
-    if (!lock) fail(HALYARD_NOT_STARTED, "another thread is in halyard_init or halyard_finalize");
-    process().agent().resign();
+    if (lock) return process().agent().resign();
+    fail_if_forked();
+    const std::lock_guard reach_lock(reach_mutex);
+    if (is_starting) abandon_start_up();
+    if (reachable_agent) return reachable_agent->resign();
+    if (!is_starting)
+      fail(HALYARD_NOT_STARTED, "another thread is just entering or leaving halyard_init or halyard_finalize");
   });
 }
 
@@ -141,7 +227,8 @@ halyard_status halyard_finalize() {
   return guarded([] {
     fail_if_forked();
     const std::lock_guard lock(lifetime);
-    const std::unique_ptr<Process> leaving(&process());
+    const std::unique_ptr<Process, void (*)(Process*)> leaving(&process(), destroy_unless_in_use);
+    const Reachable reachable(leaving->agent());
     finalized = true;
     running_process = nullptr;
     handle_table().clear();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <mutex>
 
@@ -19,6 +20,14 @@ class Grid;
 template <>
 inline constexpr HandleKind kHandleKind<Grid>{"grid"};
 
+// While it lives, halyard_resign can reach a process that is not yet running, or no longer.
+class Reachable {
+ public:
+  explicit Reachable(Agent& agent);
+  Reachable(const Reachable&) = delete;
+  ~Reachable();
+};
+
 class Process {
  public:
   Process(Settings settings, Fd heap, const SharedData& shared_data, std::unique_ptr<Bootstrap> bootstrap);
@@ -28,6 +37,29 @@ class Process {
   Heap& heap() { return heap_; }
   // A null handle is HALYARD_WORLD.
   Group& group(halyard_group handle) { return handle ? object_of<Group>(handle) : groups_.world(); }
+  // The same for the handle of a collective call, which is left out if the handle names nothing.
+  Group& group_for(CollectiveCall::Kind kind, halyard_group handle);
+  void destroy_group(halyard_group handle);
+  template <typename Object>
+  Object& object_for(CollectiveCall::Kind kind, const void* handle) {
+    try {
+      return object_of<Object>(handle);
+    } catch (const Error&) {
+      groups_.note_left_out(kind);
+      throw;
+    }
+  }
+
+  // The same for the handle of a start.
+  template <typename Object>
+  Object& object_to_start(const void* handle) {
+    try {
+      return object_of<Object>(handle);
+    } catch (const Error&) {
+      note_unnamed_start();
+      throw;
+    }
+  }
 
   // The grids that the program has not destroyed. They end with the process.
   struct Grids {
@@ -36,19 +68,29 @@ class Process {
   };
   Grids& grids() { return grids_; }
 
-  // For an object that has threads of its own. If the program does not destroy it, `leave` does so first of all.
-  void own_until_finalize(std::shared_ptr<void> object);
+  // For an object that has threads of its own. If the program does not destroy it, `leave` calls `close` first of all.
+  // It then destroys the object at once, or after the last barrier if that returns true.
+  void own_until_finalize(std::shared_ptr<void> object, std::function<bool()> close);
   void destroy_owned(const void* object);
 
   void leave();
 
  private:
+  void note_unnamed_start() const;
+
   Agent agent_;
+  std::optional<Reachable> starting_{std::in_place, agent_};  // before the world's group, which waits for connections
   Groups groups_;
   Heap heap_;
   Grids grids_;
+  std::mutex destroyed_mutex_;
+  std::deque<std::pair<halyard_group, const Members*>> destroyed_groups_;  // the latest few
   std::mutex owned_mutex_;
-  std::map<const void*, std::shared_ptr<void>> owned_;
+  struct Owned {
+    std::shared_ptr<void> object;
+    std::function<bool()> close;
+  };
+  std::map<const void*, Owned> owned_;
 };
 
 // The process is not destroyed at exit, because the program's other threads may still be inside a call.

@@ -2,6 +2,7 @@
 #include <new>
 
 #include "api/boundary.h"
+#include "api/process.h"
 
 namespace halyard {
 namespace {
@@ -27,7 +28,10 @@ halyard_status record_current_exception() noexcept {
   } catch (const Error& error) {
     return record(error.status(), error.what(), error.verdict());
   } catch (const std::bad_alloc&) {
-    return record(HALYARD_NO_RESOURCES, "this process is out of memory");
+    // The call has stopped at some allocation, and other ranks may be waiting for the rest of it. Code that knows that
+    // the job can go on throws an Error instead.
+    if (Process* const running = running_process.load()) running->agent().fencing().on_out_of_memory();
+    return record(HALYARD_NO_RESOURCES, out_of_memory_error().what());
   } catch (const std::system_error& error) {
     return record(HALYARD_NO_RESOURCES, error.what());
   } catch (const std::exception& error) {

@@ -4,10 +4,13 @@
 
 using namespace halyard;
 
+template <>
+inline constexpr HandleKind halyard::kHandleKind<Context>{"context"};
+
 namespace {
 
 Context& context_of(Agent& agent, halyard_context handle) {
-  return handle ? *reinterpret_cast<Context*>(handle) : agent.completion().default_context();
+  return handle ? object_of<Context>(handle) : agent.completion().default_context();
 }
 
 // A transfer of no bytes ignores both pointers.
@@ -100,7 +103,9 @@ halyard_status get(halyard_context context, void* destination, const void* targe
 halyard_status halyard_context_create(halyard_context* context) {
   return guarded([&] {
     halyard_context& result = required(context, "context");
-    result = reinterpret_cast<halyard_context>(&process().agent().completion().create_context());
+    Completion& completion = process().agent().completion();
+    NewHandle reserved;
+    result = reserved.give_to<halyard_context>(completion.create_context());
   });
 }
 
@@ -108,7 +113,9 @@ halyard_status halyard_context_destroy(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
     if (!context) fail(HALYARD_INVALID_ARGUMENT, "the default context cannot be destroyed");
-    agent.completion().destroy_context(context_of(agent, context));
+    Context& doomed = context_of(agent, context);
+    retire_handle(context);
+    agent.completion().destroy_context(doomed);
   });
 }
 

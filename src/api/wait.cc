@@ -1,6 +1,10 @@
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "api/retries.h"
+#include "base/program_threads.h"
+#include "collective/deadlock.h"
+#include "collective/peer_states.h"
 
 using namespace halyard;
 
@@ -28,36 +32,82 @@ class Request {
     return
         [this, on_group = process_.group(options_.group).abort_check(), began = process_.agent().view().generation()] {
           if (!options_.ranks) return on_group();
-          const auto listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
-          process_.agent().view().check(listed);
-          process_.agent().view().check_since(began, listed);
+          const auto is_listed = [&](Rank rank) { return contains({options_.ranks, options_.rank_count}, rank); };
+          process_.agent().view().check(is_listed);
+          process_.agent().view().check_since(began, is_listed);
         };
   }
 
   Waits::Met wait_any() const {
     if (conditions_.empty()) fail(HALYARD_INVALID_ARGUMENT, "a wait for any of no conditions would never end");
-    return process_.agent().waits().wait_any(conditions_, abort_check(), reason(Activity::kWait), deadline());
+    return wait(conditions_, abort_check(), deadline());
   }
   void wait_all() const {
     const Time limit = deadline();
     const auto whole_wait = abort_check();
-    for (const halyard_condition& condition : conditions_)
-      process_.agent().waits().wait_any({&condition, 1}, whole_wait, reason(Activity::kWait), limit);
+    for (const halyard_condition& condition : conditions_) wait({&condition, 1}, whole_wait, limit);
   }
 
-  std::optional<Waits::Met> test_any() const {
-    return process_.agent().waits().test_any(conditions_, abort_check(), reason(Activity::kPoll));
-  }
+  std::optional<Waits::Met> test_any() const { return test(conditions_); }
   bool test_all() const {
     return std::all_of(conditions_.begin(), conditions_.end(), [&](const halyard_condition& condition) {
-      return process_.agent().waits().test_any({&condition, 1}, abort_check(), reason(Activity::kPoll)).has_value();
+      return test({&condition, 1}).has_value();
     });
   }
 
  private:
-  WaitReason reason(Activity activity) const {
-    return {activity, {options_.ranks, options_.ranks ? options_.rank_count : 0}};
+  Waits::Met wait(std::span<const halyard_condition> conditions, AbortCheck abort_check, Time limit) const {
+    const auto wait_until = [&](Time until) {
+      return process_.agent().waits().wait_any(conditions, abort_check, reason(Activity::kWait), until);
+    };
+    const auto check = [&](Time began) {
+      require_none_recovering(process_.groups(), listed());
+      if (limit == kNever) process_.groups().standstill().includes(Standstill::Wait::kForAWord, began);
+      const std::optional<Error> error = abandoned(HALYARD_MISMATCH);
+      if (!error || limit != kNever || now() - began < thresholds::kAbandonedWait) return;
+      if (is_being_debugged(process_.agent())) return;
+      const bool depends_on_itself = !options_.ranks || contains(listed(), process_.agent().self().rank);
+      if (!depends_on_itself || has_one_program_thread()) throw Error(*error);
+    };
+    try {
+      const Waits::Met met = wait_with_checks(wait_until, check, limit);
+      if (has_news()) Retries(conditions.front()).note_satisfied();
+      return met;
+    } catch (const Error& timeout) {
+      if (timeout.status() != HALYARD_TIMED_OUT || !has_news()) throw;
+      std::optional<Error> error;
+      Retries(conditions.front()).note_unsatisfied(Duration(options_.timeout_ns), [&] {
+        require_none_recovering(process_.groups(), listed());
+        error = abandoned(HALYARD_TIMED_OUT);
+      });
+      if (!error) throw;
+      if (const auto met = process_.agent().waits().test_any(conditions, abort_check, reason(Activity::kWait)))
+        return *met;
+      throw Error(*error);
+    }
   }
+
+  std::optional<Waits::Met> test(std::span<const halyard_condition> conditions) const {
+    const auto met = process_.agent().waits().test_any(conditions, abort_check(), reason(Activity::kPoll));
+    if (!options_.ranks || conditions.empty() || !has_news()) return met;
+    Retries retries(conditions.front());
+    if (met)
+      retries.note_satisfied();
+    else
+      retries.note_unsatisfied({}, [&] { require_none_recovering(process_.groups(), listed()); });
+    return met;
+  }
+
+  // Until the membership view has changed, no peer is known to recover or to finalize.
+  bool has_news() const { return process_.agent().view().generation() != 0; }
+
+  std::optional<Error> abandoned(halyard_status status) const {
+    Group& group = process_.group(options_.ranks ? HALYARD_WORLD : options_.group);
+    return find_abandoned(group, options_.ranks ? listed() : group.members().ranks(), status);
+  }
+
+  std::span<const Rank> listed() const { return {options_.ranks, options_.ranks ? options_.rank_count : 0}; }
+  WaitReason reason(Activity activity) const { return {activity, listed()}; }
 
   Time deadline() const {
     constexpr uint64_t kAsGoodAsNever = uint64_t{1} << 62;

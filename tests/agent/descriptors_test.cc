@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "agent/forked_job.h"
+#include "agent/low_descriptors.h"
 
 namespace halyard::test {
 namespace {
@@ -93,26 +94,46 @@ TEST_P(Descriptors, RunningOutIsAnErrorThatSaysSoAndNeverAHang) {
 // The second call connects once the shortage has lasted too long, and before the loop next tries the first.
 TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
   ForkedJob job(4, kTcp.settings);
-  job.start([&](int rank) {
+  LowDescriptors low;
+  const auto play = [&](int rank) {
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     job.meet();  // so that the barrier needs no more connections
     if (rank != 3) return job.await_stage(1);
-    rlimit limit{};
-    getrlimit(RLIMIT_NOFILE, &limit);
-    const rlimit none{3, limit.rlim_max};
-    setrlimit(RLIMIT_NOFILE, &none);
+    low.forbid_all_others();
     signal_to(1, word);
     std::this_thread::sleep_for(1100ms);  // longer than kDescriptorShortageTimeout
     uint64_t old = 7;
     ASSERT_STATUS(halyard_atomic(kDefault, HALYARD_ATOMIC_READ, word, 8, 0, 0, &old, 2), HALYARD_NO_RESOURCES);
-    setrlimit(RLIMIT_NOFILE, &limit);
+    low.free();
     halyard_put(kDefault, word, word, 8, 2);
     halyard_quiet(kDefault);
     EXPECT_EQ(old, 7U);
     job.next_stage();
-  });
+  };
+  job.start(play, [&](int) { low.take(); });
   job.expect_all_to_succeed();
+}
+
+// Ranks 3 and 1 are no neighbours in the world's tree, so the one must call and the other accept.
+TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
+  ForkedJob job(4, kTcp.settings);
+  job.run([&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    const rlimit none{3, limit.rlim_max};
+    job.meet();
+    setrlimit(RLIMIT_NOFILE, &none);
+    job.meet();
+    if (rank == 3) signal_to(1, word);
+    if (rank == 1) await(word, 1);
+    EXPECT_OK(halyard_quiet(kDefault));
+    job.meet();
+    await_that([] { return sysconf(_SC_OPEN_MAX) == 3; });
+    setrlimit(RLIMIT_NOFILE, &limit);
+  });
 }
 
 TEST(Descriptors, TooFewToStartIsAnErrorThatSaysHowToGetMore) {

@@ -1,5 +1,7 @@
 #include "agent/forked_job.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -27,6 +29,7 @@ pid_t fork_with(const std::string& settings) {
   std::fflush(stdout);
   if (const pid_t child = fork()) return child;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
+  setpgid(0, 0);  // if the shell that started the tests exits, the kernel hangs up a group that has a stopped member
   alarm(kHungAfterSeconds);
   testing::UnitTest::GetInstance()->listeners().Append(new ExitAtFirstFailure);
   std::istringstream words(settings);
@@ -152,6 +155,18 @@ long resident_mebibytes() {
   long pages = 0;
   std::ifstream("/proc/self/statm") >> pages >> pages;
   return pages * getpagesize() >> 20;
+}
+
+void refuse_system_call(uint32_t number) {
+  std::array<sock_filter, 4> rules{{
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+      BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+  }};
+  const sock_fprog program{rules.size(), rules.data()};
+  ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+  ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
 }
 
 void in_a_fresh_process(const std::string& settings, const std::function<void()>& body) {

@@ -237,13 +237,37 @@ TEST(SlowPeer, OwesAReplyWhoseLossIsReportedByAQuietAndNotByAGetBeforeIt) {
   }
 }
 
-// The C library gives a new thread the name of one that has ended.
-TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsNoLaterThread) {
+// The first later thread is told in place of the one that has ended, so the program's threads do not fail for ever.
+TEST(SlowPeer, OwesAReplyToAThreadThatHasEndedWhoseLossFailsOneLaterThread) {
   run_with_slow_peer([](Fixture& fixture) {
+    pid_t ended = 0;
     beside_a_failed_quiet(fixture, [&](const std::atomic<bool>&) {
+      ended = gettid();
       EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
     });
-    std::jthread([] { EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1)); });
+    await_that([&] { return tgkill(getpid(), ended, 0) != 0; });
+    std::jthread([] {
+      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), HALYARD_PEER_FAILED);
+      EXPECT_EQ(halyard_last_error()->rank, kDoomed);
+      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+    }).join();
+    std::jthread([] { EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1)); }).join();
+  });
+}
+
+TEST(SlowPeer, OwesAReplyWhoseLossFailsEachThreadOnceUntilItsOwnHasBeenTold) {
+  run_with_slow_peer([](Fixture& fixture) {
+    const auto quiet_twice = [](halyard_status first) {
+      EXPECT_STATUS(halyard_quiet_ranks(kDefault, &kSlow, 1), first);
+      EXPECT_OK(halyard_quiet_ranks(kDefault, &kSlow, 1));
+    };
+    beside_a_failed_quiet(fixture, [&](const std::atomic<bool>& failed) {
+      EXPECT_OK(halyard_get_nbi(kDefault, fixture.fetched.data(), fixture.buffer, 8, kSlow));
+      await_that([&] { return failed.load(); });
+      for (int other = 0; other < 2; ++other) std::jthread(quiet_twice, HALYARD_PEER_FAILED).join();
+      quiet_twice(HALYARD_PEER_FAILED);
+      std::jthread(quiet_twice, HALYARD_OK).join();
+    });
   });
 }
 
@@ -255,7 +279,7 @@ TEST(SlowPeer, DoesNotHoldUpTheEndOfAContextAndGetsItsWritesByTheRecovery) {
     fixture.issue_two_nonblocking_puts(context);
     const std::jthread killer = fixture.kill_once_blocked();
     ASSERT_STATUS(halyard_context_destroy(context), HALYARD_PEER_FAILED);
-    EXPECT_NE(make_context(), context);  // its stream is still in use
+    EXPECT_OK(halyard_quiet(make_context()));  // which would wait for the slow rank if it had been given that stream
   };
   run_with_slow_peer(play, Ending::kRecovery);
 }

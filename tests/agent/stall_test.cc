@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "agent/forked_job.h"
+#include "agent/held_thread.h"
 
 namespace {
 
@@ -102,8 +102,10 @@ TEST(Stall, OfAllButEmptyPacketsIsAnsweredInThreeSeconds) { expect_answer(60); }
 // Rank 2 is starved, so rank 1's connections are waiting to be accepted when the cut comes.
 TEST(Stall, InTheMiddleOfAFirstHandshakeIsAnsweredInThreeSeconds) {
   if (!may_filter_tcp()) GTEST_SKIP() << "this kernel lets only root filter a TCP socket";
+  if (!HeldThread::is_possible()) GTEST_SKIP() << "tracing is not allowed";
   ForkedJob job(3, kLoopback);
   const auto body = [&](int rank) {
+    HeldThread::allow();
     std::signal(SIGUSR1, [](int) {
       sleep(1);
       drop_segments_over(0);
@@ -113,6 +115,7 @@ TEST(Stall, InTheMiddleOfAFirstHandshakeIsAnsweredInThreeSeconds) {
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
     if (rank == 1) {
       std::this_thread::sleep_for(300ms);
+      const HeldThread held(job.pid(2), "halyard-agent");
       const auto cut_at = Clock::now() + 1s;
       kill(job.pid(2), SIGUSR1);
       signal_to(2, word);
@@ -177,16 +180,26 @@ TEST(Stall, OfAllButOneRankOfALargeHostIsAnsweredInThreeSeconds) {
   EXPECT_EQ(job.await_exit(0), 0);
 }
 
-// Rank 2 runs its loop while it waits for rank 0, and a signal keeps that thread away for longer than the 3 s.
+// Rank 2 runs its loop while it waits for rank 0, and a signal keeps that thread away for longer than the 3 s. The
+// background thread, which would stand in for it, is held for as long.
 TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
+  if (!HeldThread::is_possible()) GTEST_SKIP() << "tracing is not allowed";
   for (const auto hosts : {on_one_host, on_a_host_each}) {
     ForkedJob job(3, kLoopback);
     const auto body = [&](int rank) {
+      HeldThread::allow();
       std::signal(SIGUSR1, [](int) { sleep(4); });
       auto* word = allocate<uint64_t>(1);
       ASSERT_OK(halyard_barrier(HALYARD_WORLD));
       if (rank == 1) {
         std::this_thread::sleep_for(300ms);
+        std::atomic<bool> is_held = false;
+        const std::jthread holder([&] {
+          const HeldThread held(job.pid(2), "halyard-agent");
+          is_held = true;
+          std::this_thread::sleep_for(4s);
+        });
+        await_that([&] { return is_held.load(); });
         kill(job.pid(2), SIGUSR1);
         signal_to(2, word);
         ASSERT_OK(halyard_quiet(kDefault));
@@ -202,10 +215,12 @@ TEST(Stall, OfAFirstContactIsNoFailureWhenThePeerIsOnlyStarved) {
 }
 
 // Its machine answers every ping, so only the start-up timeout ends the excuse.
-TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
+void expect_answer_about_a_starved_peer(std::chrono::seconds limit) {
+  if (!HeldThread::is_possible()) GTEST_SKIP() << "tracing is not allowed";
   for (const auto hosts : {on_one_host, on_a_host_each}) {
     ForkedJob job(3, std::string(kLoopback) + "HALYARD_STARTUP_TIMEOUT=10s");
     const auto body = [&](int rank) {
+      HeldThread::allow();
       std::signal(SIGUSR1, [](int) { sleep(30); });
       auto* word = allocate<uint64_t>(1);
       ASSERT_OK(halyard_barrier(HALYARD_WORLD));
@@ -213,16 +228,21 @@ TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) {
       if (rank != 1) return job.await_stage(2);
       job.await_stage(1);
       await_asleep(job.pid(2));
+      const HeldThread held(job.pid(2), "halyard-agent");
       kill(job.pid(2), SIGUSR1);
       const auto began = Clock::now();
       signal_to(2, word);
       ASSERT_STATUS(halyard_quiet(kDefault), HALYARD_PEER_FAILED);
-      EXPECT_LT(Clock::now() - began, 13s);
+      EXPECT_LT(Clock::now() - began, limit) << "the answer is late";
     };
     job.start(body, hosts);
-    EXPECT_EQ(job.await_exit(1), 0);
+    ASSERT_EQ(job.await_exit(1), 0);
   }
 }
+
+TEST(Stall, OfAPeerThatStaysStarvedIsAnsweredAtTheStartUpTimeout) { expect_answer_about_a_starved_peer(13s); }
+
+TEST(DISABLED_OpenBug, AStarvedPeerIsAnsweredInThreeSeconds) { expect_answer_about_a_starved_peer(3s); }
 
 }  // namespace
 }  // namespace halyard::test

@@ -1,5 +1,6 @@
 // A writer that is stopped in the very middle of a copy into a local peer's heap.
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -43,8 +44,11 @@ void own_the_heap(const ForkedJob& job, uint8_t* buffer, uint64_t* word) {
 
 uint8_t* in_the_heap() { return allocate<uint8_t>(2 * kHalf); }
 
-void start(ForkedJob& job, uint8_t* (*make_buffer)() = in_the_heap) {
-  job.start([&](int rank) {
+// The owner can then only kill. tests/agent/cut_off_test.cc has what it does otherwise.
+void refuse_userfaultfd(int /*rank*/) { refuse_system_call(SYS_userfaultfd); }
+
+void start(ForkedJob& job, uint8_t* (*make_buffer)() = in_the_heap, void (*before)(int) = nullptr) {
+  const auto body = [&](int rank) {
     uint8_t* buffer = make_buffer();
     auto* word = allocate<uint64_t>(1);
     ASSERT_OK(halyard_barrier(HALYARD_WORLD));
@@ -52,7 +56,8 @@ void start(ForkedJob& job, uint8_t* (*make_buffer)() = in_the_heap) {
     if (rank == kOwner) return own_the_heap(job, buffer, word);
     if (rank != kWriter) return job.await_stage(kWriterIsDone);
     EXPECT_STATUS(put_and_stop_half_way(buffer, word), HALYARD_PEER_FAILED);
-  });
+  };
+  job.start(body, before);
   job.await_pause(kWriter);
 }
 
@@ -68,7 +73,7 @@ int wake_writer_once_owner_is_told(ForkedJob& job) {
 
 TEST(WriterGuard, TheWriterIsKilledBeforeTheOwnerIsToldAndNothingMoreLands) {
   ForkedJob job(3, kShm.settings);
-  start(job);
+  start(job, in_the_heap, refuse_userfaultfd);
   const int status = wake_writer_once_owner_is_told(job);
   EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
 }
@@ -166,6 +171,30 @@ TEST(WriterGuard, AWriterThatWasStoppedBetweenPutsLivesButIsRefused) {
     EXPECT_EQ(words[0], 0U);
   });
   EXPECT_EQ(wake_writer_once_owner_is_told(job), 0);
+}
+
+TEST(WriterGuard, AWriterWithAPointerIsKilledBeforeTheOwnerIsTold) {
+  ForkedJob job(3, kShm.settings);
+  const auto body = [&](int rank) {
+    auto* words = allocate<uint64_t>(2);
+    job.meet();  // so that the writer's failure cannot fail the allocation
+    if (rank == kWriter) {
+      void* pointer = nullptr;
+      ASSERT_OK(halyard_pointer_to(words, kOwner, &pointer));
+      kill(getpid(), SIGSTOP);
+      *static_cast<uint64_t*>(pointer) = 1;
+      return;
+    }
+    if (rank == kOwner) {
+      ASSERT_STATUS(halyard_wait(&words[1], HALYARD_NE, 0, nullptr, nullptr), HALYARD_PEER_FAILED);
+      job.next_stage();
+    }
+    job.await_stage(kWriterIsDone);
+    EXPECT_EQ(words[0], 0U);
+  };
+  job.start(body, refuse_userfaultfd);
+  const int status = wake_writer_once_owner_is_told(job);
+  EXPECT_TRUE(WIFSIGNALED(status) && WTERMSIG(status) == SIGKILL) << status;
 }
 
 size_t heaps_mapped() {
