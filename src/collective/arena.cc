@@ -11,6 +11,7 @@ constexpr size_t kPage = 4 * kKiB;
 
 Arena::Block Arena::allocate(size_t bytes) {
   const size_t pages = round_up(bytes, kPage);
+  end_quarantines();
   const std::lock_guard lock(mutex_);
   const std::optional<size_t> offset = allocator_.find(pages, kPage);
   if (!offset)
@@ -22,10 +23,39 @@ Arena::Block Arena::allocate(size_t bytes) {
   return Block(region_.data() + *offset, Release{this});
 }
 
+size_t Arena::free_bytes() {
+  end_quarantines();
+  const std::lock_guard lock(mutex_);
+  size_t bytes = capacity();
+  for (const auto& [offset, size] : allocator_.blocks()) bytes -= size;
+  return bytes;
+}
+
+void Arena::quarantine(Block block, std::function<bool()> is_safe) {
+  std::byte* const memory = block.get();
+  quarantine(std::move(block));
+  const std::lock_guard lock(quarantine_mutex_);
+  quarantined_.push_back({memory, std::move(is_safe)});
+}
+
+void Arena::end_quarantines() {
+  const std::lock_guard lock(quarantine_mutex_);
+  for (auto each = quarantined_.begin(); each != quarantined_.end();) {
+    const auto entry = each++;
+    if (!entry->is_safe()) continue;
+    release(entry->block, true);
+    quarantined_.erase(entry);
+  }
+}
+
 void Arena::release(std::byte* block, bool reusable) {
   const std::lock_guard lock(mutex_);
   wipe({block, allocator_.blocks().at(offset_of(block))});
-  if (reusable) allocator_.release(offset_of(block));
+  try {
+    if (reusable) allocator_.release(offset_of(block));
+  } catch (const std::bad_alloc&) {
+    return;  // a destructor is calling, and only addresses are lost
+  }
 }
 
 }  // namespace halyard

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+#include <list>
 #include <memory>
 #include <mutex>
 
@@ -39,17 +41,29 @@ class Arena {
   Block allocate(size_t bytes);
   // Releases a block that a late write may still reach. Its pages are freed, but its addresses are never reused.
   void quarantine(Block block) { release(block.release(), false); }
+  // The same, but only until `is_safe`, which each later allocation tries.
+  void quarantine(Block block, std::function<bool()> is_safe);
 
   size_t capacity() const { return region_.size(); }
+  size_t free_bytes();
   Address address_of(const void* memory) const { return {Address::kArena, offset_of(memory)}; }
 
  private:
   size_t offset_of(const void* memory) const { return static_cast<const std::byte*>(memory) - region_.data(); }
   void release(std::byte* block, bool reusable);
 
+  void end_quarantines();
+
+  struct Quarantined {
+    std::byte* block;
+    std::function<bool()> is_safe;
+  };
+
   const ByteSpan region_;
   std::mutex mutex_;
   Allocator allocator_;
+  std::mutex quarantine_mutex_;  // taken before `mutex_`
+  std::list<Quarantined> quarantined_;
 };
 
 }  // namespace halyard

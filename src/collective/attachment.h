@@ -17,6 +17,14 @@ class Attachment {
   // Throws HALYARD_MISMATCH if another member has begun a step that this one has not. It is for a member that has made
   // its last step, and waits for the others to have made theirs.
   virtual void require_no_member_ahead() const {}
+
+  // How far this member has got, for finding deadlocks. A neighbour cannot finish a step that this one has not started.
+  struct Steps {
+    uint64_t sequence = 0;  // the same at every member, and new at each `open`
+    uint64_t started = 0;
+    std::span<const Rank> neighbours;
+  };
+  virtual Steps steps() const { return {}; }
 };
 
 }  // namespace halyard

@@ -3,16 +3,34 @@
 #include <algorithm>
 #include <cstring>
 
+#include "collective/peer_states.h"
+
 namespace halyard {
 
 void Channel::send_addresses(ControlExchange& control, const Arena& arena, const SignalCounter& eager_count) {
   ring_.emptied.reset();
   for (SignalCounter& filled : ring_.filled) filled.reset();
   written_ = read_ = 0;
+  departure_.reset();
+  notices_.offer(control);
   control.send_value(partner_, Addresses{arena.address_of(&ring_), arena.address_of(&eager_count)});
 }
 
-void Channel::receive_addresses(ControlExchange& control) { remote_ = control.receive_value<Addresses>(partner_); }
+void Channel::receive_addresses(ControlExchange& control) {
+  notices_.accept(control);
+  remote_ = control.receive_value<Addresses>(partner_);
+  remote_owner_ = control.identity(partner_);
+}
+
+bool Channel::find_departure(bool finalize_counts) {
+  if (departure_) return false;
+  if (notices_.take(agent_)) {
+    departure_ = {CollectiveCall::kGroupDestroy};
+  } else if (finalize_counts && is_finalizing(agent_, partner_)) {
+    departure_ = {CollectiveCall::kFinalize};
+  }
+  return departure_.has_value();
+}
 
 void Channel::post(const EagerMessage& eager_message, size_t payload_bytes) {
   put(remote_address(&ring_.eager_message),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "collective/arena.h"
+#include "collective/closing_notice.h"
 #include "collective/collective_call.h"
 #include "collective/control_exchange.h"
 #include "collective/thresholds.h"
@@ -30,9 +31,11 @@ class Channel {
   };
 
   Channel(Agent& agent, Context& context, Rank partner, ReceiveRing& ring)
-      : agent_(agent), context_(context), partner_(partner), ring_(ring) {}
+      : agent_(agent), context_(context), partner_(partner), ring_(ring), notices_(partner) {}
 
   const Rank& partner() const { return partner_; }
+  // The incarnation whose addresses this end has.
+  const std::optional<Identity>& remote_owner() const { return remote_owner_; }
 
   // Resets the channel, and sends the partner its addresses. The partner will increment `eager_count` with each eager
   // message.
@@ -46,8 +49,13 @@ class Channel {
   // Each read must have the same length as the partner's matching write.
   void write(ByteView data, AbortCheck abort_check);
   void read(ByteSpan data, AbortCheck abort_check);
-  // Returns when the partner has acknowledged every slot, after which it has no write in flight to this ring.
-  void flush(AbortCheck abort_check) { await(ring_.emptied, written_, abort_check); }
+
+  // The call by which the partner has left the group for good, if that is known. All its writes have then landed.
+  const std::optional<CollectiveCall>& departure() const { return departure_; }
+  // Looks for that, and returns whether it has just been found.
+  bool find_departure(bool finalize_counts);
+  // The two calls for addresses make the first two steps of their opening.
+  ClosingNotices& notices() { return notices_; }
 
  private:
   struct Addresses {
@@ -65,6 +73,9 @@ class Channel {
   const Rank partner_;
   ReceiveRing& ring_;
   Addresses remote_;
+  std::optional<Identity> remote_owner_;
+  ClosingNotices notices_;
+  std::optional<CollectiveCall> departure_;
   uint64_t written_ = 0;  // slots
   uint64_t read_ = 0;
 };

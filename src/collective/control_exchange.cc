@@ -8,22 +8,28 @@
 namespace halyard {
 
 ControlExchange::ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations,
-                                 uint64_t subject, AbortCheck abort_check, Activity activity)
+                                 uint64_t subject, AbortCheck abort_check, Activity activity,
+                                 std::optional<LongWaitCheck> long_wait_check)
     : agent_(agent),
       incarnations_(incarnations),
       abort_check_(abort_check),
+      long_wait_check_(long_wait_check),
       activity_(activity),
       tag_(mix(subject, incarnations.digest())),
       parent_(members.parent()),
       children_(members.children()) {
   abort_check_();
-  connect(members.partners());
+  connect(members.partners(), members.size() == agent.size() ? Need::kWorldTree : Need::kOwn);
 }
 
 ControlExchange::~ControlExchange() {
   // Messages can be left unread only if a receive was interrupted. Otherwise every member stopped at the same point,
   // and a message with this tag already belongs to the next attempt.
   if (receiving_) agent_.messages().discard([&](Identity, uint64_t tag) { return tag == tag_; });
+}
+
+uint64_t ControlExchange::propose_nonce() const {
+  return mix(tag_, agent_.self().rank, now().time_since_epoch().count());
 }
 
 void ControlExchange::sync() { sum({}); }
@@ -47,6 +53,7 @@ void ControlExchange::fold(std::span<uint64_t> values, Time deadline, uint64_t (
     const Rank parent = *parent_;
     send(parent, body);
     wait_with_grace(
+        agent_.view(),
         [&](AbortCheck abort_check, Time end) { receive(parent, body, abort_check, std::min(end, deadline)); },
         abort_check_);
   }
@@ -68,7 +75,9 @@ void ControlExchange::receive(Rank rank, ByteSpan body, AbortCheck abort_check, 
     return true;
   };
   receiving_ = true;
-  if (!arrived()) agent_.waits().wait_for(arrived, abort_check, {activity_, {&rank, 1}, {.topic = tag_}}, deadline);
+  const WaitReason reason{activity_, {&rank, 1}, {.topic = tag_}};
+  const auto wait = [&](Time until) { agent_.waits().wait_for(arrived, abort_check, reason, until); };
+  if (!arrived()) long_wait_check_ ? wait_with_checks(wait, *long_wait_check_, deadline) : wait(deadline);
   receiving_ = false;
 }
 

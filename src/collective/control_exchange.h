@@ -6,6 +6,7 @@
 #pragma once
 
 #include "collective/incarnations.h"
+#include "collective/long_wait.h"
 
 namespace halyard {
 
@@ -14,11 +15,24 @@ class ControlExchange {
   // Connects to the parent and children in the tree. `abort_check` must throw when one of `incarnations` fails. The
   // arguments must outlive the exchange.
   ControlExchange(Agent& agent, const Members& members, const Incarnations& incarnations, uint64_t subject,
-                  AbortCheck abort_check, Activity activity = Activity::kSetUp);
+                  AbortCheck abort_check, Activity activity = Activity::kSetUp,
+                  std::optional<LongWaitCheck> long_wait_check = {});
   ControlExchange(const ControlExchange&) = delete;
   ~ControlExchange();
 
-  void connect(std::span<const Rank> ranks) { agent_.routes().connect(ranks, abort_check_); }
+  Identity identity(Rank rank) const { return incarnations_.identity(rank); }
+  uint64_t tag() const { return tag_; }
+  // The maximum of these over the members is a number that no other exchange is likely to come to.
+  uint64_t propose_nonce() const;
+
+  // The final barrier joins ranks that do not depend on each other. A recovery follows a cut, after which some routes
+  // of a large network stay silent for many seconds. So neither evicts a peer that it cannot reach at once.
+  void connect(std::span<const Rank> ranks, Need need = Need::kOwn) {
+    Routes& routes = agent_.routes();
+    const bool patient =
+        activity_ == Activity::kFinalize || (activity_ == Activity::kRecovery && routes.is_large_network());
+    routes.connect(ranks, abort_check_, patient ? ContactGrace::kPatient : ContactGrace::kPrompt, need);
+  }
 
   template <typename T>
   void send_value(Rank rank, const T& value) {
@@ -46,6 +60,7 @@ class ControlExchange {
   Agent& agent_;
   const Incarnations& incarnations_;
   const AbortCheck abort_check_;
+  const std::optional<LongWaitCheck> long_wait_check_;
   const Activity activity_;
   const uint64_t tag_;
   const std::optional<Rank> parent_;

@@ -1,6 +1,8 @@
 #include "collective/creation_barrier.h"
 
 #include "base/digest.h"
+#include "collective/deadlock.h"
+#include "collective/peer_states.h"
 
 namespace halyard {
 
@@ -13,12 +15,30 @@ void CreationBarrier::check() const {
     give_up(broadcast->author);
 }
 
-void CreationBarrier::enter(ControlExchange& control, std::span<uint64_t> values) const {
+// Members that disagree about a group are promised a timeout, though the first to get it may finalize. A program may
+// call again after each timeout, so a later attempt must end in another way.
+void CreationBarrier::check_long_wait(const GroupState& world, const Members& members, Time began) {
+  if (is_passed_ || now() - began < thresholds::kAbandonedWait || is_being_debugged(agent_)) return;
+  ask_who_finalizes(agent_, world);
+  for (const Rank rank : members.ranks()) {
+    if (!is_finalizing(agent_, rank)) continue;
+    has_lost_member_ = true;
+    throw Error(attempt_ == 0 ? HALYARD_TIMED_OUT : HALYARD_MISMATCH,
+                fmt::format("the new group's members can never meet, because rank {} has called halyard_finalize: it "
+                            "gave a different list, order, tag or parent, or never made the call",
+                            rank),
+                Identity{rank, agent_.view().peer_status(rank).incarnation});
+  }
+}
+
+void CreationBarrier::enter(ControlExchange& control, std::span<uint64_t> values) {
   try {
     control.maximum(values, deadline_);
+    is_passed_ = true;
   } catch (const Error& error) {
     if (error.status() != HALYARD_TIMED_OUT) throw;
     if (latest_attempt() == attempt_) agent_.fencing().broadcast_epoch(topic_, attempt_ + 1);
+    if (has_lost_member_) throw;
     give_up(control.awaited());
   }
 }

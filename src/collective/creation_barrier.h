@@ -7,6 +7,7 @@
 #pragma once
 
 #include "collective/control_exchange.h"
+#include "collective/group_state.h"
 
 namespace halyard {
 
@@ -18,8 +19,10 @@ class CreationBarrier {
   uint64_t attempt() const { return attempt_; }
   // Part of the control exchange's abort check. It throws HALYARD_TIMED_OUT once another member has timed out.
   void check() const;
+  // The control exchange's check of a long wait. It throws if one of the members has called halyard_finalize.
+  void check_long_wait(const GroupState& world, const Members& members, Time began);
   // Runs ControlExchange::maximum, and throws HALYARD_TIMED_OUT at the deadline.
-  void enter(ControlExchange& control, std::span<uint64_t> values) const;
+  void enter(ControlExchange& control, std::span<uint64_t> values);
 
  private:
   uint64_t latest_attempt() const;
@@ -29,6 +32,8 @@ class CreationBarrier {
   const uint64_t topic_;
   const uint64_t attempt_;
   const Time deadline_;
+  bool is_passed_ = false;
+  bool has_lost_member_ = false;
 };
 
 }  // namespace halyard

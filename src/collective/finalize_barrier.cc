@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "collective/grace_period.h"
+#include "collective/peer_states.h"
 #include "collective/recover.h"
 
 namespace halyard {
@@ -28,7 +29,8 @@ class FinalizeBarrier {
   void sync_members(const Members& members, const Incarnations& incarnations);
   void wait_for_intact_groups();
   void check_membership_changes();
-  void refuse_recoveries() const;
+  void throw_if_all_arrived() const;
+  void answer_those_waiting() const;
 
   const Groups& groups_;
   Agent& agent_;
@@ -37,9 +39,9 @@ class FinalizeBarrier {
 };
 
 void FinalizeBarrier::run(bool replacements_expected) {
-  agent_.completion().drain([](Rank) { return true; }, kNoAbortCheck);
-  agent_.enter_finalize();
   try {
+    agent_.completion().drain([](Rank) { return true; }, [&] { throw_if_all_arrived(); });
+    agent_.enter_finalize();
     if (!sync_in_world()) sync_despite_failures(replacements_expected);
   } catch (const AllArrived&) {
   }
@@ -50,10 +52,10 @@ void FinalizeBarrier::run(bool replacements_expected) {
 // HALYARD_MISMATCH. Returns false if the world is broken.
 bool FinalizeBarrier::sync_in_world() {
   const auto round = [&] {
-    world_.collectively([&](AbortCheck abort_check) {
+    world_.collectively(CollectiveCall::kFinalize, [&](AbortCheck abort_check) {
       world_.channels().agree({CollectiveCall::kFinalize}, [&] {
         abort_check();
-        refuse_recoveries();
+        answer_those_waiting();
       });
     });
   };
@@ -69,6 +71,7 @@ bool FinalizeBarrier::sync_in_world() {
 }
 
 void FinalizeBarrier::sync_despite_failures(bool replacements_expected) {
+  announce_that_someone_finalizes(agent_);
   const Members& everyone = world_.members();
   const auto abort_check = [&] {
     check_membership_changes();
@@ -118,26 +121,44 @@ void FinalizeBarrier::sync_members(const Members& members, const Incarnations& i
 }
 
 // A rank is lost for good, so this process will exit without leaving, which breaks each of its groups. It first waits
-// for the members of the groups that have lost nobody to finish their work. All ranks take the groups in the same
-// order, so they cannot deadlock.
+// for the members of the groups that have lost nobody to finish their work. Members need not have the same groups,
+// since a replacement lacks those that its predecessor destroyed, so each only says that it has arrived.
 void FinalizeBarrier::wait_for_intact_groups() {
   std::map<uint64_t, const Members*> lists;
   for (const GroupState* state : states_) lists.emplace(state->members().digest(), &state->members());
   for (const auto& list : lists) {
     const Members& members = *list.second;
-    if (const std::optional<Incarnations> incarnations = Incarnations::living(agent_, members))
-      completes_without_failure([&] { sync_members(members, *incarnations); });
+    const std::optional<Incarnations> incarnations = Incarnations::living(agent_, members);
+    if (!incarnations || members.size() == 1) continue;
+    ask_who_finalizes(agent_, world_.state());
+    std::span<const Rank> rest = members.ranks();
+    Rank awaited = kNoRank;
+    const auto all_arrived = [&] {
+      while (!rest.empty() && is_finalizing(agent_, awaited = rest.front())) rest = rest.subspan(1);
+      return rest.empty();
+    };
+    const auto abort_check = [&] {
+      check_membership_changes();
+      incarnations->check(agent_, members);
+    };
+    completes_without_failure([&] {
+      agent_.waits().wait_for(all_arrived, abort_check, {Activity::kFinalize, {&awaited, 1}});
+    });
   }
 }
 
 void FinalizeBarrier::check_membership_changes() {
-  const auto left = [](const Verdict& verdict) { return verdict.cause == HALYARD_CAUSE_LEFT; };
-  if (std::ranges::any_of(agent_.view().verdicts(), left)) throw AllArrived();
-  refuse_recoveries();
+  throw_if_all_arrived();
+  answer_those_waiting();
 }
 
-void FinalizeBarrier::refuse_recoveries() const {
+void FinalizeBarrier::throw_if_all_arrived() const {
+  if (first_to_leave(agent_) || agent_.bootstrap().job_finalized()) throw AllArrived();
+}
+
+void FinalizeBarrier::answer_those_waiting() const {
   for (const GroupState* state : states_) refuse_recovery(agent_, *state);
+  answer_who_finalizes(agent_, states_);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 // barrier fail at the members that are slower to leave it.
 #pragma once
 
+#include "agent/membership_view.h"
 #include "base/error.h"
 #include "collective/thresholds.h"
 
@@ -26,16 +27,17 @@ bool completes_without_failure(const Body& body) {
 }
 
 // Calls `wait(abort_check, deadline)`. If a peer's failure or a MismatchElsewhere aborts that, it waits for a grace
-// period more before it reports the error.
+// period more before it reports the error. A process that is out of the job gets none.
 template <typename Wait, typename AbortCheck>
-void wait_with_grace(const Wait& wait, const AbortCheck& abort_check) {
+void wait_with_grace(const MembershipView& view, const Wait& wait, const AbortCheck& abort_check) {
   try {
     wait(abort_check, kNever);
   } catch (const Error& failure) {
     const bool is_mismatch = dynamic_cast<const MismatchElsewhere*>(&failure);
     if (failure.status() != HALYARD_PEER_FAILED && !is_mismatch) throw;
     try {
-      wait([] {}, now() + (is_mismatch ? thresholds::kMismatchGracePeriod : thresholds::kGracePeriod));
+      wait([&] { view.check_not_evicted(); },
+           now() + (is_mismatch ? thresholds::kMismatchGracePeriod : thresholds::kGracePeriod));
     } catch (const Error&) {
       throw failure;
     }

@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <set>
 #include <string>
 
 #include "collective/attachment.h"
@@ -14,10 +15,12 @@
 
 namespace halyard {
 
+class Groups;
+
 class Group {
  public:
   // This needs no communication. The group is unusable until its channels are open and its state has been restored.
-  Group(Agent& agent, Arena& arena, const Members& members);
+  Group(Groups& groups, Arena& arena, const Members& members, bool is_world);
   ~Group();
   // The state is attached later, because the members agree on the group's id only while they open the channels.
   void attach_state(GroupState& state) {
@@ -25,6 +28,7 @@ class Group {
     channels_.name(state.id());
   }
 
+  Groups& groups() const { return groups_; }
   Agent& agent() const { return agent_; }
   Arena& arena() const { return arena_; }
   Context& context() const { return channels_.context(); }
@@ -53,15 +57,25 @@ class Group {
   void wait_until_idle() const;
 
   // Runs one collective call. If it fails at this member alone, the group is broken so that the others stop waiting.
-  void collectively(FunctionRef<void(AbortCheck)> body);
+  void collectively(CollectiveCall::Kind kind, FunctionRef<void(AbortCheck)> body);
   // A collective call that carries no data.
   void agree(const CollectiveCall& call);
+  // Runs the checks of a collective call's arguments. If they throw, the call has been left out.
+  void check_arguments(CollectiveCall::Kind kind, FunctionRef<void()> checks);
+  // A collective call has returned at this member without entering a round (see left_out_calls.h).
+  void note_left_out(CollectiveCall::Kind kind);
 
   // The attachments, oldest first, and the memory of those that were destroyed while writes to it were in flight.
   struct Attachments {
+    struct Retired {
+      Arena::Block block;
+      std::vector<ClosingNotices> neighbours;  // to send and to await, if the group is destroyed before it recovers
+    };
+
     std::mutex mutex;  // a recovery holds it throughout
     std::list<std::unique_ptr<Attachment>> living;
-    std::vector<Arena::Block> retired;
+    std::vector<Retired> retired;
+    std::atomic<bool> destroys_differed = false;  // one has ended in a mismatch since the last recovery
     std::atomic<uint64_t> made{0};  // how many have been made, which gives each a number that all members share
   };
   Attachments& attachments() { return attachments_; }
@@ -71,6 +85,7 @@ class Group {
     std::mutex mutex;                           // held throughout a recovery
     std::optional<Verdict> unreplaced_failure;  // the failure whose replacement the latest call waited for
     Time since;                                 // when the first wait for that replacement began
+    std::set<uint64_t> attempts;                // the message tags of those since the last that succeeded
   };
   RecoveryState& recovery_state() { return recovering_; }
 
@@ -82,6 +97,10 @@ class Group {
   void close();
 
  private:
+  void check_long_call(const CollectiveCall& call, Time began);
+  void require_not_left_out(CollectiveCall::Kind kind) const;
+
+  Groups& groups_;
   Agent& agent_;
   Arena& arena_;
   const Members& members_;

@@ -34,13 +34,16 @@ void GroupState::close_round(uint64_t round) {
   round_ = round;
 }
 
-void GroupState::restore(const Incarnations& incarnations, uint64_t round) {
+void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint64_t opening) {
+  if (fault()) ++repairs_;  // first, so that a child never looks usable in between
   const std::lock_guard lock(mutex_);
   HALYARD_ASSERT(incarnations.identity(agent_.self().rank) == agent_.self());
   incarnations_ = incarnations;
+  opening_ = opening;
   round_ = round;
-  if (parent_) parent_round_ = parent_->round();
+  if (parent_) parent_repairs_ = parent_->repairs_;
   suspended_ = false;
+  set_ups_differ_ = false;
   has_mismatch_ = false;
   verified_at_ = kNotVerified;  // so that the next check examines the group again
 }
@@ -56,7 +59,7 @@ std::optional<Verdict> GroupState::find_fault() const {
       broadcast && broadcast->round > round_)
     return Verdict{broadcast->author, HALYARD_CAUSE_RECOVERING};
   if (const std::optional<Verdict> fault = parent_ ? parent_->fault() : std::nullopt) return fault;
-  if (suspended_ || (parent_ && parent_->round() != parent_round_)) return own_recovery;
+  if (suspended_ || (parent_ && parent_->repairs_ != parent_repairs_)) return own_recovery;
   verified_at_ = generation;
   return std::nullopt;
 }

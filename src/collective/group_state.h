@@ -43,6 +43,9 @@ class GroupState {
   // The latest round of recovery that this process has finished or abandoned.
   uint64_t round() const;
 
+  // A nonce that the members agreed on when they last opened the group. Ids and rounds can recur, and this does not.
+  uint64_t opening() const { return opening_; }
+
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
   // Breaks the group unless it is broken already. Without this, the other members would wait for this one for ever.
@@ -52,9 +55,12 @@ class GroupState {
   // Marks the group as broken in this process, until `restore`.
   void suspend();
   void close_round(uint64_t round);
-  void restore(const Incarnations& incarnations, uint64_t round);
+  void restore(const Incarnations& incarnations, uint64_t round, uint64_t opening);
 
   // Whether a recovery has found that the members' set-ups differ, and none has succeeded since.
+  bool set_ups_differ() const { return set_ups_differ_; }
+  void note_set_ups_differ() { set_ups_differ_ = true; }
+  // Whether a recovery or a checkpoint loop has met that or another error, and no recovery has succeeded since.
   bool has_mismatch() const { return has_mismatch_; }
   void note_mismatch() { has_mismatch_ = true; }
 
@@ -78,13 +84,17 @@ class GroupState {
   // the count, so at least one of the two sees the other.
   mutable std::atomic<uint64_t> verified_at_{kNotVerified};
   std::atomic<uint64_t> suspensions_{0};
+  // How often the group has gone from broken to usable, by a recovery or because a new group has taken its id.
+  std::atomic<uint64_t> repairs_{0};
+  std::atomic<uint64_t> opening_{0};
+  std::atomic<bool> set_ups_differ_{false};
   std::atomic<bool> has_mismatch_{false};
   std::atomic<uint32_t> finished_loop_{0};
 
   mutable std::mutex mutex_;
   std::optional<Incarnations> incarnations_;
   uint64_t round_ = 0;
-  uint64_t parent_round_ = 0;  // the parent's round when this group was last opened
+  uint64_t parent_repairs_ = 0;  // the parent's `repairs_` when this group was last opened
   bool suspended_ = false;
 };
 

@@ -5,6 +5,8 @@
 
 #include "base/digest.h"
 #include "collective/creation_barrier.h"
+#include "collective/gossip.h"
+#include "collective/grace_period.h"
 #include "collective/set_up.h"
 #include "memory/regions.h"
 
@@ -19,19 +21,33 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
 }
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent) {
-  const Members& members = intern(Members(agent_, std::move(ranks)));
+  const Members& members =
+      intern(refused_creations_.check_arguments(tag, [&] { return Members(agent_, std::move(ranks)); }));
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
-  return make(members, mix(members.digest(), tag, parent ? parent->id() : 0), incarnations_for(members), parent);
+  const uint64_t name = mix(members.digest(), tag, parent ? parent->id() : 0);
+  refused_creations_.begin(tag, name);
+  Group& group = make(members, name, incarnations_for(members), parent);
+  refused_creations_.end(name);
+  return group;
+}
+
+void Groups::note_first_subgroup() {
+  agent_.bootstrap().report_subgroup();
+  agent_.routes().forget_own_needs(world_->members().partners());
+  release_world_tree(kNoAbortCheck);
+}
+
+void Groups::note_tree_connected(const Group& group) {
+  if (has_subgroup_ && &group == world_) completes_without_failure([&] { release_world_tree(world_->abort_check()); });
 }
 
 // The world's tree joins ranks of different groups, and a cut between two of them must not cost either group a member.
 // A message that is still unacknowledged would tie the two together just as well, so those are waited for first.
-void Groups::note_first_subgroup() {
-  agent_.bootstrap().report_subgroup();
+void Groups::release_world_tree(AbortCheck abort_check) {
   const std::vector<Rank> partners = world_->members().partners();
-  agent_.completion().drain([&](Rank rank) { return std::ranges::count(partners, rank) != 0; }, kNoAbortCheck);
-  for (const Rank partner : partners) agent_.routes().release(partner);
+  agent_.completion().drain([&](Rank rank) { return std::ranges::count(partners, rank) != 0; }, abort_check);
+  agent_.routes().release(partners);
 }
 
 void Groups::destroy(Group* group) {
@@ -44,11 +60,27 @@ void Groups::destroy(Group* group) {
   group->close();
 }
 
+void Groups::connect(std::span<const Rank> ranks) {
+  const auto has_joined = [](const GroupState* state) { return state->incarnations().has_value(); };
+  const bool may_go_alone = may_set_up_alone(*world_) || std::ranges::none_of(states(), has_joined);
+  if (!may_go_alone) agent_.view().check([&](Rank rank) { return std::ranges::count(ranks, rank) != 0; });
+  std::vector<Rank> living(ranks.begin(), ranks.end());
+  while (!try_collectively(agent_, may_go_alone, [&] { agent_.routes().connect(living); }))
+    std::erase_if(living, [&](Rank rank) { return !agent_.view().peer_status(rank).alive; });
+}
+
 std::vector<std::shared_ptr<Group>> Groups::living_groups() const {
   std::vector<std::shared_ptr<Group>> groups;
   const std::lock_guard lock(mutex_);
   for (const auto& [key, living] : living_) groups.push_back(living.group);
   return groups;
+}
+
+void Groups::note_left_out(CollectiveCall::Kind kind, const Members* members) {
+  refused_creations_.note_call_on_no_group();
+  for (const auto& group : living_groups())
+    if (!members || (members->size() == group->members().size() && members->covers(group->members())))
+      group->note_left_out(kind);
 }
 
 void Groups::wait_until_idle() const {
@@ -66,6 +98,9 @@ bool Groups::has_overdue_replacement() const {
 }
 
 void Groups::announce_finalize() const {
+  // A machine that this rank has left may be staying in case it should restore from the files there.
+  if (const Identity self = agent_.self(); self.incarnation > 0)
+    agent_.bootstrap().report_taken_over({.rank = self.rank, .incarnation = self.incarnation});
   for (const auto& group : living_groups()) {
     const std::lock_guard lock(group->attachments().mutex);
     for (const auto& attachment : group->attachments().living) attachment->on_finalize();
@@ -81,26 +116,29 @@ std::vector<GroupState*> Groups::states() {
 
 Group& Groups::make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
                     const GroupState* parent) {
-  uint64_t ordinal = next_ordinal(name);
+  const uint64_t own_ordinal = next_ordinal(name, &Living::own_ordinal);
+  uint64_t ordinal = incarnations ? next_ordinal(name, &Living::ordinal) : predecessors_ordinal(name, own_ordinal);
   std::shared_ptr<Group> group;
-  const bool opened =
-      incarnations && try_collectively(agent_, [&] { group = open(members, name, ordinal, *incarnations, parent); });
-  if (!opened) group = std::make_shared<Group>(agent_, arena_, members);
+  const bool may_go_alone = world_ ? may_set_up_alone(*world_) : agent_.settings().set_up_despite_failure;
+  const bool opened = incarnations && try_collectively(agent_, may_go_alone, [&] {
+                        group = open(members, name, own_ordinal, ordinal, *incarnations, parent);
+                      });
+  if (!opened) group = std::make_shared<Group>(*this, arena_, members, !world_);
   GroupState& state = state_of(members, name, ordinal, parent);
   if (incarnations && !opened) {
     // A failure interrupted the creation. Recording the incarnations keeps that failure as the group's fault, and shows
     // which members can still make groups together.
-    state.restore(*incarnations, state.round());
+    state.restore(*incarnations, state.round(), state.opening());
     state.suspend();
   }
   state.set_finished_loop(0);  // an earlier group may have had this id
   group->attach_state(state);
   const std::lock_guard lock(mutex_);
-  living_.emplace(group.get(), Living{group, name, ordinal});
+  living_.emplace(group.get(), Living{group, name, ordinal, own_ordinal});
   return *group;
 }
 
-std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t& ordinal,
+std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t own_ordinal, uint64_t& ordinal,
                                     const Incarnations& incarnations, const GroupState* parent) {
   // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
   CreationBarrier creation_barrier(agent_, name, world_ ? now() + agent_.settings().startup_timeout : kNever);
@@ -109,18 +147,31 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     if (parent) parent->check();
     creation_barrier.check();
   };
-  // The parent's round is in the subject because a broken parent can interrupt an exchange with no change of
+  const auto long_wait_check = [&](Time began) {
+    if (world_) creation_barrier.check_long_wait(world_->state(), members, began);
+  };
+  // The parent's opening is in the subject because a broken parent can interrupt an exchange with no change of
   // incarnations, and the next attempt must not receive its leftover messages.
   ControlExchange control(agent_, members, incarnations,
-                          mix(name, parent ? parent->round() : 0, creation_barrier.attempt()), abort_check);
+                          mix(name, parent ? parent->opening() : 0, creation_barrier.attempt()), abort_check,
+                          Activity::kSetUp, LongWaitCheck(long_wait_check));
   std::shared_ptr<Group> group;
-  const std::exception_ptr fault = capture_error([&] { group = std::make_shared<Group>(agent_, arena_, members); });
+  const std::exception_ptr fault =
+      capture_error([&] { group = std::make_shared<Group>(*this, arena_, members, !world_); });
   try {
     // Members destroy groups at different times, so their lowest free ordinals may differ. They take the highest.
-    std::array<uint64_t, 2> proposal{ordinal, fault ? agent_.self().rank + 1U : 0};
+    const MissedCalls missed = refused_creations_.missed(name);
+    std::array<uint64_t, 5> proposal{ordinal, fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
+                                     uint64_t{missed.least} << 32 | agent_.self().rank, ~uint64_t{missed.most}};
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[1]) - 1, "halyard_group_create");
+    if (proposal[3] >> 32 > ~proposal[4])
+      fail(HALYARD_MISMATCH,
+           "rank {} has gone on after its halyard_group_create was refused, so it is a group away from the others; use "
+           "another tag, or call halyard_recover",
+           static_cast<uint32_t>(proposal[3]));
     ordinal = proposal[0];
+    publish_ordinal(control, members, name, own_ordinal, ordinal);
     group->channels().open(control);
 
     // An earlier group may have had this id. Starting from its last round keeps its recovery requests from breaking
@@ -128,12 +179,26 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
     const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(mix(name, ordinal));
     uint64_t round = broadcast ? broadcast->round : 0;
     control.maximum({&round, 1});
-    state_of(members, name, ordinal, parent).restore(incarnations, round);
+    state_of(members, name, ordinal, parent).restore(incarnations, round, proposal[2]);
     return group;
   } catch (...) {
     if (group) group->close();
     throw;
   }
+}
+
+// A replacement makes the group alone, and must learn that other members had raised its predecessor's ordinal. The
+// member's partners publish that too, since it may fail before its own gossip has left.
+void Groups::publish_ordinal(ControlExchange& control, const Members& members, uint64_t name, uint64_t own_ordinal,
+                             uint64_t agreed) {
+  const auto publish = [&](Rank rank, uint64_t ordinal) {
+    const GossipTopic topic(agent_, Gossip::kOrdinal, name, rank, ordinal);
+    if (topic.value().value_or(ordinal) != agreed) topic.assign(agreed);
+  };
+  publish(agent_.self().rank, own_ordinal);
+  const std::vector<Rank> partners = members.partners();
+  for (const Rank partner : partners) control.send_value(partner, own_ordinal);
+  for (const Rank partner : partners) publish(partner, control.receive_value<uint64_t>(partner));
 }
 
 const Members& Groups::intern(Members&& members) {
@@ -164,12 +229,21 @@ std::optional<Incarnations> Groups::incarnations_for(const Members& members) {
   return newest;
 }
 
-uint64_t Groups::next_ordinal(uint64_t name) const {
+uint64_t Groups::next_ordinal(uint64_t name, uint64_t Living::*kind) const {
   const std::lock_guard lock(mutex_);
   uint64_t next = 0;
   for (const auto& [key, living] : living_)
-    if (living.name == name) next = std::max(next, living.ordinal + 1);
+    if (living.name == name) next = std::max(next, living.*kind + 1);
   return next;
+}
+
+uint64_t Groups::predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const {
+  uint64_t ordinal =
+      GossipTopic(agent_, Gossip::kOrdinal, name, agent_.self().rank, own_ordinal).value().value_or(own_ordinal);
+  const std::lock_guard lock(mutex_);
+  const auto has_it = [&](const auto& entry) { return entry.second.name == name && entry.second.ordinal == ordinal; };
+  while (std::ranges::any_of(living_, has_it)) ++ordinal;
+  return ordinal;
 }
 
 GroupState& Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent) {

@@ -6,6 +6,8 @@
 #include <memory>
 
 #include "collective/group.h"
+#include "collective/refused_creations.h"
+#include "collective/standstill.h"
 
 namespace halyard {
 
@@ -16,11 +18,24 @@ class Groups {
 
   Agent& agent() const { return agent_; }
   Group& world() const { return *world_; }
+  Standstill& standstill() { return standstill_; }
+  RefusedCreations& refused_creations() { return refused_creations_; }
 
   // Collective over `ranks`, except in a replacement that has not yet recovered a group which holds them all.
   Group& create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent = nullptr);
   // This needs no other member.
   void destroy(Group* group);
+
+  // halyard_connect, which is a set-up call: where those go ahead alone, it leaves out the ranks that are missing.
+  void connect(std::span<const Rank> ranks);
+
+  // A recovery or a new halo object has connected the group's tree again. A process that is in a smaller group must
+  // not depend on the world's.
+  void note_tree_connected(const Group& group);
+
+  // A collective call had a handle that names nothing, so it may have been meant for any group, or for any
+  // of these members.
+  void note_left_out(CollectiveCall::Kind kind, const Members* members = nullptr);
 
   // Calls Group::wait_until_idle on every group.
   void wait_until_idle() const;
@@ -31,30 +46,43 @@ class Groups {
   // Tells every group's attachments that this process is entering halyard_finalize.
   void announce_finalize() const;
 
+  // Whether this process is where the job is. A replacement may be repeating what its predecessor had done, until it
+  // has outlived another failure or finished a checkpoint loop.
+  bool has_caught_up() const { return has_caught_up_ || agent_.self().incarnation == 0; }
+  void note_caught_up() { has_caught_up_ = true; }
+
+  std::vector<std::shared_ptr<Group>> living_groups() const;
   // The state of every group that this process has made, destroyed ones included.
   std::vector<GroupState*> states();
 
  private:
   struct Living {
     std::shared_ptr<Group> group;
-    uint64_t name;     // a hash of its list, tag and parent
-    uint64_t ordinal;  // among the groups of that name
+    uint64_t name;         // a hash of its list, tag and parent
+    uint64_t ordinal;      // among the groups of that name
+    uint64_t own_ordinal;  // what that would have been, had this process made all of them alone
   };
 
   // If `incarnations` is empty, the group is made with no communication, and starts broken.
   Group& make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
               const GroupState* parent = nullptr);
-  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t& ordinal,
+  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t own_ordinal, uint64_t& ordinal,
                               const Incarnations& incarnations, const GroupState* parent);
+  void publish_ordinal(ControlExchange& control, const Members& members, uint64_t name, uint64_t own_ordinal,
+                       uint64_t agreed);
   void note_first_subgroup();
-  std::vector<std::shared_ptr<Group>> living_groups() const;
+  void release_world_tree(AbortCheck abort_check);
   const Members& intern(Members&& members);
   std::optional<Incarnations> incarnations_for(const Members& members);
-  uint64_t next_ordinal(uint64_t name) const;
+  uint64_t next_ordinal(uint64_t name, uint64_t Living::*kind) const;
+  uint64_t predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const;
   GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
 
   Agent& agent_;
+  Standstill standstill_{agent_};
+  RefusedCreations refused_creations_;
   std::atomic<bool> has_subgroup_ = false;
+  std::atomic<bool> has_caught_up_ = false;
   Arena arena_;
   mutable std::mutex mutex_;                  // never held while waiting
   std::map<uint64_t, Members> member_lists_;  // by digest

@@ -14,6 +14,7 @@ class Members {
   Members(const Agent& agent, std::vector<Rank> ranks);
 
   Member size() const { return static_cast<Member>(ranks_.size()); }
+  std::span<const Rank> ranks() const { return ranks_; }
   Member self() const { return self_; }
   Rank rank_of(Member member) const { return ranks_[member]; }
   bool contains(Rank rank) const { return included_[rank]; }

@@ -32,6 +32,15 @@ void broadcast_from_top(TreeChannels& channels, ByteSpan data, AbortCheck abort_
   });
 }
 
+// The part in that of a broadcast's root, whose data comes back to it and must not be overwritten.
+void forward_own(TreeChannels& channels, ByteSpan data, AbortCheck abort_check) {
+  Bytes returned(channels.parent() ? Channel::kSlotBytes : 0);
+  in_pieces(data, Channel::kSlotBytes, [&](ByteView piece, size_t) {
+    if (Channel* parent = channels.parent()) parent->read(std::span(returned).first(piece.size()), abort_check);
+    for (Channel& child : channels.children()) child.write(piece, abort_check);
+  });
+}
+
 // Streams the `data` of `root` up to the tree's top.
 void send_to_top(Group& group, ByteSpan data, Member root, AbortCheck abort_check) {
   const Tree& tree = group.members().tree();
@@ -127,25 +136,28 @@ void barrier(Group& group) {
     group.check();  // the group's error is preferred, as other collective calls report that
     throw;
   }
-  group.agree({CollectiveCall::kSync});
+  group.agree({CollectiveCall::kBarrier});
 }
 
 void broadcast(Group& group, ByteSpan data, Member root) {
   const CollectiveCall call{CollectiveCall::kBroadcast, {data.size(), static_cast<uint64_t>(root)}};
-  group.collectively([&](AbortCheck abort_check) {
+  group.collectively(call.kind, [&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
     if (data.size() <= kMostEagerBytes)
       return in_pieces(data, EagerMessage::kMaxPayload,
                        [&](ByteSpan piece, size_t) { broadcast_eagerly(group, call, piece, root, abort_check); });
     channels.agree(call, abort_check);
     send_to_top(group, data, root, abort_check);
-    broadcast_from_top(channels, data, abort_check);
+    if (root == group.members().self())
+      forward_own(channels, data, abort_check);
+    else
+      broadcast_from_top(channels, data, abort_check);
   });
 }
 
 void allgather(Group& group, ByteView mine, ByteSpan all) {
   const CollectiveCall call{CollectiveCall::kAllgather, {mine.size()}};
-  group.collectively([&](AbortCheck abort_check) {
+  group.collectively(call.kind, [&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
     if (all.size() <= EagerMessage::kMaxPayload) return allgather_eagerly(group, call, mine, all, abort_check);
     channels.agree(call, abort_check);
@@ -158,7 +170,7 @@ void allreduce(Group& group, const CollectiveCall& call, const Reduction& reduct
   const auto fold = [&](ByteSpan into, ByteView from) {
     reduction.combine(into.data(), from.data(), into.size() / reduction.element_bytes, reduction.argument);
   };
-  group.collectively([&](AbortCheck abort_check) {
+  group.collectively(call.kind, [&](AbortCheck abort_check) {
     TreeChannels& channels = group.channels();
     const size_t piece_bytes = EagerMessage::kMaxPayload / reduction.element_bytes * reduction.element_bytes;
     if (mine.size() <= kMostEagerBytes && piece_bytes != 0)

@@ -9,7 +9,9 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "collective/deadlock.h"
 #include "collective/grace_period.h"
+#include "collective/peer_states.h"
 
 namespace halyard {
 namespace {
@@ -27,23 +29,30 @@ uint64_t topic_of_refusals(const GroupState& state, bool after_mismatch) {
               HALYARD_MISMATCH);
 }
 
+// Membership stops when the job is over, so the process that is named may be of another group.
+void require_job_not_over(const Agent& agent) {
+  if (const std::optional<Verdict> left = first_to_leave(agent)) fail_finalized(left->process);
+}
+
 // Throws if a member is missing whose replacement can never come. The status is that of a wait that has timed out,
 // which a program does not retry at once.
 void require_replaceable(Agent& agent, const Members& members) {
-  const std::optional<Verdict> missing = Incarnations::unreplaced_failure(agent, members);
+  // In a job that replaces no ranks, a process that a spare has started all the same is not taken in.
+  const std::optional<Verdict> missing =
+      replaces_ranks(agent) ? Incarnations::unreplaced_failure(agent, members) : Incarnations().failure(agent, members);
   if (!missing) return;
-  if (missing->cause == HALYARD_CAUSE_LEFT) fail_finalized(missing->process);
   if (replaces_ranks(agent)) return;
   throw Error(*missing,
-              fmt::format("rank {} {}, and this job does not replace ranks; start it with halyard run --restarts K",
+              fmt::format("rank {} {}, and this job does not replace ranks; start it with halyard run --restarts K, "
+                          "which covers a program's first job, and later ones with a HALYARD_JOB_NAME of their own",
                           missing->process.rank, describe(missing->cause)),
               HALYARD_TIMED_OUT);
 }
 
 class Recovery {
  public:
-  Recovery(Groups& groups, Group& group, uint64_t layout)
-      : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), layout_(layout) {}
+  Recovery(Groups& groups, Group& group, Heap& heap)
+      : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), heap_(heap) {}
 
   void run();
 
@@ -53,16 +62,24 @@ class Recovery {
   void await_replacements();
   void attempt();
   void check_attempt() const;
-  void compare_set_ups(ControlExchange& control);
+  void check_long_attempt(Time began);
+  void discard_earlier_attempts(ControlExchange& control);
+  // Returns a nonce that the members share.
+  uint64_t compare_set_ups(ControlExchange& control);
+  void note_set_ups_differ();
 
   Groups& groups_;
   Group& group_;
   Agent& agent_;
   GroupState& state_;
-  const uint64_t layout_;
+  Heap& heap_;
+  const RecoveryFlag flag_{agent_, state_};
+  std::vector<Identity> seen_finalizing_;
   Incarnations incarnations_;
   uint64_t round_ = 0;
+  uint64_t opening_ = 0;
   bool reset_ = false;
+  bool is_stopped_alone_ = false;
 };
 
 void Recovery::run() {
@@ -72,7 +89,7 @@ void Recovery::run() {
   const std::lock_guard lock(group_.attachments().mutex);
   await_replacements();
   agent_.completion().drain([&](Rank rank) { return group_.members().contains(rank); },
-                            [&] { incarnations_.check(agent_, group_.members()); });
+                            [&] { require_job_not_over(agent_), incarnations_.check(agent_, group_.members()); });
 
   while (!reset_) {
     try {
@@ -84,7 +101,7 @@ void Recovery::run() {
       // An attempt that was interrupted at this member alone cannot be resumed, so the next must use other message
       // tags. A failure changes them through the incarnations, and otherwise the round must change. A mismatch stops
       // every member at the same point, and keeps the round, since a new one could make a slow member miss the error.
-      if (error.status() != HALYARD_MISMATCH && !incarnations_.failure(agent_, group_.members()))
+      if ((error.status() != HALYARD_MISMATCH || is_stopped_alone_) && !incarnations_.failure(agent_, group_.members()))
         state_.close_round(round_);
       if (error.status() == HALYARD_MISMATCH && error.verdict().cause != HALYARD_CAUSE_LEFT) state_.note_mismatch();
       // Only connecting has a deadline here.
@@ -102,8 +119,11 @@ void Recovery::run() {
   for (const Identity replacement : incarnations_.replacements())
     if (replacement != agent_.self()) agent_.fencing().acknowledge_failure(replacement);
   group_.attachments().retired.clear();
+  group_.attachments().destroys_differed = false;
+  groups_.refused_creations().note_recovery(&group_ == &groups_.world() && incarnations_.replacements().empty());
   HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
-  state_.restore(incarnations_, round_);
+  if (!group_.is_unjoined()) groups_.note_caught_up();
+  state_.restore(incarnations_, round_, opening_);
   agent_.bootstrap().report_recovered();
 }
 
@@ -111,9 +131,12 @@ void Recovery::await_replacements() {
   const Members& members = group_.members();
   const size_t known = agent_.view().verdicts().size();
   agent_.view().check_not_evicted();
+  require_job_not_over(agent_);
   require_replaceable(agent_, members);
   const auto no_new_failure = [&] {
     agent_.view().check_not_evicted();
+    require_job_not_over(agent_);
+    flag_.answer();
     state_.check_parent();
     const std::vector<Verdict> verdicts = agent_.view().verdicts();
     for (const Verdict& verdict : std::span(verdicts).subspan(known))
@@ -139,9 +162,11 @@ void Recovery::await_replacements() {
 void Recovery::attempt() {
   round_ = state_.request_recovery();
   const auto abort_check = [this] { check_attempt(); };
+  const auto long_wait_check = [this](Time began) { check_long_attempt(began); };
   ControlExchange control(agent_, group_.members(), incarnations_, mix(state_.id(), round_), abort_check,
-                          Activity::kRecovery);
-  compare_set_ups(control);
+                          Activity::kRecovery, LongWaitCheck(long_wait_check));
+  discard_earlier_attempts(control);
+  opening_ = compare_set_ups(control);
   // Every member has now fenced the failed processes and drained its writes, so no earlier write can still land.
   HALYARD_ASSERT(round_ > state_.round());
   HALYARD_ASSERT(state_.fault().has_value());  // which keeps this process's other threads out of the channels
@@ -149,10 +174,13 @@ void Recovery::attempt() {
   for (const auto& attachment : group_.attachments().living) attachment->open(control);
   reset_ = true;
   control.sync();
+  group_.recovery_state().attempts.clear();
 }
 
 void Recovery::check_attempt() const {
+  require_job_not_over(agent_);
   incarnations_.check(agent_, group_.members());
+  flag_.answer();
   state_.check_parent();
   for (const bool after_mismatch : {true, false}) {
     const std::optional<EpochBroadcast> refusal = agent_.view().latest_epoch(topic_of_refusals(state_, after_mismatch));
@@ -168,36 +196,85 @@ void Recovery::check_attempt() const {
     throw Superseded();
 }
 
-void Recovery::compare_set_ups(ControlExchange& control) {
+// What is found here stops this member alone, so the round is closed.
+void Recovery::check_long_attempt(Time began) {
+  try {
+    // A replacement that has this group refuses first, which says more. It is given one more period to do so.
+    if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
+    for (const Identity replacement : incarnations_.replacements())
+      if (is_finalizing(agent_, replacement.rank)) seen_finalizing_.push_back(replacement);
+    if (const std::optional<Rank> rank = group_.channels().find_destroyer(incarnations_))
+      fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has destroyed it", *rank);
+    require_no_deadlock(groups_, {sequence_of_recoveries(state_, incarnations_), round_}, began);
+  } catch (const Error& error) {
+    if (error.status() == HALYARD_MISMATCH) is_stopped_alone_ = true;
+    throw;
+  }
+}
+
+// An attempt that was interrupted, or that only a child made, leaves messages that nobody takes. Those of one sender
+// arrive in order, so a child's have all come by the time that its list has.
+void Recovery::discard_earlier_attempts(ControlExchange& control) {
+  std::set<uint64_t>& attempts = group_.recovery_state().attempts;
+  attempts.insert(control.tag());
+  if (const std::optional<Rank> parent = group_.members().parent()) {
+    control.send_value(*parent, attempts.size());
+    for (const uint64_t tag : attempts) control.send_value(*parent, tag);
+  }
+  std::set<uint64_t> stale = attempts;
+  for (const Rank child : group_.members().children())
+    for (auto count = control.receive_value<size_t>(child); count > 0; --count)
+      stale.insert(control.receive_value<uint64_t>(child));
+  stale.erase(control.tag());
+  agent_.messages().discard([&](Identity from, uint64_t tag) {
+    return stale.contains(tag) || from.incarnation < incarnations_.identity(from.rank).incarnation;
+  });
+}
+
+uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   // The maximum of the complements is the complement of the minimum, so one all-reduce gives both.
   const uint64_t halos = group_.attachments().living.size();
-  std::array<uint64_t, 5> values{layout_, ~layout_, halos, ~halos, group_.is_unjoined()};
+  const uint64_t layout = heap_.layout();
+  std::array<uint64_t, 7> values{
+      layout, ~layout, halos, ~halos, group_.is_unjoined(), ~heap_.twins_freed(), control.propose_nonce()};
   control.maximum(values);
-  const auto [most_layout, least_layout, most_halos, least_halos, any_new] = values;
+  const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce] = values;
 
   // Layouts are compared only when no other thread can be allocating, and be further on at some members than at others.
   // That is so if the world is broken, as it is while it recovers or while a replacement is joining.
-  const bool heap_is_still = any_new || &group_ == &groups_.world();
-  if (heap_is_still && most_layout != ~least_layout)
+  const bool is_world = &group_ == &groups_.world();
+  if ((any_new || is_world) && most_layout != ~least_layout) {
+    note_set_ups_differ();
     fail(HALYARD_MISMATCH,
          "the members' symmetric memory differs: a replacement must first repeat every halyard_alloc, halyard_free and "
-         "halyard_register, and a survivor can catch up only if halyard_init was given set_up_despite_failure");
-  if (most_halos != ~least_halos)
+         "halyard_register; a member that is behind can make the missing calls now, and all can recover again");
+  }
+  if (most_halos != ~least_halos) {
+    note_set_ups_differ();
     fail(HALYARD_MISMATCH, "the members have from {} to {} halo objects in the group, and this one has {}",
          ~least_halos, most_halos, halos);
+  }
+  if (is_world) heap_.set_twins_freed(~least_twins_freed);
+  return nonce;
+}
+
+void Recovery::note_set_ups_differ() {
+  state_.note_set_ups_differ();
+  if (GroupState& world = groups_.world().state(); world.fault()) world.note_set_ups_differ();
 }
 
 }  // namespace
 
 bool replaces_ranks(Agent& agent) { return agent.bootstrap().replaces_ranks() || agent.self().incarnation > 0; }
 
-void recover(Groups& groups, Group& group, uint64_t layout) {
+void recover(Groups& groups, Group& group, Heap& heap) {
   const std::unique_lock only(group.recovery_state().mutex, std::try_to_lock);
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
   Bootstrap& bootstrap = group.agent().bootstrap();
   bootstrap.report_milestone(Milestone::kRecovering, 0);
-  Recovery(groups, group, layout).run();
+  Recovery(groups, group, heap).run();
   bootstrap.report_milestone(Milestone::kRecovered, 0);
+  groups.note_tree_connected(group);
 }
 
 void refuse_recovery(Agent& agent, const GroupState& state) {
@@ -216,7 +293,11 @@ void refuse_recovery(Agent& agent, const GroupState& state) {
 
 std::optional<uint32_t> loop_finished_by_refuser(Agent& agent, const GroupState& state) {
   const std::optional<EpochBroadcast> refusal = agent.view().latest_epoch(topic_of_refusals(state, false));
-  return refusal ? std::optional(static_cast<uint32_t>(refusal->round)) : std::nullopt;
+  if (refusal) return static_cast<uint32_t>(refusal->round);
+  // A replacement may have finalized without making the group.
+  const auto has_given_up = [&](Rank rank) { return is_finalizing(agent, rank); };
+  return !first_to_leave(agent) && std::ranges::any_of(state.members().ranks(), has_given_up) ? std::optional(0U)
+                                                                                              : std::nullopt;
 }
 
 }  // namespace halyard

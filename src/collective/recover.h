@@ -2,14 +2,14 @@
 #pragma once
 
 #include "collective/groups.h"
+#include "collective/heap.h"
 
 namespace halyard {
 
 // Whether a rank of this job that fails may be replaced.
 bool replaces_ranks(Agent& agent);
 
-// `layout` is this process's Heap::layout, which the members compare.
-void recover(Groups& groups, Group& group, uint64_t layout);
+void recover(Groups& groups, Group& group, Heap& heap);
 
 // A process in halyard_finalize calls this whenever the membership view changes. If the group is broken, it broadcasts
 // that this process will never recover it, so that the other members stop waiting.

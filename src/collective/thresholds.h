@@ -33,4 +33,16 @@ constexpr Duration kMismatchGracePeriod = 1s;
 // the wait is about one scheduling delay.
 constexpr Duration kIdleCheckPeriod = 200us;
 
+// When a wait first looks whether it can still end, and how often after that. Looking may cost gossip, which ordinary
+// waits must not cause. It is also how long the members of a broken group can signal each other on their way to
+// halyard_recover.
+constexpr Duration kLongWait = 1s;
+constexpr Duration kLongWaitCheckPeriod = 250ms;
+// When a wait gives up on ranks that have all finalized, and when one looks for a deadlock, unless the start-up timeout
+// is shorter. Both are mistakes of the program's, which `halyard why` can show until then.
+constexpr Duration kAbandonedWait = 2500ms;
+constexpr Duration kDeadlockedWait = 10s;
+// A wait is part of a standstill only when it has had time to end in those other ways.
+constexpr Duration kShortestStandstill = 2 * kAbandonedWait;
+
 }  // namespace halyard::thresholds

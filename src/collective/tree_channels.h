@@ -4,12 +4,17 @@
 #pragma once
 
 #include "collective/channel.h"
+#include "collective/left_out_calls.h"
 
 namespace halyard {
 
 class TreeChannels {
  public:
-  TreeChannels(Agent& agent, Arena& arena, const Members& members);
+  // Runs while a call waits long, and throws if it is hopeless.
+  using LongCallCheck = std::function<void(const CollectiveCall& call, Time began)>;
+
+  // In the world's tree, halyard_finalize is a call like any other. In another it shows that a member has departed.
+  TreeChannels(Agent& agent, Arena& arena, const Members& members, bool is_world, LongCallCheck long_call_check);
 
   // The context of the group's own puts.
   Context& context() const { return context_; }
@@ -19,8 +24,14 @@ class TreeChannels {
 
   // Resets the channels, and exchanges addresses with the parent and children. No write to them may be in flight.
   void open(ControlExchange& control);
+  // How many rounds this member has entered since.
+  uint64_t rounds() const { return rounds_; }
+  LeftOutCalls& left_out() { return left_out_; }
+  // Whether this member had left out a call of the present round's kind, just before that round.
+  bool has_left_out_alike() const { return has_left_out_alike_; }
 
-  // Returns once every member has entered. If their calls differ, it throws at every member.
+  // Returns once every member has entered. If their calls differ, or one has departed, it throws at every member.
+  // If one may be a call behind, so does every later round but halyard_finalize's, until the next `open`.
   void agree(const CollectiveCall& call, AbortCheck abort_check);
   // The same, with data on both of the round's messages. `own` goes at the start of this member's payload, and `merge`
   // adds each child's payload to it. Returns the top's payload, which is valid until the next call.
@@ -36,10 +47,10 @@ class TreeChannels {
   // In the order of Tree::children.
   std::span<Channel> children() { return children_; }
 
-  void flush(AbortCheck abort_check);
-  // Only destruction may follow. Unless they were `flushed`, a write may still be in flight, so the memory is not
-  // reused.
-  void close(bool flushed, AbortCheck abort_check);
+  // The parent or a child, if one of these incarnations has destroyed the group.
+  std::optional<Rank> find_destroyer(const Incarnations& incarnations);
+  // Only destruction may follow. Returns whether the context's writes have all landed.
+  bool close(AbortCheck abort_check);
 
  private:
   // The arena block starts with these counters, which are followed by a receive ring for each channel.
@@ -48,6 +59,11 @@ class TreeChannels {
     SignalCounter from_parent;
   };
 
+  void await_children(const CollectiveCall& call, AbortCheck abort_check);
+  // Returns false if the parent has departed without an answer.
+  bool await_parent(const CollectiveCall& call, AbortCheck abort_check);
+  std::vector<Channel*> all_channels();
+
   MessageCounters& counters() { return *reinterpret_cast<MessageCounters*>(block_.get()); }
   // The values of the progress counter in the current round.
   ProgressCounter posted_up() const { return {topic_, 2 * rounds_ - 1}; }
@@ -55,6 +71,8 @@ class TreeChannels {
 
   Agent& agent_;
   Arena& arena_;
+  const bool is_world_;
+  const LongCallCheck long_call_check_;
   Arena::Block block_;
   Arena::Block outgoing_;  // this member's EagerMessage; only the pages that it fills take memory
   Context& context_;
@@ -62,8 +80,12 @@ class TreeChannels {
   std::vector<Channel> children_;
   const std::vector<Rank> child_ranks_;
   uint64_t topic_ = 0;
-  uint64_t rounds_ = 0;
-  bool addresses_sent_ = false;  // until then no peer can write to the block
+  std::atomic<uint64_t> rounds_ = 0;
+  LeftOutCalls left_out_;
+  bool has_left_out_alike_ = false;
+  std::optional<Rank> out_of_step_;
+  bool is_open_ = false;
+  uint64_t due_from_children_ = 0;  // messages, up to this round
 };
 
 }  // namespace halyard

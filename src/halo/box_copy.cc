@@ -1,5 +1,10 @@
 #include "halo/box_copy.h"
 
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
 #include <cstring>
 
 #include "halo/thresholds.h"
@@ -99,5 +104,24 @@ BoxCopy::BoxCopy(const BoxLayout& to, const BoxLayout& from, Cells lengths, int6
       kernel_(kernel_for(loops_.run_bytes)),
       to_offset_(to.offset),
       from_offset_(from.offset) {}
+
+// The kernel makes the copies, unless it is forbidden to.
+void BoxCopy::peek(std::byte* to, const std::byte* from) const {
+  std::array<iovec, 256> targets{};
+  std::array<iovec, targets.size()> sources{};
+  size_t runs = 0;
+  const auto copy_runs = [&] {
+    if (syscall(SYS_process_vm_readv, gettid(), targets.data(), runs, sources.data(), runs, 0) < 0 && errno != EFAULT)
+      for (size_t run = 0; run < runs; ++run)
+        std::memcpy(targets[run].iov_base, sources[run].iov_base, sources[run].iov_len);
+    runs = 0;
+  };
+  for_each_run(loops_, to + to_offset_, from + from_offset_, [&](std::byte* target, const std::byte* source) {
+    targets[runs] = {target, static_cast<size_t>(loops_.run_bytes)};
+    sources[runs] = {const_cast<std::byte*>(source), static_cast<size_t>(loops_.run_bytes)};
+    if (++runs == targets.size()) copy_runs();
+  });
+  copy_runs();
+}
 
 }  // namespace halyard

@@ -26,6 +26,9 @@ class BoxCopy {
 
   // The two boxes must not overlap.
   void operator()(std::byte* to, const std::byte* from) const { kernel_(loops_, to + to_offset_, from + from_offset_); }
+  // The same, for a source that another thread may be changing, or that may have been unmapped. It is slow, and leaves
+  // out what cannot be read.
+  void peek(std::byte* to, const std::byte* from) const;
 
   // Three nested loops, the innermost first, around a copy of `run_bytes` adjacent bytes.
   struct Loops {

@@ -29,7 +29,7 @@ size_t EdgeBuffers::memory_needed(const HaloEdge& edge) {
 }
 
 EdgeBuffers::EdgeBuffers(const HaloEdge& edge, std::byte* memory)
-    : edge_(edge), header_bytes_(header_bytes(edge)), departure_word_(reinterpret_cast<uint64_t*>(memory)) {
+    : edge_(edge), header_bytes_(header_bytes(edge)), notes_(reinterpret_cast<EdgeNotes*>(memory)) {
   std::byte* next = memory + kCacheLine;
   for (std::byte*& box : out_.box) box = std::exchange(next, next + box_bytes(edge, &Section::send_bytes));
   for (std::byte*& box : in_.box) box = std::exchange(next, next + box_bytes(edge, &Section::receive_bytes));

@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "collective/missed_calls.h"
 #include "halo/edges.h"
 #include "halo/strip_header.h"
 
@@ -17,6 +18,18 @@ using Alternating = std::array<T, 2>;
 
 // Section numbers, in rising order.
 using Selection = std::span<const uint32_t>;
+
+// What a neighbour writes beside its strips.
+struct EdgeNotes {
+  struct Missed {
+    uint64_t exchange = 0;  // the one that they came before, counted from 1
+    MissedCalls starts;
+  };
+
+  uint64_t departure = 0;  // one more than its count of started steps, when it will start no more
+  Alternating<Missed> missed;
+};
+static_assert(sizeof(EdgeNotes) <= kCacheLine);
 
 class EdgeBuffers {
  public:
@@ -43,8 +56,7 @@ class EdgeBuffers {
     return strip.subspan(in_.offsets[section], edge_.sections[section].receive_bytes);
   }
 
-  // The neighbour writes one more than its count of started steps here, when it will start no more.
-  uint64_t* departure_word() const { return departure_word_; }
+  EdgeNotes& notes() const { return *notes_; }
 
  private:
   struct Direction {
@@ -55,7 +67,7 @@ class EdgeBuffers {
 
   const HaloEdge& edge_;
   const size_t header_bytes_;
-  uint64_t* const departure_word_;
+  EdgeNotes* const notes_;
   Direction out_;
   Direction in_;
 };

@@ -31,6 +31,7 @@ class Field {
   BoxLayout layout_of(const CellBox& box) const;
 
   std::byte* data() const { return data_; }
+  size_t array_bytes() const { return array_bytes_; }
   // `bytes` is 0 if the size is not known.
   void bind(void* data, size_t bytes);
   // All the elements of the array that is bound now, with ghost cells and padding. A dense array is one span.

@@ -5,6 +5,7 @@
 
 #include "base/digest.h"
 #include "base/sanitizer.h"
+#include "halo/exchange_watch.h"
 #include "halo/grid_description.h"
 
 namespace halyard {
@@ -41,14 +42,20 @@ size_t Grid::add_field(const halyard_field& description) {
 }
 
 void Grid::commit() {
-  require_uncommitted();
   const Member self = group_.members().self();
-  plan_ = plan_exchange(decomposition_, self, fields_);
-  chosen_.reserve(fields_.size());
+  group_.check_arguments(CollectiveCall::kHaloCreate, [&] {
+    require_uncommitted();
+    plan_ = plan_exchange(decomposition_, self, fields_);
+    chosen_.reserve(fields_.size());
+  });
   const auto compare = [self, description = GridDescription(decomposition_, fields_)](ControlExchange& control) {
     description.require_agreement(control, self);
   };
-  halo_ = &Halo::create(group_, edges_of(plan_, fields_), compare);
+  const auto peek = [this](size_t edge, size_t field, ByteSpan into) {
+    for (const BoxCopy& copy : plan_.neighbours[edge].sections[field].pack)
+      copy.peek(into.data(), fields_[field].data());
+  };
+  halo_ = &Halo::create(group_, edges_of(plan_, fields_), {compare, peek});
 }
 
 void Grid::close() {
@@ -85,27 +92,40 @@ halyard_regions Grid::regions(FieldList fields) const {
 
 void Grid::bind(int field, void* data, size_t bytes) {
   require_no_exchange("halyard_grid_bind");
+  const auto lock = halo_ ? std::unique_lock(halo_->sources_mutex()) : std::unique_lock<std::mutex>();
   fields_[checked_field(field)].bind(data, bytes);
 }
 
-void Grid::start(FieldList fields) {
+void Grid::start(FunctionRef<FieldList()> checked_fields) {
   if (!halo_) fail(HALYARD_INVALID_ARGUMENT, "call halyard_grid_commit before the first exchange");
-  require_no_exchange("halyard_grid_start");
-  choose(fields, chosen_);
-  completed_by_test_ = false;
+  try {
+    const FieldList fields = checked_fields();
+    require_no_exchange("halyard_grid_start");
+    choose(fields, chosen_);
+    completed_by_test_ = false;
+    for (const uint32_t field : chosen_)
+      ExchangeWatch::report(field, fields_[field].data(), fields_[field].array_bytes());
+  } catch (const Error&) {
+    halo_->note_refused_start();
+    throw;
+  }
+  const Group::UseGuard use(group_);
   halo_->select(chosen_);
   halo_->start([this](size_t edge) { pack(edge); });
   for (const uint32_t field : chosen_)
     for (const BoxCopy& copy : plan_.wraps[field]) copy(fields_[field].data(), fields_[field].data());
 }
 
+// A recovery by another thread must not reset the inboxes, nor let new strips into them, while they are unpacked.
 void Grid::wait() {
+  const Group::UseGuard use(group_);
   require_exchange("halyard_grid_wait");
   halo_->wait();
   if (!completed_by_test_) unpack();
 }
 
 bool Grid::test() {
+  const Group::UseGuard use(group_);
   require_exchange("halyard_grid_test");
   if (!halo_->test()) return false;
   if (!std::exchange(completed_by_test_, true)) unpack();

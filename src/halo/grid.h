@@ -29,7 +29,8 @@ class Grid {
   halyard_regions regions(FieldList fields) const;
 
   void bind(int field, void* data, size_t bytes);
-  void start(FieldList fields);
+  // `checked_fields` throws if the caller's list is not valid.
+  void start(FunctionRef<FieldList()> checked_fields);
   void wait();
   bool test();
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/digest.h"
+#include "collective/deadlock.h"
 #include "memory/words.h"
 
 namespace halyard {
@@ -33,33 +34,49 @@ ByteView Halo::inbox(size_t edge, size_t section) const {
 
 std::byte* Halo::program_outbox(size_t edge) {
   const ByteSpan strip = outbox(edge, 0);
-  return edges_[edge].kept_outbox.on_request(strip, false);
+  PrivatePages& copy = edges_[edge].program_outbox;
+  if (!copy) {
+    const std::lock_guard lock(sources_mutex());
+    copy = PrivatePages(strip.size());
+  }
+  return copy ? copy.data() : strip.data();
 }
 
 const std::byte* Halo::program_inbox(size_t edge) {
   const ByteView strip = inbox(edge, 0);
-  return edges_[edge].kept_inbox.on_request({const_cast<std::byte*>(strip.data()), strip.size()}, true);
+  PrivatePages& copy = edges_[edge].program_inbox;
+  if (!copy) {
+    copy = PrivatePages(strip.size());
+    std::ranges::copy(strip, copy.data());
+  }
+  return copy ? copy.data() : strip.data();
 }
 
 void Halo::start() {
-  if (!is_started())
-    for (const size_t edge : send_order_)
-      if (edges_[edge].kept_outbox.is_stale())
-        refuse(fmt::format(
-            "halyard_halo_outbox was not called for edge {} at this step; its buffers alternate, so call it at every "
-            "step, or keep the first pointer",
-            edge));
-  start([&](size_t edge) { edges_[edge].kept_outbox.copy_to(outbox(edge, 0).data()); });
+  start([&](size_t edge) { std::ranges::copy(edges_[edge].program_outbox.span(), outbox(edge, 0).data()); });
+}
+
+void Halo::on_finalize() {
+  announce_departure();
+  if (!group_.agent().settings().keep_memory) return;
+  for (Edge& edge : edges_) {
+    edge.program_outbox.keep_mapped_forever();
+    edge.program_inbox.keep_mapped_forever();
+  }
 }
 
 void Halo::start(Pack pack) {
   const Group::UseGuard use(group_);
-  if (is_started()) refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
+  if (is_started()) {
+    note_refused_start();
+    refuse("halyard_halo_start was called twice with no halyard_halo_wait between");
+  }
   Recorder& recorder = group_.agent().recorder();
   const Time began = now();
   recorder.note_halo_start(began, step_);
   phase_ = Phase::kPacking;
   try {
+    announce_missed_starts();
     send_strips(pack);
   } catch (...) {
     phase_ = Phase::kStarted;
@@ -132,10 +149,6 @@ bool Halo::complete(bool block) {
     group_.state().break_after_own_error();
     throw;
   }
-  for (Edge& edge : edges_) {
-    edge.kept_outbox.on_next_step();
-    edge.kept_inbox.on_next_step();
-  }
   ++step_;
   if (compression_) compression_->on_call(began, true);
   return true;
@@ -151,9 +164,8 @@ bool Halo::await_strips(bool block) {
   const IdleWork idle_work = compression_ && compression_->is_compressing() ? IdleWork(predict) : std::nullopt;
   for (uint64_t departures = 0;;) {
     const halyard_condition condition = arrivals()[step_ % 2].at_least(departures * kDepartureSignal + strips);
-    const std::optional<Waits::Met> met =
-        block ? waits.wait_any({&condition, 1}, group_.abort_check(), reason, kNever, idle_work)
-              : waits.test_any({&condition, 1}, group_.abort_check(), reason);
+    const std::optional<Waits::Met> met = block ? await_counter(condition, reason, idle_work)
+                                                : waits.test_any({&condition, 1}, group_.abort_check(), reason);
     if (!met) return false;
     if (met->value % kDepartureSignal >= strips) return true;
     check_departures();
@@ -161,10 +173,23 @@ bool Halo::await_strips(bool block) {
   }
 }
 
+Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitReason& reason, IdleWork idle_work) {
+  const auto abort_check = group_.abort_check();
+  const auto wait = [&](Time until) {
+    return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, idle_work);
+  };
+  try {
+    return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, {sequence_, step_ + 1}, began); });
+  } catch (const Error& error) {
+    throw_if_broken_by_deadlock(group_, error);
+    throw;
+  }
+}
+
 void Halo::check_departures() const {
   for (const size_t index : send_order_) {
     const Edge& edge = edges_[index];
-    const uint64_t notice = peek_word(edge.buffers.departure_word(), HALYARD_WORD_U64);
+    const uint64_t notice = peek_word(&edge.buffers.notes().departure, HALYARD_WORD_U64);
     if (notice == 0 || notice - 1 > step_) continue;
     group_.check();  // if a failure made the neighbour leave, report that instead
     fail(
@@ -188,6 +213,7 @@ void Halo::require_no_member_ahead() const {
 void Halo::accept_strip(size_t index) {
   Edge& edge = edges_[index];
   const size_t set = step_ % 2;
+  require_same_step(edge);
   edge.received = edge.buffers.incoming(set);
   if (edge.buffers.has_header()) {
     if (header_of(edge.received).selection != selection_digest_)
@@ -201,7 +227,7 @@ void Halo::accept_strip(size_t index) {
     };
     if (compression_) edge.received = compression_->decode(index, edge.buffers, set, selection_, fetch);
   }
-  if (selection_.size() == 1) edge.kept_inbox.fill_from(edge.buffers.received_section(edge.received, selection_[0]));
+  if (edge.program_inbox) std::ranges::copy(edge.buffers.received_section(edge.received, 0), edge.program_inbox.data());
 }
 
 void Halo::quiet() {

@@ -7,31 +7,38 @@
 
 #include <functional>
 
+#include "base/private_pages.h"
 #include "collective/group.h"
 #include "halo/compression.h"
-#include "halo/kept_pointer.h"
+#include "halo/refused_starts.h"
 
 namespace halyard {
 
 class Halo final : public Attachment {
  public:
-  // Compares what an object that is built on the halo, such as a grid, was told at each member. It runs at every member
-  // before the edges are matched, at creation and at each recovery, and throws at all of them or at none.
-  using CompareDescriptions = std::function<void(ControlExchange&)>;
+  // The parts of an object that is built on the halo, such as a grid. A plain halo object has none.
+  struct Owner {
+    // Compares what it was told at each member. It runs at every member before the edges are matched, at creation and
+    // at each recovery, and throws at all of them or at none.
+    std::function<void(ControlExchange&)> compare;
+    // Packs a section as BoxCopy::peek does. It runs on any thread, under `sources_mutex`.
+    std::function<void(size_t edge, size_t section, ByteSpan into)> peek;
+  };
   // Fills the selected sections of one edge's outbox.
   using Pack = FunctionRef<void(size_t edge)>;
 
   // Collective. The group owns the object. At first all the sections are selected.
-  static Halo& create(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare = {});
+  static Halo& create(Group& group, std::vector<HaloEdge> edges, Owner owner = {});
   // Collective. The object is gone even if it throws.
   static void destroy(Halo& halo);
 
   // It needs no communication.
-  Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare);
+  Halo(Group& group, std::vector<HaloEdge> edges, Owner owner);
   // Starts afresh at step 0.
   void open(ControlExchange& control) override;
-  void on_finalize() override { announce_departure(); }
+  void on_finalize() override;
   void require_no_member_ahead() const override;
+  Steps steps() const override { return {sequence_, step_ + is_started(), neighbours_}; }
 
   // Chooses the sections that later exchanges carry, which ends the reading of the inboxes. A neighbour that has
   // selected others makes the wait fail.
@@ -48,10 +55,17 @@ class Halo final : public Attachment {
   ByteView inbox(size_t edge, size_t section) const;
   void quiet();
 
+  // A start has been refused: one of this object, or one whose handle named nothing (see refused_starts.h).
+  void note_refused_start();
+  static void note_unnamed_start(const Groups& groups);
+  std::mutex& sources_mutex() { return refused_.mutex(); }
+
   // Whether an exchange has been started and not completed.
   bool is_started() const { return phase_ == Phase::kStarted; }
 
-  // For the C API, whose edges have one section, and whose callers may keep the pointer.
+  // For the C API, whose edges have one section. Its callers may keep a pointer for good, and nothing shows whether
+  // they do. So they never see the alternating buffers: each edge has one outbox and one inbox, which are copied at
+  // each step.
   std::byte* program_outbox(size_t edge);
   const std::byte* program_inbox(size_t edge);
 
@@ -68,7 +82,7 @@ class Halo final : public Attachment {
   struct Destination {
     Alternating<Address> inbox;
     Alternating<Address> arrivals;
-    Address departure_word;
+    Address notes;
     // Of the edge back. A strip that cannot be expanded is read from there.
     Alternating<Address> outbox;
     Compression::Offer offer;
@@ -77,9 +91,9 @@ class Halo final : public Attachment {
     EdgeBuffers buffers;
     Rank rank;  // kNoRank if there is no neighbour
     Destination destination;
-    ByteSpan received;  // the latest strip, in its inbox or expanded
-    KeptPointer kept_outbox;
-    KeptPointer kept_inbox;
+    ByteSpan received;            // the latest strip, in its inbox or expanded
+    PrivatePages program_outbox;  // these two are made when the program first asks for them
+    PrivatePages program_inbox;
   };
 
   // halo_set_up.cc
@@ -91,10 +105,17 @@ class Halo final : public Attachment {
   // Keeps the memory out of use until the group has recovered.
   void retire();
 
+  // halo_refusals.cc
+  uint64_t digest_section(FunctionRef<ByteView(size_t edge)> part) const;
+  RefusedStarts::Digests digest_sources() const;
+  void announce_missed_starts();
+  void require_same_step(const Edge& edge) const;
+
   // halo.cc
   void send_strips(Pack pack);
   BorrowedPut finish_strip(size_t edge);
   bool await_strips(bool block);
+  Waits::Met await_counter(const halyard_condition& condition, const WaitReason& reason, IdleWork idle_work);
   void check_departures() const;
   bool complete(bool block);
   void accept_strip(size_t edge);
@@ -107,19 +128,24 @@ class Halo final : public Attachment {
 
   Group& group_;
   const std::vector<HaloEdge> descriptions_;
-  const CompareDescriptions compare_;
+  const Owner owner_;
   Arena::Block block_;
   std::vector<Edge> edges_;
   std::vector<size_t> send_order_;          // the edges that have a neighbour, those to other hosts first
   std::vector<Rank> neighbours_;            // each once, and not this rank
+  std::vector<ClosingNotices> notices_;     // for each of them
   std::vector<BorrowedPut> batch_;          // kept between steps only for its capacity
   std::optional<Compression> compression_;  // at every member, if any of them has an edge to compress
   std::vector<uint32_t> selection_;
   uint64_t selection_digest_ = 0;
-  const uint64_t topic_;  // under which the members show how many steps they have started
+  uint64_t sequence_ = 0;  // see Steps
+  uint64_t identity_ = 0;  // its first sequence, which a replacement learns from the others
+  const uint64_t topic_;   // under which the members show how many steps they have started
   const uint64_t number_ = group_.agent().recorder().number_halo_object();  // what `halyard why` calls it
   uint64_t step_ = 0;                                                       // the number of completed exchanges
   Phase phase_ = Phase::kIdle;
+  RefusedStarts refused_;
+  MissedCalls missed_;  // before the latest start
 };
 
 }  // namespace halyard

@@ -4,15 +4,16 @@
 
 #include "base/digest.h"
 #include "collective/grace_period.h"
+#include "collective/groups.h"
 #include "collective/operations.h"
 #include "collective/set_up.h"
 #include "halo/halo.h"
 
 namespace halyard {
 
-Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare) {
+Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Owner owner) {
   std::unique_ptr<Halo> halo;
-  const auto make = [&] { halo = std::make_unique<Halo>(group, edges, compare); };
+  const auto make = [&] { halo = std::make_unique<Halo>(group, edges, owner); };
   std::optional<Group::UseGuard> use;  // until the object is listed, so that no recovery overlooks it
   const auto make_together = [&] {
     use.emplace(group);
@@ -24,7 +25,7 @@ Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, CompareDescription
     halo->open_first();
   };
   try {
-    if (!group.is_unjoined()) try_collectively(group.agent(), make_together);
+    if (!group.is_unjoined()) try_collectively(group, make_together);
   } catch (...) {
     // A neighbour for whom the call ended well may be sending already.
     if (halo && group.state().fault()) halo->retire();
@@ -47,20 +48,25 @@ void Halo::destroy(Halo& halo) {
   lock.unlock();
 
   try {
-    if (group.is_unjoined()) return;
+    // A recovery that has failed here may have ended well at a neighbour, which is then sending.
+    if (group.is_unjoined()) return halo.sequence_ != 0 ? halo.retire() : void();
     halo.announce_departure();
     group.agent().completion().quiet(group.context(), group.abort_check());
     group.agree({CollectiveCall::kHaloDestroy, {ordinal}});
+  } catch (const Error& error) {
+    if (error.status() == HALYARD_MISMATCH) attachments.destroys_differed = true;
+    halo.retire();
+    throw;
   } catch (...) {
     halo.retire();
     throw;
   }
 }
 
-Halo::Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compare)
+Halo::Halo(Group& group, std::vector<HaloEdge> edges, Owner owner)
     : group_(group),
       descriptions_(std::move(edges)),
-      compare_(std::move(compare)),
+      owner_(std::move(owner)),
       topic_(mix(group.state().id(), group.attachments().made++)) {
   check_edges(descriptions_, group.members(), group.arena().capacity() / 2);
   size_t total = sizeof(Alternating<SignalCounter>);
@@ -75,6 +81,7 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compar
       neighbours_.push_back(rank);
     edges_.push_back({EdgeBuffers(edge, std::exchange(next, next + EdgeBuffers::memory_needed(edge))), rank});
   }
+  for (const Rank rank : neighbours_) notices_.emplace_back(rank);
   batch_.reserve(edges_.size());
   std::vector<uint32_t> all(descriptions_.empty() ? 0 : descriptions_[0].sections.size());
   std::iota(all.begin(), all.end(), 0);
@@ -84,18 +91,19 @@ Halo::Halo(Group& group, std::vector<HaloEdge> edges, CompareDescriptions compar
 void Halo::open(ControlExchange& control) {
   for (SignalCounter& counter : arrivals()) counter.reset();
   for (Edge& edge : edges_) {
-    std::atomic_ref(*edge.buffers.departure_word()).store(0, std::memory_order_relaxed);  // as the counters are
+    EdgeNotes& notes = edge.buffers.notes();
+    for (uint64_t* word : {&notes.departure, &notes.missed[0].exchange, &notes.missed[1].exchange})
+      std::atomic_ref(*word).store(0, std::memory_order_relaxed);  // as the counters are
     edge.received = {};
-    edge.kept_outbox.on_recovery();
-    edge.kept_inbox.on_recovery();
   }
+  refused_.clear();
   step_ = 0;
   phase_ = Phase::kIdle;
   Agent& agent = group_.agent();
   agent.recorder().note_progress({topic_, 0});
 
   agree_on_features(control);
-  if (compare_) compare_(control);
+  if (owner_.compare) owner_.compare(control);
   match_edges(descriptions_, group_.members(), control);
 
   // A replacement may be on another host than its predecessor.
@@ -112,9 +120,20 @@ void Halo::agree_on_features(ControlExchange& control) {
   std::ranges::transform(edges_, ranks.begin(), &Edge::rank);
   compression_.emplace(group_.agent(), descriptions_, ranks);
 
-  std::array<uint64_t, 3> anywhere{compare_ != nullptr, compare_ == nullptr, compression_->offers_any()};
+  std::array<uint64_t, 7> anywhere{owner_.compare != nullptr,
+                                   owner_.compare == nullptr,
+                                   compression_->offers_any(),
+                                   control.propose_nonce(),
+                                   identity_,
+                                   identity_ != 0 ? ~identity_ : 0,
+                                   group_.attachments().destroys_differed};
   control.maximum(anywhere);
-  const auto [any_grid, any_plain, any_compression] = anywhere;
+  const auto [any_grid, any_plain, any_compression, nonce, most_identity, least_identity, destroys_differed] = anywhere;
+  // A failure may leave some members with an object and others with its successor, and those may well be paired.
+  if (destroys_differed && most_identity != 0 && most_identity != ~least_identity)
+    fail(HALYARD_MISMATCH, "the members have destroyed different halo objects or grids; destroy the rest of those too");
+  identity_ = most_identity != 0 ? most_identity : nonce;
+  sequence_ = nonce;
   if (any_grid && any_plain)
     fail(HALYARD_MISMATCH, "some members made a grid where others made a halo object; make them in the same order");
   if (!any_compression) compression_.reset();
@@ -125,6 +144,7 @@ void Halo::exchange_destinations(ControlExchange& control) {
   const Rank self = group_.agent().self().rank;
   std::vector<size_t> receive_order = send_order_;
   std::ranges::sort(receive_order, {}, [&](size_t edge) { return descriptions_[edge].receive_tag; });
+  for (const ClosingNotices& notices : notices_) notices.offer(control);
   std::vector<Destination> own;
   for (const size_t edge : receive_order) {
     if (edges_[edge].rank == self)
@@ -132,12 +152,14 @@ void Halo::exchange_destinations(ControlExchange& control) {
     else
       control.send_value(edges_[edge].rank, own_destination(edge));
   }
+  for (ClosingNotices& notices : notices_) notices.accept(control);
   auto next_own = own.begin();
   for (const size_t index : send_order_) {
     Edge& edge = edges_[index];
     edge.destination = edge.rank == self ? *next_own++ : control.receive_value<Destination>(edge.rank);
     if (compression_) compression_->accept(index, descriptions_[index], edge.buffers, edge.destination.offer);
   }
+  for (ClosingNotices& notices : notices_) notices.confirm(control);
 }
 
 Halo::Destination Halo::own_destination(size_t edge) const {
@@ -145,7 +167,7 @@ Halo::Destination Halo::own_destination(size_t edge) const {
   const EdgeBuffers& buffers = edges_[edge].buffers;
   return {{arena.address_of(buffers.incoming(0).data()), arena.address_of(buffers.incoming(1).data())},
           {arena.address_of(&arrivals()[0]), arena.address_of(&arrivals()[1])},
-          arena.address_of(buffers.departure_word()),
+          arena.address_of(&buffers.notes()),
           {arena.address_of(buffers.outgoing(0).data()), arena.address_of(buffers.outgoing(1).data())},
           compression_ ? compression_->offer(edge) : Compression::Offer()};
 }
@@ -161,7 +183,8 @@ void Halo::announce_departure() {
       const Edge& edge = edges_[index];
       for (const Address counter : edge.destination.arrivals) {
         const Signal signal{counter, kDepartureSignal, HALYARD_SIGNAL_ADD};
-        group_.agent().transfers().put(group_.context(), edge.rank, edge.destination.departure_word, bytes_of(notice),
+        group_.agent().transfers().put(group_.context(), edge.rank,
+                                       edge.destination.notes + offsetof(EdgeNotes, departure), bytes_of(notice),
                                        &signal, Buffer::kCopied);
       }
     }
@@ -170,18 +193,19 @@ void Halo::announce_departure() {
 
 void Halo::open_first() {
   const GroupState& state = group_.state();
-  group_.collectively([&](AbortCheck abort_check) {
+  group_.collectively(CollectiveCall::kHaloCreate, [&](AbortCheck abort_check) {
     const Incarnations incarnations = state.incarnations().value_or(Incarnations());
-    const uint64_t subject = mix(state.id(), state.round(), CollectiveCall::kHaloCreate);
+    const uint64_t subject = mix(state.opening(), CollectiveCall::kHaloCreate);
     ControlExchange control(group_.agent(), group_.members(), incarnations, subject, abort_check);
     open(control);
     control.sync();
   });
+  group_.groups().note_tree_connected(group_);
 }
 
 void Halo::retire() {
   const std::lock_guard lock(group_.attachments().mutex);
-  group_.attachments().retired.push_back(std::move(block_));
+  group_.attachments().retired.push_back({std::move(block_), std::move(notices_)});
 }
 
 }  // namespace halyard

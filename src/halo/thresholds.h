@@ -6,12 +6,6 @@
 
 namespace halyard::thresholds {
 
-// The halo object
-
-// A program must ask for an outbox or an inbox at this many steps in a row before it is given the alternating buffers.
-// That covers a few exchanges of warm-up before it keeps a pointer, and costs the others this many copies.
-constexpr int kRequestsBeforeOwnBuffers = 8;
-
 // The grid object
 
 // Sums of cell counts over all the faces of a decomposition must fit in 64 bits.
@@ -60,5 +54,9 @@ constexpr uint32_t kLongestTrialGapEpochs = 512;
 // epochs after the last.
 constexpr float kChangeThatForcesATrial = 1.4F;
 constexpr uint32_t kShortestForcedGapEpochs = 8;
+
+// How many refused starts in a row are compared with the next. It bounds the memory of a program that is refused at
+// every step.
+constexpr size_t kMostRefusedStarts = 64;
 
 }  // namespace halyard::thresholds

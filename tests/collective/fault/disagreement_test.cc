@@ -30,25 +30,17 @@ TEST(NewGroup, WithDifferentListsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {1
 TEST(NewGroup, WithDifferentOrdersTimesOut) { disagree({{{0, 1, 2}, {0, 2, 1}, {0, 1, 2}}}, 0); }
 TEST(NewGroup, WithDifferentTagsTimesOut) { disagree({{{0, 1, 2}, {0, 1, 2}, {0, 1, 2}}}, my_rank() == 0); }
 
-// Groups and halo objects share one range of addresses, of which each takes the lowest that are free.
-const void* lowest_free_address() {
-  const halyard_edge edge{.member = my_rank(), .send_bytes = 8, .receive_bytes = 8};
-  halyard_halo halo = nullptr;
-  const void* strip = nullptr;
-  EXPECT_OK(halyard_halo_create(HALYARD_WORLD, &edge, 1, &halo));
-  EXPECT_OK(halyard_halo_start(halo));
-  EXPECT_OK(halyard_halo_wait(halo));
-  EXPECT_OK(halyard_halo_inbox(halo, 0, &strip));
-  EXPECT_OK(halyard_halo_destroy(halo));
-  return strip;
-}
-
-TEST(NewGroup, ThatTimesOutGivesItsAddressesBack) {
+// This job's start-up timeout is longer than the test may take.
+TEST(NewGroup, WithAMemberThatFinalizesEndsAndCannotBeRetriedForEver) {
   join();
-  const void* before = lowest_free_address();
   halyard_group group = nullptr;
-  EXPECT_STATUS(create({0, 1}, my_rank(), group), HALYARD_TIMED_OUT);
-  EXPECT_EQ(lowest_free_address(), before);
+  if (my_rank() != 2) {
+    halyard_status status = HALYARD_TIMED_OUT;
+    while (status == HALYARD_TIMED_OUT) status = create(ranks_from(0, job_size()), 0, group);
+    EXPECT_STATUS(status, HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), testing::HasSubstr("rank 2 has called halyard_finalize"));
+    EXPECT_OK(halyard_barrier(make_group({0, 1, 3})));
+  }
   EXPECT_OK(halyard_finalize());
 }
 

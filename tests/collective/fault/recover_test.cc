@@ -89,11 +89,14 @@ TEST(Unreplaced, NoReplacementComes) {
   join();
   // Finalizing waits for this group, so that no survivor's exit is a second failure while another still recovers.
   if (my_rank() != 3) make_group({0, 1, 2});
+  const auto before_the_crash = std::chrono::steady_clock::now();
   lose(3, HALYARD_WORLD);
   const auto began = std::chrono::steady_clock::now();
   EXPECT_STATUS(halyard_recover(HALYARD_WORLD), HALYARD_TIMED_OUT);
   EXPECT_THAT(last_message(), HasSubstr("rank 3"));
-  EXPECT_GE(std::chrono::steady_clock::now() - began, 5s);
+  // Two deadlines can end the wait. The launcher's counts from the crash, and the call's own from its start.
+  const bool was_given_up = last_message().find("before the launchers gave the rank up") != std::string::npos;
+  EXPECT_GE(std::chrono::steady_clock::now() - (was_given_up ? before_the_crash : began), 5s);
   expect_blame(halyard_finalize(), 3);
 }
 

@@ -143,12 +143,23 @@ TEST(Halo, KeepsPointersRightForAProgramThatAsksDuringAWarmUpAndNowAndThenAfterI
   EXPECT_OK(halyard_halo_destroy(exchange.halo()));
 }
 
-TEST(Halo, RefusesToStartWhenAProgramStopsAskingForItsOutbox) {
-  Exchange exchange(HALYARD_WORLD, ring(8, 8));
-  for (int step = 0; step < 8; ++step) ASSERT_OK(exchange.step(step));
-  EXPECT_STATUS(halyard_halo_start(exchange.halo()), HALYARD_INVALID_ARGUMENT);
-  EXPECT_THAT(last_message(), HasSubstr("at every step"));
-  EXPECT_OK(exchange.step(3));
+TEST(Halo, KeepsEveryPointerRightHoweverLongAProgramGoesOnAsking) {
+  const Exchange exchange(HALYARD_WORLD, ring(8, 0));
+  std::vector<void*> outboxes;
+  std::vector<const void*> inboxes;
+  for (int step = 1; step <= 60; ++step) {
+    const bool asks = step <= 40;
+    if (asks) {
+      ASSERT_OK(halyard_halo_outbox(exchange.halo(), 0, &outboxes.emplace_back()));
+    }
+    *static_cast<uint64_t*>(outboxes[(step - 1) / 2]) = ring_value(step, my_rank());
+    ASSERT_OK(halyard_halo_start(exchange.halo()));
+    ASSERT_OK(halyard_halo_wait(exchange.halo()));
+    if (asks) {
+      ASSERT_OK(halyard_halo_inbox(exchange.halo(), 1, &inboxes.emplace_back()));
+    }
+    for (const void* in : inboxes) EXPECT_EQ(*static_cast<const uint64_t*>(in), ring_value(step, my_rank() - 1));
+  }
   EXPECT_OK(halyard_halo_destroy(exchange.halo()));
 }
 

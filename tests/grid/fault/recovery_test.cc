@@ -1,4 +1,8 @@
 // Each of these tests is a job of its own, in which ranks die. A replacement runs the test from the top.
+#include <sys/mman.h>
+
+#include <atomic>
+
 #include "collective/fault/scenario.h"
 #include "grid/checked_grid.h"
 
@@ -131,6 +135,47 @@ TEST(GridRecovery, FollowsAnExchangeInWhichOneMemberLeftOutTheOnlyField) {
               testing::AnyOf(HALYARD_MISMATCH, HALYARD_PEER_FAILED));
   ASSERT_OK(recover(HALYARD_WORLD));
   EXPECT_OK(grid.step(1));
+  EXPECT_OK(halyard_finalize());
+}
+
+// Rank 0's wait is held up at its first ghost cell, whose page is read-only. Meanwhile another of its threads recovers
+// the group, and rank 1 then sends its next cells.
+TEST(GridRecovery, ByAnotherThreadWaitsForAnExchangeThatIsBeingUnpacked) {
+  join();
+  constexpr size_t kPage = 64 << 10;
+  static void* const page = mmap(nullptr, kPage, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  static std::atomic<bool> is_held_up;
+  auto* const cells = static_cast<float*>(page);
+  auto* const cue = allocate<uint64_t>();
+  CheckedGrid grid(HALYARD_WORLD, grid_options({2}, true));
+  halyard_field field = field_of(HALYARD_FIELD_FLOAT, 1, 1);
+  field.data = cells;
+  ASSERT_OK(halyard_grid_add_field(grid.handle(), &field, nullptr));
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  cells[1] = 1;
+  ASSERT_OK(halyard_grid_start(grid.handle(), nullptr, 0));
+  if (my_rank() == 0) {
+    std::signal(SIGSEGV, [](int) {
+      is_held_up = true;
+      const timespec second{1};
+      nanosleep(&second, nullptr);
+      mprotect(page, kPage, PROT_READ | PROT_WRITE);
+    });
+    mprotect(page, kPage, PROT_READ);
+    const std::jthread other([&] {
+      while (!is_held_up) std::this_thread::sleep_for(1ms);
+      signal_to(1, cue);
+      EXPECT_OK(halyard_recover(HALYARD_WORLD));
+    });
+    EXPECT_OK(halyard_grid_wait(grid.handle()));
+    EXPECT_EQ(std::pair(cells[0], cells[2]), std::pair(1.0F, 1.0F));
+  } else {
+    while (std::atomic_ref(*cue) == 0) std::this_thread::sleep_for(1ms);
+    ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  }
+  cells[1] = 2;
+  EXPECT_OK(halyard_grid_exchange(grid.handle(), nullptr, 0));
+  EXPECT_EQ(cells[0], 2);
   EXPECT_OK(halyard_finalize());
 }
 

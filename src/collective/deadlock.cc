@@ -1,0 +1,113 @@
+#include "collective/deadlock.h"
+
+#include "base/program_threads.h"
+#include "collective/gossip.h"
+
+namespace halyard {
+namespace {
+
+// One of this process's sequences of calls that need every member. `reached` is the latest that it has been in.
+struct OwnSequence {
+  CallId reached;
+  const char* name;
+};
+
+std::vector<OwnSequence> own_sequences(Groups& groups) {
+  std::vector<OwnSequence> sequences;
+  for (const std::shared_ptr<Group>& group : groups.living_groups())
+    if (!group->state().fault())
+      sequences.push_back({{group->state().opening(), group->channels().rounds()}, "a collective call"});
+  for (const GroupState* state : groups.states())
+    if (const auto living = state->fault() ? Incarnations::living(groups.agent(), state->members()) : std::nullopt)
+      sequences.push_back({{sequence_of_recoveries(*state, *living), state->round()}, "halyard_recover"});
+  return sequences;
+}
+
+bool may_look_for_deadlock(const Agent& agent, Time began) {
+  return now() - began >= deadlock_timeout(agent) && !is_being_debugged(agent) && has_one_program_thread();
+}
+
+// An exchange needs only the neighbours, so each `waiter` in one has a topic of its own. Other calls have kNoRank.
+GossipTopic held_up(Agent& agent, CallId call, uint64_t waits_in, Rank waiter) {
+  return {agent, Gossip::kCallIsHeldUp, call.sequence, call.number, waits_in, waiter};
+}
+
+void answer_awaited_calls(Agent& agent, std::span<const OwnSequence> sequences, CallId own_call, Rank waiter) {
+  for (const auto& [reached, name] : sequences) {
+    const uint64_t awaited = GossipTopic(agent, Gossip::kCallIsAwaited, reached.sequence).number();
+    if (reached.sequence != own_call.sequence && awaited > reached.number)
+      held_up(agent, {reached.sequence, awaited}, own_call.sequence, waiter).raise_to(own_call.number);
+  }
+}
+
+void require_not_held_up(Agent& agent, CallId call, CallId reached, Rank waiter, const char* name) {
+  const std::optional<EpochBroadcast> answer = held_up(agent, call, reached.sequence, waiter).latest();
+  if (!answer || answer->round <= reached.number) return;
+  throw Error(HALYARD_MISMATCH,
+              fmt::format("this call waits for rank {}, which waits for this rank in {}; members must make their calls "
+                          "on all their groups and halo objects in the same order",
+                          answer->author.rank, name),
+              answer->author);
+}
+
+void require_no_standstill(Groups& groups, Time began) {
+  if (groups.standstill().includes(Standstill::Wait::kForMembers, began))
+    fail(HALYARD_MISMATCH,
+         "every rank of the job is waiting for another, so this call can never end; members must make their calls on "
+         "all "
+         "their groups and halo objects in the same order, and send the signals that others wait for first");
+}
+
+}  // namespace
+
+uint64_t sequence_of_recoveries(const GroupState& state, const Incarnations& incarnations) {
+  return mix(state.id(), incarnations.digest());
+}
+
+void require_no_deadlock(Groups& groups, CallId call, Time began) {
+  require_no_standstill(groups, began);
+  Agent& agent = groups.agent();
+  if (!may_look_for_deadlock(agent, began)) return;
+  GossipTopic(agent, Gossip::kCallIsAwaited, call.sequence).raise_to(call.number);
+  const std::vector<OwnSequence> sequences = own_sequences(groups);
+  answer_awaited_calls(agent, sequences, call, kNoRank);
+  for (const auto& [reached, name] : sequences) require_not_held_up(agent, call, reached, kNoRank, name);
+  for (const std::shared_ptr<Group>& group : groups.living_groups()) {
+    if (group->state().fault()) continue;
+    const std::lock_guard lock(group->attachments().mutex);
+    for (const auto& attachment : group->attachments().living) {
+      const Attachment::Steps steps = attachment->steps();
+      for (const Rank neighbour : steps.neighbours)
+        require_not_held_up(agent, call, {steps.sequence, steps.started}, neighbour, "a halo exchange");
+    }
+  }
+}
+
+void check_long_exchange(Group& group, CallId exchange, Time began) {
+  Agent& agent = group.agent();
+  if (may_look_for_deadlock(agent, began))
+    answer_awaited_calls(agent, own_sequences(group.groups()), exchange, agent.self().rank);
+  try {
+    require_no_standstill(group.groups(), began);
+  } catch (const Error&) {
+    break_for_deadlock(group);
+    throw;
+  }
+}
+
+void break_for_deadlock(Group& group) {
+  GossipTopic(group.agent(), Gossip::kDeadlock, group.state().opening()).raise_to(1);
+  group.state().request_recovery();
+}
+
+void throw_if_broken_by_deadlock(Group& group, const Error& error) {
+  if (error.verdict().cause != HALYARD_CAUSE_RECOVERING) return;
+  if (const auto found = GossipTopic(group.agent(), Gossip::kDeadlock, group.state().opening()).latest())
+    throw Error(HALYARD_MISMATCH,
+                fmt::format("rank {} has found members waiting for each other in different calls, and its own error "
+                            "says which; the group is broken",
+                            found->author.rank),
+                found->author);
+}
+
+}  // namespace halyard

@@ -1,0 +1,40 @@
+// Finds two members that wait for each other in different calls: collective calls, recoveries or halo exchanges.
+//
+// A member that has waited long in a call which needs every member says so. Another, which has waited long elsewhere
+// and has not entered that call, answers with the call that it is in. If that needs the first, and the first has not
+// entered it, neither can ever go on. Only a process with one thread takes part, since another thread could make the
+// missing call. So nothing here rests on time: an answer stays true until the member that reads it moves.
+//
+// Any other deadlock is found later, once it has stopped the whole job (standstill.h).
+#pragma once
+
+#include "collective/groups.h"
+
+namespace halyard {
+
+// With no failure timeout the job is set up for a debugger, and a wait that can never end is left for that to show.
+inline bool is_being_debugged(const Agent& agent) { return agent.settings().failure_timeout == Duration::zero(); }
+
+inline Duration deadlock_timeout(const Agent& agent) {
+  return std::min(thresholds::kDeadlockedWait, agent.settings().startup_timeout);
+}
+
+// A call, by its sequence and its number there, which are the same at every member.
+struct CallId {
+  uint64_t sequence;
+  uint64_t number;
+};
+// Each attempt to recover with other incarnations has a sequence of its own. The number is the round.
+uint64_t sequence_of_recoveries(const GroupState& state, const Incarnations& incarnations);
+
+// For a wait in a collective call or a recovery. Throws HALYARD_MISMATCH if it is deadlocked.
+void require_no_deadlock(Groups& groups, CallId call, Time began);
+// For a wait in a halo exchange. In a deadlock of two calls it is the member in the other that finds it.
+void check_long_exchange(Group& group, CallId exchange, Time began);
+
+// Breaks a group whose collective call this member has given up because of a deadlock.
+void break_for_deadlock(Group& group);
+// If that is why a call which was under way has met this error, throws HALYARD_MISMATCH in its place.
+void throw_if_broken_by_deadlock(Group& group, const Error& error);
+
+}  // namespace halyard

@@ -1,0 +1,93 @@
+#include "collective/peer_states.h"
+
+#include <algorithm>
+
+namespace halyard {
+namespace {
+
+GossipTopic someone_finalizes(Agent& agent) { return {agent, Gossip::kSomeoneFinalizes}; }
+
+ProcessFlag recovers(Agent& agent, const GroupState& state, Rank rank) {
+  return {agent, Gossip::kRecovers, rank, state.id()};
+}
+
+// Once one wait has been found to depend on a recovering member, every listed wait in the group is ended in its name.
+// Otherwise the news would cross a large grid one neighbour at a time, and every member would have to answer.
+std::optional<Rank> awaited_recoverer(Agent& agent, const GroupState& state) {
+  const std::optional<uint32_t> rank = GossipTopic(agent, Gossip::kRecoveryIsAwaited, state.id()).value();
+  return rank && recovers(agent, state, static_cast<Rank>(*rank)).is_set() ? std::optional<Rank>(*rank) : std::nullopt;
+}
+
+std::optional<Rank> find_recoverer(Agent& agent, const GroupState& state, std::span<const Rank> listed) {
+  if (const std::optional<Rank> known = awaited_recoverer(agent, state)) return known;
+  const uint64_t requested = agent.view().latest_epoch(state.id()).value_or(EpochBroadcast()).round;
+  GossipTopic(agent, Gossip::kWhoRecovers, state.id()).raise_to(std::max(requested, state.round() + 1));
+  const auto found = std::ranges::find_if(listed, [&](Rank rank) { return recovers(agent, state, rank).is_set(); });
+  if (found == listed.end()) return std::nullopt;
+  GossipTopic(agent, Gossip::kRecoveryIsAwaited, state.id()).assign(*found);
+  return *found;
+}
+
+}  // namespace
+
+void announce_that_someone_finalizes(Agent& agent) { someone_finalizes(agent).raise_to(1); }
+
+void answer_who_finalizes(Agent& agent, std::span<GroupState* const> states) {
+  const auto is_asked = [&](const GroupState* state) {
+    return GossipTopic(agent, Gossip::kWhoFinalizes, state->id()).number() != 0;
+  };
+  if (agent.self().incarnation > 0 || std::ranges::any_of(states, is_asked))
+    ProcessFlag(agent, Gossip::kFinalizes, agent.self().rank).set(true);
+}
+
+void ask_who_finalizes(Agent& agent, const GroupState& state) {
+  if (someone_finalizes(agent).latest()) GossipTopic(agent, Gossip::kWhoFinalizes, state.id()).raise_to(1);
+}
+
+bool is_finalizing(Agent& agent, Rank rank) { return ProcessFlag(agent, Gossip::kFinalizes, rank).is_set(); }
+
+std::optional<Verdict> first_to_leave(const Agent& agent) {
+  const std::vector<Verdict> verdicts = agent.view().verdicts();
+  const auto found = std::ranges::find(verdicts, HALYARD_CAUSE_LEFT, &Verdict::cause);
+  return found == verdicts.end() ? std::nullopt : std::optional(*found);
+}
+
+RecoveryFlag::~RecoveryFlag() {
+  capture_error([&] { recovers(agent_, state_, agent_.self().rank).set(false); });
+}
+
+void RecoveryFlag::answer() const {
+  if (GossipTopic(agent_, Gossip::kWhoRecovers, state_.id()).number() > state_.round() &&
+      !awaited_recoverer(agent_, state_))
+    recovers(agent_, state_, agent_.self().rank).set(true);
+}
+
+void require_none_recovering(Groups& groups, std::span<const Rank> listed) {
+  Agent& agent = groups.agent();
+  for (const std::shared_ptr<Group>& group : groups.living_groups()) {
+    GroupState& state = group->state();
+    const auto is_other_member = [&](Rank rank) { return rank != agent.self().rank && state.members().contains(rank); };
+    if (!state.fault() || std::ranges::none_of(listed, is_other_member)) continue;
+    if (const std::optional<Rank> rank = find_recoverer(agent, state, listed))
+      throw agent.view().error_for({{*rank, agent.view().peer_status(*rank).incarnation}, HALYARD_CAUSE_RECOVERING});
+  }
+}
+
+std::optional<Error> find_abandoned(Group& group, std::span<const Rank> writers, halyard_status status) {
+  Agent& agent = group.agent();
+  const Rank self = agent.self().rank;
+  const auto other = std::ranges::find_if(writers, [&](Rank rank) { return rank != self; });
+  const bool is_over = first_to_leave(agent).has_value();
+  if (other == writers.end() || !(is_over || someone_finalizes(agent).latest())) return std::nullopt;
+  ask_who_finalizes(agent, group.state());
+  const auto is_done = [&](Rank rank) { return rank == self || is_finalizing(agent, rank); };
+  if (!is_over && !std::ranges::all_of(writers, is_done)) return std::nullopt;
+  return Error(
+      {{*other, agent.view().peer_status(*other).incarnation}, HALYARD_CAUSE_LEFT},
+      fmt::format("this wait can never be satisfied, because rank {} has called halyard_finalize, as has every "
+                  "other rank that it depends on",
+                  *other),
+      status);
+}
+
+}  // namespace halyard

@@ -1,0 +1,244 @@
+// Waits for a process that is alive, but is in a call from which it will never write. And some that only look so.
+#include "collective/fault/scenario.h"
+
+namespace halyard::test {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Style { kWait, kShortWaits, kTests };
+
+halyard_status await_neighbours(const uint64_t* word, uint64_t count, Style style) {
+  const std::array neighbours{(my_rank() + job_size() - 1) % job_size(), (my_rank() + 1) % job_size()};
+  halyard_wait_options options{sizeof options, neighbours.data(), neighbours.size()};
+  if (style == Style::kShortWaits) options.timeout_ns = 20'000'000;
+  halyard_status status = HALYARD_TIMED_OUT;
+  while (style != Style::kTests && status == HALYARD_TIMED_OUT)
+    status = halyard_wait(word, HALYARD_GE, count, &options, nullptr);
+  for (int met = 0; style == Style::kTests && !met; std::this_thread::sleep_for(100us))
+    if ((status = halyard_test(word, HALYARD_GE, count, &options, &met, nullptr))) break;
+  return status;
+}
+
+halyard_status ring_step(uint64_t* counts, uint64_t step, Style style) {
+  for (const int side : {0, 1}) {
+    const int neighbour = (my_rank() + job_size() + 2 * side - 1) % job_size();
+    if (const halyard_status status =
+            halyard_put_signal(kDefault, nullptr, nullptr, 0, &counts[side], 1, HALYARD_SIGNAL_ADD, neighbour))
+      return status;
+  }
+  for (const int side : {0, 1})
+    if (const halyard_status status = await_neighbours(&counts[side], step + 1, style)) return status;
+  return HALYARD_OK;
+}
+
+class Ring : public testing::TestWithParam<Style> {};
+INSTANTIATE_TEST_SUITE_P(Listed, Ring, testing::Values(Style::kWait, Style::kShortWaits, Style::kTests));
+
+TEST_P(Ring, RecoversThoughMostWaitsDoNotListTheFailedRank) {
+  const uint32_t incarnation = join();
+  auto* counts = allocate<uint64_t>(2);
+  const auto run = [&] {
+    counts[0] = counts[1] = 0;
+    halyard_status status = halyard_barrier(HALYARD_WORLD);
+    for (uint64_t step = 0; step < 100 && !status; ++step) {
+      if (step == 50 && my_rank() == 3 && incarnation == 0) crash();
+      status = ring_step(counts, step, GetParam());
+    }
+    return status ? status : halyard_barrier(HALYARD_WORLD);
+  };
+  if (incarnation == 0) {
+    EXPECT_STATUS(run(), HALYARD_PEER_FAILED);
+  }
+  ASSERT_OK(recover(HALYARD_WORLD));
+  EXPECT_OK(run());
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Listed, AWaitForAMemberThatIsNotRecoveringGoesOn) {
+  join();
+  auto* word = allocate<uint64_t>();
+  halyard_sync(HALYARD_WORLD);
+  const int writer = 1;
+  const halyard_wait_options options{sizeof options, &writer, 1};
+  if (my_rank() == 0) {
+    EXPECT_OK(halyard_wait(word, HALYARD_EQ, 1, &options, nullptr));
+  }
+  if (my_rank() == writer) std::this_thread::sleep_for(2500ms), signal_to(0, word);
+  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+// Rank 1 recovers on a second thread, and its first goes on answering. No poll is unsatisfied for long.
+TEST(Listed, PollsThatAreAnsweredGoOnBesideARecovery) {
+  join();
+  auto* count = allocate<uint64_t>();
+  const halyard_group group = make_group({0, 1});
+  ASSERT_OK(halyard_sync(HALYARD_WORLD));
+  std::jthread recoverer;
+  if (my_rank() == 1) recoverer = std::jthread([&] { EXPECT_OK(halyard_recover(group)); });
+  for (uint64_t turn = 1; turn <= 250; ++turn) {
+    if (my_rank() == 1) std::this_thread::sleep_for(8ms);
+    signal_to(1 - my_rank(), count);
+    ASSERT_OK(await_neighbours(count, turn, Style::kTests));
+  }
+  if (my_rank() == 0) {
+    EXPECT_OK(halyard_recover(group));
+  }
+  recoverer = {};
+  EXPECT_OK(halyard_finalize());
+}
+
+void expect_abandoned(halyard_status status) {
+  EXPECT_STATUS(status, HALYARD_MISMATCH);
+  EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
+  EXPECT_THAT(last_message(), HasSubstr("has called halyard_finalize"));
+}
+
+// Rank 2 finalizes only once rank 0 has given up on rank 1, and first writes to a wait that lists them both.
+TEST(Finalize, EndsAWaitOnlyWhenEveryListedRankIsInIt) {
+  join();
+  auto* words = allocate<uint64_t>(2);
+  const std::array listed{1, 2};
+  halyard_wait_options options{sizeof options, listed.data(), 1};
+  if (my_rank() == 0) {
+    expect_abandoned(halyard_wait(&words[0], HALYARD_EQ, 1, &options, nullptr));
+    EXPECT_EQ(halyard_last_error()->rank, 1);
+    options.timeout_ns = 1'100'000'000;
+    EXPECT_STATUS(halyard_wait(&words[0], HALYARD_EQ, 1, &options, nullptr), HALYARD_TIMED_OUT);
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
+    options.timeout_ns = 0;
+    signal_to(2, &words[0]);
+    options.rank_count = 2;
+    EXPECT_OK(halyard_wait(&words[1], HALYARD_EQ, 1, &options, nullptr));
+  } else if (my_rank() == 2) {
+    await(&words[0], 1);
+    std::this_thread::sleep_for(3s);
+    signal_to(0, &words[1]);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(OneThread, AWaitOnTheWorldEndsWhenAllTheOthersFinalize) {
+  join();
+  auto* word = allocate<uint64_t>();
+  if (my_rank() == 1) expect_abandoned(halyard_wait(word, HALYARD_EQ, 1, nullptr, nullptr));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Finalize, DoesNotEndAWaitThatAnotherThreadMayEnd) {
+  join();
+  auto* word = allocate<uint64_t>();
+  if (my_rank() == 1) {
+    const std::jthread writer([&] { std::this_thread::sleep_for(3500ms), signal_to(1, word); });
+    await(word, 1);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Finalize, AnswersACollectiveCallOnAnotherGroup) {
+  join();
+  const halyard_group group = make_group(ranks_from(0, job_size()));
+  if (my_rank() != 1) {
+    EXPECT_STATUS(halyard_barrier(group), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), HasSubstr("rank 1 called halyard_finalize"));
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Finalize, OfAReplacementThatNeverMadeTheGroupEndsItsRecovery) {
+  if (join() == 0 && my_rank() < 2) {
+    const halyard_group group = make_group({0, 1});
+    lose(1, group);
+    expect_abandoned(halyard_recover(group));
+    EXPECT_EQ(halyard_last_error()->rank, 1);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+// Ranks 0 to 2 destroy a group in each order, which rank 1's replacement does not make. Then rank 3 is lost for good.
+TEST(Unreplaced, FinalizeEndsThoughAReplacementLacksADestroyedGroup) {
+  const uint32_t incarnation = join();
+  auto* cue = allocate<uint64_t>();
+  if (my_rank() == 3) {
+    if (incarnation > 0) crash();
+    make_group({3});
+    const int writer = 0;
+    const halyard_wait_options options{sizeof options, &writer, 1};
+    EXPECT_OK(halyard_wait(cue, HALYARD_EQ, 1, &options, nullptr));
+    crash();
+  }
+  std::vector<int> order{0, 1, 2};
+  const halyard_group shot = make_group(order);
+  if (incarnation == 0) {
+    while (std::ranges::next_permutation(order).found) EXPECT_OK(halyard_group_destroy(make_group(order)));
+    lose(1, shot);
+  }
+  ASSERT_OK(recover(shot));
+  ASSERT_OK(halyard_barrier(shot));
+  if (my_rank() == 0) signal_to(3, cue);
+  const int lost = 3;
+  const halyard_wait_options options{sizeof options, &lost, 1};
+  expect_blame(halyard_wait(cue, HALYARD_EQ, 2, &options, nullptr), 3);
+  expect_blame(halyard_finalize(), 3);
+}
+
+void expect_deadlock(halyard_status status) {
+  EXPECT_STATUS(status, HALYARD_MISMATCH);
+  EXPECT_THAT(last_message(), testing::ContainsRegex("same order|different calls|halyard_finalize"));
+}
+
+TEST(OneThread, BarriersInDifferentGroupsAreAMismatch) {
+  join();
+  const halyard_group other = make_group(ranks_from(0, job_size()));
+  expect_deadlock(halyard_barrier(my_rank() == 1 ? other : HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(OneThread, RecoveriesInDifferentOrdersAreAMismatch) {
+  join();
+  const halyard_group other = make_group(ranks_from(0, job_size()));
+  expect_deadlock(halyard_recover(my_rank() == 1 ? other : HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(OneThread, AnExchangeAgainstABarrierIsAMismatch) {
+  join();
+  Exchange exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 100));
+  ASSERT_OK(exchange.step(0));
+  expect_deadlock(my_rank() == 1 ? exchange.step(1) : halyard_barrier(HALYARD_WORLD));
+  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  EXPECT_OK(exchange.step(2));
+  EXPECT_OK(halyard_finalize());
+}
+
+// Each rank enters the barrier of the pair that it shares with the next.
+TEST(OneThread, ACycleOfThreeBarriersIsAMismatch) {
+  join();
+  std::array<halyard_group, 3> pairs{};
+  for (int first = 0; first < 3; ++first)
+    if (my_rank() != (first + 2) % 3) pairs[first] = make_group({first, (first + 1) % 3});
+  expect_deadlock(halyard_barrier(pairs[my_rank()]));
+  EXPECT_OK(halyard_finalize());
+}
+
+// Rank 0 waits in the world for rank 1, which waits in a pair for rank 2, which waits in an exchange for a late rank 3.
+TEST(OneThread, AChainOfLongWaitsIsNoDeadlock) {
+  join();
+  const halyard_group pair = my_rank() == 1 || my_rank() == 2 ? make_group({1, 2}) : nullptr;
+  std::vector<halyard_edge> edges;
+  if (my_rank() >= 2) edges.push_back({5 - my_rank(), 0, 0, 8, 8});
+  Exchange exchange(HALYARD_WORLD, edges);
+  if (my_rank() == 3) std::this_thread::sleep_for(7s);
+  if (my_rank() >= 2) {
+    EXPECT_OK(exchange.step(0));
+  }
+  if (pair) {
+    EXPECT_OK(halyard_barrier(pair));
+  }
+  EXPECT_OK(halyard_barrier(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+}  // namespace
+}  // namespace halyard::test

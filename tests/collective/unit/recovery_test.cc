@@ -1,0 +1,157 @@
+// What whole programs meet only by chance, or cannot see. Each rank is a thread, with an agent of its own.
+#include <gmock/gmock.h>
+
+#include <barrier>
+#include <cstring>
+#include <future>
+#include <thread>
+
+#include "collective/finalize_barrier.h"
+#include "collective/recover.h"
+
+namespace halyard {
+namespace {
+
+class ThreadJob {
+ public:
+  struct Process {
+    explicit Process(ThreadJob& job, Rank rank) : agent(job.join(rank)) {}
+
+    halyard_status recover(Group& group) {
+      try {
+        halyard::recover(groups, group, heap);
+        return HALYARD_OK;
+      } catch (const Error& error) {
+        return error.status();
+      }
+    }
+
+    Agent agent;
+    Groups groups{agent};
+    Heap heap{groups.world()};
+  };
+
+  explicit ThreadJob(Rank size, Duration startup_timeout = 60s)
+      : size_(size), startup_timeout_(startup_timeout), barrier_(size) {}
+
+  void run(const std::function<void(Process&, Rank)>& body) {
+    std::vector<std::jthread> threads;
+    for (Rank rank = 0; rank < size_; ++rank) {
+      threads.emplace_back([&, rank] {
+        const auto process = std::make_unique<Process>(*this, rank);
+        meet();
+        body(*process, rank);
+        meet();
+      });
+    }
+  }
+  void meet() { barrier_.arrive_and_wait(); }
+
+ private:
+  static inline thread_local Rank own_rank;
+
+  Agent join(Rank rank) {
+    own_rank = rank;
+    Settings settings = Settings::from_environment();
+    settings.use_shm = false;
+    settings.failure_timeout = {};
+    settings.startup_timeout = startup_timeout_;
+    settings.heap_bytes = settings.arena_bytes = 16 * kMiB;
+    settings.set_up_despite_failure = true;
+    const halyard_init_options options{sizeof options, 0, allgather, this, rank, size_};
+    Fd file = Segment::make_file({0, settings.arena_bytes, settings.heap_bytes});
+    const SharedData shared_data = Segment::make_shared_data({}, file);
+    std::unique_ptr<Bootstrap> bootstrap = Bootstrap::open(settings, &options);
+    return {std::move(settings), std::move(file), shared_data, std::move(bootstrap)};
+  }
+
+  static int allgather(const void* mine, void* all, size_t bytes, void* self) {
+    ThreadJob& job = *static_cast<ThreadJob*>(self);
+    if (own_rank == 0) job.gathered_.resize(bytes * job.size_);
+    job.meet();
+    std::memcpy(&job.gathered_[own_rank * bytes], mine, bytes);
+    job.meet();
+    std::memcpy(all, job.gathered_.data(), job.gathered_.size());
+    job.meet();
+    return 0;
+  }
+
+  const Rank size_;
+  const Duration startup_timeout_;
+  std::barrier<> barrier_;
+  Bytes gathered_;
+};
+
+TEST(NewGroup, ThatTimesOutGivesItsAddressesBack) {
+  ThreadJob(2, 5s).run([](ThreadJob::Process& self, Rank rank) {
+    Arena& arena = self.groups.world().arena();
+    const size_t before = arena.free_bytes();
+    const auto create = [&] { self.groups.create({0, 1}, rank); };
+    EXPECT_THAT(create, testing::Throws<Error>(testing::Property(&Error::status, HALYARD_TIMED_OUT)));
+    EXPECT_EQ(arena.free_bytes(), before);
+  });
+}
+
+// Rank 0 stands for a replacement that has joined just as the others passed the last barrier.
+TEST(Recovery, EndsWhenARankOfAnotherGroupHasLeft) {
+  ThreadJob job(3);
+  job.run([&](ThreadJob::Process& self, Rank rank) {
+    Group* const pair = rank < 2 ? &self.groups.create({0, 1}, 0) : nullptr;
+    job.meet();
+    if (rank == 2) self.agent.leave();
+    if (rank != 0) return;
+    EXPECT_EQ(self.recover(*pair), HALYARD_MISMATCH);
+  });
+}
+
+// Rank 1's mailbox fills up, so it acknowledges nothing more, like a rank that has gone.
+TEST(Finalize, StopsWaitingForAcknowledgementsWhenARankHasLeft) {
+  ThreadJob job(3);
+  job.run([&](ThreadJob::Process& self, Rank rank) {
+    const Bytes message(Messages::kMaxBytes);
+    for (size_t sent = 0; rank == 0 && sent <= thresholds::kMaxMailboxBytes; sent += message.size())
+      self.agent.messages().send({1, 0}, 0, message);
+    job.meet();
+    if (rank == 2) self.agent.leave();
+    if (rank == 0) finalize_barrier(self.groups, false);
+  });
+}
+
+// Rank 1 makes an attempt that its parent never does, since the next round has been requested by then.
+TEST(Recovery, LeavesNoMessageOfAnEarlierAttemptBehind) {
+  ThreadJob job(2);
+  job.run([&](ThreadJob::Process& self, Rank rank) {
+    const auto count_messages = [&] {
+      size_t count = 0;
+      self.agent.messages().discard([&](Identity, uint64_t) { return ++count == 0; });
+      return count;
+    };
+    Group& world = self.groups.world();
+    if (rank == 0) {
+      while (count_messages() == 0) std::this_thread::sleep_for(1ms);
+      self.agent.fencing().broadcast_epoch(world.state().id(), 2);
+    }
+    EXPECT_EQ(self.recover(world), HALYARD_OK);
+    job.meet();
+    EXPECT_EQ(count_messages(), 0);
+  });
+}
+
+// Rank 1's allocation has ended. Rank 0's is still in the world's call when the recovery begins, and then ends too.
+TEST(Recovery, ComparesTheHeapsOnceAnotherThreadsAllocationHasEnded) {
+  ThreadJob job(2);
+  job.run([&](ThreadJob::Process& self, Rank rank) {
+    Group& world = self.groups.world();
+    std::optional<Group::UseGuard> in_call(std::in_place, world);
+    job.meet();
+    std::future<halyard_status> status;
+    if (rank == 0) status = std::async(std::launch::async, [&] { return self.recover(world); });
+    while (!world.state().fault()) std::this_thread::sleep_for(1ms);
+    self.heap.allocate(64, 0);
+    in_call.reset();
+    EXPECT_EQ(rank == 0 ? status.get() : self.recover(world), HALYARD_OK);
+  });
+}
+
+}  // namespace
+}  // namespace halyard
