@@ -19,6 +19,7 @@ class Agreement {
     maximum_of_each(Messenger::words_of(words));
   }
   void maximum_of_each(std::span<uint64_t> words);
+  uint64_t sum(uint64_t word) { return reduce({&word, 1}, HALYARD_SUM), word; }
   // Returns every member's flag, by member.
   std::vector<bool> gather_flags(bool flag);
   // Call it before a result that is likely to make the program exit. A member that exited at once could otherwise take

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "collective/collective_call.h"
 
 namespace halyard::checkpoint {
 
@@ -34,6 +35,14 @@ SharedBuffer BufferPool::take(size_t bytes) {
   return {std::shared_ptr<std::byte>(block->bytes.data(), give_back), bytes};
 }
 
+size_t BufferPool::room() {
+  const std::lock_guard lock(mutex_);
+  size_t bytes = arena_->free_bytes();
+  for (const std::list<Block>* blocks : {&idle_, &taken_})
+    for (const Block& block : *blocks) bytes += block.bytes.size();
+  return bytes;
+}
+
 BufferPool::Block BufferPool::allocate(size_t bytes) const {
   if (arena_) {
     Arena::Block block = arena_->allocate(bytes);
@@ -45,11 +54,18 @@ BufferPool::Block BufferPool::allocate(size_t bytes) const {
   return {{static_cast<std::byte*>(memory), bytes}, {}};
 }
 
+// Without the memory to note the condition, the addresses are lost.
+void BufferPool::quarantine(Arena::Block block) const {
+  std::function<bool()> is_safe;
+  if (capture_error([&] { is_safe = quarantine_until_; })) return arena_->quarantine(std::move(block));
+  capture_error([&] { arena_->quarantine(std::move(block), std::move(is_safe)); });
+}
+
 void BufferPool::release(Block& block) const {
   if (!arena_)
     munmap(block.bytes.data(), block.bytes.size());
-  else if (quarantine_)
-    arena_->quarantine(std::move(block.in_arena));
+  else if (quarantine_until_)
+    quarantine(std::move(block.in_arena));
   block.in_arena.reset();
 }
 

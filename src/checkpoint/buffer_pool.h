@@ -33,8 +33,10 @@ class BufferPool {
 
   // The contents are arbitrary. Call this on an arena's pool only while no write can land in an idle buffer.
   SharedBuffer take(size_t bytes);
-  // A peer's write may still be on its way, so the arena must never reuse this pool's addresses.
-  void quarantine_at_end() { quarantine_ = true; }
+  // How many bytes an arena's pool could have in all.
+  size_t room();
+  // A peer's write may still be on its way, so the arena must not reuse this pool's addresses until `is_safe`.
+  void quarantine_at_end(std::function<bool()> is_safe) { quarantine_until_ = std::move(is_safe); }
 
  private:
   struct Block {
@@ -43,10 +45,11 @@ class BufferPool {
   };
 
   Block allocate(size_t bytes) const;
+  void quarantine(Arena::Block block) const;
   void release(Block& block) const;
 
   Arena* const arena_;
-  bool quarantine_ = false;
+  std::function<bool()> quarantine_until_;
   std::mutex mutex_;
   std::list<Block> idle_;  // the longest unused first
   std::list<Block> taken_;

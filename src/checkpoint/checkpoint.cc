@@ -5,6 +5,9 @@
 
 #include "base/digest.h"
 #include "base/threads.h"
+#include "checkpoint/directory_restore.h"
+#include "checkpoint/remote_files.h"
+#include "checkpoint/shard_exchange.h"
 
 namespace halyard::checkpoint {
 
@@ -14,21 +17,41 @@ Checkpoint::Poll::Poll(std::shared_ptr<Session> session, const Words& mine)
         took = now() - began;
       }) {}
 
-Checkpoint::Checkpoint(Group& group, Options options)
+Checkpoint::Checkpoint(Group& group, Options options, DescribeBlocks describe_blocks, bool has_caught_up)
     : name_claim_(options),
+      describe_blocks_(std::move(describe_blocks)),
       group_(group),
       context_(group.agent().completion().create_context()),
-      store_(std::move(options), group.arena()),
+      store_(std::move(options), group.arena(), mix(group.agent().job_id(), group.members().digest())),
       schedule_(store_.options.time_between_failures),
-      recovery_round_(group.state().round()) {
-  store_.history.knows_past = !group.is_unjoined();
+      recovery_round_(group.state().round()),
+      redundancy_(store_.options.redundancy),
+      consent_(group, store_.options),
+      drain_(consent_, [this] { in_session([&] { save_for_move([&] { start_to_save_again(drain_.leaving()); }); }); }) {
+  store_.history.knows_past = has_caught_up && !group.is_unjoined();
+  store_.namesakes = name_claim_.namesakes();
+  // With a directory, the machine that it left may have had an earlier job's files.
+  store_.history.knows_past |= store_.options.directory.empty() && was_moved_in_set_up(group.agent());
+  announce_directory(group.agent().bootstrap(), store_.options);
 }
 
 Checkpoint::~Checkpoint() {
+  close();
+  consent_.hand_over().leave_if_going();
+}
+
+void Checkpoint::close() {
+  if (std::exchange(is_closed_, true)) return;
   stop();
   interrupted_saves_.clear();
-  if (is_interrupted()) store_.receive_pool.quarantine_at_end();
-  capture_error([&] { group_.agent().completion().destroy_context(context_, group_.abort_check()); });
+  note_writer_.reset();
+  if (session_ && capture_error([&] { store_.receive_pool.quarantine_at_end(watch_last_writes(*session_)); }))
+    store_.receive_pool.quarantine_at_end([] { return false; });
+  Completion& completion = group_.agent().completion();
+  capture_error([&] {
+    if (session_ && completion.is_complete(context_)) abandon_exchange(*session_);
+  });
+  capture_error([&] { completion.destroy_context(context_, group_.abort_check()); });
 }
 
 KeptMemory& Checkpoint::memory_to_add_to() {
@@ -39,6 +62,7 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 
 void Checkpoint::begin_loop(uint64_t earlier_loops) {
   store_.earlier_loops = earlier_loops;
+  store_.is_in_loop = true;
   if (!std::exchange(has_begun_, true)) initial_.emplace(store_.memory);
 }
 
@@ -47,50 +71,97 @@ std::optional<uint64_t> Checkpoint::restore() {
   has_begun_ = true;
   if (const std::optional<uint64_t> step = std::exchange(present_step_, std::nullopt))
     report(Milestone::kInterrupted, *step);
-  if (const Options& options = store_.options; !store_.directory && !options.directory.empty())
-    store_.directory.emplace(options.directory, options.name,
-                             Provenance{options.program, options.description, store_.memory.layout(),
-                                        group_.members().size(), group_.members().self()});
+  if (!store_.directory && !store_.options.directory.empty()) open_directory();
+  store_.twins.set_kind(kind_of_object(store_, group_), store_.memory);
   // A replacement learns the count from the survivors, which know whether its predecessor failed or was drained.
   const uint64_t round = group_.state().round();
   const bool is_survivor = session_ || group_.agent().self().incarnation == 0;
-  if (std::exchange(recovery_round_, round) != round && is_survivor && !is_moving_) schedule_.on_failure();
+  if (std::exchange(recovery_round_, round) != round && is_survivor && !drain_.has_begun()) schedule_.on_failure();
   end_session();
+  await_interrupted_writes();
+  // Until its restore has ended, a replacement holds nothing that its predecessor's failure has not cost already.
+  if (group_.agent().self().incarnation == 0) consent_.enrol(group_.agent().bootstrap());
 
   auto session = std::make_shared<Session>(group_, context_);
   std::optional<Error> earlier_error;
   if (const std::shared_ptr<Session> earlier = std::exchange(session_, session)) {
+    if (const std::optional<Error> mistake = replay_.take_mistake()) lasting_error_ = mistake;
     earlier->discard_messages();
     earlier_error = earlier->take_error();
   }
+  if (lasting_error_) earlier_error = std::exchange(lasting_error_, std::nullopt);
   bool is_restored = false;
   const Restored restored = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
                                                 [&](halyard_origin found) { is_restored = apply(found); });
   schedule_.start(restored.timings, now());
   info_.origin = restored.origin;
+  progress_at_restore_.reset();
+  if (store_.directory && group_.members().self() == 0) {
+    record_run(*session_, store_);
+    progress_at_restore_ = store_.history.progress;
+  }
   is_open_ = true;
-  is_moving_ = false;
-  // Launchers move a slow host by themselves if its ranks save checkpoints. They must not if that would lose them all.
-  const std::span<const uint64_t> machines = session->machines();
-  set_checkpointing(store_.directory || std::ranges::count(machines, machines[0]) != std::ssize(machines));
+  hosts_survived_.reset();
+  redundancy_.most_held = restored.most_held;
+  usual_shard_map_ = std::make_shared<ShardMap>(session->machines(), redundancy_);
+  consent_.hand_over().on_restored(store_, *session);
+  consent_.on_restored(
+      {.session = session,
+       .redundancy = redundancy_,
+       .usual = usual_shard_map_,
+       .restored = store_.stable ? store_.stable->label.id : kNoGeneration,
+       .has_shared_directory = store_.directory && store_.directory_is_shared,
+       .is_seen_elsewhere = [session, &options = store_.options] { return is_seen_elsewhere(*session, options); },
+       .is_in_directory = store_.stable && store_.stable->label.id == store_.history.in_directory,
+       .is_stepped = store_.history.is_stepped != 0,
+       .is_in_loop = store_.is_in_loop});
+  consent_.enrol(group_.agent().bootstrap());
   disk_error_ = reported_disk_error_ = {};
   steps_at_report_.reset();
   if (store_.history.has_saved && !store_.options.start_again_if_lost) initial_.reset();
 
   latest_step_ = store_.stable ? store_.stable->label.step : 0;
   // The replacements hold no shards yet, and ranks may have changed machine. Saving the same snapshot again cures both.
-  // Members that are being drained may have reported that they are ready already, and so can be killed at any moment.
+  // Members that are being drained may have consented already, and so can be killed at any moment.
   if (store_.stable) {
-    schedule_.on_save_began(now());
-    snapshot_time_ = {};
     in_session([&] {
-      start_save({store_.stable->label, store_.stable->snapshot, {}}, restored.leaving);
+      replay_.recall(group_.agent().self().rank, *store_.stable);
+      start_to_save_again(restored.leaving);
       save_->wait_for(kRebuildHeadStart);
     });
   }
   if (is_restored) report(Milestone::kRestored, latest_step_);
   restored_step_ = is_restored ? std::optional(latest_step_) : std::nullopt;
   return restored_step_;
+}
+
+// The blocks count as a part of the layout, since memory that is added by its address or by a pointer may be a grid's.
+void Checkpoint::open_directory() {
+  const Options& options = store_.options;
+  const Members& members = group_.members();
+  const Agent& agent = group_.agent();
+  std::string layout = store_.memory.layout();
+  for (const std::string& block : describe_blocks_()) layout += ", " + block;
+  store_.directory.emplace(
+      options.directory, options.name,
+      Provenance{options.program, options.description, layout, members.size(), members.self(), members.digest()},
+      Directory::Writer{mix(agent.job_id(), members.digest()), agent.self().incarnation});
+}
+
+void Checkpoint::fail_no_checkpoint() const {
+  if (info_.origin != HALYARD_ORIGIN_LOST) fail(HALYARD_NO_CHECKPOINT, "no checkpoint has been saved yet");
+  if (store_.is_unknown_twin)
+    fail(HALYARD_NO_CHECKPOINT,
+         "every member has been replaced, and nothing shows which of several checkpoint objects with the same options "
+         "and memory this one is; give each its own name, or make them all before restoring any");
+  const std::string newest = store_.missing_step ? fmt::format(", up to that of step {} in {}", *store_.missing_step,
+                                                               store_.options.directory.c_str())
+                                                 : "";
+  fail(HALYARD_NO_CHECKPOINT,
+       "too much of every checkpoint has been lost or damaged{}; start again with an empty directory, on any spares "
+       "too, or set "
+       "start_again_if_lost",
+       newest);
 }
 
 bool Checkpoint::apply(halyard_origin origin) {
@@ -113,9 +184,13 @@ void Checkpoint::step(uint64_t step) {
   DiskError agreed_error;
   in_session([&] {
     for (const StepObserver& observer : step_observers_) observer(step, schedule_.steps());
-    const bool polls = schedule_.on_step();
+    const bool is_first = schedule_.steps() == 0;
+    if (present_step_ && step < *present_step_) replay_.forget();
+    end_watched_step();
+    const bool polls = count_step();
     present_step_ = step;
     if (schedule_.steps() == 2) report(Milestone::kStepping, step);
+    store_.history.is_stepped = 1;
     drain_.on_step(*session_, schedule_.steps());
     if (save_ && save_->is_done()) finish_save();
     const uint64_t interval = store_.options.interval_steps;
@@ -131,7 +206,9 @@ void Checkpoint::step(uint64_t step) {
       move(step, action);
     else if (is_due)
       take_snapshot(step);
-    if (polls) start_poll(step);
+    if (polls) start_poll(step), start_deadline();
+    check_replay();
+    if (step == latest_step_) begin_watched_step(step, is_first);
   });
   report_disk_error(agreed_error);
 }
@@ -148,33 +225,53 @@ void Checkpoint::wait() {
 
 void Checkpoint::finish() {
   in_session([&] {
+    replay_.end_step(*session_);  // with no note, since what came after the last step may have been no step
     finish_poll();
     start_poll(UINT64_MAX);
+    if (deadline_) deadline_->expire();
     await_last_steps();
     finish_poll();
+    check_replay();  // the neighbours' records came before their parts of that poll
     finish_save();
   });
   // A program that has gone on after one such error has chosen to do without the directory.
   if (reported_disk_error_.word == 0) report_disk_error(disk_error_);
 }
 
-// A member that makes more steps than this one may never reach its next poll. If it is in a collective call, that meets
-// the one made here. If it is in a halo exchange, only the arrival of its strips shows it, which wakes nobody. So the
-// collective call waits on another thread, while this one looks for strips.
+// A member that makes more steps than this one may be waiting for it in any call. If that is a collective one, it meets
+// the one made here. Nothing else wakes anybody, so the collective call waits on another thread while this one looks.
 void Checkpoint::await_last_steps() {
   BackgroundTask meeting(session_, "halyard-poll",
                          [&](Messenger&) { group_.agree({CollectiveCall::kCheckpointLoopEnd}); });
   try {
     for (meeting.wait_for(kFailureCheckPeriod); !meeting.is_done(); meeting.wait_for(kFailureCheckPeriod)) {
       session_->check();
-      const std::lock_guard lock(group_.attachments().mutex);
-      for (const auto& attachment : group_.attachments().living) attachment->require_no_member_ahead();
+      require_no_member_ahead();
     }
   } catch (const std::exception&) {
     session_->fail(current_error());  // which ends the other thread's wait
     throw;
   }
   meeting.wait();
+}
+
+// Such a member has sent a strip, or has come to a poll, or its thread has given its count at the poll's deadline.
+void Checkpoint::require_no_member_ahead() {
+  {
+    const std::lock_guard lock(group_.attachments().mutex);
+    for (const auto& attachment : group_.attachments().living) attachment->require_no_member_ahead();
+  }
+  if ((poll_->task.is_done() && (poll_->task.wait(), !poll_->words.position.holds())) ||
+      (deadline_ && deadline_->is_done() && deadline_->most_steps() > schedule_.steps()))
+    fail(HALYARD_MISMATCH,
+         "halyard_checkpoint_loop at the end of its steps has found a member that is at another step; every member "
+         "must make the same number of steps");
+}
+
+void Checkpoint::end_loop() {
+  note_finished_loop(store_, group_);
+  consent_.hand_over().on_loop_ended();
+  stop();
 }
 
 void Checkpoint::abandon() {
@@ -184,7 +281,8 @@ void Checkpoint::abandon() {
 
 void Checkpoint::stop() {
   end_session();
-  set_checkpointing(false);
+  consent_.set_phase(MoveConsent::Phase::kStopped);
+  consent_.hand_over().leave_if_going();
 }
 
 halyard_checkpoint_info Checkpoint::info() {
@@ -210,18 +308,87 @@ void Checkpoint::in_session(FunctionRef<void()> body) {
   } catch (const std::exception&) {
     session_->fail(current_error());
     // An error of this member's own comes first, since it is what broke the group.
-    if (const std::optional<Error> error = session_->take_error()) throw Error(*error);
-    throw;
+    const std::optional<Error> error = session_->take_error();
+    if (!error) throw;
+    // A program may take this status for a full disk's, and go on. It would then recover and fail again for ever.
+    const uint64_t saved = store_.stable ? store_.stable->label.step : 0;
+    if (error->status() == HALYARD_NO_RESOURCES && std::exchange(step_at_shortage_, saved) == saved)
+      lasting_error_ = error;
+    throw Error(*error);
   }
+}
+
+void Checkpoint::prepare_for_recovery() {
+  if (session_) replay_.receive(*session_);
+}
+
+void Checkpoint::begin_watched_step(uint64_t step, bool is_first) {
+  replay_.begin_step(step, is_first, store_.memory);
+  watched_after_ = store_.pending || store_.stable ? latest_generation_ : kNoGeneration;
+}
+
+// A step must not wait for the disk, so the note is left out if the one before is still being written.
+void Checkpoint::end_watched_step() {
+  const ExchangeNote note{watched_after_, replay_.end_step(*session_)};
+  if (note.id == kNoGeneration || note.exchanged == Exchanged{}) return;
+  consent_.hand_over().on_next_step_made(note);
+  if (!store_.directory || (note_writer_ && !note_writer_->is_done())) return;
+  capture_error([&] {
+    note_writer_ = std::make_unique<BackgroundTask>(
+        session_, "halyard-note",
+        [&directory = *store_.directory, note](Messenger&) { directory.note_exchanges(note); });
+  });
+}
+
+// The restore gives the error to every member. If only this one ended, it would be replaced, and its records lost.
+void Checkpoint::check_replay() {
+  replay_.receive(*session_);
+  const std::optional<Error> mistake = replay_.take_mistake();
+  if (!mistake) return;
+  lasting_error_ = mistake;
+  group_.state().request_recovery();
+  session_->check();
 }
 
 void Checkpoint::end_session() {
   is_open_ = false;
+  replay_.abandon_step();
   drain_.reset();
+  if (deadline_) deadline_->expire();
   if (poll_) capture_error([&] { poll_->task.wait(); });
+  earlier_deadline_.reset();
+  deadline_.reset();
+  is_odd_poll_ = false;
   poll_.reset();
-  if (capture_error([&] { finish_save(); })) interrupted_saves_.push_back(std::move(save_));
+  if (capture_error([&] { finish_save(); }) && save_) interrupted_saves_.push_back(std::move(save_));
   std::erase_if(interrupted_saves_, [](const std::unique_ptr<Save>& save) { return save->is_done(); });
+}
+
+// A file that is written after the restore has tidied the directory would take the room of the next checkpoint.
+void Checkpoint::await_interrupted_writes() {
+  const Time end = now() + kInterruptedWriteTimeout;
+  const auto await = [&](const auto& writer) {
+    for (; store_.directory && writer && !writer->is_done() && now() < end; group_.check())
+      std::this_thread::sleep_for(kShortestPause);
+  };
+  std::ranges::for_each(interrupted_saves_, await);
+  await(note_writer_);
+}
+
+// Returns whether a poll is to begin at this step.
+bool Checkpoint::count_step() {
+  if (deadline_ && deadline_->begin_step()) schedule_.poll_after(deadline_->most_steps());
+  const bool polls = schedule_.on_step();
+  if (polls && deadline_) deadline_->expire();
+  return polls;
+}
+
+void Checkpoint::start_deadline() {
+  earlier_deadline_ = std::move(deadline_);
+  is_odd_poll_ = !is_odd_poll_;
+  if (const std::optional<Duration> time = schedule_.poll_deadline())
+    deadline_ = std::make_unique<PollDeadline>(session_, is_odd_poll_ ? Topic::kOddDeadline : Topic::kEvenDeadline,
+                                               schedule_.steps(), *time);
 }
 
 void Checkpoint::start_poll(uint64_t step) {
@@ -242,25 +409,40 @@ std::optional<Checkpoint::Poll::Words> Checkpoint::finish_poll() {
   return words;
 }
 
-void Checkpoint::take_snapshot(uint64_t step, std::vector<bool> leaving) {
+void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) {
   finish_save();
   schedule_.on_save_began(now());
   const Duration began = thread_processor_time();
   const KeptMemory& memory = store_.memory;
   for (const auto& check : checks_) check(memory);
-  const Label label{.step = step, .bytes = memory.bytes(), .layout = digest(std::as_bytes(std::span(memory.layout())))};
+  const Label label{.step = step, .bytes = memory.bytes(), .layout = memory.layout_digest()};
   Generation generation = Generation::with_snapshot(label, store_.private_pool);
   memory.copy_to(generation.state());
   snapshot_time_ = thread_processor_time() - began;
   latest_step_ = step;
-  start_save(std::move(generation), std::move(leaving));
+  start_save(std::move(generation), leaving);
 }
 
-void Checkpoint::start_save(Generation generation, std::vector<bool> leaving) {
+void Checkpoint::start_to_save_again(const std::vector<bool>& leaving) {
+  schedule_.on_save_began(now());
+  snapshot_time_ = {};
+  start_save({store_.stable->label, store_.stable->snapshot, {}}, leaving);
+}
+
+// The leavers' shards go to the members that stay, unless those have no room for them. They then do not consent.
+void Checkpoint::start_save(Generation generation, const std::vector<bool>& leaving) {
   HALYARD_ASSERT(!save_ && !store_.pending);
-  generation.label.id = generation_id(++store_.history.sequence, session_->token());
+  latest_generation_ = generation.label.id = generation_id(++store_.history.sequence, session_->token());
+  std::shared_ptr<const ShardMap> shard_map = usual_shard_map_;
+  if (!leaving.empty())
+    if (auto avoiding = std::make_shared<ShardMap>(session_->machines(), redundancy_, leaving); avoiding->fits())
+      shard_map = std::move(avoiding);
+  const bool leaves_others = std::ranges::count(leaving, false) > 0 && leaving[group_.members().self()];
+  const int hosts_survived = hosts_that_job_survives();
+  consent_.on_save_began(generation.label.id, shard_map);
   store_.pending = std::make_shared<Generation>(std::move(generation));
-  save_ = std::make_unique<Save>(store_, session_, std::move(leaving));
+  interrupted_saves_.reserve(interrupted_saves_.size() + 1);  // the destructor may have to move it there
+  save_ = std::make_unique<Save>(store_, session_, std::move(shard_map), leaves_others, hosts_survived, consent_);
 }
 
 void Checkpoint::finish_save() {
@@ -274,7 +456,12 @@ void Checkpoint::finish_save() {
   schedule_.on_saved(snapshot_time_ + outcome.processor_time, now());
 
   const bool in_directory = store_.directory && outcome.disk_error.word == 0;
-  if (in_directory) store_.history.in_directory = store_.stable->label.id;
+  if (in_directory) store_.history.note_in_directory(store_.stable->label.id, outcome.progress);
+  // The disks that the group has left are now out of date, which its replacements must know even if all are new.
+  if (progress_at_restore_ && store_.history.progress > *progress_at_restore_) {
+    record_run(*session_, store_);
+    progress_at_restore_.reset();
+  }
   if (outcome.disk_error.word != 0) disk_error_ = outcome.disk_error;
   ++info_.saves;
   info_.saved_step = store_.stable->label.step;
@@ -284,12 +471,31 @@ void Checkpoint::finish_save() {
   if (group_.members().self() == 0) report(Milestone::kSaved, info_.saved_step);
 }
 
+// A rank that has failed counts for the machine that it ran on, where it is normally replaced. One that has been
+// given up counts for nobody.
+int Checkpoint::hosts_that_job_survives() {
+  Agent& agent = group_.agent();
+  uint64_t changes = agent.view().generation() << 32;
+  for (Rank rank = 0; rank < agent.size(); ++rank) changes += agent.bootstrap().given_up(rank);
+  if (!hosts_survived_ || hosts_survived_->first != changes) {
+    std::map<uint64_t, int> ranks_by_machine;
+    for (Rank rank = 0; rank < agent.size(); ++rank)
+      if (!agent.bootstrap().given_up(rank)) ++ranks_by_machine[machine_of(agent.view().endpoint(rank))];
+    hosts_survived_ = {changes, hosts_that_leave_majority(session_->machines(), ranks_by_machine)};
+  }
+  return hosts_survived_->second;
+}
+
 void Checkpoint::move(uint64_t step, Drain::Action action) {
-  is_moving_ = true;
-  take_snapshot(step, drain_.leaving());
+  save_for_move([&] { take_snapshot(step, drain_.leaving()); });
+  if (action == Drain::Action::kSaveAndStandStill) drain_.stand_still(*session_);
+}
+
+void Checkpoint::save_for_move(FunctionRef<void()> start) {
+  consent_.set_phase(MoveConsent::Phase::kSavingForMove);
+  start();
   finish_save();
-  if (action == Drain::Action::kSaveAndStandStill)
-    wait_for_leavers(*session_, drain_.leaving()[group_.members().self()]);
+  consent_.set_phase(MoveConsent::Phase::kStandingStill);
 }
 
 void Checkpoint::report_disk_error(DiskError error) {
@@ -307,11 +513,6 @@ void Checkpoint::report_disk_error(DiskError error) {
 
 void Checkpoint::report(Milestone milestone, uint64_t step) {
   group_.agent().bootstrap().report_milestone(milestone, step);
-}
-
-void Checkpoint::set_checkpointing(bool is_checkpointing) {
-  if (std::exchange(is_checkpointing_, is_checkpointing) != is_checkpointing)
-    count_checkpointing(group_.agent().bootstrap(), is_checkpointing);
 }
 
 }  // namespace halyard::checkpoint

@@ -1,10 +1,13 @@
 // The checkpoint object: it takes snapshots at the steps that the members agree on, and restores them.
 #pragma once
 
-#include <list>
+#include <set>
+#include <vector>
 
 #include "checkpoint/drain.h"
 #include "checkpoint/name_claim.h"
+#include "checkpoint/poll_deadline.h"
+#include "checkpoint/replay_check.h"
 #include "checkpoint/restore.h"
 #include "checkpoint/save.h"
 
@@ -12,16 +15,26 @@ namespace halyard::checkpoint {
 
 class Checkpoint {
  public:
-  // It needs no other member.
-  Checkpoint(Group& group, Options options);
+  // Returns a text for each different block that this process has in its grids.
+  using DescribeBlocks = std::function<std::set<std::string>()>;
+
+  // It needs no other member. `has_caught_up` is as in Groups.
+  Checkpoint(Group& group, Options options, DescribeBlocks describe_blocks, bool has_caught_up);
   Checkpoint(const Checkpoint&) = delete;
-  // Waits for the save and the poll that are under way, since the other members need this one's part in them.
   ~Checkpoint();
+
+  // Waits for the save and the poll that are under way, since the other members need this one's part in them. After
+  // that the object only keeps its checkpoint, to hand over if this process is evicted.
+  void close();
+  bool may_hand_over() const {
+    return !store_.directory && store_.stable && group_.agent().bootstrap().replaces_ranks();
+  }
 
   Group& group() const { return group_; }
   const Options& options() const { return store_.options; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
+  void note_added() const { store_.twins.note_memory(store_.memory); }
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
   // `observer` runs at each `step`, before any snapshot, with the steps made since the latest restore.
@@ -33,14 +46,20 @@ class Checkpoint {
   void begin_loop(uint64_t earlier_loops);
   // Returns the step, or nothing if the memory has not been restored.
   std::optional<uint64_t> restore();
+  // Reports why it has not.
+  [[noreturn]] void fail_no_checkpoint() const;
   void step(uint64_t step);
   void save(uint64_t step);
   void wait();
 
   // Collective. Waits for the latest save, and throws if the members have made different numbers of steps.
   void finish();
+  // Reads what failed members had sent, which a recovery discards.
+  void prepare_for_recovery();
   // Ends the saving, until the next restore.
   void stop();
+  // As `stop`, when every member has finished the loop.
+  void end_loop();
   // As `stop`, after the program's own error. Unless every member has just been given that error, it breaks the group,
   // so that the others do not wait for this member.
   void abandon();
@@ -69,21 +88,32 @@ class Checkpoint {
 
   // Runs a call that needs an open session. An error that is this member's alone breaks the group.
   void in_session(FunctionRef<void()> body);
+  void open_directory();
   void end_session();
+  void await_interrupted_writes();
   void await_last_steps();
   bool apply(halyard_origin origin);
 
+  bool count_step();
+  void begin_watched_step(uint64_t step, bool is_first);
+  void end_watched_step();
+  void check_replay();
+  void start_deadline();
+  void require_no_member_ahead();
   void start_poll(uint64_t step);
   std::optional<Poll::Words> finish_poll();
-  void take_snapshot(uint64_t step, std::vector<bool> leaving = {});
-  void start_save(Generation generation, std::vector<bool> leaving);
+  void take_snapshot(uint64_t step, const std::vector<bool>& leaving = {});
+  void start_save(Generation generation, const std::vector<bool>& leaving);
+  void start_to_save_again(const std::vector<bool>& leaving);
   void finish_save();
+  int hosts_that_job_survives();
   void move(uint64_t step, Drain::Action action);
+  void save_for_move(FunctionRef<void()> start);
   void report_disk_error(DiskError error);
   void report(Milestone milestone, uint64_t step);
-  void set_checkpointing(bool is_checkpointing);
 
   const NameClaim name_claim_;
+  const DescribeBlocks describe_blocks_;
   Group& group_;
   Context& context_;
   Store store_;
@@ -91,26 +121,40 @@ class Checkpoint {
   uint64_t recovery_round_;  // the group's round of recovery at the latest restore
   std::vector<std::function<void(const KeptMemory&)>> checks_;
   std::vector<StepObserver> step_observers_;
+  ReplayCheck replay_;
+  GenerationId watched_after_ = kNoGeneration;  // the checkpoint from whose state the watched step began
   std::optional<InitialState> initial_;
   bool has_begun_ = false;
-  bool is_checkpointing_ = false;  // as the launcher has been told
+  bool is_closed_ = false;
   halyard_checkpoint_info info_{};
 
   std::shared_ptr<Session> session_;
-  bool is_open_ = false;                   // the session's restore has succeeded, and the saving has not been ended
-  bool is_moving_ = false;                 // the next failure is a drain
-  uint64_t latest_step_ = 0;               // that was saved or restored
-  std::optional<uint64_t> present_step_;   // the last that the program has begun since the restore
-  std::optional<uint64_t> restored_step_;  // that the latest restore gave
+  bool is_open_ = false;      // the session's restore has succeeded, and the saving has not been ended
+  uint64_t latest_step_ = 0;  // that was saved or restored
+  GenerationId latest_generation_ = kNoGeneration;  // whose save was begun
+  std::optional<uint64_t> present_step_;            // the last that the program has begun since the restore
+  std::optional<uint64_t> restored_step_;           // that the latest restore gave
+  std::optional<uint64_t> progress_at_restore_;     // at the first member, until the launchers know of more
   Duration snapshot_time_{};
   DiskError disk_error_;           // the latest that this member knows of
   DiskError reported_disk_error_;  // the same at every member
   std::optional<uint64_t> steps_at_report_;
+  std::optional<uint64_t> step_at_shortage_;  // the latest that had been saved when this member last ran out of memory
+  std::optional<Error> lasting_error_;        // for the next restore to report
 
+  Redundancy redundancy_;  // as wanted, with the room that the latest restore found
+  std::shared_ptr<const ShardMap> usual_shard_map_;
+  std::optional<std::pair<uint64_t, int>> hosts_survived_;  // after so many changes to the job
+  MoveConsent consent_;
   Drain drain_;
   std::unique_ptr<Poll> poll_;
+  // For the next poll, and for the latest. No member waits for the latter until all are known to have passed that poll.
+  std::unique_ptr<PollDeadline> deadline_;
+  std::unique_ptr<PollDeadline> earlier_deadline_;
+  bool is_odd_poll_ = false;
   std::unique_ptr<Save> save_;
-  std::list<std::unique_ptr<Save>> interrupted_saves_;  // whose threads may still be writing a file
+  std::vector<std::unique_ptr<Save>> interrupted_saves_;  // whose threads may still be writing a file
+  std::unique_ptr<BackgroundTask> note_writer_;
 };
 
 }  // namespace halyard::checkpoint

@@ -9,11 +9,12 @@
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/private_files.h"
 
 namespace halyard::checkpoint {
 namespace {
 
-constexpr std::array<char, 8> kMagic{'H', 'A', 'L', 'Y', 'C', 'K', 'P', '1'};
+constexpr std::array<char, 8> kMagic{'H', 'A', 'L', 'Y', 'C', 'K', 'P', '2'};
 
 struct Header {
   std::array<char, 8> magic = kMagic;
@@ -21,8 +22,9 @@ struct Header {
   Label label;
   int32_t members = 0;
   int32_t member = 0;
-  uint32_t has_predecessor = 0;
+  uint64_t ranks = 0;
   uint32_t shards = 0;
+  uint32_t unused = 0;
   std::array<uint64_t, 3> text_bytes{};  // of the program, the description and the layout
 };
 static_assert(std::has_unique_object_representations_v<Header>);
@@ -38,12 +40,13 @@ void write_all(const Fd& file, ByteView bytes) {
   }
 }
 
-// A read error counts as corruption, since an older checkpoint may still be readable.
+// Returns false if the file ends too soon.
 bool read_all(const Fd& file, size_t offset, ByteSpan bytes) {
   while (!bytes.empty()) {
     const ssize_t count = pread(file.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (count < 0 && errno == EINTR) continue;
-    if (count <= 0) return false;
+    if (count < 0) throw std::system_error(errno, std::generic_category());
+    if (count == 0) return false;
     bytes = bytes.subspan(count);
     offset += count;
   }
@@ -84,11 +87,18 @@ std::string describe_first_difference(std::string_view found, std::string_view w
 
 }  // namespace
 
+uint64_t digest_of(const Provenance& provenance) {
+  const auto of = [](const std::string& text) { return digest(std::as_bytes(std::span(text))); };
+  return mix(of(provenance.program), of(provenance.description), of(provenance.layout), provenance.members,
+             provenance.member, provenance.ranks);
+}
+
 std::string describe_difference(const Provenance& found, const Provenance& wanted) {
   if (found.program != wanted.program)
     return fmt::format("was written by the program '{}', and this is '{}'", found.program, wanted.program);
   if (found.members != wanted.members)
     return fmt::format("was written by a group of {} ranks, and this one has {}", found.members, wanted.members);
+  if (found.ranks != wanted.ranks) return "was written by a group of other ranks, which needs a name of its own";
   if (found.description != wanted.description)
     return fmt::format("is of '{}', and this run is of '{}'", found.description, wanted.description);
   if (found.member != wanted.member) return fmt::format("belongs to member {}", found.member);
@@ -96,12 +106,12 @@ std::string describe_difference(const Provenance& found, const Provenance& wante
 }
 
 void write_checkpoint_file(const Fd& file, const Provenance& provenance, const Generation& generation,
-                           std::span<const Shard> shards, bool has_predecessor) {
+                           std::span<const Shard> shards) {
   const Header header{
       .label = generation.label,
       .members = provenance.members,
       .member = provenance.member,
-      .has_predecessor = has_predecessor,
+      .ranks = provenance.ranks,
       .shards = static_cast<uint32_t>(shards.size()),
       .text_bytes = {provenance.program.size(), provenance.description.size(), provenance.layout.size()}};
   Bytes preamble;
@@ -122,8 +132,8 @@ void write_checkpoint_file(const Fd& file, const Provenance& provenance, const G
 std::optional<CheckpointFile> CheckpointFile::open(Fd file) {
   struct stat status {};
   Header header;
-  if (fstat(file.get(), &status) != 0 || !read_all(file, 0, writable_bytes_of(header)) || header.magic != kMagic)
-    return std::nullopt;
+  require_success(fstat(file.get(), &status));
+  if (!read_all(file, 0, writable_bytes_of(header)) || header.magic != kMagic) return std::nullopt;
   SizeCheck size(status.st_size);
   if (!size.take(sizeof header) || !size.take(header.shards * sizeof(StoredShard)) ||
       !std::ranges::all_of(header.text_bytes, [&](uint64_t bytes) { return size.take(bytes); }))
@@ -135,8 +145,12 @@ std::optional<CheckpointFile> CheckpointFile::open(Fd file) {
   ByteView rest = ByteView(preamble).subspan(sizeof header);
   const auto next = [&](size_t bytes) { return std::exchange(rest, rest.subspan(bytes)).first(bytes); };
   const auto text = [&](size_t bytes) { return std::string(reinterpret_cast<const char*>(next(bytes).data()), bytes); };
-  result.provenance_ = {text(header.text_bytes[0]), text(header.text_bytes[1]), text(header.text_bytes[2]),
-                        header.members, header.member};
+  result.provenance_ = {text(header.text_bytes[0]),
+                        text(header.text_bytes[1]),
+                        text(header.text_bytes[2]),
+                        header.members,
+                        header.member,
+                        header.ranks};
   result.shards_.resize(header.shards);
   if (!size.take(header.label.bytes)) return std::nullopt;
   for (StoredShard& shard : result.shards_) {
@@ -150,7 +164,6 @@ std::optional<CheckpointFile> CheckpointFile::open(Fd file) {
 
   result.file_ = std::move(file);
   result.label_ = header.label;
-  result.has_predecessor_ = header.has_predecessor != 0;
   result.state_offset_ = preamble.size();
   return result;
 }

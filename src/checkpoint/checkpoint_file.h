@@ -21,26 +21,28 @@ struct Provenance {
   std::string layout;
   Member members = 0;
   Member member = 0;
+  uint64_t ranks = 0;  // a digest of the group's
 
   bool operator==(const Provenance&) const = default;
 };
+
+uint64_t digest_of(const Provenance& provenance);
 
 // Completes "FILE ...", as in "was written by the program 'heat', and this is 'wave'".
 std::string describe_difference(const Provenance& found, const Provenance& wanted);
 
 // Throws std::system_error if the system refuses a write.
 void write_checkpoint_file(const Fd& file, const Provenance& provenance, const Generation& generation,
-                           std::span<const Shard> shards, bool has_predecessor);
+                           std::span<const Shard> shards);
 
 class CheckpointFile {
  public:
   // Reads all that comes before the state. Returns nothing if the file is torn, corrupt or no checkpoint.
+  // A failed read is none of those, so this and `load` throw std::system_error for it.
   static std::optional<CheckpointFile> open(Fd file);
 
   const Provenance& provenance() const { return provenance_; }
   const Label& label() const { return label_; }
-  // Whether an earlier checkpoint had been saved to the directory when this file was written.
-  bool has_predecessor() const { return has_predecessor_; }
 
   // Returns null if a checksum fails.
   std::shared_ptr<Generation> load(BufferPool& pool) const;
@@ -54,7 +56,6 @@ class CheckpointFile {
   Fd file_;
   Provenance provenance_;
   Label label_;
-  bool has_predecessor_ = false;
   std::vector<StoredShard> shards_;
   size_t state_offset_ = 0;
 };

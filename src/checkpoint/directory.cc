@@ -1,160 +1,210 @@
 #include "checkpoint/directory.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 
-#include "base/error.h"
+#include "bootstrap/file_query.h"
+#include "collective/collective_call.h"
 
 namespace halyard::checkpoint {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kFinalSuffix = ".ckpt";
-constexpr std::string_view kTemporarySuffix = ".tmp";
+constexpr std::string_view kGatePrefix = "writer-";
 
-fs::path path_of(const fs::path& folder, const Label& label, std::string_view suffix) {
-  return folder / fmt::format("{:08}-{:08x}-step-{}{}", sequence_of(label.id), static_cast<uint32_t>(label.id),
-                              label.step, suffix);
-}
+std::string gate_prefix(uint64_t group) { return fmt::format("{}{:016x}-", kGatePrefix, group); }
 
-// Returns nothing for a name that `path_of` does not make.
-std::optional<Directory::Entry> parse(const fs::path& path) {
-  const std::string name = path.filename();
-  const char* const end = name.data() + name.size();
-  int32_t sequence = 0;
-  uint32_t token = 0;
-  const auto first = std::from_chars(name.data(), end, sequence);
-  if (first.ec != std::errc() || sequence <= 0 || first.ptr == end || *first.ptr != '-') return std::nullopt;
-  const auto second = std::from_chars(first.ptr + 1, end, token, 16);
-  if (second.ec != std::errc() || !std::string_view(second.ptr, end).starts_with("-step-")) return std::nullopt;
-  if (!name.ends_with(kFinalSuffix) && !name.ends_with(kTemporarySuffix)) return std::nullopt;
-  return Directory::Entry{generation_id(sequence, token), path, name.ends_with(kTemporarySuffix)};
-}
+[[noreturn]] void throw_errno(int error) { throw std::system_error(error, std::generic_category()); }
 
-int require(int result) {
-  if (result < 0) throw std::system_error(errno, std::generic_category());
-  return result;
-}
-
-// A new name survives a power loss only once the folder that holds it has been synced.
-void sync_folder(const fs::path& folder) {
-  const Fd descriptor(require(open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)));
-  if (fsync(descriptor.get()) != 0 && errno != EINVAL) require(-1);  // some file systems have no such operation
-}
-
-void make_folder(const fs::path& folder) {
-  if (fs::is_directory(folder)) return;
-  make_folder(folder.parent_path());
-  fs::create_directory(folder);
-  sync_folder(folder.parent_path());
-}
-
-// A refusal to open the file is an error, not damage: to skip the file would quietly lose the work that it holds.
-std::optional<CheckpointFile> open_checkpoint(const fs::path& path) {
-  Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
-  if (file) return CheckpointFile::open(std::move(file));
-  if (errno == ENOENT || errno == EIO || errno == ESTALE) return std::nullopt;
-  fail(HALYARD_NO_RESOURCES, "cannot read the checkpoint {}: {}", path.c_str(), std::generic_category().message(errno));
+// A length of 0 means all the rest. A file system that has no locks has no holders, and the gates still admit only one.
+bool has_holder(const Fd& file, off_t start, off_t length) {
+  struct flock range {
+    .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = start, .l_len = length
+  };
+  return fcntl(file.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 
 }  // namespace
 
-Directory::Directory(fs::path root, std::string name, Provenance provenance)
-    : root_(std::move(root)), name_(std::move(name)), provenance_(std::move(provenance)) {}
+Directory::Directory(fs::path root, std::string name, Provenance provenance, Writer writer)
+    : root_(std::move(root)),
+      name_(std::move(name)),
+      provenance_(std::move(provenance)),
+      writer_(writer),
+      gate_(gate_prefix(writer.group) + std::to_string(writer.incarnation)),
+      path_of_gate_(folder_ / gate_) {}
 
-fs::path Directory::folder_of(Member member) const { return root_ / fmt::format("{}.{}", name_, member); }
+Directory::~Directory() { rmdir(path_of_gate_.c_str()); }
 
-bool Directory::is_ours(const Provenance& found) const {
-  Provenance wanted = provenance_;
-  if (is_orphan_) wanted.layout = found.layout;
-  return found == wanted;
+fs::path Directory::folder_of(Member member) const { return checkpoint_folder(root_, name_, member); }
+
+fs::path Directory::through_gate(Member member, std::string_view file) const {
+  return (member == provenance_.member ? gate_ / ".." : gate_ / "../.." / folder_of(member).filename()) / file;
 }
 
-std::vector<Directory> Directory::orphans(std::span<const uint64_t> machines) const {
-  const uint64_t here = machines[member()];
-  const auto sharers = std::ranges::count(machines, here);
-  const auto share = std::ranges::count(machines.first(member()), here);
-  std::vector<Directory> found;
-  std::error_code error;  // a directory that cannot be listed has none
-  for (fs::directory_iterator each(root_, error), end; !error && each != end; each.increment(error)) {
-    const std::string suffix = each->path().extension();
+int Directory::claim() try {
+  const std::lock_guard guard(claim_mutex_);
+  if (had_gate_ && fs::is_directory(path_of_gate_)) return 0;
+  const Folder folder = Folder::make_own(folder_);
+  lock_ = take_lock();
+  take_gate(folder);
+  return 0;
+} catch (const std::system_error& error) {
+  return error.code().value();
+}
+
+// A paused process keeps its locks, and must not shut its replacement out. So a group's processes all share a lock on
+// one byte, which is the group's own, and they look whether any other byte is locked.
+Fd Directory::take_lock() const {
+  Fd file = Folder::reach(root_).open(name_ + ".lock", O_RDONLY | O_CREAT | O_NOFOLLOW);
+  const auto own = static_cast<off_t>(1 + (writer_.group >> 2));
+  const auto require_no_other = [&] {
+    if (has_holder(file, 0, own) || has_holder(file, own + 1, 0)) throw_errno(EBUSY);
+  };
+  require_no_other();  // so that a job which is refused does not look like a holder
+  struct flock range {
+    .l_type = F_RDLCK, .l_whence = SEEK_SET, .l_start = own, .l_len = 1
+  };
+  fcntl(file.get(), F_OFD_SETLK, &range);
+  require_no_other();
+  return file;
+}
+
+bool Directory::supersedes_this_writer(std::string_view name) const {
+  const std::string prefix = gate_prefix(writer_.group);
+  Incarnation incarnation = 0;
+  if (name.starts_with(prefix)) std::from_chars(name.data() + prefix.size(), name.data() + name.size(), incarnation);
+  return incarnation > writer_.incarnation;
+}
+
+// An earlier gate is renamed, which works on a full disk. The second look is for a successor that came meanwhile.
+void Directory::take_gate(const Folder& folder) {
+  const auto require_no_successor = [&](const std::vector<std::string>& names) {
+    if (std::ranges::none_of(names, [&](const std::string& name) { return supersedes_this_writer(name); })) return;
+    unlinkat(folder.get(), gate_.c_str(), AT_REMOVEDIR);
+    throw_errno(ESTALE);
+  };
+  const std::vector<std::string> names = folder.own_names();
+  if (had_gate_ && !names.empty()) throw_errno(ESTALE);  // it was taken away, and not emptied with the folder
+  require_no_successor(names);
+  for (const std::string& name : names)
+    if (name.starts_with(kGatePrefix) && renameat(folder.get(), name.c_str(), folder.get(), gate_.c_str()) != 0 &&
+        errno != ENOENT)
+      throw_errno(errno);
+  if (mkdirat(folder.get(), gate_.c_str(), 0700) != 0 && errno != EEXIST) throw_errno(errno);
+  had_gate_ = true;
+  require_no_successor(folder.own_names());
+}
+
+void Directory::fail_unusable(Member member, const std::system_error& error) const {
+  const bool is_specific = error.code().value() == EACCES;
+  fail(HALYARD_NO_RESOURCES, "cannot use the checkpoint directory {}: {}", folder_of(member).c_str(),
+       is_specific ? error.what() : error.code().message());
+}
+
+std::vector<Member> Directory::members_in_care(std::span<const uint64_t> machines) const try {
+  const Member self = provenance_.member;
+  std::vector<Member> members{self};
+  if (machines.empty()) return members;
+  const auto sharers = std::ranges::count(machines, machines[self]);
+  const auto share = std::ranges::count(machines.first(self), machines[self]);
+  for (const std::string& name : names_in(root_)) {
+    const fs::path each = root_ / name;
+    const std::string suffix = each.extension();
     Member owner = -1;
     if (!suffix.empty()) std::from_chars(suffix.data() + 1, suffix.data() + suffix.size(), owner);
-    if (owner < 0 || owner >= provenance_.members || each->path() != folder_of(owner)) continue;
-    if (machines[owner] == here || owner % sharers != share) continue;
-    Provenance provenance = provenance_;
-    provenance.member = owner;
-    found.emplace_back(root_, name_, provenance).is_orphan_ = true;
+    if (owner < 0 || owner >= provenance_.members || each != folder_of(owner)) continue;
+    if (machines[owner] != machines[self] && owner % sharers == share) members.push_back(owner);
   }
-  return found;
-}
-
-std::vector<Directory::Entry> Directory::list() const try {
-  make_folder(folder_);
-  std::vector<Entry> entries;
-  for (const fs::directory_entry& file : fs::directory_iterator(folder_))
-    if (std::optional<Entry> entry = parse(file.path())) entries.push_back(std::move(*entry));
-  return entries;
+  return members;
 } catch (const std::system_error& error) {
-  fail(HALYARD_NO_RESOURCES, "cannot use the checkpoint directory {}: {}", folder_.c_str(), error.code().message());
+  fail_unusable(provenance_.member, error);
 }
 
-bool Directory::inspect(std::span<const Entry> entries) const {
-  bool was_whole = false;
-  for (const Entry& entry : entries) {
-    if (entry.is_temporary) continue;
-    const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-    if (file && !is_ours(file->provenance()))
-      fail(HALYARD_MISMATCH,
-           "the checkpoint {} {}; to resume, run the same job with the same numbers of ranks and hosts; to start "
-           "afresh, give another directory",
-           entry.path.c_str(), describe_difference(file->provenance(), provenance_));
-    was_whole |= !file || file->has_predecessor();  // an interrupted write never leaves a damaged file under this name
-  }
-  return was_whole;
+std::vector<std::string> Directory::list(Member member) const try {
+  return member == provenance_.member ? Folder::make_own(folder_).own_names() : list_privately(folder_of(member));
+} catch (const std::system_error& error) {
+  fail_unusable(member, error);
 }
 
-std::shared_ptr<Generation> Directory::load(const Entry& entry, BufferPool& pool) const {
-  const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-  return file && is_ours(file->provenance()) && file->label().id == entry.id ? file->load(pool) : nullptr;
+std::optional<CheckpointFile> Directory::open(Member member, std::string_view file) const {
+  return CheckpointFile::open(open_privately(folder_of(member) / file, O_RDONLY));
 }
 
-int Directory::write(const Generation& generation, std::span<const Shard> shards, bool has_predecessor) const {
-  const fs::path temporary = path_of(folder_, generation.label, kTemporarySuffix);
+int Directory::write(const FileName& name, const Generation& generation, std::span<const Shard> shards) {
+  if (const int error = claim()) return error;
+  const fs::path path = through_gate(provenance_.member, name.text());
+  std::optional<Folder> folder;
   try {
-    make_folder(folder_);
-    const Fd file(require(open(temporary.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)));
-    write_checkpoint_file(file, provenance_, generation, shards, has_predecessor);
-    require(fsync(file.get()));
+    folder = Folder::reach_own(folder_);
+    const Fd file = folder->open(path, O_WRONLY | O_CREAT | O_EXCL);
+    write_checkpoint_file(file, provenance_, generation, shards);
+    require_success(fsync(file.get()));
     posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // the program has better uses for the memory
-    fs::rename(temporary, path_of(folder_, generation.label, kFinalSuffix));
-    sync_folder(folder_);
+    folder->sync(path.parent_path());
     return 0;
   } catch (const std::system_error& error) {
-    unlink(temporary.c_str());
+    if (folder) unlinkat(folder->get(), path.c_str(), 0);
     return error.code().value();
   }
 }
 
-void Directory::remove(FunctionRef<bool(GenerationId)> is_obsolete) const try {
-  for (const Entry& entry : list()) {
-    if (!is_obsolete(entry.id)) continue;
-    // A spare's disk may hold another job's checkpoints under the same name.
-    const std::optional<CheckpointFile> file = open_checkpoint(entry.path);
-    if (!file || is_ours(file->provenance())) unlink(entry.path.c_str());
-  }
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): the next checkpoint tries again
+// The file's writer may have failed before its own sync.
+void Directory::mark_saved(const FileName& name) const {
+  const fs::path written = through_gate(provenance_.member, name.text());
+  capture_error([&] {
+    const Folder folder = Folder::reach_own(folder_);
+    const fs::path saved = through_gate(provenance_.member, name.in_state(FileName::State::kSaved).text());
+    require_success(fsync(folder.open(written, O_RDONLY).get()));
+    require_success(renameat(folder.get(), written.c_str(), folder.get(), saved.c_str()));
+    folder.sync();
+  });
+}
+
+void Directory::note_departure(const FileName& name) const {
+  capture_error([&] {
+    const Folder folder = Folder::reach_own(folder_);
+    folder.open(through_gate(provenance_.member, name.in_state(FileName::State::kLeft).text()), O_WRONLY | O_CREAT);
+    folder.sync();
+  });
+}
+
+void Directory::note_exchanges(const ExchangeNote& note) const {
+  capture_error(
+      [&] { Folder::reach_own(folder_).open(through_gate(provenance_.member, note.text()), O_WRONLY | O_CREAT); });
+}
+
+// After an error the next checkpoint tries again.
+void Directory::remove(uint64_t lineage, std::span<const uint64_t> machines,
+                       FunctionRef<bool(const FileName&)> is_obsolete) const {
+  const auto remove_from = [&](const Folder& own, Member member) {
+    const std::vector<std::string> files = list_privately(folder_of(member));
+    const auto unlink = [&](const std::string& file) { unlinkat(own.get(), through_gate(member, file).c_str(), 0); };
+    for (const std::string& file : files) {
+      const std::optional<FileName> name = FileName::parse(file);
+      if (!name || name->run.lineage != lineage || !is_obsolete(*name)) continue;
+      for (const std::string& other : files)
+        if (const std::optional<ExchangeNote> note = ExchangeNote::parse(other); note && note->id == name->id)
+          unlink(other);
+      unlink(file);
+    }
+  };
+  capture_error([&] {
+    const Folder own = Folder::reach_own(folder_);
+    for (const Member member : members_in_care(machines)) remove_from(own, member);
+  });
 }
 
 // The marker is a symbolic link, which needs no data block and so can be made on a full disk.
 void Directory::leave_marker(uint32_t token) const {
   remove_marker();
-  std::error_code ignored;
-  fs::create_symlink(std::to_string(token), folder_ / "marker", ignored);
+  capture_error(
+      [&] { require_success(symlinkat(std::to_string(token).c_str(), Folder::reach_own(folder_).get(), "marker")); });
 }
 
 bool Directory::sees_marker(uint32_t token) const {
@@ -162,6 +212,8 @@ bool Directory::sees_marker(uint32_t token) const {
   return fs::read_symlink(folder_of(0) / "marker", ignored) == std::to_string(token);
 }
 
-void Directory::remove_marker() const { unlink((folder_ / "marker").c_str()); }
+void Directory::remove_marker() const {
+  capture_error([&] { unlinkat(Folder::reach_own(folder_).get(), "marker", 0); });
+}
 
 }  // namespace halyard::checkpoint

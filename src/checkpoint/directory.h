@@ -1,63 +1,86 @@
-// One member's files in a checkpoint directory:
+// One member's access to a checkpoint directory:
 //
-//   DIRECTORY/NAME.MEMBER/SEQUENCE-TOKEN-step-STEP.ckpt
+//   DIRECTORY/NAME.lock                            locked by every member of the one group that may write
+//   DIRECTORY/NAME.MEMBER/FILE                     see bootstrap/checkpoint_file_name.h
+//   DIRECTORY/NAME.MEMBER/writer-GROUP-INCARNATION an empty folder, the *gate*
 //
-// Each member has a folder of its own, so that none ever lists the files of thousands of others. A file is written
-// under a temporary name, synced, and renamed. There is no commit record: a checkpoint is whole if every member's state
-// can be read from it. Any thread may call these methods.
+// Each member has a folder of its own, so that none ever lists the files of thousands of others. A process creates,
+// renames and removes files only by paths that lead through its gate, as in GATE/../FILE, and its replacement takes the
+// gate away. So the file system itself refuses a superseded incarnation, wherever that was paused.
+//
+// Any thread may call these methods.
 #pragma once
 
 #include <filesystem>
+#include <mutex>
 
 #include "base/function_ref.h"
+#include "base/private_files.h"
+#include "bootstrap/checkpoint_file_name.h"
 #include "checkpoint/checkpoint_file.h"
+#include "checkpoint/exchange_note.h"
 
 namespace halyard::checkpoint {
 
 class Directory {
  public:
-  Directory(std::filesystem::path root, std::string name, Provenance provenance);
-
-  struct Entry {
-    GenerationId id;
-    std::filesystem::path path;
-    bool is_temporary;
+  struct Writer {
+    uint64_t group;  // a digest of the job's id and the group's ranks
+    Incarnation incarnation;
   };
-  // The member's files, in no order. It makes the folder if that is missing.
-  std::vector<Entry> list() const;
 
-  // Throws HALYARD_MISMATCH if one of the files belongs to another program, size or model. Otherwise returns whether
-  // they show that some checkpoint was once whole.
-  bool inspect(std::span<const Entry> entries) const;
-  // Returns null if the file is missing, damaged or another job's.
-  std::shared_ptr<Generation> load(const Entry& entry, BufferPool& pool) const;
+  Directory(std::filesystem::path root, std::string name, Provenance provenance, Writer writer);
+  Directory(const Directory&) = delete;
+  ~Directory();
+
+  const Provenance& provenance() const { return provenance_; }
+  std::filesystem::path folder_of(Member member) const;
+
+  // Makes the member's folder, takes the lock, and fences the folder's earlier writers. It returns 0 or an errno:
+  // EBUSY if another job or group has the lock, and ESTALE if this process has been superseded.
+  int claim();
+
+  // The members whose folders this one looks after, itself first. Where each host has its own directory, a machine may
+  // have folders of members that now run elsewhere, and its members share those out. `machines` has each member's, or
+  // is empty for a shared directory. This and the next throw HALYARD_NO_RESOURCES if the directory cannot be read.
+  std::vector<Member> members_in_care(std::span<const uint64_t> machines) const;
+  std::vector<std::string> list(Member member) const;
+  // Returns nothing if the file is damaged, and throws std::system_error if it cannot be read.
+  std::optional<CheckpointFile> open(Member member, std::string_view file) const;
 
   // Returns 0 once the file is durable. Otherwise it returns an errno, and has changed no other file.
-  int write(const Generation& generation, std::span<const Shard> shards, bool has_predecessor) const;
-  // Removes this job's files that `is_obsolete` picks, and never throws.
-  void remove(FunctionRef<bool(GenerationId)> is_obsolete) const;
+  int write(const FileName& name, const Generation& generation, std::span<const Shard> shards);
+  // None of the rest throws. A failure to mark a file leaves one that a restore can still use.
+  void mark_saved(const FileName& name) const;
+  void note_departure(const FileName& name) const;
+  void note_exchanges(const ExchangeNote& note) const;
+  // Removes those of the lineage's files that `is_obsolete` picks, and their notes. `machines` is as above.
+  void remove(uint64_t lineage, std::span<const uint64_t> machines,
+              FunctionRef<bool(const FileName&)> is_obsolete) const;
 
-  // Member 0 leaves a marker, and the directory is shared if every member then sees it. None of these throws.
+  // Member 0 leaves a marker, and the directory is shared if every member then sees it.
   void leave_marker(uint32_t token) const;
   bool sees_marker(uint32_t token) const;
   void remove_marker() const;
 
-  std::filesystem::path folder_of(Member member) const;
-  Member member() const { return provenance_.member; }
-
-  // Where each host has its own directory, a machine may have folders of members that now run elsewhere, since spares
-  // change which machine has which index. This machine's members share those out, and it returns this one's share.
-  // `machines` has each member's.
-  std::vector<Directory> orphans(std::span<const uint64_t> machines) const;
-
  private:
-  bool is_ours(const Provenance& found) const;
+  Fd take_lock() const;
+  void take_gate(const Folder& folder);
+  bool supersedes_this_writer(std::string_view name) const;
+  std::filesystem::path through_gate(Member member, std::string_view file) const;
+  [[noreturn]] void fail_unusable(Member member, const std::system_error& error) const;
 
-  std::filesystem::path root_;
-  std::string name_;
-  Provenance provenance_;
-  std::filesystem::path folder_ = folder_of(provenance_.member);
-  bool is_orphan_ = false;  // then the layout of its member's memory is not known here
+  const std::filesystem::path root_;
+  const std::string name_;
+  const Provenance provenance_;
+  const Writer writer_;
+  const std::filesystem::path folder_ = folder_of(provenance_.member);
+  const std::filesystem::path gate_;  // relative to `folder_`, as are the paths through it
+  const std::filesystem::path path_of_gate_;
+
+  std::mutex claim_mutex_;
+  Fd lock_;
+  bool had_gate_ = false;
 };
 
 }  // namespace halyard::checkpoint

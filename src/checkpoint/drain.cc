@@ -1,19 +1,41 @@
 #include "checkpoint/drain.h"
 
 #include <algorithm>
-#include <set>
 
 #include "base/digest.h"
+#include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
+namespace {
 
-void count_checkpointing(Bootstrap& bootstrap, bool starts) {
-  static std::mutex mutex;
-  static int objects = 0;
-  const std::lock_guard lock(mutex);
-  objects += starts ? 1 : -1;
-  if (objects == (starts ? 1 : 0)) bootstrap.report_checkpointing(starts);
+// Collective. Each member that is asked to move names those that leave with it or ahead of it.
+std::set<Rank> agree_on_leavers(Session& session) {
+  const Members& members = session.group().members();
+  const Bootstrap& bootstrap = session.group().agent().bootstrap();
+  std::vector<uint64_t> bitmap((members.size() + 63) / 64);
+  if (bootstrap.move_requested()) {
+    const std::vector<Rank> listed = bootstrap.move_question().leavers;
+    for (Member member = 0; member < members.size(); ++member)
+      if (member == members.self() || std::ranges::binary_search(listed, members.rank_of(member)))
+        bitmap[member / 64] |= uint64_t{1} << member % 64;
+  }
+  Messenger(session, true).reduce(Topic::kLeavers, bitmap, [](uint64_t a, uint64_t b) { return a | b; });
+  std::set<Rank> leavers;
+  for (Member member = 0; member < members.size(); ++member)
+    if (bitmap[member / 64] >> member % 64 & 1) leavers.insert(members.rank_of(member));
+  return leavers;
 }
+
+void pause_between_polls(Session& session, Duration time) {
+  try {
+    session.group().agent().waits().wait_for([] { return false; }, [&] { session.check(); },
+                                             {Activity::kReplacement, {}}, now() + time);
+  } catch (const Error& error) {
+    if (error.status() != HALYARD_TIMED_OUT) throw;
+  }
+}
+
+}  // namespace
 
 void Drain::on_step(const Session& session, uint64_t steps) {
   thread_local const auto of_this_thread = std::make_shared<Siblings>();
@@ -23,6 +45,7 @@ void Drain::on_step(const Session& session, uint64_t steps) {
     of_this_thread->list.push_back(this);
     siblings_ = of_this_thread;
   }
+  consent_.on_step();
   members_ = &session.group().members();
   position_ = mix(session.tag(Topic::kLeavers), steps);
 }
@@ -36,6 +59,11 @@ void Drain::leave_siblings() {
 
 void Drain::reset() {
   leave_siblings();
+  call_off();
+}
+
+void Drain::call_off() {
+  if (has_begun()) consent_.set_phase(MoveConsent::Phase::kStepping);
   leaving_.clear();
   has_waited_ = has_saved_ = false;
 }
@@ -54,18 +82,17 @@ void Drain::begin(Session& session) {
   messenger.maximum(Topic::kLeavers, same_objects);
   if (!same_objects.holds()) enlisted = {this};
 
-  const Member self = members_->self();
-  std::vector<uint64_t> bitmap((members_->size() + 63) / 64);
-  if (session.group().agent().bootstrap().move_requested()) bitmap[self / 64] = uint64_t{1} << self % 64;
-  messenger.reduce(Topic::kLeavers, bitmap, [](uint64_t a, uint64_t b) { return a | b; });
-  std::set<Rank> leavers;
+  if (const std::set<Rank> leavers = agree_on_leavers(session); !leavers.empty())
+    for (Drain* each : enlisted) {
+      each->set_leavers(leavers);
+      each->enlisted_by_ = this;
+    }
+}
+
+void Drain::set_leavers(const std::set<Rank>& leavers) {
+  leaving_.resize(members_->size());
   for (Member member = 0; member < members_->size(); ++member)
-    if (bitmap[member / 64] >> member % 64 & 1) leavers.insert(members_->rank_of(member));
-  for (Drain* each : enlisted) {
-    each->leaving_.resize(members_->size());
-    for (Member member = 0; member < members_->size(); ++member)
-      each->leaving_[member] = leavers.contains(each->members_->rank_of(member));
-  }
+    leaving_[member] = leavers.contains(members_->rank_of(member));
 }
 
 Drain::Action Drain::next_action() {
@@ -78,13 +105,38 @@ Drain::Action Drain::next_action() {
   return is_last ? Action::kSaveAndStandStill : Action::kSave;
 }
 
-// A request that came after the leavers were agreed is answered only by the next drain, since this checkpoint may keep
-// shards at that member. Groups cannot wait for each other because of this: every group that stands still has seen the
-// earliest of its members' requests.
-void wait_for_leavers(Session& session, bool is_leaving) {
-  Agent& agent = session.group().agent();
-  if (is_leaving) agent.bootstrap().report_ready_to_move();
-  for (;;) agent.waits().wait_for([] { return false; }, [&] { session.check(); }, {Activity::kReplacement, {}});
+// A save for some leavers does for fewer too, unless they were the whole group and so had nobody to leave shards with.
+// The objects that other groups have enlisted on this thread do not stand still with this one, and are left alone.
+void Drain::stand_still(Session& session) {
+  for (Duration took{};;) {
+    const Duration period = std::clamp(kPollPeriodInPolls * took, kPollPeriod, kLongestPollPeriod);
+    consent_.expect_poll_by(now() + 2 * period);
+    pause_between_polls(session, period);
+    const Time began = now();
+    const std::set<Rank> leavers = agree_on_leavers(session);
+    took = now() - began;
+
+    const std::lock_guard lock(siblings_->mutex);
+    if (leavers.empty()) {
+      for (Drain* each : enlisted_with_this()) each->call_off();
+      return;
+    }
+    const bool were_everyone = std::ranges::count(leaving_, false) == 0;
+    bool must_save_again = were_everyone && leavers.size() < leaving_.size();
+    for (Member member = 0; member < members_->size(); ++member)
+      must_save_again |= !leaving_[member] && leavers.contains(members_->rank_of(member));
+    if (!must_save_again) continue;
+    for (Drain* each : enlisted_with_this()) {
+      each->set_leavers(leavers);
+      if (each->has_saved_) each->save_again_();
+    }
+  }
+}
+
+std::vector<Drain*> Drain::enlisted_with_this() const {
+  std::vector<Drain*> enlisted = siblings_->list;
+  std::erase_if(enlisted, [&](const Drain* each) { return !each->has_begun() || each->enlisted_by_ != enlisted_by_; });
+  return enlisted;
 }
 
 }  // namespace halyard::checkpoint

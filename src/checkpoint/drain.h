@@ -1,16 +1,16 @@
 // A checkpoint object's part in moving ranks off a host.
 //
 // The launcher asks the ranks that are to leave. The next poll carries that to the whole group, which saves at one step
-// and then stands still. The launcher kills the leaving ranks once they have all reported that they are ready, and the
-// group restores that step.
+// and then stands still. The launcher kills the leaving ranks once they have all consented (move_consent.h), and the
+// group restores that step. If the leavers change meanwhile it saves the same step again, and if the move is called off
+// it goes on.
 #pragma once
 
-#include "checkpoint/session.h"
+#include <set>
+
+#include "checkpoint/move_consent.h"
 
 namespace halyard::checkpoint {
-
-// Tells the launcher whether any of this process's checkpoint objects is saving, as one of them starts or stops.
-void count_checkpointing(Bootstrap& bootstrap, bool starts);
 
 // One checkpoint object's progress through a drain.
 //
@@ -19,7 +19,9 @@ void count_checkpointing(Bootstrap& bootstrap, bool starts);
 // stepped them, which puts all the saves in one round of the program's loop, and the last one stands still.
 class Drain {
  public:
-  Drain() = default;
+  // `save_again` spreads the latest snapshot anew, for the present `leaving`.
+  Drain(MoveConsent& consent, std::function<void()> save_again)
+      : consent_(consent), save_again_(std::move(save_again)) {}
   Drain(const Drain&) = delete;
   ~Drain() { reset(); }
 
@@ -28,7 +30,7 @@ class Drain {
   // Forgets the drain, and that the object is being stepped.
   void reset();
 
-  // Collective. Finds the members whose launchers have asked them to move, and enlists the thread's other objects.
+  // Collective. Finds the members that are to leave, if there still are any, and enlists the thread's other objects.
   void begin(Session& session);
   bool has_begun() const { return !leaving_.empty(); }
   // By member.
@@ -36,6 +38,8 @@ class Drain {
   // Call it once at each step. The thread waits for one round of its loop at most for an object that it does not step.
   enum class Action { kNone, kSave, kSaveAndStandStill };
   Action next_action();
+  // Collective. Returns if the move is called off, and throws when the group breaks.
+  void stand_still(Session& session);
 
  private:
   // The objects that one thread has stepped last. The lock is for a thread that takes one of them over.
@@ -45,16 +49,19 @@ class Drain {
   };
 
   void leave_siblings();
+  void set_leavers(const std::set<Rank>& leavers);
+  void call_off();
+  std::vector<Drain*> enlisted_with_this() const;
 
+  MoveConsent& consent_;
+  const std::function<void()> save_again_;
   std::shared_ptr<Siblings> siblings_;  // this object among them
   const Members* members_ = nullptr;
   uint64_t position_ = 0;  // names the session and the step, and is the same at every member
   std::vector<bool> leaving_;
-  bool has_waited_ = false;  // for the first object to save
+  const Drain* enlisted_by_ = nullptr;  // only compared
+  bool has_waited_ = false;             // for the first object to save
   bool has_saved_ = false;
 };
-
-// Tells the launcher that this member may be killed, if it is one of the leavers. Throws when the group breaks.
-[[noreturn]] void wait_for_leavers(Session& session, bool is_leaving);
 
 }  // namespace halyard::checkpoint

@@ -2,22 +2,15 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
+#include "bootstrap/checkpoint_file_name.h"
 #include "checkpoint/buffer_pool.h"
 #include "checkpoint/erasure_code.h"
 #include "collective/tree.h"
 
 namespace halyard::checkpoint {
-
-// Names a checkpoint, and orders it among the others. The high half is a sequence number. The low half is random for
-// each session, so a process that has been fenced but still runs can never write a file under a name that is in use.
-using GenerationId = uint64_t;
-
-constexpr GenerationId kNoGeneration = 0;
-
-inline GenerationId generation_id(uint64_t sequence, uint32_t token) { return sequence << 32 | token; }
-inline uint64_t sequence_of(GenerationId id) { return id >> 32; }
 
 // Describes one member's state in one checkpoint. It is sent with each shard, and stored in files.
 struct Label {
@@ -42,6 +35,9 @@ struct Shard {
   SharedBuffer data;
 };
 
+// Which kept arrays a member exchanged in the step after a save, in brief. See replay_check.h. All zero if not known.
+using Exchanged = std::array<uint64_t, 2>;
+
 // While it is being saved, the saving thread changes it only inside a Group::UseGuard. A recovery waits for those to
 // end, so a restore reads it with no lock.
 struct Generation {
@@ -58,6 +54,8 @@ struct Generation {
   SharedBuffer snapshot;  // of ErasureCode::padded_bytes
   std::vector<Shard> held;
   bool is_complete = false;  // every shard that this member sends or holds has landed
+  Exchanged exchanged{};     // only if a restore has found that with the snapshot
+  bool is_of_earlier_job = false;
 };
 
 }  // namespace halyard::checkpoint

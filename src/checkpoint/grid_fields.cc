@@ -8,7 +8,8 @@
 namespace halyard::checkpoint {
 namespace {
 
-// A broken rotation is a warning and not an error, since a correct program may change its scheme at that very step.
+// For when ReplayCheck has nothing to compare with, as when a job was killed in the step after a save. A broken
+// rotation is a warning and not an error, since a correct program may change its scheme at that very step.
 void watch_rotations(Checkpoint& checkpoint, const std::function<const Grid&()>& find_grid) {
   KeptMemory& memory = checkpoint.memory_to_add_to();
   const auto rotations = std::make_shared<std::vector<Rotation>>(find_grid().fields().size());
@@ -56,6 +57,13 @@ void add_grid(Checkpoint& checkpoint, const std::function<const Grid&()>& find_g
              "{} is bound to an array that the checkpoint does not keep; add every time level", field.label());
   });
   watch_rotations(checkpoint, find_grid);
+  checkpoint.note_added();
+}
+
+std::string describe_block(const Grid& grid) {
+  const halyard_block block = grid.block_of(grid.group().members().self());
+  return fmt::format("a grid's block of {}x{}x{} cells at {},{},{} (0 bytes)", block.cells[0], block.cells[1],
+                     block.cells[2], block.first[0], block.first[1], block.first[2]);
 }
 
 }  // namespace halyard::checkpoint

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <utility>
 
+#include "base/digest.h"
 #include "base/error.h"
 
 namespace halyard::checkpoint {
@@ -38,7 +39,7 @@ void KeptMemory::add(std::string_view name, const std::vector<ByteSpan>& spans) 
     if (!span.empty()) place = std::next(parts_.insert(place, {span}));
     bytes += span.size();
   }
-  describe(name, bytes);
+  describe(fixed_layout_, name, bytes);
 }
 
 void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
@@ -46,12 +47,39 @@ void KeptMemory::add_pointer(std::string_view name, const void* pointer, size_t 
   std::memcpy(&first, pointer, sizeof first);
   if (bytes > 0 && !first) fail(HALYARD_INVALID_ARGUMENT, "the pointer to '{}' is NULL", name);
   if (bytes > 0) parts_.push_back({{first, bytes}, pointer});
-  describe(name, bytes);
+  describe(pointers_layout_, name, bytes);
 }
 
-void KeptMemory::describe(std::string_view name, size_t bytes) {
-  layout_ += fmt::format("{}{} ({} bytes)", layout_.empty() ? "" : ", ", name, bytes);
+void KeptMemory::describe(std::string& layout, std::string_view name, size_t bytes) {
+  layout += fmt::format("{}{} ({} bytes)", layout.empty() ? "" : ", ", name, bytes);
   bytes_ += bytes;
+}
+
+std::string KeptMemory::layout() const {
+  return fixed_layout_ + (fixed_layout_.empty() || pointers_layout_.empty() ? "" : ", ") + pointers_layout_;
+}
+
+KeptMemory::Outline KeptMemory::outline(size_t fixed_length, size_t pointers_length) const {
+  const auto start = [](std::string_view text, size_t length) {
+    return digest(std::as_bytes(std::span(text.data(), std::min(length, text.size()))));
+  };
+  return {fixed_length, pointers_length,
+          mix(start(fixed_layout_, fixed_length), start(pointers_layout_, pointers_length))};
+}
+
+bool KeptMemory::begins_as(const Outline& other) const {
+  return outline(other.fixed_length, other.pointers_length).digest == other.digest;
+}
+
+uint64_t KeptMemory::layout_digest() const {
+  const std::string text = layout();
+  return digest(std::as_bytes(std::span(text)));
+}
+
+void KeptMemory::require_fit(uint64_t bytes, uint64_t layout_digest) const {
+  if (bytes != bytes_ || layout_digest != this->layout_digest())
+    fail(HALYARD_MISMATCH, "the checkpoint holds {} bytes of other memory than this member keeps, which is {}", bytes,
+         layout());
 }
 
 std::vector<ByteSpan> KeptMemory::spans() const {
@@ -65,6 +93,8 @@ std::vector<ByteSpan> KeptMemory::spans() const {
   }
   return spans;
 }
+
+size_t KeptMemory::pointers() const { return std::ranges::count_if(parts_, &Part::pointer); }
 
 bool KeptMemory::contains(const std::byte* address) const {
   return std::ranges::any_of(spans(), [&](ByteSpan span) { return distance_into(span, address) < span.size(); });

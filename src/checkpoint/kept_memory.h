@@ -17,9 +17,19 @@ class KeptMemory {
   void add_pointer(std::string_view name, const void* pointer, size_t bytes);
 
   size_t bytes() const { return bytes_; }
-  // The names and sizes, as in "u (4096 bytes), v (512 bytes)". A checkpoint fits this memory only if it was saved with
-  // the same layout.
-  const std::string& layout() const { return layout_; }
+  // The names and sizes in the order in which they are packed, as in "u (4096 bytes), v (512 bytes)".
+  std::string layout() const;
+  uint64_t layout_digest() const;
+  // The layout so far, in a form that another object's can be compared with while more may still be added.
+  struct Outline {
+    size_t fixed_length = 0;
+    size_t pointers_length = 0;
+    uint64_t digest = 0;
+  };
+  Outline outline() const { return outline(fixed_layout_.size(), pointers_layout_.size()); }
+  bool begins_as(const Outline& other) const;
+  // Throws HALYARD_MISMATCH unless a state of that size and layout is one of this memory.
+  void require_fit(uint64_t bytes, uint64_t layout_digest) const;
   bool contains(const std::byte* address) const;
   // Where `address` lies in the packed state, if it is kept. It is empty too if any part follows a pointer, since the
   // place of an address then changes from step to step.
@@ -31,6 +41,8 @@ class KeptMemory {
 
   // Where each part is now.
   std::vector<ByteSpan> spans() const;
+  // How many of those, which are the last, follow pointers.
+  size_t pointers() const;
 
  private:
   struct Part {
@@ -38,13 +50,15 @@ class KeptMemory {
     const void* pointer = nullptr;  // if it is set, it says where `memory` begins
   };
 
-  void describe(std::string_view name, size_t bytes);
+  Outline outline(size_t fixed_length, size_t pointers_length) const;
+  void describe(std::string& layout, std::string_view name, size_t bytes);
 
   // Those that follow pointers come last, and so are restored last. A pointer may lead to an array that is also kept by
   // its address, such as a grid's field, and that array must then get the contents of the pointer's role.
   std::vector<Part> parts_;
   size_t bytes_ = 0;
-  std::string layout_;
+  std::string fixed_layout_;
+  std::string pointers_layout_;
 };
 
 // A copy of the state at step 0. It leaves out the pages that are all zero, as most of an initial state often is.

@@ -1,5 +1,6 @@
 #include "checkpoint/name_claim.h"
 
+#include <algorithm>
 #include <mutex>
 #include <set>
 
@@ -27,12 +28,14 @@ NameClaim::NameClaim(const Options& options) {
   const std::filesystem::path resolved = std::filesystem::weakly_canonical(options.directory, error);
   path_ = (error ? options.directory : resolved) / options.name;
   const std::lock_guard lock(claims().mutex);
+  namesakes_ = std::ranges::count(claims().paths, path_.filename(), &std::filesystem::path::filename);
   if (!claims().paths.insert(path_).second)
     fail(HALYARD_INVALID_ARGUMENT, "another checkpoint object has the name '{}' in {}; give each its own name",
          options.name, options.directory.c_str());
 }
 
 NameClaim::~NameClaim() {
+  if (path_.empty()) return;
   const std::lock_guard lock(claims().mutex);
   claims().paths.erase(path_);
 }

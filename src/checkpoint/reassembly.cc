@@ -133,10 +133,7 @@ std::vector<Shard> Reassembly::fetch() {
 
 void Reassembly::decode(std::span<const Shard> shards) {
   const Label& label = shards.front().label.state;
-  const std::string& layout = store_.memory.layout();
-  if (label.bytes != store_.memory.bytes() || label.layout != digest(std::as_bytes(std::span(layout))))
-    fail(HALYARD_MISMATCH, "the checkpoint holds {} bytes of other memory than this member keeps, which is {}",
-         label.bytes, layout);
+  store_.memory.require_fit(label.bytes, label.layout);
 
   std::vector<ErasureCode::Piece> pieces;
   for (const Shard& shard : shards) {

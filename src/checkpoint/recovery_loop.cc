@@ -1,18 +1,12 @@
 #include "checkpoint/recovery_loop.h"
 
 #include "base/digest.h"
+#include "checkpoint/agreement.h"
 #include "collective/grace_period.h"
 #include "collective/operations.h"
 #include "collective/recover.h"
 
 namespace halyard::checkpoint {
-
-void fail_no_checkpoint(halyard_origin origin) {
-  if (origin != HALYARD_ORIGIN_LOST) fail(HALYARD_NO_CHECKPOINT, "no checkpoint has been saved yet");
-  fail(HALYARD_NO_CHECKPOINT,
-       "too much of every checkpoint has been lost or damaged; start again with an empty directory, or set "
-       "start_again_if_lost");
-}
 
 std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> recover) {
   if (is_finished_) fail(HALYARD_INVALID_ARGUMENT, "this checkpoint object's loop has ended; create another object");
@@ -34,7 +28,7 @@ std::optional<uint64_t> RecoveryLoop::next(int& outcome, FunctionRef<void()> rec
     if (is_finished_) {
       checkpoint_.group().state().set_finished_loop(identity());
       ++finished_loops_like_this();
-      checkpoint_.stop();
+      checkpoint_.end_loop();
     }
     outcome = HALYARD_OK;
     return step;
@@ -49,13 +43,16 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
   Group& group = checkpoint_.group();
   if (body_ended_well) {
     has_work_left_ = false;
-    if (completes_without_failure([&] { checkpoint_.finish(), barrier(group); })) return std::nullopt;
+    if (completes_without_failure([&] { checkpoint_.finish(), have_all_ended_ = true, barrier(group); }))
+      return std::nullopt;
   }
   for (;;) {
     group.agent().view().check_not_evicted();
     group.state().check_parent();  // only the program can recover that
     try {
+      checkpoint_.prepare_for_recovery();
       if (group.state().fault()) recover();
+      if (has_ended_elsewhere(body_ended_well)) return std::nullopt;
       return restore();
     } catch (const Error& error) {
       const bool member_finalized = error.status() == HALYARD_MISMATCH && error.verdict().cause == HALYARD_CAUSE_LEFT;
@@ -65,10 +62,26 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
   }
 }
 
+// Collective. A failure in a loop's last barrier lets some members through to the next loop, and holds others back.
+// Those then end theirs, while the rest wait here for them. Any other difference between loops is for the restore to
+// refuse.
+bool RecoveryLoop::has_ended_elsewhere(bool body_ended_well) {
+  for (;;) {
+    struct {
+      Unanimous loop;
+      uint64_t ended;
+    } words{Unanimous(identity()), have_all_ended_ ? identity() : 0};
+    Agreement(checkpoint_.group(), std::nullopt).maximum(words);
+    if (words.loop.holds() || words.ended == 0) return false;
+    if (body_ended_well && words.ended == identity()) return true;
+  }
+}
+
 // A member that finalizes after finishing this loop has passed its last barrier. One that has not finished it has given
 // up. If none has refused, the whole job has left, so this process's predecessor had called halyard_finalize too.
 bool RecoveryLoop::is_work_complete() const {
   Group& group = checkpoint_.group();
+  if (have_all_ended_) return true;
   return !has_work_left_ && loop_finished_by_refuser(group.agent(), group.state()).value_or(identity()) == identity();
 }
 
@@ -83,8 +96,9 @@ uint32_t RecoveryLoop::identity() const {
 
 uint64_t RecoveryLoop::restore() {
   const std::optional<uint64_t> step = checkpoint_.restore();
-  if (!step) fail_no_checkpoint(checkpoint_.info().origin);
+  if (!step) checkpoint_.fail_no_checkpoint();
   has_work_left_ = true;
+  have_all_ended_ = false;
   return *step;
 }
 

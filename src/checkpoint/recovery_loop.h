@@ -19,6 +19,7 @@ class RecoveryLoop {
 
  private:
   std::optional<uint64_t> advance(bool body_ended_well, FunctionRef<void()> recover);
+  bool has_ended_elsewhere(bool body_ended_well);
   uint64_t restore();
   bool is_work_complete() const;
   std::string title() const;
@@ -30,10 +31,8 @@ class RecoveryLoop {
   bool is_in_body_ = false;
   // The others cannot have finished. Only a replacement starts without work, since its predecessor may have done it.
   bool has_work_left_;
+  bool have_all_ended_ = false;  // this member knows that every member's body has ended well
   bool is_finished_ = false;
 };
-
-// What a restore that finds nothing reports.
-[[noreturn]] void fail_no_checkpoint(halyard_origin origin);
 
 }  // namespace halyard::checkpoint

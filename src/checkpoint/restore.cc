@@ -1,31 +1,22 @@
 #include "checkpoint/restore.h"
 
 #include <algorithm>
-#include <map>
 #include <random>
+#include <thread>
 
 #include "base/digest.h"
 #include "checkpoint/agreement.h"
+#include "checkpoint/directory_restore.h"
+#include "checkpoint/hand_over.h"
 #include "checkpoint/reassembly.h"
 
 namespace halyard::checkpoint {
 namespace {
 
-uint64_t digest_of(std::string_view text) { return digest(std::as_bytes(std::span(text))); }
-
-// The program's name and the directory's path may differ from host to host.
-uint64_t digest_of(const Options& options) {
-  return mix(options.directory.empty(), digest_of(options.name), digest_of(options.description), options.interval_steps,
-             options.time_between_failures.count(), options.redundancy.kind, options.redundancy.hosts_lost,
-             options.start_again_if_lost);
-}
-
 std::vector<uint64_t> machines_of(const Group& group) {
   std::vector<uint64_t> machines(group.members().size());
-  for (Member member = 0; member < group.members().size(); ++member) {
-    const Endpoint endpoint = group.agent().view().endpoint(group.members().rank_of(member));
-    machines[member] = uint64_t{endpoint.host} << 32 | endpoint.launcher_id;
-  }
+  for (Member member = 0; member < group.members().size(); ++member)
+    machines[member] = machine_of(group.agent().view().endpoint(group.members().rank_of(member)));
   return machines;
 }
 
@@ -37,35 +28,42 @@ class Restore {
   Restored run(const Timings& timings, FunctionRef<void(halyard_origin)> apply);
 
  private:
+  struct Proposals {
+    uint64_t complement_of_oldest = 0;  // ~id of a proposal, so that the maximum is the oldest; 0 for none
+    GenerationId newest_stable = kNoGeneration;
+  };
   struct Summary {
     History history;
     Timings timings;
-    uint64_t complement_of_oldest = 0;  // ~id of a proposal, so that the maximum is the oldest; 0 for none
+    Proposals proposals;
     uint64_t token = 0;
+    uint64_t twin = 0;  // as proposed
     uint64_t wants_to_move = 0;
+    uint64_t largest_state = 0;
+    uint64_t complement_of_room = 0;  // ~bytes that a member has for shards
     Unanimous options;
     Unanimous earlier_loops;
     Unanimous machines;
   };
 
-  struct Folder {
-    Directory directory;
-    std::vector<Directory::Entry> files;
-  };
-
   Summary open_session(const Timings& timings);
   [[noreturn]] void fail_different_options(uint64_t greatest);
+  Proposals propose_left_parts();
+  const std::vector<OfferedPart>& left_parts();
+  halyard_origin find_checkpoint(const Proposals& proposals);
+  halyard_origin find_elsewhere();
+  bool had_nothing_to_lose();
   bool restore_from_memory(GenerationId id);
+  bool claim_directory();
   void find_out_if_directory_is_shared(const Directory& directory);
-  bool restore_from_directory(const Directory& own);
-  GenerationId agree_on_newest_below(GenerationId limit);
-  std::shared_ptr<Generation> load(Member member, GenerationId id);
 
   Store& store_;
   Session& session_;
   Group& group_;
   Agreement agreement_;
-  std::map<Member, Folder> folders_;  // this member's own, and those from Directory::orphans
+  const bool is_survivor_ = store_.history.has_restored;
+  bool is_new_job_ = false;
+  std::optional<std::vector<OfferedPart>> left_parts_;
 };
 
 Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
@@ -74,20 +72,21 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
   std::vector<bool> leaving;
   if (summary.wants_to_move) leaving = agreement_.gather_flags(group_.agent().bootstrap().move_requested());
 
-  halyard_origin origin = HALYARD_ORIGIN_MEMORY;
-  if (summary.complement_of_oldest == 0 || !restore_from_memory(~summary.complement_of_oldest)) {
-    store_.stable = store_.pending = nullptr;
-    if (store_.directory && restore_from_directory(*store_.directory))
-      origin = HALYARD_ORIGIN_DIRECTORY;
-    else
-      origin = store_.history.has_saved ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START;
-  }
-
+  store_.is_unknown_twin = false;
+  const History& history = store_.history;
+  const bool may_be_left =
+      history.has_saved && !history.has_restored && !store_.directory && summary.proposals.complement_of_oldest == 0;
+  const halyard_origin origin = find_checkpoint(may_be_left ? propose_left_parts() : summary.proposals);
+  if (store_.directory) tidy_directory(store_, session_, agreement_, is_survivor_);
   agreement_.attempt([&] { apply(origin); });
   agreement_.maximum_of_each({});
   if (origin == HALYARD_ORIGIN_LOST) agreement_.wait_until_all_know();
   store_.history.has_restored = 1;
-  return {origin, summary.timings, std::move(leaving)};
+  store_.twins.keep_number(store_.history.twin);
+  // A member holds the shards of two checkpoints while it saves.
+  const uint64_t most_held =
+      ~summary.complement_of_room / 2 * kPartsOfState / std::max<uint64_t>(summary.largest_state, 1);
+  return {origin, summary.timings, std::move(leaving), most_held};
 }
 
 Restore::Summary Restore::open_session(const Timings& timings) {
@@ -96,18 +95,20 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   Summary summary{.history = store_.history,
                   .timings = timings,
                   .token = is_first_member ? std::random_device()() : 0,
+                  .twin = store_.twins.proposed_number(),
                   .wants_to_move = group_.agent().bootstrap().move_requested(),
+                  .largest_state = store_.memory.bytes(),
+                  .complement_of_room = ~store_.receive_pool.room(),
                   .options = Unanimous(digest_of(store_.options)),
                   .earlier_loops = Unanimous(store_.earlier_loops),
                   .machines = Unanimous(digest(std::as_bytes(std::span(machines))))};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
-  if (newest) summary.complement_of_oldest = ~newest->label.id;
+  if (newest) summary.proposals.complement_of_oldest = ~newest->label.id;
+  if (store_.stable) summary.proposals.newest_stable = store_.stable->label.id;
   if (store_.directory) {
-    Folder& own = folders_.emplace(group_.members().self(), Folder{*store_.directory, {}}).first->second;
-    agreement_.attempt([&] { own.files = own.directory.list(); });
-    for (const Directory::Entry& file : own.files)
-      summary.history.sequence = std::max(summary.history.sequence, sequence_of(file.id));
-    if (is_first_member) store_.directory->leave_marker(summary.token);
+    agreement_.attempt([&] {
+      if (claim_directory() && is_first_member) store_.directory->leave_marker(summary.token);
+    });
   }
 
   agreement_.maximum(summary);
@@ -121,6 +122,8 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   // Members that placed shards differently would wait for each other for ever.
   if (!summary.machines.holds()) agreement_.maximum_of_each(machines);
   store_.history = summary.history;
+  if (!store_.history.has_restored) store_.history.twin = std::max(store_.history.twin, summary.twin);
+  is_new_job_ = store_.history.knows_past && !store_.history.has_restored;
   // If every member is a replacement, nobody can say that nothing had been saved, so it must be assumed lost.
   if (!std::exchange(store_.history.knows_past, 1)) store_.history.has_saved = 1;
   session_.open(summary.token, std::move(machines));
@@ -138,12 +141,104 @@ void Restore::fail_different_options(uint64_t greatest) {
        store_.options.description);
 }
 
+// Every member is a replacement, and proposes for the incarnation just before it. The group may have saved again since
+// any earlier one left its parts.
+Restore::Proposals Restore::propose_left_parts() {
+  struct {
+    Proposals proposals;
+    uint64_t sequence;
+    uint64_t twin;
+    uint64_t is_unknown;
+  } words{{}, store_.history.sequence, 0, 0};
+  agreement_.attempt([&] {
+    for (const auto& [part, launcher] : left_parts()) {
+      if (part.incarnation + 1 != group_.agent().self().incarnation) continue;
+      const Twins::Match match = store_.twins.matches(part.birth_order);
+      words.is_unknown |= match == Twins::Match::kUnknown;
+      if (match != Twins::Match::kYes) continue;
+      if (words.proposals.newest_stable == kNoGeneration) words.proposals.newest_stable = part.generation;
+      words.proposals.complement_of_oldest = ~part.generation;
+      words.sequence = std::max(words.sequence, sequence_of(part.generation));
+      words.twin = part.twin;
+    }
+  });
+  agreement_.maximum(words);
+  store_.history.sequence = words.sequence;
+  store_.is_unknown_twin = words.is_unknown;
+  if (words.is_unknown) return {};
+  if (words.proposals.newest_stable != kNoGeneration) store_.history.twin = words.twin;
+  return words.proposals;
+}
+
+const std::vector<OfferedPart>& Restore::left_parts() {
+  if (!left_parts_) left_parts_ = find_left_parts(session_, store_);
+  return *left_parts_;
+}
+
+// A save that no member knows to have ended may survive fewer losses than the checkpoint before it, as a drain's does.
+// So that one is kept until the search is over, even if the search is interrupted. The directory comes between the two,
+// since a member that has failed may have reported the newer as saved there.
+halyard_origin Restore::find_checkpoint(const Proposals& proposals) {
+  const GenerationId proposed = proposals.complement_of_oldest == 0 ? kNoGeneration : ~proposals.complement_of_oldest;
+  const GenerationId earlier = proposals.newest_stable < proposed ? proposals.newest_stable : kNoGeneration;
+  const std::shared_ptr<Generation> stable = store_.stable;
+  const std::shared_ptr<Generation> pending = store_.pending;
+  try {
+    if (proposed != kNoGeneration && restore_from_memory(proposed)) return HALYARD_ORIGIN_MEMORY;
+    const halyard_origin origin = find_elsewhere();
+    if (earlier == kNoGeneration || (store_.stable && store_.stable->label.id >= earlier)) return origin;
+    const std::shared_ptr<Generation> from_directory = std::exchange(store_.stable, stable);
+    if (restore_from_memory(earlier)) return HALYARD_ORIGIN_MEMORY;
+    store_.stable = from_directory;
+    return origin;
+  } catch (...) {
+    if (earlier != kNoGeneration) std::tie(store_.stable, store_.pending) = std::pair(stable, pending);
+    throw;
+  }
+}
+
+halyard_origin Restore::find_elsewhere() {
+  store_.stable = store_.pending = nullptr;
+  if (store_.directory && restore_from_directory(store_, session_, agreement_, is_new_job_))
+    return HALYARD_ORIGIN_DIRECTORY;
+  History& history = store_.history;
+  if (store_.directory && history.has_saved && !history.has_restored && !store_.missing_step && had_nothing_to_lose())
+    history.has_saved = 0;
+  return history.has_saved ? HALYARD_ORIGIN_LOST : HALYARD_ORIGIN_START;
+}
+
+// Every member is a replacement, and no file has been found. If one was moved in its set-up, this job has saved
+// nothing. Nor had an earlier one, if the machines that were left so have been asked.
+bool Restore::had_nothing_to_lose() {
+  struct {
+    uint64_t was_moved;
+    uint64_t is_out_of_reach;
+  } words{was_moved_in_set_up(group_.agent()), 0};
+  if (words.was_moved && (!store_.directory_is_shared || session_.is_on_one_machine()))
+    agreement_.attempt([&] { words.is_out_of_reach = !is_first_machine_in_reach(session_); });
+  agreement_.maximum(words);
+  return words.was_moved && !words.is_out_of_reach;
+}
+
 // Any generation but `id` is dropped before the next collective call, so no member still has one at the next save.
 bool Restore::restore_from_memory(GenerationId id) {
   if (const auto pending = std::exchange(store_.pending, nullptr); pending && pending->label.id == id)
     store_.stable = pending;
   if (store_.stable && store_.stable->label.id != id) store_.stable = nullptr;
-  return reassemble(store_, session_, agreement_, id, [](Member) { return std::shared_ptr<Generation>(); });
+  const auto no_part = [](Member) { return std::shared_ptr<Generation>(); };
+  if (reassemble(store_, session_, agreement_, id, no_part)) return true;
+  if (store_.directory) return false;
+  if (!store_.stable) agreement_.attempt([&] { store_.stable = take_over(session_, store_, left_parts(), id); });
+  return reassemble(store_, session_, agreement_, id, no_part);
+}
+
+// Returns false if another job has the lock. No failure is reported here, since the checkpoint may be whole in memory.
+bool Restore::claim_directory() {
+  for (const Time end = now() + kLockTimeout; store_.directory->claim() == EBUSY; session_.check()) {
+    if (is_survivor_ || now() >= end) return false;
+    std::this_thread::sleep_for(kFailureCheckPeriod);
+  }
+  return true;
 }
 
 void Restore::find_out_if_directory_is_shared(const Directory& directory) {
@@ -151,50 +246,6 @@ void Restore::find_out_if_directory_is_shared(const Directory& directory) {
   agreement_.maximum(is_local);
   if (group_.members().self() == 0) directory.remove_marker();
   store_.directory_is_shared = !is_local;
-}
-
-bool Restore::restore_from_directory(const Directory& own) {
-  uint64_t was_whole = 0;
-  agreement_.attempt([&] {
-    if (!store_.directory_is_shared)
-      for (const Directory& orphan : own.orphans(session_.machines()))
-        folders_.emplace(orphan.member(), Folder{orphan, orphan.list()});
-    // Later in a job, another job's files can only be on a spare's disk, and are passed over.
-    if (!store_.history.has_restored)
-      for (const auto& [member, folder] : folders_) was_whole |= folder.directory.inspect(folder.files);
-  });
-  agreement_.maximum(was_whole);
-  store_.history.has_saved |= was_whole;
-
-  for (GenerationId id = agree_on_newest_below(UINT64_MAX); id != kNoGeneration; id = agree_on_newest_below(id)) {
-    store_.history.sequence = std::max(store_.history.sequence, sequence_of(id));
-    agreement_.attempt([&] { store_.stable = load(own.member(), id); });
-    const auto find_orphan = [&](Member member) { return member == own.member() ? nullptr : load(member, id); };
-    if (reassemble(store_, session_, agreement_, id, find_orphan)) {
-      store_.history.has_saved = 1;
-      store_.history.in_directory = id;
-      return true;
-    }
-    store_.stable = nullptr;
-  }
-  return false;
-}
-
-GenerationId Restore::agree_on_newest_below(GenerationId limit) {
-  GenerationId id = kNoGeneration;
-  for (const auto& [member, folder] : folders_)
-    for (const Directory::Entry& file : folder.files)
-      if (!file.is_temporary && file.id < limit) id = std::max(id, file.id);
-  agreement_.maximum(id);
-  return id;
-}
-
-std::shared_ptr<Generation> Restore::load(Member member, GenerationId id) {
-  const auto folder = folders_.find(member);
-  if (folder == folders_.end()) return nullptr;
-  for (const Directory::Entry& file : folder->second.files)
-    if (!file.is_temporary && file.id == id) return folder->second.directory.load(file, store_.private_pool);
-  return nullptr;
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 //
 // Each member that has a complete generation in memory proposes its newest, and the oldest proposal wins. A checkpoint
 // that was reported as saved was complete at every member, so none proposes an older one. If some member's state can be
-// neither found nor decoded, the directory's checkpoints are tried in the same way, newest first.
+// neither found nor decoded, the directory's checkpoints are tried in the same way, newest first, and so is the one
+// before the proposal if no member knows that the proposal was saved.
 #pragma once
 
 #include "checkpoint/schedule.h"
@@ -15,6 +16,7 @@ struct Restored {
   halyard_origin origin;
   Timings timings;            // merged
   std::vector<bool> leaving;  // as for ShardMap
+  uint64_t most_held;         // as in Redundancy
 };
 
 // Collective. Opens `session`. If a checkpoint is found, it becomes `store.stable`, and `apply` is called with its

@@ -7,13 +7,18 @@
 namespace halyard::checkpoint {
 
 // Where each host has a directory of its own, a disk is lost with its host, so the files hold the shards too.
-Save::Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving)
+Save::Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const ShardMap> shard_map,
+           bool leaves_others, int hosts_that_job_survives, MoveConsent& consent)
     : store_(store),
       generation_(store.pending),
       previous_(store.stable),
       previous_in_directory_(store.history.in_directory),
+      file_(store.history.name_next_file(generation_->label)),
       directory_is_local_(!store.directory_is_shared),
-      leaving_(std::move(leaving)),
+      shard_map_(std::move(shard_map)),
+      leaves_others_(leaves_others),
+      hosts_that_job_survives_(hosts_that_job_survives),
+      consent_(consent),
       task_(std::move(session), "halyard-save", [this](Messenger& messenger) { run(messenger); }) {}
 
 Save::Outcome Save::wait() {
@@ -23,14 +28,16 @@ Save::Outcome Save::wait() {
 
 void Save::run(Messenger& messenger) {
   spread(messenger);
+  consent_.hand_over().on_spread(generation_);
 
   struct {
     Unanimous step;
+    Unanimous hosts;
     DiskError disk_error;
-  } vote{Unanimous(generation_->label.step), {}};
+  } vote{Unanimous(generation_->label.step), Unanimous(hosts_that_job_survives_), {}};
   if (store_.directory) {
     const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
-    if (const int error = store_.directory->write(*generation_, shards, previous_in_directory_ != kNoGeneration))
+    if (const int error = store_.directory->write(file_, *generation_, shards))
       vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
   }
   messenger.maximum(Topic::kVote, vote);
@@ -43,15 +50,20 @@ void Save::run(Messenger& messenger) {
          vote.step.least(), vote.step.greatest);
   }
 
+  outcome_.tolerance.hosts = std::min(outcome_.tolerance.hosts, static_cast<int>(vote.hosts.least()));
   outcome_.disk_error = vote.disk_error;
-  if (store_.directory) remove_obsolete_files(messenger.session());
+  outcome_.progress = file_.progress;
+  if (store_.directory) commit_file(messenger.session());
+  const bool is_in_directory = store_.directory && vote.disk_error.word == 0;
+  consent_.hand_over().on_saved(generation_, is_in_directory ? file_.run.lineage : 0);
+  consent_.on_saved(generation_->label.id, is_in_directory);
   outcome_.processor_time = thread_processor_time();
 }
 
 void Save::spread(Messenger& messenger) {
   Group& group = messenger.session().group();
   const Member self = group.members().self();
-  const ShardMap shard_map(messenger.session().machines(), store_.options.redundancy, leaving_);
+  const ShardMap& shard_map = *shard_map_;
   outcome_.tolerance = shard_map.tolerance();
 
   Label label = generation_->label;
@@ -78,17 +90,17 @@ void Save::spread(Messenger& messenger) {
   generation_->is_complete = true;
 }
 
-// The two newest whole checkpoints stay, so that a damaged one has another to fall back on. A process that wakes here
-// after it was replaced removes nothing newer than what it knew of, and so nothing that is still needed.
-void Save::remove_obsolete_files(const Session& session) const {
-  const GenerationId saved = generation_->label.id;
-  const auto is_obsolete = [&](GenerationId id) {
-    if (outcome_.disk_error.word != 0) return id == saved;
-    return sequence_of(id) < sequence_of(saved) && id != previous_in_directory_;
-  };
-  store_.directory->remove(is_obsolete);
-  if (directory_is_local_)
-    for (const Directory& orphan : store_.directory->orphans(session.machines())) orphan.remove(is_obsolete);
+// The two newest whole checkpoints stay, so that a damaged one has another to fall back on.
+void Save::commit_file(const Session& session) const {
+  const Directory& directory = *store_.directory;
+  const std::span<const uint64_t> machines = directory_is_local_ ? session.machines() : std::span<const uint64_t>();
+  if (outcome_.disk_error.word != 0)
+    return directory.remove(file_.run.lineage, {}, [&](const FileName& each) { return each.id == file_.id; });
+  directory.mark_saved(file_);
+  if (directory_is_local_ && leaves_others_) directory.note_departure(file_);
+  directory.remove(file_.run.lineage, machines, [&](const FileName& each) {
+    return each.position() < file_.position() && each.id != previous_in_directory_;
+  });
 }
 
 }  // namespace halyard::checkpoint

@@ -4,7 +4,7 @@
 // directory, and votes. The checkpoint is saved when the vote ends, since every member has then done all of that.
 #pragma once
 
-#include "checkpoint/session.h"
+#include "checkpoint/move_consent.h"
 #include "checkpoint/store.h"
 
 namespace halyard::checkpoint {
@@ -24,13 +24,16 @@ struct DiskError {
 class Save {
  public:
   struct Outcome {
-    Tolerance tolerance;
-    DiskError disk_error;  // the same at every member
+    Tolerance tolerance;  // this and the next are the same at every member
+    DiskError disk_error;
     Duration processor_time{};
+    uint64_t progress = 0;  // as in Position
   };
 
-  // Starts to save `store.pending`. `leaving` is as for ShardMap.
-  Save(Store& store, std::shared_ptr<Session> session, std::vector<bool> leaving);
+  // Starts to save `store.pending`. `leaves_others`: this member is about to move, and some others are not. `consent`
+  // must outlive the save.
+  Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const ShardMap> shard_map, bool leaves_others,
+       int hosts_that_job_survives, MoveConsent& consent);
 
   bool is_done() const { return task_.is_done(); }
   // Returns when the checkpoint has been saved.
@@ -40,7 +43,7 @@ class Save {
  private:
   void run(Messenger& messenger);
   void spread(Messenger& messenger);
-  void remove_obsolete_files(const Session& session) const;
+  void commit_file(const Session& session) const;
 
   // After a failure the thread may outlive its session, blocked on a disk. So of the store it uses only what never
   // changes and the pools, and it has its own copies of the rest.
@@ -48,8 +51,12 @@ class Save {
   std::shared_ptr<Generation> generation_;
   const std::shared_ptr<const Generation> previous_;  // may be null
   const GenerationId previous_in_directory_;
+  const FileName file_;
   const bool directory_is_local_;
-  const std::vector<bool> leaving_;
+  const std::shared_ptr<const ShardMap> shard_map_;
+  const bool leaves_others_;
+  const int hosts_that_job_survives_;  // as far as this member has heard; the vote takes the least
+  MoveConsent& consent_;
   Outcome outcome_;
   BackgroundTask task_;  // last, since it starts the thread
 };

@@ -33,12 +33,16 @@ bool Schedule::on_poll(const Timings* merged, Time now) {
     is_due = Duration(merged->since_save + poll_steps_ * merged->step) >= choose_interval(*merged, assumed_);
     // A poll that outlasts its period delays the steps. Slower steps would then mean fewer of them between polls, until
     // every step waited for one.
-    const Duration period = std::clamp(kPollPeriodInPolls * Duration(merged->poll), kPollPeriod, kLongestPollPeriod);
-    const uint64_t fitting = merged->step == 0 ? 1 : period.count() / merged->step;
+    poll_period_ = std::clamp(kPollPeriodInPolls * Duration(merged->poll), kPollPeriod, kLongestPollPeriod);
+    const uint64_t fitting = merged->step == 0 ? 1 : poll_period_.count() / merged->step;
     poll_steps_ = std::clamp<uint64_t>(fitting, 1, poll_steps_ * kMaxPollGrowth);
   }
   next_poll_ = steps_ + poll_steps_;
   return is_due;
+}
+
+std::optional<Duration> Schedule::poll_deadline() const {
+  return poll_steps_ > 1 ? std::optional(kPollDeadlineInPeriods * poll_period_) : std::nullopt;
 }
 
 void Schedule::on_save_began(Time now) {

@@ -5,6 +5,9 @@
 // next poll. They all read the same numbers at the same step, and so decide alike.
 #pragma once
 
+#include <algorithm>
+#include <optional>
+
 #include "checkpoint/thresholds.h"
 
 namespace halyard::checkpoint {
@@ -39,6 +42,9 @@ class Schedule {
   uint64_t steps() const { return steps_; }
   // Takes the result of the poll before, if there was one, and returns whether it makes a checkpoint due.
   bool on_poll(const Timings* merged, Time now);
+  // How long to wait for the next poll before bringing it forward. Nothing if it comes at the very next step.
+  std::optional<Duration> poll_deadline() const;
+  void poll_after(uint64_t steps) { next_poll_ = std::min(next_poll_, steps + 1); }
 
   void on_poll_ended(Duration took) { timings_.poll = took.count(); }
 
@@ -61,6 +67,7 @@ class Schedule {
   uint64_t steps_ = 0;     // since the restore
   uint64_t next_poll_ = 1;
   uint64_t poll_steps_ = 1;  // from one poll to the next
+  Duration poll_period_ = kPollPeriod;
   Mark polled_;
   Mark save_began_;
   Mark saved_;

@@ -51,12 +51,6 @@ std::optional<Error> Session::take_error() {
   return std::exchange(error_, std::nullopt);
 }
 
-void Messenger::connect(std::span<const Member> members) {
-  std::vector<Rank> ranks;
-  for (const Member member : members) ranks.push_back(session_.identity(member).rank);
-  agent_.routes().connect(ranks, [&] { session_.check(); });
-}
-
 void Messenger::send(Member to, Topic topic, ByteView body) {
   session_.check();
   agent_.messages().send(session_.identity(to), session_.tag(topic), body);
@@ -151,7 +145,7 @@ BackgroundTask::BackgroundTask(std::shared_ptr<Session> session, const char* nam
       body(messenger_);
       promise_.set_value();
     } catch (const std::exception&) {
-      session_->fail(current_error());
+      session_->group().agent().fencing().resign_if_out_of_memory([&] { session_->fail(current_error()); });
       promise_.set_exception(std::current_exception());
     }
   });
@@ -176,7 +170,7 @@ Error current_error() {
   } catch (const Error& error) {
     return error;
   } catch (const std::bad_alloc&) {
-    return {HALYARD_NO_RESOURCES, "this process is out of memory"};
+    return out_of_memory_error();
   } catch (const std::exception& error) {
     return {HALYARD_NO_RESOURCES, error.what()};
   }

@@ -4,6 +4,7 @@
 // can communicate while the program makes collective calls.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <functional>
 #include <future>
@@ -16,7 +17,19 @@
 namespace halyard::checkpoint {
 
 // Messages of one topic between two members stay in order, and topics are independent of each other.
-enum class Topic : uint64_t { kPoll, kLeavers, kOffer, kAddress, kLanded, kVote, kCount };
+enum class Topic : uint64_t {
+  kPoll,
+  kEvenDeadline,
+  kOddDeadline,
+  kLeavers,
+  kOffer,
+  kAddress,
+  kLanded,
+  kAbandoned,
+  kVote,
+  kExchanged,
+  kCount
+};
 
 class Session {
  public:
@@ -32,6 +45,7 @@ class Session {
   Context& context() const { return context_; }
   uint32_t token() const { return token_; }
   std::span<const uint64_t> machines() const { return machines_; }
+  bool is_on_one_machine() const { return std::ranges::count(machines_, machines_[0]) == std::ssize(machines_); }
   Identity identity(Member member) const { return incarnations_.identity(group_.members().rank_of(member)); }
   uint64_t tag(Topic topic) const;
 
@@ -44,6 +58,13 @@ class Session {
   // Returns the first error that was given to `fail`, and forgets it.
   std::optional<Error> take_error();
 
+  // The shards of the exchange that is under way, or was interrupted. Only the thread that makes it changes them.
+  struct Unlanded {
+    std::vector<Member> to;    // each has been offered one
+    std::vector<Member> from;  // each has been given an address
+  };
+  Unlanded& unlanded() { return unlanded_; }
+
  private:
   Group& group_;
   Context& context_;
@@ -51,6 +72,7 @@ class Session {
   Incarnations incarnations_;
   uint32_t token_ = 0;
   std::vector<uint64_t> machines_;
+  Unlanded unlanded_;
   std::mutex mutex_;
   std::optional<Error> error_;
 };
@@ -64,7 +86,6 @@ class Messenger {
   Session& session() const { return session_; }
   void set_urgent(bool urgent);
 
-  void connect(std::span<const Member> members);
   void send(Member to, Topic topic, ByteView body);
   void receive(Member sender, Topic topic, ByteSpan body);
   // Returns when those ranges of `data` have landed. Whether or not it throws, the library has finished with `data`.

@@ -4,6 +4,8 @@
 #include <cstring>
 #include <tuple>
 
+#include "collective/grace_period.h"
+
 namespace halyard::checkpoint {
 namespace {
 
@@ -37,6 +39,7 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& receive_pool
   const auto base = std::ranges::find_if(held, [&](const Shard& each) { return is_base_of(offer, each.label); });
   if (base != held.end()) std::memcpy(shard.data.bytes().data(), base->data.bytes().data(), shard.data.bytes().size());
   const Answer answer{group.arena().address_of(shard.data.bytes().data()), base != held.end()};
+  messenger.session().unlanded().from.push_back(sender);
   messenger.send(sender, Topic::kAddress, bytes_of(answer));
   return shard;
 }
@@ -47,11 +50,9 @@ Shard accept_offer(Messenger& messenger, Member sender, BufferPool& receive_pool
 std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const OutgoingShard> outgoing,
                                    std::span<const Member> senders, BufferPool& receive_pool,
                                    std::span<const Shard> held) {
-  std::vector<Member> partners(senders.begin(), senders.end());
-  for (const OutgoingShard& shard : outgoing) partners.push_back(shard.to);
   messenger.session().check();
-  messenger.connect(partners);
-
+  Session::Unlanded& unlanded = messenger.session().unlanded();
+  for (const OutgoingShard& shard : outgoing) unlanded.to.push_back(shard.to);
   for (const OutgoingShard& shard : outgoing)
     messenger.send(shard.to, Topic::kOffer, bytes_of(Offer{shard.label, shard.base}));
   std::vector<Shard> incoming;
@@ -63,9 +64,33 @@ std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const Outgoin
     const std::vector<ByteRange> whole{{0, shard.bytes.size()}};
     messenger.write(shard.to, answer.address, shard.bytes, answer.has_base ? shard.changes : whole);
     messenger.send(shard.to, Topic::kLanded, {});
+    unlanded.to.erase(unlanded.to.begin());
   }
-  for (const Member sender : senders) messenger.receive(sender, Topic::kLanded, {});
+  for (const Member sender : senders) {
+    messenger.receive(sender, Topic::kLanded, {});
+    unlanded.from.erase(unlanded.from.begin());
+  }
   return incoming;
+}
+
+void abandon_exchange(Session& session) {
+  for (const Member member : session.unlanded().to)
+    completes_without_failure(
+        [&] { session.group().agent().messages().send(session.identity(member), session.tag(Topic::kAbandoned), {}); });
+}
+
+std::function<bool()> watch_last_writes(Session& session) {
+  if (session.unlanded().from.empty()) return nullptr;
+  const auto writers = std::make_shared<std::vector<Identity>>();
+  for (const Member member : session.unlanded().from) writers->push_back(session.identity(member));
+  return [writers, &agent = session.group().agent(), landed = session.tag(Topic::kLanded),
+          abandoned = session.tag(Topic::kAbandoned)] {
+    std::erase_if(*writers, [&](Identity writer) {
+      return agent.messages().take(writer, landed) || agent.messages().take(writer, abandoned) ||
+             !agent.view().is_current(writer);
+    });
+    return writers->empty();
+  };
 }
 
 }  // namespace halyard::checkpoint

@@ -25,4 +25,10 @@ std::vector<Shard> exchange_shards(Messenger& messenger, std::span<const Outgoin
                                    std::span<const Member> senders, BufferPool& receive_pool,
                                    std::span<const Shard> held = {});
 
+// For an object that is destroyed after an exchange was interrupted. The first tells the receivers that no more will be
+// written, so call it only when this member's writes have landed. The second returns a test of whether every sender has
+// finished, said that or failed; or null if none was writing.
+void abandon_exchange(Session& session);
+std::function<bool()> watch_last_writes(Session& session);
+
 }  // namespace halyard::checkpoint

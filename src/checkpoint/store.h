@@ -1,15 +1,18 @@
 // What one member keeps of a checkpoint object's checkpoints, in memory and on disk, through failures.
 #pragma once
 
+#include "base/digest.h"
 #include "checkpoint/directory.h"
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/shard_map.h"
+#include "checkpoint/twins.h"
 
 namespace halyard::checkpoint {
 
 // halyard_checkpoint_options, checked, and with the defaults filled in.
 struct Options {
-  std::filesystem::path directory;  // absolute, or empty for none
+  std::filesystem::path directory;      // absolute, or empty for none
+  bool directory_was_relative = false;  // so another machine finds it from its own working directory
   std::string name;
   std::string description;
   std::string program;
@@ -19,20 +22,51 @@ struct Options {
   bool start_again_if_lost = false;
 };
 
+// The program's name and the directory's path may differ from host to host, and are left out.
+inline uint64_t digest_of(const Options& options) {
+  const auto of = [](const std::string& text) { return digest(std::as_bytes(std::span(text))); };
+  return mix(options.directory.empty(), of(options.name), of(options.description), options.interval_steps,
+             options.time_between_failures.count(), options.redundancy.kind, options.redundancy.hosts_lost,
+             options.start_again_if_lost);
+}
+
 // What the group has done so far. A restore merges the members' histories by taking the maximum of each field, which
 // is how a replacement learns it.
 struct History {
-  uint64_t knows_past = 0;                    // some member has had the object since before its first save
-  uint64_t has_restored = 0;                  // in this job
-  uint64_t has_saved = 0;                     // in this job, or in one whose files it found
-  uint64_t sequence = 0;                      // the highest sequence number of any checkpoint so far
+  uint64_t knows_past = 0;    // some member has had the object since before its first save
+  uint64_t has_restored = 0;  // in this job
+  uint64_t has_saved = 0;     // in this job, or in one whose files it found
+  uint64_t is_stepped = 0;    // the program calls halyard_checkpoint_step, and does not only save by hand
+  uint64_t twin = 0;          // the object's number among its twins
+  uint64_t sequence = 0;      // the highest sequence number of any checkpoint so far
   GenerationId in_directory = kNoGeneration;  // the newest checkpoint known to be complete on disk
+  GenerationId previous_in_directory = kNoGeneration;
+  Run run;
+  uint64_t progress = 0;     // of `in_directory`, as in Position
+  uint64_t step_offset = 0;  // from a step to its progress
+
+  void note_in_directory(GenerationId id, uint64_t its_progress) {
+    previous_in_directory = std::exchange(in_directory, id);
+    progress = its_progress;
+  }
+  FileName name_next_file(const Label& label) {
+    if (label.step < progress) step_offset = std::max(step_offset, progress - label.step);
+    return {run, label.id, label.step + step_offset, label.step};
+  }
 };
 
 struct Store {
-  Store(Options given, Arena& arena) : options(std::move(given)), receive_pool(&arena) {}
+  // `group` is a digest of the job's id and the group's ranks.
+  Store(Options given, Arena& arena, uint64_t group)
+      : options(std::move(given)), twins(mix(group, digest_of(options))), receive_pool(&arena) {}
+
+  // As Directory takes them.
+  std::span<const uint64_t> machines_with_own_directories(std::span<const uint64_t> machines) const {
+    return directory_is_shared ? std::span<const uint64_t>() : machines;
+  }
 
   const Options options;
+  Twins twins;
   KeptMemory memory;
   BufferPool private_pool;             // buffers that only this process writes to
   BufferPool receive_pool;             // buffers into which peers put their shards
@@ -41,6 +75,12 @@ struct Store {
   // The loops of the same name and description that this process had finished on the group when this one began. A
   // replacement starts from the top, and nothing else would tell its first loop from the others' later one.
   uint64_t earlier_loops = 0;
+  bool is_in_loop = false;
+  size_t namesakes = 0;  // as in NameClaim
+  // What the latest restore from the directory knew to have been saved, and the step of that if it could not be had.
+  GenerationId newest_seen_saved = kNoGeneration;
+  std::optional<uint64_t> missing_step;
+  bool is_unknown_twin = false;  // so it was given none of the parts that had been left
 
   // A member lets go of `stable` only when it knows that every member has completed `pending`, or that a restore has
   // chosen `pending`. It starts no save while it has a `pending`. So any two members always have a generation in

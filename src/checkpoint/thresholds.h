@@ -37,6 +37,18 @@ constexpr Duration kFailureCheckPeriod = 50ms;
 // Until then a further loss counts together with the last. This much fits beside detection in a recovery of 5 s.
 constexpr Duration kRebuildHeadStart = 500ms;
 
+// How long a restore waits for a write that a failure has interrupted. A slower disk must not hold the recovery up.
+constexpr Duration kInterruptedWriteTimeout = 1s;
+// How long a new job waits for a directory's lock, which the processes of a job that has just been killed may still
+// have.
+constexpr Duration kLockTimeout = 2s;
+// How long a new job waits for more spares to join, when it knows of a checkpoint or a file that it cannot find.
+constexpr Duration kLateSpareTimeout = 10s;
+// How long a rank waits for its launcher, which gives up on others much sooner, to list their files and to fetch one.
+// A fetch may queue behind those of the whole job.
+constexpr Duration kLauncherAnswerTimeout = 60s;
+constexpr Duration kFetchTimeout = 3600s;
+
 // How often the members agree on whether to save. Each agreement has this long to cross the group before it delays a
 // step, and a drain waits for at most two of them.
 constexpr Duration kPollPeriod = 250ms;
@@ -44,8 +56,24 @@ constexpr Duration kPollPeriod = 250ms;
 // limit leaves a drain most of a preemption notice for its save.
 constexpr int kPollPeriodInPolls = 2;
 constexpr Duration kLongestPollPeriod = 4s;
+// An agreement that has not been reached after so many periods is brought forward, since the steps have slowed down.
+constexpr int kPollDeadlineInPeriods = 2;
 // The factor by which the number of steps between two agreements may grow, in case the first steps are unusually quick.
 constexpr uint64_t kMaxPollGrowth = 4;
+
+// How often a process looks for a question from its launcher about a move, and how often it reviews its answer to one.
+constexpr Duration kMoveCheckPeriod = 100ms;
+constexpr Duration kMoveAnswerPeriod = 25ms;
+// A move stops counting on an object's next save when the object has made no step for this long, and for this many
+// times its longest recent step. Its thread may be waiting for a group that stands still.
+constexpr Duration kShortestIdleTime = 5s;
+constexpr int kIdleTimeInSteps = 3;
+constexpr int kStepsRemembered = 64;
+// How long a group on one machine goes by the answer that no other machine sees its directory.
+constexpr Duration kSharingRecheck = 10s;
+
+// Of how many saved steps a member remembers what was exchanged. A restore goes back to one of the latest three.
+constexpr size_t kStepsKeptForReplay = 4;
 
 // The steps for which a field's binding is remembered. They show two whole turns of up to four time levels.
 constexpr size_t kRotationSteps = 8;

@@ -10,3 +10,20 @@ halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:che
 add_executable(checkpoint_workload workload.cc)
 target_link_libraries(checkpoint_workload PRIVATE halyard Threads::Threads)
 halyard_python_tests(checkpoint faults_test.py Losses RandomKills Directories FullDisk)
+
+add_executable(checkpoint_cases cases.cc)
+target_link_libraries(checkpoint_cases PRIVATE halyard)
+add_executable(checkpoint_shorten shorten.cc)
+target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
+halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory)
+halyard_python_tests(checkpoint loops_test.py Loops ShortOfMemory)
+set_tests_properties(checkpoint.ShortOfMemory PROPERTIES LABELS unsanitized) # it limits the address space
+
+add_executable(checkpoint_moves_workload moves_workload.cc)
+target_link_libraries(checkpoint_moves_workload PRIVATE halyard)
+halyard_known_bug(checkpoint.absent_machines SHOWS "it resumed from an old step"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py AbsentMachines)
+
+add_executable(checkpoint_evicted evicted.c)
+target_link_libraries(checkpoint_evicted PRIVATE halyard)
+halyard_python_tests(checkpoint evicted_test.py Evicted)

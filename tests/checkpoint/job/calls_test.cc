@@ -288,9 +288,12 @@ class RotatingLevels : public Checkpoint {
     testing::internal::CaptureStderr();
     for (uint64_t end = 12; halyard_checkpoint_loop(checkpoint_, &status_, &step_); end = 15) {
       for (; step_ < end; ++step_) {
-        EXPECT_OK(halyard_checkpoint_step(checkpoint_, step_));
-        EXPECT_OK(halyard_grid_bind(grid, 0, choice == Choice::kByStep ? levels[step_ % 3].data() : roles[0], 0));
-        EXPECT_OK(halyard_grid_exchange(grid, nullptr, 0));
+        double* const level = choice == Choice::kByStep ? levels[step_ % 3].data() : roles[0];
+        status_ = halyard_checkpoint_step(checkpoint_, step_);
+        if (status_ == HALYARD_OK) status_ = halyard_grid_bind(grid, 0, level, 0);
+        if (status_ == HALYARD_OK) status_ = halyard_grid_exchange(grid, nullptr, 0);
+        if (status_ == HALYARD_PEER_FAILED && choice == Choice::kBySwapping && end == 15) break;
+        EXPECT_OK(status_);
         std::ranges::rotate(roles, roles.begin() + 1);
       }
       if (end == 15) continue;
@@ -298,7 +301,7 @@ class RotatingLevels : public Checkpoint {
       interrupt();
       status_ = HALYARD_PEER_FAILED;
     }
-    EXPECT_OK(status_);
+    EXPECT_STATUS(status_, choice == Choice::kBySwapping ? HALYARD_INVALID_ARGUMENT : HALYARD_OK);
     EXPECT_OK(halyard_grid_destroy(grid));
     return testing::internal::GetCapturedStderr();
   }
@@ -310,9 +313,13 @@ TEST_F(RotatingLevels, SwappedThroughPointersThatAreFollowedGiveNoWarning) {
   EXPECT_EQ(run(Choice::kBySwappingFollowedPointers), "");
 }
 
-TEST_F(RotatingLevels, SwappedThroughPointersThatAreNotFollowedGiveAWarning) {
-  EXPECT_THAT(run(Choice::kBySwapping),
-              HasSubstr("after the restore of step 10, field 'p' is bound to another time level"));
+TEST_F(RotatingLevels, SwappedThroughPointersThatAreNotFollowedGiveAWarningAndAnError) {
+  // A member that is interrupted by another's finding does not come to its own warning.
+  int32_t warned =
+      run(Choice::kBySwapping).find("after the restore of step 10, field 'p' is bound to another time level") !=
+      std::string::npos;
+  ASSERT_OK(halyard_allreduce(HALYARD_WORLD, &warned, &warned, 1, HALYARD_INT32, HALYARD_MAX));
+  EXPECT_TRUE(warned);
 }
 
 TEST_F(Checkpoint, RefusesMisuse) {

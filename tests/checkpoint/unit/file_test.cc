@@ -22,7 +22,7 @@ class File : public testing::Test {
     std::ranges::fill(shard.data.bytes(), std::byte{9});
 
     const Fd file(memfd_create("checkpoint", 0));
-    write_checkpoint_file(file, provenance_, generation, {&shard, 1}, true);
+    write_checkpoint_file(file, provenance_, generation, {&shard, 1});
     bytes_.resize(lseek(file.get(), 0, SEEK_END));
     EXPECT_EQ(pread(file.get(), bytes_.data(), bytes_.size(), 0), bytes_.size());
   }
@@ -37,14 +37,14 @@ class File : public testing::Test {
     return file ? file->load(pool_) : nullptr;
   }
 
-  const Provenance provenance_{"wave", "a model", "u (300 bytes)", 4, 1};
+  const Provenance provenance_{"wave", "a model", "u (300 bytes)", 4, 1, 0x5eed};
   BufferPool pool_;
   Bytes bytes_;
 };
 
 TEST_F(File, GivesBackWhatWasWritten) {
   const std::optional<CheckpointFile> file = open(bytes_);
-  ASSERT_TRUE(file && file->provenance() == provenance_ && file->has_predecessor());
+  ASSERT_TRUE(file && file->provenance() == provenance_);
   const std::shared_ptr<Generation> generation = load(bytes_);
   ASSERT_TRUE(generation && generation->held.size() == 1);
   EXPECT_EQ(generation->label.step, 42);

@@ -176,6 +176,39 @@ TEST(ShardMap, ADrainSurvivesEveryLossThatTheSameHostsFailingWouldHave) {
   }
 }
 
+TEST(ShardMap, LoneGuestsHoldNothingIfTheyHaveNoRoomForTheirMachinesShare) {
+  const std::vector<uint64_t> machines = machines_with({5, 5, 1, 1});
+  EXPECT_EQ(ShardMap(machines, {.most_held = 6 * kPartsOfState}).tolerance().hosts, 2);
+  const ShardMap shard_map(machines, {.most_held = 4 * kPartsOfState});
+  EXPECT_TRUE(shard_map.fits());
+  EXPECT_EQ(shard_map.tolerance().hosts, 1);
+  for (Member holder = 0; holder < std::ssize(machines); ++holder)
+    EXPECT_LE(shard_map.owners_held_by(holder).size(), 4U * shard_map.code().data);
+  for (uint64_t host = 0; host < 4; ++host) EXPECT_TRUE(survives(shard_map, machines, {host}));
+}
+
+TEST(ShardMap, ASaveForAnyLeaversButTheWholeGroupSurvivesThemAll) {
+  for (const auto& sizes : std::vector<std::vector<int>>{{5}, {2, 2}, {1, 4, 2}, {2, 2, 2, 2}, {2, 1, 1, 2, 1, 1, 2}}) {
+    const std::vector<uint64_t> machines = machines_with(sizes);
+    for (unsigned choice = 1; choice < 1U << machines.size(); ++choice) {
+      std::vector<bool> leaving(machines.size());
+      for (size_t member = 0; member < machines.size(); ++member) leaving[member] = choice >> member & 1;
+      for (int wanted = 1; wanted <= kMaxHostsLost; ++wanted)
+        ASSERT_EQ(ShardMap(machines, {.hosts_lost = wanted}, leaving).survives(leaving),
+                  std::ranges::count(leaving, false) > 0)
+            << sizes.size() << " hosts, level " << wanted << ", leavers " << choice;
+    }
+  }
+}
+
+TEST(ShardMap, OnlyLossesThatLeaveAMajorityOfTheJobCount) {
+  const std::vector<uint64_t> group{0, 1, 2};
+  EXPECT_EQ(hosts_that_leave_majority(group, {{0, 2}, {1, 2}, {2, 2}, {3, 2}}), 1);
+  EXPECT_EQ(hosts_that_leave_majority(group, {{0, 2}, {1, 2}, {2, 2}, {3, 2}, {4, 1}}), 2);
+  EXPECT_EQ(hosts_that_leave_majority(group, {{0, 1}, {1, 4}, {2, 1}, {3, 2}}), 0);
+  EXPECT_EQ(hosts_that_leave_majority(group, {{0, 1}, {1, 1}, {2, 1}, {3, 9}}), 3);
+}
+
 TEST(ShardMap, ADrainChangesOnlyTheHoldersOnTheDrainedHost) {
   const std::vector<uint64_t> machines = machines_with(std::vector<int>(1000, 4));
   std::vector<bool> leaving;

@@ -1,0 +1,128 @@
+#include "checkpoint/remote_files.h"
+
+#include <poll.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <set>
+
+#include "base/digest.h"
+#include "bootstrap/control.h"
+#include "bootstrap/sources.h"
+#include "checkpoint/thresholds.h"
+
+namespace halyard::checkpoint {
+namespace {
+
+FileQuery query_about(const Options& options, FileQuery::Kind kind) {
+  return {.kind = kind,
+          .directory = FixedText<PATH_MAX>(options.directory.native()),
+          .name = FixedText<NAME_MAX + 1>(options.name)};
+}
+
+uint64_t key_of_run(const Store& store, uint64_t kind) {
+  return mix(kind, digest(std::as_bytes(std::span(store.options.name))), store.namesakes);
+}
+
+// A launcher that runs answers every query, if only to say that a machine did not.
+FileAnswer await_answer(const Session& session, const Fd& socket, Fd& contents,
+                        Duration limit = kLauncherAnswerTimeout) {
+  for (const Time end = now() + limit; !await_socket(socket.get(), POLLIN, now() + kFailureCheckPeriod);) {
+    session.check();
+    if (now() >= end)
+      fail(HALYARD_NO_RESOURCES, "the launcher has not answered a query for checkpoint files; is it stopped?");
+  }
+  FileAnswer answer;
+  if (!receive_packet(socket, writable_bytes_of(answer), contents) || (!contents && answer.error.view().empty()))
+    fail(HALYARD_NO_RESOURCES, "the launcher could not look for checkpoints on other machines; raise ulimit -n");
+  if (!contents) fail(HALYARD_NO_RESOURCES, "{}", answer.error.view());
+  if (!answer.warning.view().empty()) std::fprintf(stderr, "halyard: warning: %s\n", answer.warning.bytes.data());
+  return answer;
+}
+
+template <typename Record>
+std::vector<Record> records_in(const Fd& contents) {
+  std::vector<Record> records;
+  Record record;
+  for (off_t at = 0; pread(contents.get(), &record, sizeof record, at) == sizeof record; at += sizeof record)
+    records.push_back(record);
+  return records;
+}
+
+}  // namespace
+
+void announce_directory(Bootstrap& bootstrap, const Options& options) {
+  if (!options.directory.empty()) bootstrap.query_files(bytes_of(query_about(options, FileQuery::Kind::kUse)));
+}
+
+void record_run(const Session& session, const Store& store) {
+  const History& history = store.history;
+  FileQuery query = query_about(store.options, FileQuery::Kind::kRecord);
+  if (!store.directory_is_shared || session.is_on_one_machine()) query.members = session.group().members().size();
+  query.run = {key_of_run(store, history.run.kind),
+               history.run.began,
+               history.sequence,
+               history.run.lineage,
+               history.progress,
+               history.step_offset};
+  capture_error([&] { session.group().agent().bootstrap().query_files(bytes_of(query)); });
+}
+
+void record_refusal(Bootstrap& bootstrap, const Store& store, const Run& run) {
+  const FileQuery query{
+      .kind = FileQuery::Kind::kRecord,
+      .run = {.key = key_of_run(store, run.kind), .began = run.began, .lineage = run.lineage, .is_refused = 1}};
+  capture_error([&] { bootstrap.query_files(bytes_of(query)); });
+}
+
+std::optional<RunRecord> recall_run(const Session& session, const Store& store, uint64_t kind) {
+  const FileQuery query{.kind = FileQuery::Kind::kRecall, .run = {.key = key_of_run(store, kind)}};
+  const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query));
+  if (!socket) return std::nullopt;
+  Fd contents;
+  await_answer(session, socket, contents);
+  RunRecord run;
+  return pread(contents.get(), &run, sizeof run, 0) == sizeof run ? std::optional(run) : std::nullopt;
+}
+
+RemoteList list_remote_files(const Session& session, const Options& options, FileQuery::Search search) {
+  FileQuery query = query_about(options, FileQuery::Kind::kList);
+  query.search = search;
+  query.members = session.group().members().size();
+  Bytes packet(bytes_of(query).begin(), bytes_of(query).end());
+  for (const uint32_t launcher : std::set<uint32_t>(session.machines().begin(), session.machines().end()))
+    std::ranges::copy(bytes_of(launcher), std::back_inserter(packet));
+  const Fd socket = session.group().agent().bootstrap().query_files(packet);
+  if (!socket) return {};
+  Fd contents;
+  const FileAnswer answer = await_answer(session, socket, contents);
+  return {records_in<RemoteFile>(contents), answer.may_grow != 0, std::string(answer.silence.view())};
+}
+
+bool is_seen_elsewhere(const Session& session, const Options& options) {
+  const auto search =
+      options.directory_was_relative ? FileQuery::Search::kProbeRelative : FileQuery::Search::kProbeAbsolute;
+  return std::ranges::any_of(list_remote_files(session, options, search).files, [&](const RemoteFile& file) {
+    const std::optional<FileName> name = FileName::parse(file.name.view());
+    return name && name->id == generation_id(sequence_of(name->id), session.token());
+  });
+}
+
+std::vector<OfferedPart> list_left_parts(const Session& session, const LeftPart& like) {
+  const FileQuery query{.kind = FileQuery::Kind::kListLeft, .part = like};
+  const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query));
+  if (!socket) return {};
+  Fd contents;
+  await_answer(session, socket, contents);
+  return records_in<OfferedPart>(contents);
+}
+
+Fd fetch_remote_file(const Session& session, const Options& options, const RemoteFile& file) {
+  FileQuery query = query_about(options, FileQuery::Kind::kFetch);
+  query.file = file;
+  Fd contents;
+  await_answer(session, session.group().agent().bootstrap().query_files(bytes_of(query)), contents, kFetchTimeout);
+  return contents;
+}
+
+}  // namespace halyard::checkpoint

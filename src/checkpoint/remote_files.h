@@ -1,0 +1,33 @@
+// The checkpoint files on the job's machines that run no member of the group: its spares, and other groups' hosts.
+// They are read through the launchers, so a job that halyard run did not start has none.
+#pragma once
+
+#include "bootstrap/file_query.h"
+#include "checkpoint/session.h"
+#include "checkpoint/store.h"
+
+namespace halyard::checkpoint {
+
+// Lets this machine's launcher find the directory's files for others.
+void announce_directory(Bootstrap& bootstrap, const Options& options);
+
+// Has the launchers keep the run's lineage and progress, and asks for what they have kept. Only the last throws.
+void record_run(const Session& session, const Store& store);
+void record_refusal(Bootstrap& bootstrap, const Store& store, const Run& run);
+std::optional<RunRecord> recall_run(const Session& session, const Store& store, uint64_t kind);
+
+struct RemoteList {
+  std::vector<RemoteFile> files;
+  bool may_grow = false;  // a spare can still join
+  std::string silence;    // as in FileAnswer
+};
+
+// These throw HALYARD_NO_RESOURCES if a machine cannot read its files.
+RemoteList list_remote_files(const Session& session, const Options& options, FileQuery::Search search = {});
+// Whether one of those machines sees a file that this session has written, and so shares the directory.
+bool is_seen_elsewhere(const Session& session, const Options& options);
+// Those of the same rank and object that any launcher offers.
+std::vector<OfferedPart> list_left_parts(const Session& session, const LeftPart& like);
+Fd fetch_remote_file(const Session& session, const Options& options, const RemoteFile& file);
+
+}  // namespace halyard::checkpoint

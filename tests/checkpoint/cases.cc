@@ -1,0 +1,244 @@
+// Small checkpoint loops for files_test.py and loops_test.py. The argument case=NAME chooses one, and it prints the
+// same lines as workload.cc.
+#include <halyard.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstdio>
+#include <cstdlib>
+#include <fstream>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <string>
+#include <thread>
+#include <utility>
+#include <vector>
+
+namespace {
+
+using std::chrono::milliseconds;
+
+std::map<std::string, std::string> settings;
+int rank = 0;
+int ranks = 0;
+uint32_t incarnation = 0;
+
+const char* setting(const std::string& name) { return settings.contains(name) ? settings[name].c_str() : nullptr; }
+uint64_t count(const std::string& name, uint64_t otherwise = 0) {
+  return setting(name) ? std::stoull(settings[name]) : otherwise;
+}
+bool exists(const std::string& name) { return setting(name) && access(setting(name), F_OK) == 0; }
+
+void must(halyard_status status) {
+  if (status == HALYARD_OK) return;
+  std::printf("%d error [%s] %s\n", rank, halyard_status_name(status), halyard_last_error()->message);
+  if (!setting("exit_at_once")) halyard_finalize();
+  std::fflush(stdout);
+  std::_Exit(1);
+}
+
+class Loop {
+ public:
+  explicit Loop(halyard_group group = HALYARD_WORLD, const char* description = nullptr) : group_(group) {
+    const halyard_checkpoint_options options{.size = sizeof options,
+                                             .directory = setting("directory"),
+                                             .name = setting("name"),
+                                             .description = description,
+                                             .interval_steps = count("every"),
+                                             .start_again_if_lost = static_cast<int>(count("start_again"))};
+    must(halyard_checkpoint_create(group, &options, &handle));
+  }
+
+  // The state depends on the rank, the step and the input, which no description shows.
+  void add_state(size_t words = 40'000) {
+    state_.assign(words, word_at(0));
+    must(halyard_checkpoint_add(handle, "state", state_.data(), state_.size() * sizeof(uint64_t)));
+  }
+
+  // It ends after `steps`, or once the file `stop` exists. `work` is the step itself.
+  void run(uint64_t steps, const std::function<halyard_status(uint64_t)>& work) {
+    halyard_status status = HALYARD_OK;
+    for (uint64_t step = 0; halyard_checkpoint_loop(handle, &status, &step);) {
+      static constexpr std::array kOrigins{"start", "memory", "directory", "lost"};
+      if (std::ranges::count(state_, word_at(step)) != std::ssize(state_)) std::printf("%d WRONG state\n", rank);
+      std::printf("%d restored %lu %s %u\n", rank, step, kOrigins.at(info().origin), incarnation);
+      for (int32_t stops = 0; step < steps && !stops && status == HALYARD_OK;) {
+        status = checkpoint(step);
+        if (status == HALYARD_OK) status = work(step);
+        stops = exists("stop");
+        if (status == HALYARD_OK && setting("stop"))
+          status = halyard_allreduce(group_, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX);
+        std::ranges::fill(state_, word_at(++step));
+      }
+    }
+    must(status);
+  }
+  void run() {
+    run(count("steps", UINT64_MAX), [&](uint64_t) {
+      std::this_thread::sleep_for(milliseconds(count("step_ms")));
+      return halyard_barrier(group_);
+    });
+  }
+
+  halyard_checkpoint_info info() const {
+    halyard_checkpoint_info info{.size = sizeof info};
+    halyard_checkpoint_get_info(handle, &info);
+    return info;
+  }
+
+  halyard_checkpoint handle = nullptr;
+
+ private:
+  static uint64_t word_at(uint64_t step) { return (step * 1000 + rank) * 1000 + count("input"); }
+
+  halyard_status checkpoint(uint64_t step) {
+    halyard_status status = halyard_checkpoint_step(handle, step);
+    if (status == HALYARD_NO_RESOURCES && setting("ignore")) {
+      std::printf("%d ignored %s\n", rank, halyard_last_error()->message);
+      status = HALYARD_OK;
+    }
+    if (const halyard_checkpoint_info now = info(); std::exchange(saves_, now.saves) != now.saves)
+      std::printf("%d saved %lu %d %d %d\n", rank, now.saved_step, now.hosts_lost, now.ranks_lost, now.in_directory);
+    return status;
+  }
+
+  halyard_group group_;
+  std::vector<uint64_t> state_;
+  uint64_t saves_ = 0;
+};
+
+// `groups` groups of consecutive ranks.
+void plain() {
+  halyard_group group = HALYARD_WORLD;
+  std::vector<int> members(ranks / count("groups", 1));
+  std::iota(members.begin(), members.end(), rank - rank % static_cast<int>(members.size()));
+  if (setting("groups")) must(halyard_group_create(members.data(), static_cast<int>(members.size()), 0, &group));
+  Loop loop(group);
+  loop.add_state(count("words", 40'000));
+  loop.run();
+}
+
+// A replacement skips the first.
+void shots() {
+  for (int shot = incarnation > 0; shot < 2; ++shot) {
+    settings["input"] = std::to_string(shot);
+    if (setting("named")) settings["name"] = "shot-" + settings["input"];
+    Loop loop;
+    loop.add_state();
+    loop.run();
+    must(halyard_checkpoint_destroy(loop.handle));
+  }
+}
+
+// With by_pointer, the first of two arrays is added by its pointer. With a grid, that array is its field's.
+void arrays() {
+  std::vector<double> u(size_t{66} * 66, rank), traces(u.size(), -1);
+  double* pointer = u.data();
+  const size_t bytes = u.size() * sizeof(double);
+  halyard_grid grid = nullptr;
+  const halyard_grid_options square{.size = sizeof square, .dimensions = 2, .cells = {64, 64}};
+  if (setting("grid")) must(halyard_grid_create(HALYARD_WORLD, &square, &grid));
+  Loop loop;
+  must(setting("by_pointer") ? halyard_checkpoint_add_pointer(loop.handle, "u", &pointer, bytes)
+                             : halyard_checkpoint_add(loop.handle, "u", pointer, bytes));
+  must(halyard_checkpoint_add(loop.handle, "traces", traces.data(), bytes));
+  loop.run();
+}
+
+// A replacement recovers the world before it makes its object.
+void late_object() {
+  while (incarnation > 0 && halyard_recover(HALYARD_WORLD) == HALYARD_PEER_FAILED) continue;
+  plain();
+}
+
+// The first steps take next to no time, and the rest so long that as many again would take hours.
+void slows_down() {
+  Loop loop;
+  loop.add_state(1);
+  loop.run(UINT64_MAX, [&](uint64_t step) {
+    if (step == 1500) std::printf("%d slow\n", rank);
+    if (step >= 1500) std::this_thread::sleep_for(milliseconds(500));
+    return halyard_barrier(HALYARD_WORLD);
+  });
+}
+
+// Rank 0 makes fewer steps than the others. With `ring` they wait for its signal, and otherwise only for its saves.
+void ends_early() {
+  uint64_t* arrived = nullptr;
+  must(halyard_alloc(sizeof *arrived, 0, reinterpret_cast<void**>(&arrived)));
+  Loop loop;
+  loop.add_state(1);
+  loop.run(rank == 0 ? 100 : count("steps"), [&](uint64_t step) {
+    if (!setting("ring")) return HALYARD_OK;
+    const halyard_status status = halyard_put_signal(HALYARD_DEFAULT_CONTEXT, arrived, arrived, 0, arrived, 1,
+                                                     HALYARD_SIGNAL_ADD, (rank + 1) % ranks);
+    return status != HALYARD_OK ? status : halyard_wait(arrived, HALYARD_GE, step + 1, nullptr, nullptr);
+  });
+}
+
+// After its first checkpoint, rank 1 has no room for a second snapshot.
+void short_of_memory() {
+  constexpr size_t kBytes = size_t{100} << 20;
+  std::vector<char> large(rank == 1 ? kBytes : 1);
+  Loop loop;
+  must(halyard_checkpoint_add(loop.handle, "large", large.data(), large.size()));
+  bool is_limited = rank != 1;
+  loop.run(50, [&](uint64_t step) {
+    if (step == 15 && !std::exchange(is_limited, true)) {
+      must(halyard_checkpoint_wait(loop.handle));
+      size_t pages = 0;
+      std::ifstream("/proc/self/statm") >> pages;
+      const rlimit limit{pages * getpagesize() + kBytes * 4 / 5, RLIM_INFINITY};
+      setrlimit(RLIMIT_AS, &limit);
+    }
+    return halyard_barrier(HALYARD_WORLD);
+  });
+}
+
+// Rank 0 is the first to leave a barrier. As it leaves the first loop it kills rank 2, which is to pass that on to
+// rank 3.
+void two_loops() {
+  const uint64_t pid = getpid();
+  std::vector<uint64_t> pids(ranks);
+  for (int index = exists("ended") && incarnation > 0; index < static_cast<int>(count("loops")); ++index) {
+    Loop loop(HALYARD_WORLD, index == 0 ? "first" : "second");
+    loop.add_state(1);
+    loop.run(2, [&](uint64_t) { return halyard_allgather(HALYARD_WORLD, &pid, pids.data(), sizeof pid); });
+    if (index == 0 && rank == 0) {
+      std::ofstream(setting("ended")).flush();
+      kill(static_cast<pid_t>(pids[2]), SIGKILL);
+    }
+    must(halyard_checkpoint_destroy(loop.handle));
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  for (int index = 1; index < argc; ++index) {
+    const std::string word = argv[index];
+    settings[word.substr(0, word.find('='))] = word.substr(word.find('=') + 1);
+  }
+  if (const char* scratch = std::getenv("SCRATCH"); scratch && setting("in_scratch"))
+    settings["directory"] = scratch + settings["in_scratch"];
+  must(halyard_init_resilient(nullptr));
+  must(halyard_rank(&rank));
+  must(halyard_size(&ranks));
+  must(halyard_incarnation(&incarnation));
+  const std::map<std::string, void (*)()> cases{{"plain", plain},
+                                                {"shots", shots},
+                                                {"arrays", arrays},
+                                                {"late_object", late_object},
+                                                {"slows_down", slows_down},
+                                                {"ends_early", ends_early},
+                                                {"short_of_memory", short_of_memory},
+                                                {"two_loops", two_loops}};
+  cases.at(setting("case") ? setting("case") : "plain")();
+  std::printf("%d done\n", rank);
+  halyard_finalize();
+}

@@ -1,0 +1,26 @@
+"""A process that is evicted while it runs leaves its shards to its replacement."""
+import re
+import unittest
+
+from harness import Job, test_program
+
+
+class Evicted(unittest.TestCase):
+    def test_a_checkpoint_survives_the_eviction_of_more_ranks_than_its_level(self):
+        with Job(1, 6) as job:
+            job.start(0, None, ["run", "-n", 6, "--restarts", 5, "--", test_program("checkpoint_evicted")])
+            job.await_exit(120)
+            self.assertEqual(set(re.findall(r"rank (\d) restored (.*)", job.output())),
+                             {(str(rank), "7 right") for rank in range(6)}, job)
+
+    def test_and_a_pause_of_half_of_the_ranks_after_the_loop_while_the_others_finalize(self):
+        with Job(2, 2) as job:
+            for host in range(2):
+                job.start(host, None, ["run", "-n", 2, "--restarts", 5, *job.host_arguments(host), "--",
+                                       test_program("checkpoint_evicted"), "late"])
+            job.await_exit(120)
+            self.assertEqual(set(re.findall(r"rank (\d) restored (.*)", job.output())), {("0", "7 right"), ("1", "7 right")}, job)
+
+
+if __name__ == "__main__":
+    unittest.main()

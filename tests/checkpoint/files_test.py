@@ -1,0 +1,344 @@
+"""A file is restored only into the run, ranks and blocks that it belongs to, and only that run's lineage removes it."""
+import os
+import signal
+import subprocess
+import time
+import unittest
+
+from cases import SPARE, Case, Test
+from harness import send_signal, test_program
+
+SHORT = {"directory": "saved", "every": 10, "steps": 35}
+
+
+def hosts(names):
+    return {name: index for index, name in enumerate(names)}
+
+
+def spares(names):
+    return dict.fromkeys(names, SPARE)
+
+
+class Machines(Test):
+    def endless(self, ranks, machines, **more):
+        return self.job(ranks, machines, restarts=9, **{"directory": "saved", "every": 10, "step_ms": 2} | more)
+
+    def run_on_spares(self, first, then, number):
+        """Returns the last saved step."""
+        job = self.endless(len(first), hosts(first))
+        self.move_to_spares(job, first, then, number)
+        return job.power_off()
+
+    def move_to_spares(self, job, first, then, number):
+        """Each of the `first` hosts gets the signal in turn, and a spare takes its place."""
+        job.await_save_after(0)
+        for leaver, spare in zip(reversed(first), then):
+            job.add(self.folder / spare, SPARE).wait_for("waits as a spare")
+            job.remove(leaver, number)
+            job.await_save_after(job.newest_saved() + 30)
+
+
+class OtherMachines(Machines):
+    def test_the_same_commands_resume_from_the_files_on_the_spares(self):
+        saved = self.run_on_spares("ab", "cd", signal.SIGTERM)
+        job = self.endless(2, hosts("ab"))
+        for name in "cd":
+            job.add(self.folder / name, SPARE)
+        (step, origin), = job.first_restores()
+        self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+
+    def test_so_they_do_if_a_variable_gives_each_machine_a_path_of_its_own(self):
+        def start(machines):
+            job = self.enterContext(Case(2, 2, 9, None, {"every": 10, "step_ms": 2}))
+            for name, index in machines.items():
+                job.environment["SCRATCH"] = f"{self.folder}/{name}-scratch/"
+                job.add(self.folder / name, index, in_scratch="saved")
+            return job
+
+        job = start(hosts("cd"))
+        job.await_save_after(0)
+        saved = job.power_off()
+        (step, origin), = start(spares("cd") | hosts("ab")).first_restores()
+        self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+
+    def test_without_those_spares_every_member_is_told_until_the_notes_are_removed(self):
+        self.run_on_spares("ab", "cd", signal.SIGTERM)
+        before = self.files("a", "b")
+        self.assert_fails(self.job(2, hosts("ab"), start_again=1, **SHORT), r"no resources.* end at step \d+, where the ranks left")
+        self.assert_never_restores(self.job(2, hosts("ab"), restarts=1, exit_at_once=1, **SHORT))
+        self.assertEqual(self.files("a", "b"), before)
+        for note in self.folder.glob("[ab]/saved/*/*.left"):
+            note.unlink()
+        self.assertEqual({origin for _, origin in self.job(2, hosts("ab"), **SHORT).first_restores()}, {"directory"})
+
+    def test_groups_resume_from_each_others_machines(self):
+        for ranks, first, then in (4, "abcd", "cdab"), (4, "ef", "fe"):
+            self.job(ranks, hosts(first), groups=2, **SHORT).finish()
+            self.assertEqual(self.job(ranks, hosts(then), groups=2, **SHORT).finish().first_restores(), {(30, "directory")})
+
+    def test_a_file_that_was_found_by_one_members_path_can_be_fetched_by_another(self):
+        self.job(3, hosts("abc"), **SHORT).finish()
+        for path in self.files("a", "b", "c"):
+            if "step-30" in path.name:
+                path.unlink()
+                path.with_suffix(".tmp").touch()  # as if the job had been killed while it wrote
+        job = self.endless(3, hosts("bca") | spares("d"))
+        self.assertEqual(job.first_restores(), {(20, "directory")})
+
+    def test_groups_on_machines_of_their_own_may_share_a_name(self):
+        for expected in (0, "start"), (30, "directory"):
+            self.assertEqual(self.job(4, hosts("abcd"), groups=2, name="one", **SHORT).finish().first_restores(), {expected})
+
+    def test_an_earlier_run_on_one_disk_does_not_win_by_having_saved_more_often(self):
+        self.job(3, hosts("xyz"), directory="saved", every=1, steps=20, input=1).finish()
+        self.job(3, hosts("abc"), **SHORT).finish()
+        before = self.files("z")
+        self.assertEqual(self.job(3, hosts("abz"), **SHORT).finish().first_restores(), {(30, "directory")})
+        self.assertLessEqual(before.items(), self.files("z").items())
+
+    def test_a_spare_does_not_bring_another_runs_state_into_a_job_that_has_saved_nothing(self):
+        self.job(3, hosts("xyz"), input=1, **SHORT).finish()
+        job = self.endless(3, hosts("abc") | spares("x"), every=10**9, input=2, stop=self.stop)
+        job.launchers["x"].wait_for("waits as a spare")
+        self.assertEqual(job.first_restores(), {(0, "start")})
+        job.remove("c", signal.SIGKILL)
+        self.assertEqual(job.latest_restores(), {(0, "start")})
+        self.finish(job)
+
+    def test_nor_into_a_group_whose_members_are_all_replacements(self):
+        alone = {"groups": 3, "start_again": 1, "stop": self.stop}
+        earlier = self.endless(3, hosts("xyz"), **alone)
+        earlier.await_save_after(0)
+        earlier.power_off()
+        before = self.files("z")
+        job = self.endless(3, hosts("abc"), **alone)
+        job.await_save_after(0)
+        self.assertEqual(self.lose_rank_2(job, "c", "z"), (0, "lost"))
+        self.finish(job)
+        self.assertLessEqual(before.items(), self.files("z").items())
+
+    def test_such_a_group_is_told_if_a_spare_has_only_an_old_step_of_its_own_run(self):
+        job = self.endless(3, hosts("abc"), groups=3, start_again=1, stop=self.stop)
+        job.await_save_after(0)
+        pid = job.pid_of(2)
+        send_signal([pid], signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.folder / "c", self.folder / "old"])  # a file may yet be renamed meanwhile
+        send_signal([pid], signal.SIGKILL)
+        job.until(lambda: len(job.restores(2)) == 2, "a restore")
+        job.await_save_after(job.restores(2)[-1][0] + 20)
+        self.assertEqual(self.lose_rank_2(job, "c", "old"), (0, "lost"))
+        self.finish(job)
+
+    def lose_rank_2(self, job, host, spare):
+        """Its host is killed, and it returns what the replacement on the spare restores."""
+        count = len(job.restores(2))
+        job.add(self.folder / spare, SPARE).wait_for("waits as a spare")
+        job.launchers.pop(host).signal_all(signal.SIGKILL)
+        job.until(lambda: len(job.restores(2)) > count, "a restore")
+        return job.restores(2)[-1]
+
+    def test_another_jobs_files_on_a_spare_stay(self):
+        self.job(2, hosts("xy"), words=1000, **SHORT).finish()
+        before = self.files("y")
+        job = self.endless(2, hosts("ab") | spares("y"))
+        job.launchers["y"].wait_for("waits as a spare")
+        job.await_save_after(0)
+        job.remove("a", signal.SIGTERM)
+        job.await_save_after(job.newest_saved() + 100)
+        job.power_off()
+        self.assertLessEqual(before.items(), self.files("y").items())
+
+    def test_a_spare_whose_directory_cannot_be_made_does_not_stop_a_recovery_from_memory(self):
+        (self.folder / "d").mkdir()
+        (self.folder / "d/saved").touch()
+        job = self.endless(3, hosts("abc") | spares("d"), ignore=1, stop=self.stop)
+        job.launchers["d"].wait_for("waits as a spare")
+        job.await_save_after(0)
+        saved = job.newest_saved()
+        job.remove("c", signal.SIGKILL)
+        self.assert_restored(job, saved)
+        job.until(lambda: len({rank for rank, _ in job.events("ignored")}) == 3, "the failed write's report")
+        self.finish(job)
+
+
+class MachinesLeftBehind(Machines):
+    """A machine that has seen its files superseded does not let a later job go back to them in silence."""
+
+    def assert_last_rank_is_told(self, machines, **more):
+        last = len(machines) - 1
+        job = self.job(len(machines), hosts(machines), **SHORT | more)
+        job.until(lambda: job.restores(last) or job.events("error"), "a restore")
+        self.assertFalse(job.restores(last), "it resumed from an old step")
+        self.assertIn("where the ranks left", str(job.events("error")))
+
+    def await_note(self, job, disk):
+        job.until(lambda: list(self.folder.glob(f"{disk}/saved/*/*.left")), f"a note on {disk}")
+
+    def test_one_that_a_whole_group_has_left_on_a_notice(self):
+        job = self.endless(3, hosts("abc"), groups=3)
+        job.until(lambda: list(self.folder.glob("c/saved/*/*.ckpt")), "a save")
+        job.add(self.folder / "d", SPARE).wait_for("waits as a spare")
+        job.remove("c", signal.SIGTERM, moved=[2])
+        job.power_off()
+        self.assert_last_rank_is_told("abc", groups=3)
+
+    def test_spares_from_whose_files_a_job_has_resumed(self):
+        job = self.endless(2, hosts("ab"))
+        job.await_save_after(0)
+        job.power_off()
+        job = self.endless(2, spares("ab") | hosts("cd"))
+        for disk in "ab":
+            self.await_note(job, disk)
+        job.power_off()
+        self.assert_last_rank_is_told("ab")
+
+    def test_hosts_that_had_crashed_and_came_back_as_spares(self):
+        job = self.endless(3, hosts("abc"))
+        self.move_to_spares(job, "abc", "def", signal.SIGKILL)
+        for disk in "abc":
+            job.add(self.folder / disk, SPARE)
+            self.await_note(job, disk)
+        job.power_off()
+        self.assert_last_rank_is_told("abc")
+
+
+class LateSpares(Machines):
+    def test_a_new_job_waits_for_them_if_its_newest_checkpoint_lacks_a_file(self):
+        saved = self.run_on_spares("abc", "def", signal.SIGKILL)
+        job = self.endless(3, hosts("abc"))
+        time.sleep(2)  # much longer than a listing waits for spares
+        for name in "def":
+            job.add(self.folder / name, SPARE)
+        (step, origin), = job.first_restores()
+        self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+
+    def test_it_is_warned_if_they_never_come(self):
+        self.run_on_spares("abc", "def", signal.SIGKILL)
+        job = self.job(3, hosts("abc"), **SHORT)
+        job.first_restores()
+        job.launchers["a"].wait_for("if the machine that wrote it ran on")
+
+
+class AbsentMachines(Machines):
+    def test_a_job_that_has_only_machines_which_had_crashed_does_not_resume_from_an_old_step(self):
+        saved = self.run_on_spares("abc", "def", signal.SIGKILL)
+        job = self.job(3, hosts("abc"), **SHORT)
+        job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+        self.assertFalse([step for step, _ in job.restores(0) if step < saved], "it resumed from an old step")
+
+
+class OneDirectory(Test):
+    def file(self, member, step):
+        return next(self.folder.glob(f"a/saved/*.{member}/*-step-{step}.ckpt"))
+
+    def test_the_only_checkpoint_is_known_to_have_been_saved_and_starting_again_leaves_it(self):
+        once = SHORT | {"steps": 15}
+        self.job(3, **once).finish()
+        self.file(1, 10).unlink()
+        before = self.files()
+        self.assert_fails(self.job(3, **once), "no checkpoint.*step 10")
+        self.assertEqual(self.job(3, start_again=1, **SHORT).finish().first_restores(), {(0, "lost")})
+        self.assertLessEqual(before.items(), self.files().items())
+        self.assertEqual(self.job(3, **SHORT).finish().first_restores(), {(30, "directory")})
+
+    def test_going_back_to_the_checkpoint_before_is_said_and_leaves_the_newer_files(self):
+        self.job(3, **SHORT).finish()
+        away = self.file(1, 30)
+        away.rename(self.folder / "away")
+        job = self.job(3, **SHORT | {"steps": 21}).finish()
+        self.assertEqual(job.first_restores(), {(20, "directory")})
+        self.assertRegex(job.launchers["a"].err, "step 30 in .* are missing or damaged")
+        (self.folder / "away").rename(away)
+        self.assertEqual(self.job(3, **SHORT).finish().first_restores(), {(30, "directory")})
+
+    def test_a_failed_read_is_an_error_and_changes_nothing(self):
+        self.job(3, **SHORT).finish()
+        before, unreadable = self.files(), self.file(1, 30)
+        unreadable.rename(self.folder / "away")
+        unreadable.mkdir()  # it can be opened, but each read fails
+        self.assert_fails(self.job(3, start_again=1, **SHORT), "no resources.*cannot read the checkpoint .*step-30")
+        unreadable.rmdir()
+        (self.folder / "away").rename(unreadable)
+        self.assertEqual(self.files(), before)
+
+    def test_so_it_is_if_a_power_loss_has_undone_the_newest_files_last_renaming(self):
+        self.job(3, **SHORT).finish()
+        *_, unreadable = newest = [path.rename(path.with_suffix(".tmp")) for path in self.files() if "step-30" in path.name]
+        unreadable.rename(self.folder / "away")
+        unreadable.mkdir()
+        self.assert_fails(self.job(3, **SHORT), "no resources.*cannot read the checkpoint .*step-30")
+        unreadable.rmdir()
+        (self.folder / "away").rename(unreadable)
+        self.assertTrue(all(path.exists() for path in newest))
+        self.assertEqual(self.job(3, **SHORT).finish().first_restores(), {(30, "directory")})
+
+    def test_a_second_job_is_refused_while_the_first_lives(self):
+        first = self.job(2, directory="saved", every=10, step_ms=2, stop=self.stop)
+        first.await_save_after(0)
+        self.assert_fails(self.job(2, **SHORT), "another job or group is using the checkpoints")
+        self.assert_never_restores(self.job(2, restarts=2, exit_at_once=1, **SHORT))
+        self.finish(first)
+
+    def test_two_groups_cannot_share_a_name(self):
+        job = self.job(4, groups=2, name="one", **SHORT)
+        job.await_exit(240, success=False)
+        self.assertRegex(job.events("error")[0][1], "its own name|a name of its own")
+
+    def test_a_jobs_next_loop_does_not_resume_from_the_files_of_the_one_before(self):
+        self.assert_fails(self.job(2, case="shots", **SHORT), "a loop that this job has finished")
+        job = self.job(1, restarts=1, exit_at_once=1, case="shots", name="other", **SHORT)
+        job.await_exit(240, success=False)
+        self.assertEqual(job.restores(0), [(0, "start")], "the replacement was not refused")
+        self.assertEqual(self.job(2, case="shots", named=1, **SHORT).finish().restores(0), [(0, "start")] * 2)
+
+    def test_arrays_that_are_packed_in_another_order_are_refused(self):
+        self.job(2, case="arrays", **SHORT).finish()
+        self.assert_fails(self.job(2, case="arrays", by_pointer=1, **SHORT), "holds u .* and this member keeps traces")
+
+    def test_so_are_other_blocks_of_a_grid_that_was_not_added_as_one(self):
+        grid = SHORT | {"case": "arrays", "by_pointer": 1, "grid": 1, "directory": self.folder / "shared"}
+        self.job(16, **grid).finish()
+        self.assert_fails(self.job(16, hosts("abcd"), **grid), "holds a grid's block")
+
+    def test_files_of_an_earlier_format_are_refused_by_name_and_stay(self):
+        old = self.folder / "a/saved/group-0.1/00000001-00000007-step-5.ckpt"
+        old.parent.mkdir(parents=True)
+        old.write_bytes(b"HALYCKP1")
+        self.assert_fails(self.job(2, start_again=1, **SHORT), f"{old} is not in the format")
+        self.assertTrue(old.exists())
+
+    def test_a_file_whose_state_is_short_is_an_error_and_no_abort_though_its_checksums_are_right(self):
+        self.job(2, **SHORT).finish()
+        subprocess.run([test_program("checkpoint_shorten"), self.file(1, 30)], check=True)
+        self.assert_fails(self.job(2, **SHORT), r"the checkpoint holds \d+ bytes of other memory")
+
+    def test_only_its_user_can_read_a_checkpoint(self):
+        self.job(1, **SHORT).finish()
+        self.assertEqual([path.stat().st_mode & 0o77 for path in (self.file(0, 30), self.file(0, 30).parent)], [0, 0])
+
+    def test_another_users_folder_or_file_is_refused(self):
+        self.require_root()
+        self.job(2, **SHORT).finish()
+        for path in self.file(1, 30), self.file(1, 30).parent:
+            os.chown(path, 65534, 65534)
+            self.assert_fails(self.job(2, **SHORT), f"another user owns {path}")
+            os.chown(path, 0, 0)
+
+    def test_room_for_three_checkpoints_is_enough_after_deaths_during_writes(self):
+        self.require_root()
+        disk = self.folder / "a"
+        disk.mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={int(3.2 * 3 * 320_000)}", "none", disk]).returncode:
+            self.skipTest("a small file system cannot be mounted")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk])
+        for _ in range(3):
+            job = self.job(3, restarts=9, directory="saved", every=1)
+            for rank in 0, 1, 2, 1:
+                job.await_save_after(job.newest_saved() + 3)
+                job.kill_and_await_restore(rank)
+            job.await_save_after(job.newest_saved() + 3)
+            job.power_off()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,42 @@
+"""The checkpoint loop ends, saves and recovers, whatever the pace of its steps and wherever a failure falls."""
+import unittest
+
+from cases import Test
+
+
+class Loops(Test):
+    def test_checkpoints_go_on_when_the_steps_become_slower(self):
+        job = self.job(3, case="slows_down")
+        job.until(lambda: job.events("slow"), "the slow steps")
+        job.await_save_after(1500)
+        self.assertLess(job.newest_saved(), 1500 + 400)
+
+    def test_a_member_that_ends_early_is_told_whatever_the_others_wait_for(self):
+        for more in {"ring": 1, "steps": 101}, {"every": 10, "steps": 150}:
+            job = self.job(3, case="ends_early", **more)
+            job.await_exit(60, success=False)
+            self.assertIn("[ranks disagree]", "".join(error for _, error in job.events("error")))
+
+    def test_one_death_as_a_loop_ends_is_survived_whether_or_not_another_loop_follows(self):
+        for loops in 2, 1:
+            self.job(4, {"a": 0, "b": 1}, restarts=1, case="two_loops", loops=loops, ended=self.folder / f"ended{loops}",
+                     environment={"HALYARD_PATHS": "tcp", "HALYARD_IMPAIR": "delay=80ms"}).finish()
+
+    def test_replacements_that_make_the_object_after_recovering_are_not_told_that_nothing_was_saved(self):
+        job = self.job(3, restarts=3, case="late_object", every=10, step_ms=1, stop=self.stop)
+        job.await_save_after(0)
+        job.kill(0, 1, 2)
+        self.stop.touch()
+        self.assert_fails(job, "no checkpoint")
+
+
+class ShortOfMemory(Test):
+    def test_a_program_that_ignores_the_error_does_not_recover_for_ever(self):
+        job = self.job(2, case="short_of_memory", every=10, ignore=1)
+        job.until(lambda: len(job.restores(0)) > 5 or len(job.events("error")) == 2, "the error at every rank")
+        self.assertLessEqual(len(job.restores(0)), 5)
+        self.assert_fails(job, r"no resources\] at rank 1, ")
+
+
+if __name__ == "__main__":
+    unittest.main()
