@@ -1,6 +1,6 @@
 # A Halyard job of 16 ranks on 4 pods. docs/kubernetes.md explains it, and says what has and has not been tried.
 #
-#   sed "s|REPLACE-ME|$(head -c 24 /dev/urandom | base64)|" job.yaml | kubectl apply -f -
+#   head -c 24 /dev/urandom | base64 | sed 's/.*/s|REPLACE-ME|&|/' | sed -f - job.yaml | kubectl apply -f -
 apiVersion: v1
 kind: Secret
 metadata:

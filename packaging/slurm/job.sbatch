@@ -19,6 +19,8 @@ ranks_per_node=${RANKS_PER_NODE:-${SLURM_CPUS_PER_TASK:-1}}
 restarts=${RESTARTS:-$((8 * ranks_per_node))}        # replacements that each node may start
 requeues=${REQUEUES:-5}
 hosts=$((SLURM_JOB_NUM_NODES - spares))
+[ "$hosts" -ge 1 ] || { echo "SPARES=$spares leaves none of the $SLURM_JOB_NUM_NODES nodes for the job"; exit 1; }
+[ "$hosts" -gt 1 ] || [ "$spares" = 0 ] || echo "a job on one node cannot use spares, so the other nodes stay idle"
 
 export HALYARD_SECRET=${HALYARD_SECRET:-$(head -c 24 /dev/urandom | base64)}
 export SRUN_CPUS_PER_TASK=${SLURM_CPUS_PER_TASK:-1}  # since Slurm 22.05, srun does not inherit it
@@ -35,13 +37,19 @@ requeue() {
 trap 'requeue "the time limit is near"' USR1
 
 # srun reports a failure if any node was lost, even when the job finished without it, and a drained launcher exits with 0
-# though the job may fail later. So each launcher that ends well leaves a file, and a majority decides.
+# though the job may fail later. So a launcher whose event log says that the job has succeeded leaves a file.
+# With --hosts 1 each task would be a job of its own, so the others stay idle.
+export JOB_SUCCEEDED=$PWD/.halyard-$SLURM_JOB_ID JOB_HOSTS=$hosts
+rm -f "$JOB_SUCCEEDED"
+trap 'rm -f "$JOB_SUCCEEDED"' EXIT
+task='[ "$JOB_HOSTS" -gt 1 ] || [ "$SLURM_PROCID" = 0 ] || exit 0
+      events=$(mktemp) || exit
+      halyard run --event-log "$events" "$@"; status=$?
+      grep -q "^[0-9.]* succeeded$" "$events" && touch "$JOB_SUCCEEDED"
+      rm -f "$events"; exit $status'
 # srun runs in the background, because bash takes a trap only between commands.
-ended_well=.halyard-$SLURM_JOB_ID
-rm -rf "$ended_well" && mkdir "$ended_well"
-trap 'rm -rf "$ended_well"' EXIT
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c '"$@" && touch "$0/$SLURM_PROCID"' "$ended_well" \
-  halyard run -n $((hosts * ranks_per_node)) --hosts $hosts --restarts "$restarts" -- "$@" &
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --mpi=none sh -c "$task" task \
+  -n $((hosts * ranks_per_node)) --hosts $hosts --restarts "$restarts" -- "$@" &
 wait
 
-[ "$(find "$ended_well" -type f | wc -l)" -gt $((hosts / 2)) ] || requeue "the job has failed"
+[ -e "$JOB_SUCCEEDED" ] || requeue "the job has failed"

@@ -1,14 +1,20 @@
 #include "bootstrap/bootstrap.h"
 
+#include <dlfcn.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <cstdlib>
 
+#include "base/start_up.h"
 #include "base/text.h"
+#include "bootstrap/control.h"
+#include "bootstrap/lone_ranks.h"
 #include "bootstrap/sources.h"
+#include "path/sockets.h"
 
 namespace halyard {
 namespace {
@@ -68,6 +74,39 @@ void refuse_other_launchers() {
            sign.variable, sign.cure);
 }
 
+// Nor under our own, if a wrapper has cleared the environment. Its child is a rank for certain. A later descendant may
+// be a helper, which the launcher can tell only when the rank ends. A wrapper that has removed just some variables
+// meant it.
+void refuse_cleared_environment() {
+  if (std::getenv("HALYARD_STATUS_PORT")) return;
+  const Fd control = find_control_socket();
+  if (!control) return LoneRanks::note_self();
+  if (const pid_t launcher = peer_pid(control); launcher != 0 && launcher == getppid())
+    fail(HALYARD_LAUNCH_FAILED,
+         "halyard run started this process as a rank, but its environment was cleared; a wrapper must pass it on");
+  send_packet(control, bytes_of(Report{.kind = Report::Kind::kAlone}));
+}
+
+bool has_started_open_mpi() {
+  const std::unique_ptr<void, int (*)(void*)> library(dlopen("libmpi.so.40", RTLD_LAZY | RTLD_NOLOAD), dlclose);
+  void* initialized = library ? dlsym(library.get(), "MPI_Initialized") : nullptr;
+  int answer = 0;
+  if (initialized) reinterpret_cast<int (*)(int*)>(initialized)(&answer);
+  return answer != 0;
+}
+
+// Not every version falls into the trap of launcher/open_mpi.h. A rank may have started mpirun or srun, though.
+void refuse_open_mpi_singleton(const halyard_init_options* options) {
+  const char* ranks = std::getenv("PMI_SIZE");
+  if (!std::getenv("HALYARD_LAUNCHER_FD") || !ranks || ranks == std::string_view("1")) return;
+  if (std::getenv("OMPI_COMM_WORLD_SIZE") || (options && options->allgather && options->ranks > 1)) return;
+  if (has_started_open_mpi())
+    fail(HALYARD_LAUNCH_FAILED,
+         "this program uses Open MPI, which halyard run cannot start, so MPI_COMM_WORLD has one rank in place of {}; "
+         "start it with mpirun or srun --mpi=pmix",
+         ranks);
+}
+
 }  // namespace
 
 bool await_socket(int socket, short events, Time deadline) {
@@ -77,6 +116,10 @@ bool await_socket(int socket, short events, Time deadline) {
     const int ready = ppoll(&request, 1, &left, nullptr);
     if (ready >= 0 || errno != EINTR) return ready > 0;
   }
+}
+
+bool await_answer_in_start_up(int socket, Time deadline) {
+  return wait_in_start_up(deadline, [&](Time until) { return await_socket(socket, POLLIN, until); });
 }
 
 int launcher_variable(const char* name) {
@@ -101,11 +144,13 @@ void fail_overdue() {
 }
 
 std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halyard_init_options* options) {
+  refuse_open_mpi_singleton(options);
   if (options && options->allgather) return open_gathered(settings, std::make_shared<Callback>(*options));
   if (std::getenv("HALYARD_LAUNCHER_FD")) return open_launched(settings, launcher_variable("HALYARD_LAUNCHER_FD"));
   if (std::getenv("PMI_FD")) return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
   if (std::getenv("PMIX_RANK")) return open_gathered(settings, pmix_session());
   refuse_other_launchers();
+  refuse_cleared_environment();
   return open_gathered(settings, std::make_shared<Alone>());
 }
 

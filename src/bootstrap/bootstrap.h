@@ -11,7 +11,9 @@
 #include "base/error.h"
 #include "base/handles.h"
 #include "base/settings.h"
+#include "bootstrap/left_part.h"
 #include "bootstrap/milestone.h"
+#include "bootstrap/move.h"
 #include "halyard/job.h"
 #include "path/secret.h"
 
@@ -87,21 +89,39 @@ class Bootstrap {
   virtual void report_milestone(Milestone /*milestone*/, uint64_t /*step*/) {}
   virtual void abort(int /*exit_status*/) {}
 
-  // Moving ranks to another machine without losing a step. These too may be called from any thread, and never throw.
-  // A launcher waits for a checkpoint only from the processes that have said that they save them.
-  virtual void report_checkpointing(bool /*saves_checkpoints*/) {}
-  // Whether the launcher wants this process to move. It costs one atomic load, and a request is never withdrawn.
+  // Moving ranks to another machine without losing a checkpoint or a step. These too may be called from any thread.
+  // A launcher waits for answers only from the processes that have said that they keep checkpoints.
+  virtual void report_checkpointing(bool /*keeps_checkpoints*/) {}
+  // The move that the launcher has in mind, if this process is part of one.
+  virtual MoveQuestion move_question() const { return {}; }
+  virtual void report_move_answer(const MoveAnswer& /*answer*/) {}
+  // Whether this process's groups are to save for that move and stand still. It costs one atomic load. The launcher
+  // never stops a process for a request that it has withdrawn.
   virtual bool move_requested() const { return false; }
-  // Every rank that is to leave this host together with this one.
-  virtual std::vector<Rank> ranks_to_move() const { return {}; }
-  // The group has saved its state and stands still. Once all those ranks have said so, the launcher kills them.
-  virtual void report_ready_to_move() {}
+  // Whether this rank's first incarnation is known to have been moved before it had kept any checkpoint.
+  virtual bool left_before_checkpoints() const { return false; }
+
+  // Whether this process's machine joined the job as a spare.
+  virtual bool is_on_spare() const { return false; }
+  // Gives the launcher a FileQuery, and returns the socket on which its answer comes. With no launcher it is empty.
+  virtual Fd query_files(ByteView /*query*/) { return {}; }
+
+  // See checkpoint/hand_over.h. The launcher gives an evicted process time for the first, until the second.
+  virtual void report_packing_shards() {}
+  virtual void leave_shards(const LeftPart& /*part*/, const Fd& /*file*/) {}
+  // The launcher will stop this process for a move, as soon as it has reported that it has left all its parts.
+  virtual bool hand_over_requested() const { return false; }
+  virtual void report_handed_over() {}
+  // What earlier incarnations have left of that object is no longer needed.
+  virtual void report_taken_over(const LeftPart& /*part*/) {}
 
   // This process has begun to wait for a replacement. A rank that exited with status 0 is replaced
   // only after some rank has called this.
   virtual void report_awaiting_replacement() {}
   // Whether the launchers have stopped trying to replace `rank`.
   virtual bool given_up(Rank /*rank*/) const { return false; }
+  // Whether the launchers know of a rank that has come through the last barrier. The ranks may not have heard from it.
+  virtual bool job_finalized() const { return false; }
   // This process has been told that a rank that it needs will never come. Its exit then ends no other group.
   virtual void report_dependency_lost() {}
   // This process is making a group that is smaller than the job, so the job may have work that outlives a lost rank.

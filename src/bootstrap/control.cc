@@ -1,8 +1,30 @@
 #include "bootstrap/control.h"
 
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstdlib>
+#include <memory>
+
+#include "path/secret.h"
 #include "path/sockets.h"
 
 namespace halyard {
+namespace {
+
+// The first byte of the address is zero, so the name is abstract. Nobody can connect to a socket of a pair.
+constexpr std::string_view kControlName = "halyard-control-";
+
+bool is_control_socket(int descriptor) {
+  sockaddr_un peer{};
+  socklen_t size = sizeof peer;
+  return getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) == 0 && peer.sun_family == AF_UNIX &&
+         peer.sun_path[0] == 0 && std::string_view(peer.sun_path + 1, kControlName.size()) == kControlName;
+}
+
+}  // namespace
 
 bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment) {
   if (attachment) return send_with_descriptor(socket, packet, *attachment);
@@ -12,6 +34,23 @@ bool send_packet(const Fd& socket, ByteView packet, const Fd* attachment) {
 bool receive_packet(const Fd& socket, ByteSpan packet, Fd& attachment) {
   // With MSG_TRUNC, one that is too long gives its true length.
   return receive_with_descriptor(socket, packet, attachment, MSG_TRUNC) == std::ssize(packet);
+}
+
+// A rank can run without the name.
+void name_control_socket(const Fd& launchers_end) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string name = fmt::format("{}{:x}", kControlName, random_word());
+  name.copy(address.sun_path + 1, name.size());
+  std::ignore = bind(launchers_end.get(), reinterpret_cast<sockaddr*>(&address),
+                     offsetof(sockaddr_un, sun_path) + 1 + name.size());
+}
+
+Fd find_control_socket() {
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir("/proc/self/fd"), closedir);
+  while (const dirent* entry = listing ? readdir(listing.get()) : nullptr)
+    if (const int descriptor = static_cast<int>(std::strtol(entry->d_name, nullptr, 10)); is_control_socket(descriptor))
+      return Fd(fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  return {};
 }
 
 void send_refusal(const Fd& control, const Error& error) {

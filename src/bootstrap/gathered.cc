@@ -5,9 +5,11 @@
 #include <climits>
 #include <fstream>
 #include <map>
+#include <mutex>
 
 #include "base/digest.h"
 #include "bootstrap/sources.h"
+#include "path/handshake.h"
 #include "path/interfaces.h"
 
 namespace halyard {
@@ -24,10 +26,11 @@ struct Introduction {
 
 struct SignedEndpoint {
   Endpoint endpoint;
-  Proof proof;  // so that ranks with different secrets learn why they cannot connect
+  Proof proof;  // so that ranks with different secrets or versions learn why they cannot connect
 };
 
 constexpr std::string_view kEndpointPurpose = "bootstrap: endpoint";
+constexpr uint8_t kProtocolVersion = Hello::kVersion;
 
 std::string first_line_of(const std::string& path) {
   std::string line;
@@ -45,8 +48,7 @@ uint64_t identify_host() {
   return digest(std::as_bytes(std::span(identity)));
 }
 
-Fd make_secret_file() {
-  const std::string passphrase = random_passphrase();
+Fd make_secret_file(const std::string& passphrase) {
   Fd file = make_memory_file("halyard-secret", passphrase.size());
   if (write(file.get(), passphrase.data(), passphrase.size()) < 0) fail_errno("make the job's secret");
   return file;
@@ -56,8 +58,8 @@ class Gathered final : public Bootstrap {
  public:
   Gathered(const Settings& settings, std::shared_ptr<Allgather> allgather)
       : allgather_(std::move(allgather)), passphrase_(settings.secret) {
-    const bool makes_secret = passphrase_.empty() && allgather_->rank() == 0;
-    if (makes_secret) secret_file_ = make_secret_file();
+    if (passphrase_.empty() && allgather_->rank() == 0)
+      secret_file_ = make_secret_file(passphrase_ = random_passphrase());
     const auto introductions =
         gather(Introduction{identify_host(), getpid(), secret_file_.get(), settings.failure_timeout},
                now() + settings.startup_timeout);
@@ -73,6 +75,8 @@ class Gathered final : public Bootstrap {
     if (hosts.size() > 1 && first.secret_file >= 0) fail(HALYARD_BAD_SETTING, "{}", kSecretNeeded);
     if (passphrase_.empty() && first.secret_file >= 0)
       passphrase_ = first_line_of(fmt::format("/proc/{}/fd/{}", first.pid, first.secret_file));
+    // The secret is never empty. A rank that could not get rank 0's has its own, and the exchange tells every rank so.
+    if (passphrase_.empty()) passphrase_ = random_passphrase();
     addresses_ = hosts.size() == 1 ? AddressList{loopback_address()} : select_addresses(settings);
   }
 
@@ -80,11 +84,14 @@ class Gathered final : public Bootstrap {
 
   Job exchange(const Endpoint& mine, Time deadline) override {
     const Secret secret(passphrase_);
-    const auto all = gather(SignedEndpoint{mine, secret.prove(kEndpointPurpose, {bytes_of(mine)})}, deadline);
+    const auto all = gather(
+        SignedEndpoint{mine, secret.prove(kEndpointPurpose, {bytes_of(kProtocolVersion), bytes_of(mine)})}, deadline);
     secret_file_ = {};
     for (size_t rank = 0; rank < all.size(); ++rank) {
-      if (!secret.verify(all[rank].proof, kEndpointPurpose, {bytes_of(all[rank].endpoint)}))
-        fail(HALYARD_BAD_SETTING, "ranks {} and {} have different secrets; set the same HALYARD_SECRET in every rank",
+      if (!secret.verify(all[rank].proof, kEndpointPurpose, {bytes_of(kProtocolVersion), bytes_of(all[rank].endpoint)}))
+        fail(HALYARD_BAD_SETTING,
+             "ranks {} and {} have different secrets; set the same HALYARD_SECRET in every rank, and run the same "
+             "version of Halyard",
              allgather_->rank(), rank);
       const HostIndex host = endpoints_[rank].host;
       endpoints_[rank] = all[rank].endpoint;
@@ -96,7 +103,16 @@ class Gathered final : public Bootstrap {
     return job;
   }
 
-  void abort(int exit_status) override { allgather_->abort(exit_status); }
+  void abort(int exit_status) override {
+    const std::lock_guard lock(ending_mutex_);
+    if (allgather_) allgather_->abort(exit_status);
+  }
+
+  // The launcher's session must end at exit, even if this object is kept for a thread that is still inside a call.
+  void report_finalized() override {
+    const std::lock_guard lock(ending_mutex_);
+    allgather_.reset();
+  }
 
  private:
   template <typename T>
@@ -106,6 +122,7 @@ class Gathered final : public Bootstrap {
     return all;
   }
 
+  std::mutex ending_mutex_;
   std::shared_ptr<Allgather> allgather_;
   std::string passphrase_;
   Fd secret_file_;

@@ -7,11 +7,13 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 
 #include "base/proc.h"
+#include "bootstrap/abort_notice.h"
 #include "bootstrap/control.h"
 #include "bootstrap/report_queue.h"
 #include "bootstrap/sources.h"
@@ -21,8 +23,9 @@
 namespace halyard {
 namespace {
 
-constexpr Duration kLauncherTimeout = 1s;        // for one that is busy or stopped
-constexpr Duration kForAnAbortToSpread = 500ms;  // half of what the launcher then leaves this process
+constexpr Duration kLauncherTimeout = 1s;         // for one that is busy or stopped
+constexpr Duration kForAnAbortToSpread = 500ms;   // half of what the launcher then leaves this process
+constexpr Duration kBeforeTellingOthers = 100ms;  // of an abort; the launchers need about a millisecond
 
 // The inherited descriptor stays open, so that a start-up that failed can be tried again.
 Fd borrow(int control) {
@@ -82,8 +85,15 @@ void flush_output_at_each_line() {
 class Launched final : public Bootstrap {
  public:
   Launched(const Settings& settings, int control)
-      : secret_(settings.secret), control_(borrow(control)), failure_timeout_(settings.failure_timeout) {
+      : secret_(settings.secret),
+        control_(borrow(control)),
+        failure_timeout_(settings.failure_timeout),
+        job_key_(job_key_of_caller(settings)) {
+    if (settings.secret.empty())
+      fail(HALYARD_BAD_SETTING,
+           "HALYARD_SECRET was lost between the launcher and this rank; its wrapper must pass it on");
     report_reliably({.kind = Report::Kind::kStarting, .endpoint = {.pid = static_cast<uint32_t>(getpid())}});
+    if (settings.set_up_despite_failure) report_reliably({.kind = Report::Kind::kResilient});
     report_exit_status_later(control);
     flush_output_at_each_line();
     addresses_ = select_addresses(settings);
@@ -96,15 +106,18 @@ class Launched final : public Bootstrap {
     const Fd self = pidfd_if_wrapped(control_);
     report_reliably({.kind = Report::Kind::kEndpoint,
                      .endpoint = mine,
-                     .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms)},
+                     .failure_timeout_ms = static_cast<uint32_t>(failure_timeout_ / 1ms),
+                     .job_key = job_key_},
                     self ? &self : nullptr);
     const Welcome welcome = await_welcome(deadline);
     Job job{.id = welcome.job, .rank = welcome.rank, .secret = secret_, .replacement = welcome.replacement != 0};
-    job.endpoints = {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
+    job.endpoints = endpoints();
+    job_ = job.id;
     if (welcome.saw_exit) job.seen_exit = welcome.seen_exit;
     if (welcome.launcher_id != 0) job.machine = {welcome.host, welcome.launcher_id};
     job.was_suspended = [this] { return has_flag(rank_, kJobSuspended); };
     replaces_ranks_ = welcome.replaces_ranks != 0;
+    is_on_spare_ = welcome.is_on_spare != 0;
     check_ip_version(job, mine);
     return job;
   }
@@ -113,6 +126,7 @@ class Launched final : public Bootstrap {
 
   // These are queued, since the failure detector must not wait for a stopped launcher.
   void report_joined(Rank rank, const Endpoint& endpoint) override {
+    if (rank == rank_) incarnation_ = endpoint.incarnation;
     queue_.send({.kind = Report::Kind::kJoined, .rank = rank, .endpoint = endpoint});
   }
   void report_verdict(const Verdict& verdict) override {
@@ -127,6 +141,7 @@ class Launched final : public Bootstrap {
 
   void report_page(const Fd& page) override { report_reliably({.kind = Report::Kind::kPage}, &page); }
   void report_evicted(const Verdict& reason) override {
+    is_evicted_ = true;
     report_reliably({.kind = Report::Kind::kEvicted, .verdict = reason});
   }
   void report_finalized() override { report_reliably({.kind = Report::Kind::kFinalized}); }
@@ -134,34 +149,82 @@ class Launched final : public Bootstrap {
   // A launcher that heard of this process's exit first would replace the ranks that fail because of it.
   void abort(int exit_status) override {
     report_reliably({.kind = Report::Kind::kAbort, .exit_status = exit_status});
-    if (replaces_ranks_) await_socket(control_.get(), POLLIN, now() + kForAnAbortToSpread);
+    const Time deadline = now() + kForAnAbortToSpread;
+    if (!replaces_ranks_ || await_socket(control_.get(), POLLIN, now() + kBeforeTellingOthers)) return;
+    // Only this host's launcher can say that the job has succeeded, since it has this process's output.
+    if (exit_status != 0 && !is_evicted_)
+      send_abort_notice({job_, {rank_, incarnation_}, exit_status}, secret_, endpoints(), deadline);
+    await_socket(control_.get(), POLLIN, deadline);
   }
 
-  void report_checkpointing(bool saves_checkpoints) override {
-    report_reliably({.kind = saves_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
+  void report_checkpointing(bool keeps_checkpoints) override {
+    report_reliably({.kind = keeps_checkpoints ? Report::Kind::kCheckpointing : Report::Kind::kNotCheckpointing});
   }
   bool move_requested() const override { return has_flag(rank_, kAskedToMove); }
-  std::vector<Rank> ranks_to_move() const override {
-    std::vector<Rank> ranks;
-    if (!move_requested()) return ranks;
-    for (Rank rank = 0; rank < static_cast<Rank>(flags_.size()); ++rank)
-      if (has_flag(rank, kListedToMove)) ranks.push_back(rank);
-    return ranks;
+  bool left_before_checkpoints() const override { return has_flag(rank_, kLeftBeforeCheckpoints); }
+  MoveQuestion move_question() const override {
+    if (flags_.size() == 0) return {};
+    const auto& id = *reinterpret_cast<const MoveQuestionId*>(flags_.data());
+    for (;;) {
+      MoveQuestion question{.id = id.load(std::memory_order_acquire)};
+      if (question.id == kNoMove || !has_flag(rank_, kListedToMove)) return {};
+      question.launcher_stays = has_flag(rank_, kLauncherStays);
+      for (Rank rank = 0; kRankFlagsOffset + rank < flags_.size(); ++rank)
+        if (has_flag(rank, kListedToMove)) question.leavers.push_back(rank);
+      if (id.load(std::memory_order_acquire) == question.id) return question;
+    }
   }
-  void report_ready_to_move() override { report_reliably({.kind = Report::Kind::kReadyToMove}); }
+  void report_move_answer(const MoveAnswer& answer) override {
+    queue_.send({.kind = Report::Kind::kMoveAnswer, .move_answer = answer});
+  }
+
+  bool is_on_spare() const override { return is_on_spare_; }
+  Fd query_files(ByteView query) override {
+    std::array<int, 2> ends{};
+    if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");
+    Fd ours(ends[0]);
+    const Fd theirs(ends[1]);
+    if (!send_packet(ours, query)) fail_errno("ask the launcher for checkpoint files");
+    send_with({.kind = Report::Kind::kFileQuery}, theirs);
+    return ours;
+  }
+
+  void report_packing_shards() override { send_with({.kind = Report::Kind::kPackingShards}, {}); }
+  void leave_shards(const LeftPart& part, const Fd& file) override {
+    send_with({.kind = Report::Kind::kLeftShards, .part = part}, file);
+  }
+  bool hand_over_requested() const override { return has_flag(rank_, kToHandOver); }
+  void report_handed_over() override { send_with({.kind = Report::Kind::kHandedOver}, {}); }
+  void report_taken_over(const LeftPart& part) override {
+    queue_.send({.kind = Report::Kind::kTakenOver, .part = part});
+  }
 
   void report_awaiting_replacement() override { queue_.send({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }
+  bool job_finalized() const override { return has_flag(0, kJobFinalized); }
   void report_dependency_lost() override { report_reliably({.kind = Report::Kind::kDependencyLost}); }
   void report_subgroup() override { report_reliably({.kind = Report::Kind::kInSubgroup}); }
   void report_recovered() override { report_reliably({.kind = Report::Kind::kRecovered}); }
   void report_group_unreachable() override { report_reliably({.kind = Report::Kind::kGroupUnreachable}); }
 
  private:
+  std::span<const Endpoint> endpoints() const {
+    return {reinterpret_cast<const Endpoint*>(table_.data()), table_.size() / sizeof(Endpoint)};
+  }
+
+  // Passes the queue, which cannot hold a descriptor.
+  void send_with(const Report& report, const Fd& attachment) const {
+    const Time deadline = now() + kLauncherTimeout;
+    while (!send_packet(control_, bytes_of(report), attachment ? &attachment : nullptr) && errno == EAGAIN &&
+           await_socket(control_.get(), POLLOUT, deadline))
+      continue;
+  }
+
   // The load pairs with the launcher's stores, so a rank that is asked to move sees the whole list.
   bool has_flag(Rank rank, uint8_t flag) const {
-    return static_cast<size_t>(rank) < flags_.size() &&
-           (reinterpret_cast<const RankFlags*>(flags_.data())[rank].load(std::memory_order_acquire) & flag) != 0;
+    return rank >= 0 && kRankFlagsOffset + rank < flags_.size() &&
+           (reinterpret_cast<const RankFlags*>(flags_.data() + kRankFlagsOffset)[rank].load(std::memory_order_acquire) &
+            flag) != 0;
   }
 
   void report_reliably(const Report& report, const Fd* attachment = nullptr) {
@@ -173,10 +236,11 @@ class Launched final : public Bootstrap {
   }
 
   Welcome await_welcome(Time deadline) {
-    if (!await_socket(control_.get(), POLLIN, deadline)) {
+    if (!await_answer_in_start_up(control_.get(), deadline)) {
       report_reliably({.kind = Report::Kind::kOverdue});
       if (!await_socket(control_.get(), POLLIN, now() + kLauncherTimeout))
-        fail(HALYARD_TIMED_OUT, "the launcher did not answer within HALYARD_STARTUP_TIMEOUT");
+        fail(HALYARD_TIMED_OUT,
+             "the launcher did not answer within HALYARD_STARTUP_TIMEOUT; it may be stopped, or of another version");
     }
     Welcome welcome;
     Fd table;
@@ -202,10 +266,15 @@ class Launched final : public Bootstrap {
   Fd control_;
   ReportQueue queue_{control_};
   Duration failure_timeout_;
+  JobKey job_key_;
   Mapping table_;
   Mapping flags_;
+  JobId job_ = 0;
   Rank rank_ = kNoRank;
+  std::atomic<Incarnation> incarnation_ = 0;
+  std::atomic<bool> is_evicted_ = false;
   bool replaces_ranks_ = false;
+  bool is_on_spare_ = false;
 };
 
 }  // namespace

@@ -76,7 +76,7 @@ class Pmi final : public Allgather {
   PmiLine receive_line(Time deadline) {
     while (true) {
       if (std::optional<PmiLine> line = PmiLine::take(received_)) return *line;
-      if (!await_socket(socket_.get(), POLLIN, deadline)) fail_overdue();
+      if (!await_answer_in_start_up(socket_.get(), deadline)) fail_overdue();
       char buffer[1024];
       const ssize_t count = recv(socket_.get(), buffer, sizeof buffer, MSG_DONTWAIT);
       if (count <= 0) fail(HALYARD_LAUNCH_FAILED, "the launcher closed its connection during start-up");

@@ -10,6 +10,8 @@
 #include <cstring>
 #include <future>
 
+#include "base/start_up.h"
+
 namespace halyard {
 namespace {
 
@@ -98,7 +100,8 @@ class Pmix final : public Allgather {
     };
     const pmix_status_t started = HALYARD_PMIX(PMIx_Fence_nb)(nullptr, 0, &fence->collect, 1, finish, fence);
     if (started != PMIX_SUCCESS) finish(started == PMIX_OPERATION_SUCCEEDED ? PMIX_SUCCESS : started, fence);
-    if (result.wait_until(deadline) != std::future_status::ready) fail_overdue();
+    const auto has_ended = [&](Time until) { return result.wait_until(until) == std::future_status::ready; };
+    if (!wait_in_start_up(deadline, has_ended)) fail_overdue();
     check(result.get(), "fence");
   }
 

@@ -31,6 +31,8 @@ std::shared_ptr<Allgather> pmix_session();
 
 // Waits for poll's `events` on a launcher's socket. False if the deadline came first.
 bool await_socket(int socket, short events, Time deadline);
+// The same for an answer that may depend on other ranks' starting. See base/start_up.h.
+bool await_answer_in_start_up(int socket, Time deadline);
 
 // The value of a variable that a launcher must have set.
 int launcher_variable(const char* name);

@@ -86,6 +86,10 @@ class CoreDumps(StepperTest):
         self.expect(job, 0, "rank 1 was killed by SIGSEGV; replacing it")
         self.assert_the_core_is_whole()
 
+    def test_a_dump_that_outlasts_the_start_up_timeout_does_not_fail_the_recovery(self):
+        (self.folder / "endless").touch()
+        self.crash(options=["--restarts", 1], STARTUP_TIMEOUT="12s").wait_for("rank 1 runs as", 2)
+
     def test_a_job_that_ends_waits_for_the_core(self):
         self.expect(self.crash(GRACE="100ms"), 128 + signal.SIGSEGV, "rank 1 was killed by SIGSEGV")
         self.assert_the_core_is_whole()

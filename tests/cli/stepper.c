@@ -1,6 +1,7 @@
 /* usage: stepper FOLDER
  * Each rank prints a line without flushing it, and then passes barriers until FOLDER/stop exists, recovering from
- * failures if it can. The first rank 1 dies of SIGSEGV once FOLDER/crash exists, with a core that is slow to dump. */
+ * failures if it can. The first rank 1 dies of SIGSEGV once FOLDER/crash exists, with a core that is slow to dump.
+ * It is over thirty times slower if FOLDER/endless exists too. */
 #include <halyard.h>
 #include <signal.h>
 #include <stdio.h>
@@ -12,6 +13,10 @@
 static void crash(void) {
   char* sparse = mmap(NULL, 256UL << 30, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (sparse != MAP_FAILED) sparse[0] = 1;
+  for (int more = access("endless", F_OK) == 0 ? 32 : 0; more > 0; --more) {
+    sparse = mmap(NULL, 256UL << 30, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (sparse != MAP_FAILED) sparse[0] = 1;
+  }
   raise(SIGSEGV);
 }
 

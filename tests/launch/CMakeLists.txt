@@ -4,9 +4,32 @@ target_link_libraries(launch_test PRIVATE halyard_launcher)
 add_executable(launch_member member.c)
 target_link_libraries(launch_member PRIVATE halyard)
 
+add_executable(launch_phases programs/phases.c)
+target_link_libraries(launch_phases PRIVATE halyard)
+
+# The same program, with all of its code in a shared library.
+add_library(launch_phases_library SHARED programs/phases.c)
+target_link_libraries(launch_phases_library PRIVATE halyard)
+set_target_properties(launch_phases_library PROPERTIES C_VISIBILITY_PRESET default)
+file(CONFIGURE OUTPUT no_code.c CONTENT "typedef int nothing;\n")
+add_executable(launch_phases_in_library ${CMAKE_CURRENT_BINARY_DIR}/no_code.c)
+target_link_libraries(launch_phases_in_library PRIVATE launch_phases_library)
+
+add_executable(launch_unheard_leaver programs/unheard_leaver.cc)
+target_include_directories(launch_unheard_leaver PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(launch_unheard_leaver PRIVATE halyard)
+add_subdirectory(takeover)
+
 halyard_python_tests(launch one_host_test.py Running Ending Restarting)
 halyard_python_tests(launch many_hosts_test.py Meeting Failing Replacing)
+halyard_python_tests(launch endings_test.py Statuses Patience StartUp Input Waits BatchScript)
+halyard_python_tests(launch beginnings_test.py FirstMoment SecondJob EveryHostLost ClearedEnvironment ClosedDescriptors Relayed)
+halyard_python_tests(launch unwatched_test.py InInit Wrapped Abort)
+halyard_python_tests(launch later_jobs_test.py LaterJobs)
 halyard_python_tests(launch other_launchers_test.py Alone)
+halyard_python_tests(launch intruders_test.py Intruders)
+halyard_python_tests(launch strangers_test.py Strangers)
+set_tests_properties(launch.Strangers PROPERTIES SKIP_RETURN_CODE 77)
 
 # Neither MPI runs clean under the sanitizers.
 foreach(mpi ompi-c mpich)
@@ -16,3 +39,22 @@ foreach(mpi ompi-c mpich)
 endforeach()
 halyard_python_tests(launch other_launchers_test.py OpenMpi Mpich ServingPmi)
 set_tests_properties(launch.OpenMpi launch.Mpich launch.ServingPmi PROPERTIES LABELS unsanitized)
+
+halyard_known_bug(only_rendezvous_lost_at_once SHOWS "the job has ended with a spare free"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py OnlyRendezvous)
+halyard_known_bug(host_and_hub_lost_in_a_large_start SHOWS "nobody will replace it" COMMAND $<TARGET_FILE:launch_test>
+                  --gtest_also_run_disabled_tests --gtest_filter=LargeHubTest.DISABLED_ANewHubNamesAHostThatNeverCallsIt)
+halyard_known_bug(late_answer_in_init SHOWS "the answer was late"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py LateInInit)
+halyard_known_bug(no_rank_left SHOWS "the job has ended with a spare free"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py NoRankLeft)
+halyard_known_bug(late_abort SHOWS "a rank was replaced after the abort"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py LateAbort)
+halyard_known_bug(wrapped_quick_exit SOMETIMES SHOWS "rank [0-9] died"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py ReapedAtOnce)
+halyard_known_bug(unnamed_job_skipped_too_soon SHOWS "a sum has mixed two jobs"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/later_jobs_test.py SkippedTooSoon)
+halyard_known_bug(no_sign_of_the_launcher SHOWS "each rank ran alone"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py NoSignOfTheLauncher)
+halyard_known_bug(unnamed_jobs_in_a_loop SHOWS "exited without saying 'replacing it'"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/later_jobs_test.py JobsInALoop)

@@ -1,6 +1,8 @@
 """Launchers under a test's control, each as one host of a job that lies wholly on this machine's loopback."""
 import os
 import secrets
+import signal
+import socket
 import tempfile
 import unittest
 from pathlib import Path
@@ -18,6 +20,12 @@ class Started(harness.Started):
     def signal_rank(self, rank, number):
         (pid,) = (pid for pid in self.pids_of(rank) if os.path.samefile(f"/proc/{pid}/exe", MEMBER))
         os.kill(pid, number)
+
+    def crash(self):
+        """The whole host goes at once."""
+        for blow in signal.SIGSTOP, signal.SIGKILL:
+            self.signal_all(blow)
+        self.wait()
 
 
 class LaunchTest(unittest.TestCase):
@@ -43,8 +51,18 @@ class LaunchTest(unittest.TestCase):
         session = ["--hosts", hosts, "--host-index", index, "--rendezvous", rendezvous or f"127.0.0.1:{self.port}"]
         return self.run_job(ranks, *program, options=[*session, *options], **{"SECRET": self.secret} | settings)
 
+    def spare(self, hosts, ranks, *program, options=(), **settings):
+        session = ["--hosts", hosts, "--spare", "--rendezvous", f"127.0.0.1:{self.port}"]
+        return self.run_job(ranks, *program, options=[*session, *options], **{"SECRET": self.secret} | settings)
+
     def hosts(self, hosts, ranks, *program, **keywords):
         return [self.host(index, hosts, ranks, *program, **keywords) for index in range(hosts)]
+
+    def listening(self):
+        def answers():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.port)) == 0
+        until(answers, "the rendezvous")
 
     def expect(self, launchers, status, last_word=None):
         """Each exits with `status` and leaves nothing running."""

@@ -26,6 +26,7 @@ class Relay:
         self.sent = []  # by the launcher, on each connection
         self.received = b""
         self.break_on = lambda answer: False
+        self.change = lambda answer: answer
         self._closing = False
         thread = threading.Thread(target=self._run)
         thread.start()
@@ -44,6 +45,7 @@ class Relay:
 
     def _carry(self, caller, hub):
         self.sent.append(b"")
+        self.hub = hub
         while not self._closing:
             for source in select.select([caller, hub], [], [], 0.05)[0]:
                 data = source.recv(1 << 16)
@@ -53,6 +55,7 @@ class Relay:
                     self.sent[-1] += data
                 else:
                     self.received += data
+                    data = self.change(data)
                 (hub if source is caller else caller).sendall(data)
 
 
@@ -164,7 +167,7 @@ class Meeting(LaunchTest):
             while len(relay.sent[-1]) > 64 and len(answer) > 4:  # past the handshake
                 length, kind = struct.unpack_from("<IB", answer)
                 kinds.add(kind)
-                answer = answer[4 + length:]
+                answer = answer[4 + length + 16:]  # past its proof
             fresh = kinds - broken
             broken.update(sorted(fresh)[:1])
             return bool(fresh)
@@ -196,20 +199,45 @@ class Meeting(LaunchTest):
         self.stop_file.touch()
         self.expect([first, second], 0)
 
+    def test_a_call_that_is_passed_on_from_another_hubs_address_is_refused(self):
+        relay = Relay(self)
+        self.expect(self.hosts(2, 2, MEMBER, rendezvous=f"{relay.address},127.0.0.1:{self.port}"), 0)
+        self.assertEqual(relay.received, b"")
+
+    def test_a_message_that_is_changed_on_its_way_is_not_believed(self):
+        relay = Relay(self)
+        refusal = b"\3\1" + struct.pack("<I", 6) + b"forged"  # a final one
+
+        def forge_once(answer):
+            if len(relay.sent[-1]) <= 64:  # in the handshake
+                return answer
+            relay.change = lambda answer: answer
+            return struct.pack("<I", len(refusal)) + refusal + bytes(16) + answer
+        relay.change = forge_once
+        first = self.host(0, 2, 2, MEMBER)
+        self.listening()
+        self.expect([first, self.host(1, 2, 2, MEMBER, rendezvous=relay.address)], 0)
+        self.assertGreaterEqual(len(relay.sent), 2)
+
+    def test_a_launcher_of_another_version_is_named_as_the_reason_for_waiting(self):
+        first = self.host(0, 2, 2, MEMBER, STARTUP_TIMEOUT="3s")
+        self.listening()
+
+        def call_as_the_old_version():
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self.port)) as old:
+                old.sendall(struct.pack("<4sBB", b"HLYD", 2, 3).ljust(64, b"\0"))
+            return first.exited
+        until(call_as_the_old_version, "the launcher to give up")
+        self.assertIn("its version of Halyard differs", first.err)
+
     def test_a_stranger_learns_nothing_that_depends_on_the_secret(self):
         self.host(0, 2, 2, MEMBER)
         self.listening()
-        for version in 1, 2:
+        for version in 1, 2, 3:
             hello = struct.pack("<4sBB", b"HLYD", version, 3).ljust(32, b"\0") + os.urandom(32)
             with socket.create_connection(("127.0.0.1", self.port)) as stranger, contextlib.suppress(ConnectionError):
                 stranger.sendall(hello)
                 self.assertFalse(any(stranger.recv(1000)))
-
-    def listening(self):
-        def answers():
-            with socket.socket() as probe:
-                return probe.connect_ex(("127.0.0.1", self.port)) == 0
-        until(answers, "the rendezvous")
 
 
 class Failing(LaunchTest):

@@ -2,7 +2,8 @@
  *
  *   hello             nothing
  *   steps FILE        steps, recovering from failures, until FILE exists
- *   groups FILE       the same, but in groups of four ranks, each of which recovers by itself
+ *   resilient FILE    the same, and a failure during start-up is recovered from too
+ *   groups FILE       as steps, but in groups of four ranks, each of which recovers by itself
  *   fragile           steps until a call fails, and exits with status 9
  *   stubborn          steps until a call fails, and then never exits
  *   nested            the same, having made a group of its own within the world; a replacement is killed
@@ -11,6 +12,7 @@
  *   desert            the last rank exits with status 0 and without finalizing
  *   desert-once FILE  the same, but its replacement and the others then step until FILE exists
  *   no-finalize       every rank exits with status 0 and without finalizing, rank 0 long after the rest
+ *   quick-exit        every rank calls _exit(0) without finalizing
  *   init-fails FILE SIGN  halyard_init fails; the rank makes the file SIGN, and exits with status 0 once FILE exists
  *   crash-replacement  a replacement is killed as soon as it has joined
  *   crash, give-up    the last rank is killed, or exits with status 3
@@ -39,9 +41,9 @@ static void require(halyard_status status) {
   if (failed(status)) exit(9);
 }
 
-static void join(void) {
+static void join(int resilient) {
   int host = 0;
-  require(halyard_init(NULL));
+  require(resilient ? halyard_init_resilient(NULL) : halyard_init(NULL));
   require(halyard_rank(&rank));
   require(halyard_size(&ranks));
   require(halyard_host_of(rank, &host));
@@ -100,8 +102,9 @@ int main(int argc, char** argv) {
     while (access(argv[2], F_OK) != 0) usleep(1000);
     return 0;
   }
-  join();
-  if (strcmp(mode, "steps") == 0) {
+  const int resilient = strcmp(mode, "resilient") == 0;
+  join(resilient);
+  if (strcmp(mode, "steps") == 0 || resilient) {
     step_and_recover(argv[2]);
   } else if (strcmp(mode, "groups") == 0) {
     const int first = rank / 4 * 4;
@@ -139,6 +142,8 @@ int main(int argc, char** argv) {
   } else if (strcmp(mode, "no-finalize") == 0) {
     if (rank == 0) usleep(1500000);
     return 0;
+  } else if (strcmp(mode, "quick-exit") == 0) {
+    _exit(0);
   } else if (strcmp(mode, "crash") == 0 && rank == ranks - 1) {
     raise(SIGKILL);
   } else if (strcmp(mode, "crash-replacement") == 0 && incarnation > 0) {

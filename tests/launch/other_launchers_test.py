@@ -1,6 +1,7 @@
 import subprocess
 import unittest
 
+from harness import test_program
 from launching import MEMBER, PROGRAMS, LaunchTest
 
 
@@ -19,6 +20,11 @@ class Alone(LaunchTest):
                 ("PMI_FD=1", "PMI_RANK")]:
             self.expect(self.start(["env", *variables.split(), MEMBER]), 9, complaint)
 
+    def test_a_wrapper_that_drops_the_secret_is_refused(self):
+        job = self.run_job(2, "env", "-u", "HALYARD_SECRET", MEMBER)
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("HALYARD_SECRET was lost", job.err)
+
 
 class UnderAnotherLauncher:
     def mpirun(self, ranks, *program, **settings):
@@ -35,6 +41,13 @@ class UnderAnotherLauncher:
         self.assertNotEqual(job.wait(), 0)
         self.assertIn("have different secrets", job.err)
 
+    def test_ranks_that_cannot_read_rank_0s_secret_do_not_run_without_one(self):
+        if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode != 0:
+            self.skipTest("hiding /proc needs root")
+        job = self.mpirun(2, "unshare", "--mount", "sh", "-c", f"mount -t tmpfs none /proc && exec {MEMBER}")
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("have different secrets", job.err)
+
     def test_ranks_on_different_hosts_need_a_secret(self):
         if subprocess.run(["unshare", "--uts", "true"], capture_output=True).returncode != 0:
             self.skipTest("giving each rank a host name of its own needs root")
@@ -45,6 +58,9 @@ class UnderAnotherLauncher:
         job = self.mpirun(2, *program, INTERFACES="lo", SECRET=self.secret)
         self.expect(job, 0)
         self.assertIn("rank 1 of 2 on host 1", job.out)
+
+    def test_a_program_may_end_while_its_other_threads_are_in_calls(self):
+        self.expect(self.mpirun(3, test_program("shmem_endings"), "threads-in-calls"), 0)
 
     def test_abort_sets_the_status(self):
         self.assertEqual(self.mpirun(3, MEMBER, "abort", 42).wait(), 42)
@@ -97,6 +113,14 @@ class ServingPmi(LaunchTest):
             self.assertEqual(job.out, "")
             self.assertNotIn("replacing", job.err)
         self.expect(self.run_job(1, *program), 0)
+
+    def test_so_is_one_whose_mpi_init_lets_it_start_alone(self):
+        program = [*SHARED_MEMORY_ONLY, "env", "-u", "OMPI_MCA_ess_singleton_server", PROGRAMS / "launch_with_ompi-c"]
+        for use in "callback", "launcher":
+            job = self.run_job(2, *program, use)
+            self.expect(job, 9)
+            self.assertIn("MPI_COMM_WORLD has one rank in place of 2", job.err)
+            self.expect(self.run_job(1, *program, use), 0)
 
     def test_mpi_abort_reaches_every_host(self):
         self.expect(self.hosts(2, 2, *self.PROGRAM, "abort"), 42, "rank 1 aborted")

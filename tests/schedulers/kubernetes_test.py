@@ -45,6 +45,15 @@ class Kubernetes(unittest.TestCase):
         for kind, part in PARTS.items():
             self.check_against_model(part, f"V1{kind}", kind)
 
+    def test_the_command_that_applies_it_puts_the_secret_on_no_command_line(self):
+        (command,) = re.findall(r"(?m)^# +(.*\| kubectl .*)", MANIFEST.read_text())
+        self.assertIn(command, (MANIFEST.parents[2] / "docs/kubernetes.md").read_text())
+        done = subprocess.run(["bash", "-c", f"kubectl() {{ cat; }}; set -x; {command}"], cwd=MANIFEST.parent,
+                              capture_output=True, text=True, check=True)
+        secret = next(yaml.safe_load_all(done.stdout))["stringData"]["secret"]
+        self.assertGreaterEqual(len(secret), 32)
+        self.assertNotIn(secret, done.stderr)
+
     def test_the_pods_command_runs_and_a_lost_pod_is_replaced(self):
         """This plays the Job controller and the cluster's DNS. A replacement pod has a new address."""
         job, service = PARTS["Job"], PARTS["Service"]

@@ -1,4 +1,4 @@
-halyard_unit_tests(spares)
+halyard_unit_tests(spares SHARDS 4) # four minutes in all under ThreadSanitizer
 target_link_libraries(spares_test PRIVATE halyard_launcher)
 
 halyard_python_tests(spares spares_test.py Seismic Takeover YieldingToSpare Returning LongCuts Guests Draining SlowHosts
@@ -7,3 +7,18 @@ set_tests_properties(spares.Seismic spares.Takeover spares.YieldingToSpare spare
                      spares.LongCuts spares.SlowHostsSwitchedOff
                      PROPERTIES SKIP_RETURN_CODE 77)
 set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver is too slow there
+
+halyard_python_tests(spares second_job_test.py Notes NotesOfCrashedHosts Healing)
+set_tests_properties(spares.Notes spares.NotesOfCrashedHosts spares.Healing PROPERTIES SKIP_RETURN_CODE 77)
+halyard_known_bug(two_jobs_behind_a_cut SHOWS "a second job has started"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/second_job_test.py TwoJobs)
+
+set(move_tests GuestsGoHome SlowGroups Notices Refusals UnaskedMoves Levels OtherMoments SilentHosts DrainInSetUp)
+halyard_python_tests(moves moves_test.py ${move_tests})
+set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups Pauses)
+halyard_python_tests(moves hand_over_test.py ${hand_over_tests})
+list(APPEND move_tests ${hand_over_tests})
+list(TRANSFORM move_tests PREPEND moves.)
+set_tests_properties(${move_tests} PROPERTIES SKIP_RETURN_CODE 77)
+halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from its files"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)

@@ -112,6 +112,36 @@ TEST(Guests, AreSpreadOutAndStayWithinEachHostsMemory) {
   EXPECT_EQ(counts, (std::vector<size_t>{4, 0, 5, 6, 5}));
 }
 
+size_t reserve_all(World& world, std::initializer_list<HostIndex> hosts, Departure::Kind kind) {
+  for (const HostIndex host : hosts) world.holder_of(host)->node.reserve(kind);
+  world.run(2s);
+  return world.latest().departures().size();
+}
+
+TEST(Departures, OneSpareIsPromisedOnceUntilItsReservationIsGivenUp) {
+  World world(4, 8, 1, {});
+  for (World::Machine& machine : world.machines()) machine.free_bytes = 0;
+  world.add_spare();
+  world.run(1s);
+  ASSERT_EQ(reserve_all(world, {1, 2}, Departure::Kind::kAnywhere), 1U);
+  ASSERT_EQ(reserve_all(world, {3}, Departure::Kind::kToSpare), 1U);
+  ASSERT_EQ(reserve_all(world, {1, 2}, Departure::Kind::kNone), 0U);
+  EXPECT_EQ(reserve_all(world, {3}, Departure::Kind::kToSpare), 1U);
+}
+
+TEST(Departures, HostsAreNotAllPromisedRoomOnEachOther) {
+  World world(3, 6, 1, {});
+  EXPECT_EQ(reserve_all(world, {0, 1, 2}, Departure::Kind::kAnywhere), 2U);
+}
+
+TEST(Departures, AHostUnderNoticeIsGivenNoGuests) {
+  World world(7, 28, 1, {});
+  ASSERT_EQ(reserve_all(world, {3, 4, 5}, Departure::Kind::kNotice), 3U);
+  world.holder_of(1)->up = false;
+  ASSERT_TRUE(world.run_until_whole(15s));
+  for (const HostIndex host : {3, 4, 5}) EXPECT_EQ(world.latest().ranks_on(host).size(), 4U);
+}
+
 // So many of them are lost that the voters differ from one version to the next.
 TEST(PlacementAtScale, DuellingCoordinatorsNeverDisagreeWhenTheVotersAreASample) {
   size_t changes = 0;

@@ -138,6 +138,22 @@ class Takeover(ClusterTest):
                      network.between([network[4]], [network[0]]) + f" tcp dport {job.rendezvous.rpartition(':')[2]}")
         job.finish()
 
+    def test_and_that_it_has_failed(self):
+        job = self.cluster(spares=[5], STARTUP_TIMEOUT="15s")
+        others = [network[machine] for machine in (1, 2, 3, 4)]
+        network.drop(network.between(others, [network[5]]),
+                     network.between([network[4]], [network[0]]) + f" tcp dport {job.rendezvous.rpartition(':')[2]}")
+        job.launchers[4].process.send_signal(signal.SIGINT)
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [130] * 6, job)
+
+    def test_ctrl_c_reaches_every_host_with_no_restarts_and_no_way_to_the_rendezvous(self):
+        job = self.cluster(running=False)
+        job.options = ["run"]
+        job.start_all().await_stepping()
+        network.drop(network.between([network[4]], [network[0]]) + f" tcp dport {job.rendezvous.rpartition(':')[2]}")
+        job.launchers[4].process.send_signal(signal.SIGINT)
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [130] * 5, job)
+
 
 class YieldingToSpare(ClusterTest):
     def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
@@ -160,6 +176,15 @@ class YieldingToSpare(ClusterTest):
         until(lambda: self.takers_of(3) + self.takers_of(4), lambda: f"a takeover: {job}", 30)
         self.settled()
         job.finish()
+
+    def test_so_does_one_whose_other_ranks_are_in_a_group_that_steps_on(self):
+        job = self.cluster(running=False, hosts=4, ranks=12, STARTUP_TIMEOUT="1000s")
+        job.program = [MEMBER, "groups", job.stop_file]
+        job.start_all(spares=[5]).await_matches("is stepping", 12)
+        network.drop(network.between([network[1]], [network[2]]), network.between([network[2]], [network[1]]))
+        job.launchers[5].wait_for("is stepping", 3)
+        job.stop_file.touch()
+        self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [0] * 5, job)
 
     def test_a_job_that_was_split_evenly_twice_comes_back_on_its_own_hosts(self):
         job = self.cluster(hosts=4, ranks=8, spares=[5, 6])
@@ -208,7 +233,8 @@ class Returning(ClusterTest):
         deposed = job.launchers[1]
         founders = {*deposed.pids_of(2), *deposed.pids_of(3)}
         network[1].plug(False)
-        send_signal(founders, signal.SIGKILL)
+        for number in signal.SIGSTOP, signal.SIGKILL:  # so that neither sees the other exit, and evicts itself
+            send_signal(founders, number)
         for rank in 2, 3:
             until(lambda: any(map(has_been_welcomed, set(deposed.pids_of(rank)) - founders)), lambda: f"a replacement: {job}")
         deposed.process.send_signal(signal.SIGSTOP)  # so that it cannot kill them itself
@@ -237,13 +263,33 @@ class Returning(ClusterTest):
 
     def test_a_coordinator_that_gets_its_old_index_back_does_not_take_its_own_ranks_for_stale_ones(self):
         job = self.cluster(spares=[5])
-        for machine in 1, 2, 3, 4, 2, 1:  # each is replaced by the one before
+        paused = []
+
+        def replace(machine):
+            paused.append(machine)
             times = job.launchers[machine].out.count("stands by")
             job.signal(signal.SIGSTOP, machine)
             job.await_stepping()
             job.signal(signal.SIGCONT, machine)
             job.launchers[machine].wait_for("stands by", times + 1)
+
+        for machine in 1, 2, 3, 4, 2:  # each is replaced by the one before
+            replace(machine)
+        for _ in range(3):  # once, unless some other host has stalled for long enough to be replaced too
+            if job.index_of(2) == 2:
+                break
+            if job.index_of(2) is not None:
+                replace(2)
+            replace(next(machine for machine in job.launchers if job.index_of(machine) == 2))
         self.assertEqual(job.index_of(2), 2, job)
+        stalls = 0
+        for machine, launcher in job.launchers.items():  # only the ranks' own clocks can excuse a further takeover
+            felt = re.findall(r"(?m)^(\d+) error .* rank \1 \(incarnation (\d+)\) was paused", launcher.out)
+            its_stalls = max(0, len({(int(rank) // 2, life) for rank, life in felt}) - paused.count(machine))
+            self.assertLessEqual(launcher.out.count("stands by"), paused.count(machine) + its_stalls, job)
+            stalls += its_stalls
+        if stalls == 0:
+            self.assertEqual(paused, [1, 2, 3, 4, 2, 1], job)
         self.assertNotRegex(job.everything_said(), "exited|draining")
         job.finish()
 

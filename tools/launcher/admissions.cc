@@ -14,6 +14,7 @@ namespace {
 struct Entry {
   Rank rank = kNoRank;
   uint32_t failure_timeout_ms = 0;
+  JobKey job_key{};
   Endpoint endpoint;
 };
 
@@ -27,14 +28,27 @@ Error timeout_mismatch(const Entry& odd, std::string_view other, uint32_t others
 
 Admissions::Admissions(const Self& self) : self_(self), secret_(self.settings.secret), flags_(self.options.ranks) {}
 
+// A guest that comes before the ranks have met makes this host's part incomplete, so it is gathered again.
 void Admissions::add(Rank rank) {
+  if (!rank_table_ && std::exchange(gathering_, false)) {
+    for (auto& [each, place] : places_) place.in_job = false;
+    for (auto& [each, waiter] : waiting_) {
+      waiter.replacement = false;
+      founders_.insert(each);
+    }
+  }
   places_[rank] = {.in_job = rank_table_.has_value()};
-  if (rank_table_)
-    rank_table_->note_failed({{rank, rank_table_->endpoints()[rank].incarnation}, HALYARD_CAUSE_EXITED}, now());
+  if (!rank_table_) return;
+  const Endpoint& predecessor = rank_table_->endpoints()[rank];
+  rank_table_->note_failed({{rank, predecessor.incarnation}, HALYARD_CAUSE_EXITED}, now());
+  if (const auto moved = exited_elsewhere_.find(rank);
+      moved != exited_elsewhere_.end() && moved->second == predecessor.token)
+    places_[rank].exited.insert(predecessor.token);
 }
 
 void Admissions::remove(Rank rank) {
   places_.erase(rank);
+  starting_.erase(rank);
   waiting_.erase(rank);
   founders_.erase(rank);
 }
@@ -50,8 +64,10 @@ bool Admissions::enter(const rendezvous::RunningJob& job) {
   std::vector<Endpoint> endpoints = delta_decode<Endpoint>(job.endpoints);
   if (std::ssize(endpoints) != self_.options.ranks) return false;
   took_over_ = true;
-  rank_table_.emplace(job.job, std::move(endpoints));
   failure_timeout_ms_ = job.failure_timeout_ms;
+  keys_ = job.keys;
+  note_exits_elsewhere(job.exits);
+  welcome(rank_table_.emplace(job.job, std::move(endpoints)));
   return true;
 }
 
@@ -63,9 +79,22 @@ void Admissions::forget_job() {
 
 rendezvous::RunningJob Admissions::describe_job() const {
   if (!rank_table_) return {};
+  rendezvous::SeenExits exits;
+  for (const auto& [rank, token] : exited_elsewhere_)
+    if (rank >= 0 && rank < self_.options.ranks && rank_table_->endpoints()[rank].token == token)
+      exits.processes.push_back({static_cast<uint64_t>(rank), token});
   return {.job = rank_table_->job(),
           .failure_timeout_ms = failure_timeout_ms_,
-          .endpoints = delta_encode(rank_table_->endpoints())};
+          .endpoints = delta_encode(rank_table_->endpoints()),
+          .keys = keys_,
+          .exits = std::move(exits)};
+}
+
+// In a job that replaces no ranks, a wrapper may go on to its next program. But a spare may have taken the rank all the
+// same.
+bool Admissions::is_replacement(Rank rank) const {
+  const Place& place = places_.at(rank);
+  return place.in_job && !place.endpoint && (replaces_ranks() || place.exited.empty());
 }
 
 std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const Fd& control) {
@@ -73,16 +102,20 @@ std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const 
   endpoint.set_host(self_.host, self_.options.host_of(rank));
   endpoint.launcher_id = launcher_id_of(self_.token);
   endpoint.incarnation = 0;
+  const Waiter waiter{&control, is_replacement(rank)};
   Place& place = places_.at(rank);
-  const bool predecessor_exited = !std::exchange(place.endpoint, endpoint);
+  place.endpoint = endpoint;
+  place.job_key = report.job_key;
   place.failure_timeout_ms = report.failure_timeout_ms;
-  const Waiter waiter{&control, place.in_job && predecessor_exited && replaces_ranks()};
   if (waiter.replacement && rank_table_ && !gathering_) {
     answer(*rank_table_, rank, waiter);
     return std::nullopt;
   }
   waiting_[rank] = waiter;
-  if (!waiter.replacement) founders_.insert(rank);
+  if (!waiter.replacement) {
+    founders_.insert(rank);
+    starting_.insert(rank);
+  }
   if (gathering_ || founders_.size() < places_.size()) return std::nullopt;
 
   gathering_ = true;
@@ -90,7 +123,7 @@ std::optional<Bytes> Admissions::request(Rank rank, const Report& report, const 
   std::vector<Entry> entries;
   for (auto& [each_rank, each] : places_) {
     each.in_job = true;
-    entries.push_back({each_rank, each.failure_timeout_ms, each.endpoint.value_or(Endpoint{})});
+    entries.push_back({each_rank, each.failure_timeout_ms, each.job_key, each.endpoint.value_or(Endpoint{})});
   }
   return delta_encode<Entry>(entries);
 }
@@ -103,6 +136,7 @@ void Admissions::admit(ByteView gathered) {
   gathering_ = false;
   const Entry& first = entries.front();
   std::vector<Endpoint> endpoints(job.count);
+  std::vector<JobKey> keys;
   for (const Entry& entry : entries) {
     if (entry.failure_timeout_ms != first.failure_timeout_ms) {
       for (auto& [rank, place] : places_) place.in_job = false;
@@ -110,19 +144,38 @@ void Admissions::admit(ByteView gathered) {
                                      first.failure_timeout_ms));
     }
     if (job.holds(entry.rank)) endpoints[entry.rank] = entry.endpoint;
+    keys.push_back(entry.job_key);
   }
+  keys_.begin_job(std::move(keys), over_);
   failure_timeout_ms_ = first.failure_timeout_ms;
-  RankTable& rank_table = rank_table_.emplace(std::move(endpoints));
-  over_ = false;
+  welcome(rank_table_.emplace(std::move(endpoints)));
+}
+
+void Admissions::welcome(RankTable& rank_table) {
+  gathering_ = false;
+  keys_are_distinct_ = keys_.are_distinct();
+  set_over(false);
   founder_.reset();
-  for (const auto& [rank, place] : places_) settle_exit(rank);
+  for (auto& [rank, place] : places_) {
+    place.in_job = true;
+    settle_exit(rank);
+    // The host that had this rank before can have given its part first. The process here then replaces that host's.
+    const Endpoint& listed = rank_table.endpoints()[rank];
+    if (listed.launcher_id != launcher_id_of(self_.token))
+      rank_table.note_failed({{rank, listed.incarnation}, HALYARD_CAUSE_EXITED}, now());
+    if (waiting_.contains(rank) && place.endpoint && place.endpoint->token != listed.token)
+      waiting_.at(rank).replacement = true;
+  }
+  founders_.clear();
   for (const auto& [rank, waiter] : std::exchange(waiting_, {})) answer(rank_table, rank, waiter);
 }
 
 void Admissions::answer(RankTable& rank_table, Rank rank, const Waiter& waiter) {
+  flags_.clear(rank, kLeftBeforeCheckpoints);
+  if (left_before_checkpoints_.contains({rank_table.job(), rank})) flags_.set(rank, kLeftBeforeCheckpoints);
   const Place& place = places_.at(rank);
   if (place.failure_timeout_ms != failure_timeout_ms_)
-    return send_refusal(*waiter.control, timeout_mismatch({rank, place.failure_timeout_ms, {.host = self_.host}},
+    return send_refusal(*waiter.control, timeout_mismatch({rank, place.failure_timeout_ms, {}, {.host = self_.host}},
                                                           "the job", failure_timeout_ms_));
   const Endpoint& predecessor = rank_table.endpoints()[rank];
   const Welcome welcome{.rank = rank,
@@ -130,6 +183,7 @@ void Admissions::answer(RankTable& rank_table, Rank rank, const Waiter& waiter) 
                         .host = self_.host,
                         .launcher_id = launcher_id_of(self_.token),
                         .replaces_ranks = replaces_ranks(),
+                        .is_on_spare = self_.came_as_spare,
                         .replacement = waiter.replacement,
                         .saw_exit = place.exited.contains(predecessor.token),
                         .seen_exit = predecessor.incarnation};
@@ -197,13 +251,25 @@ void Admissions::note_verdict(const Verdict& verdict) {
   if (rank_table_) rank_table_->note_failed(verdict, now());
 }
 
-void Admissions::note_finalized(Rank rank) {
-  places_.at(rank) = {};
-  over_ = true;
+void Admissions::set_over(bool over) {
+  over_ = over;
+  over ? flags_.set(0, kJobFinalized) : flags_.clear(0, kJobFinalized);
+}
+
+std::vector<uint32_t> Admissions::unfinished() const {
+  std::vector<uint32_t> ranks;
+  for (const auto& [rank, place] : places_)
+    if (!place.ended_well) ranks.push_back(rank);
+  return ranks;
+}
+
+bool Admissions::awaits_replacement(Rank rank) const {
+  return rank_table_ && !gathering_ && in_job(rank) && !joined(rank) && rank_table_->is_missing(rank);
 }
 
 void Admissions::note_exit(Rank rank) {
   if (!owns(rank)) return;
+  starting_.erase(rank);
   waiting_.erase(rank);
   founders_.erase(rank);
   Place& place = places_.at(rank);
@@ -213,20 +279,33 @@ void Admissions::note_exit(Rank rank) {
   settle_exit(rank);
 }
 
+rendezvous::SeenExits Admissions::seen_exits(std::span<const Rank> ranks) const {
+  rendezvous::SeenExits exits;
+  for (const Rank rank : ranks)
+    if (rank_table_ && owns(rank) && places_.at(rank).exited.contains(rank_table_->endpoints()[rank].token))
+      exits.processes.push_back({static_cast<uint64_t>(rank), rank_table_->endpoints()[rank].token});
+  return exits;
+}
+
+void Admissions::note_exits_elsewhere(const rendezvous::SeenExits& exits) {
+  for (const auto& [rank, token] : exits.processes) exited_elsewhere_[static_cast<Rank>(rank)] = token;
+}
+
 void Admissions::settle_exit(Rank rank) {
   const Place& place = places_.at(rank);
   if (!rank_table_ || !place.exited.contains(rank_table_->endpoints()[rank].token)) return;
   // Late word of a dead process's admission must not hide its successor from the replacements that come after it.
   if (place.endpoint) rank_table_->note_joiner(rank, *place.endpoint);
-  announce_exit_of(rank);
+  announce_failure_of(rank, HALYARD_CAUSE_EXITED);
 }
 
-void Admissions::announce_exit_of(Rank rank) {
+void Admissions::announce_failure_of(Rank rank, halyard_cause cause) {
   if (!rank_table_) return;
   RankTable& table = *rank_table_;
-  const Identity process{rank, table.endpoints()[rank].incarnation};
-  table.note_failed({process, HALYARD_CAUSE_EXITED}, now());
-  announce_exit(secret_, table.job(), table.endpoints(), process, [&](Rank other) { return table.is_missing(other); });
+  const Verdict verdict{{rank, table.endpoints()[rank].incarnation}, cause};
+  table.note_failed(verdict, now());
+  announce_verdict(secret_, table.job(), table.endpoints(), verdict,
+                   [&](Rank other) { return table.is_missing(other); });
 }
 
 }  // namespace halyard::launcher

@@ -6,7 +6,6 @@
 
 namespace halyard::launcher {
 
-using placement::Question;
 using rendezvous::DrainReply;
 using rendezvous::DrainRequest;
 using rendezvous::DrainState;
@@ -16,13 +15,28 @@ Drains::Drains(Loop& loop, const Self& self, const Parts& parts)
       parts_(parts),
       mailbox_(loop, self, [this](HostIndex host) { on_command(host); }),
       timer_(loop),
+      news_timer_(loop),
       killer_(loop),
       eviction_timer_(loop),
       joining_timer_(loop),
-      command_timer_(loop) {
+      command_timer_(loop),
+      leaving_timer_(loop) {
   parts.rendezvous.subscribe<DrainRequest>([this](Token from, DrainRequest& request) { on_request(from, request); });
+  parts.rendezvous.subscribe<rendezvous::OtherEndOfCut>([this](Token from, rendezvous::OtherEndOfCut& /*message*/) {
+    if (self_.placement) other_end_of_cut_ = self_.placement->index_of(from);
+  });
+  parts.rendezvous.subscribe<rendezvous::LeftBeforeCheckpoints>(
+      [this](Token /*from*/, auto& left) { parts_.admissions.note_left_before_checkpoints(left.job, left.ranks); });
+  parts.rendezvous.subscribe<rendezvous::SeenExits>(
+      [this](Token /*from*/, auto& exits) { parts_.admissions.note_exits_elsewhere(exits); });
   parts.rendezvous.subscribe<DrainReply>([this](Token /*from*/, DrainReply& reply) {
-    if (!commands_.contains(reply.host)) return;
+    const auto command = commands_.find(reply.host);
+    if (command == commands_.end() || command->second.number != reply.command) return;
+    if (reply.state == DrainState::kHandingOver || reply.state == DrainState::kMoved) {
+      command->second.handing_over_until = reply.state == DrainState::kMoved ? Time{} : now() + kPeerSilence;
+      reply.state == DrainState::kMoved ? follow_commands() : mailbox_.set_state(reply.host, reply.state);
+      return;
+    }
     mailbox_.set_state(reply.host, reply.state);
     if (reply.state != DrainState::kAccepted) commands_.erase(reply.host);
   });
@@ -32,49 +46,92 @@ void Drains::begin() { mailbox_.set_session(self_.options.hosts == 1 ? self_.tok
 
 bool Drains::can_move() const {
   const Admissions& admissions = parts_.admissions;
-  return self_.placement && self_.host != kNoHost && admissions.replaces_ranks() && admissions.rank_table() &&
+  return self_.placement && self_.host != kNoHost && admissions.moves_ranks() && admissions.rank_table() &&
          !admissions.over() && !parts_.shutdown.ending();
 }
 
-void Drains::request(HostIndex host, DrainReason reason) {
+void Drains::request(HostIndex host, DrainReason reason, uint32_t command) {
   if (!self_.placement || !self_.placement->held(host)) return;
   const placement::Holder& holder = self_.placement->holder(host);
-  parts_.rendezvous.send_to(holder.token, DrainRequest{reason, holder.since});
+  parts_.rendezvous.send_to(holder.token, DrainRequest{reason, holder.since, command});
 }
 
 void Drains::on_request(Token from, const DrainRequest& request) {
   if (request.since != held_since_ || request.reason >= DrainReason::kSignal) return;
-  const auto reply = [this, from, host = host_](DrainState state) {
-    parts_.rendezvous.send_to(from, DrainReply{host, state});
-  };
-  if (!can_move()) return reply(parts_.admissions.replaces_ranks() ? DrainState::kNotRunning : DrainState::kNoRestarts);
-  if (reason_ && request.reason == DrainReason::kCommand && reason_ != DrainReason::kSignal) reason_ = request.reason;
-  if (reason_) return reply(DrainState::kAccepted);
-  if (std::exchange(asking_, true)) return;
-  const bool command = request.reason == DrainReason::kCommand;
-  parts_.placement.ask(
-      command ? Question::Kind::kRoomToLeave : Question::Kind::kSpareFree,
-      [this, reply, reason = request.reason](bool yes) {
-        asking_ = false;
-        reply(yes ? DrainState::kAccepted : DrainState::kNoRoom);
-        if (!yes || reason_ || !can_move()) return;
-        reason_ = reason;
-        parts_.output.say(fmt::format("draining host {}, {}", host_,
-                                      reason == DrainReason::kCommand ? "as halyard drain asked"
-                                      : reason == DrainReason::kSlow  ? "since it holds the job back"
-                                                                      : "since its ranks cannot stay in the job"));
-        review();
-      });
+  DrainState state = is_announced_ ? DrainState::kAccepted : DrainState::kAsked;
+  if (!can_move()) state = parts_.admissions.moves_ranks() ? DrainState::kNotRunning : DrainState::kNoRestarts;
+  if (parts_.pmi.is_used()) state = DrainState::kUsesMpi;
+  if (request.reason == DrainReason::kCommand) {
+    Asker& asker = askers_[from];
+    if (request.command > asker.command) asker = {request.command, state, now()};
+    if (request.command == asker.command) state = asker.state;
+    if (request.command < asker.command) return;
+    // A move that is asked about again has not been refused at once, and may have to wait for others.
+    const DrainState said =
+        state == DrainState::kAsked && now() - asker.since > kPeerSilence ? DrainState::kAccepted : state;
+    if (said != DrainState::kAsked) parts_.rendezvous.send_to(from, DrainReply{host_, said, request.command});
+  }
+  if (state != DrainState::kAsked && state != DrainState::kAccepted) return;
+  if (reason_ == DrainReason::kSignal || (reason_ && request.reason != DrainReason::kCommand)) return;
+  if (reason_ != request.reason) begin_move(request.reason);
+}
+
+void Drains::answer_askers(DrainState state) {
+  for (auto& [token, asker] : askers_) {
+    if (asker.state != DrainState::kAsked && asker.state != DrainState::kAccepted) continue;
+    asker.state = state;
+    parts_.rendezvous.send_to(token, DrainReply{host_, state, asker.command});
+  }
+}
+
+// A move of guests gives way, and those that it has stopped still go home.
+void Drains::begin_move(DrainReason reason) {
+  const bool is_leaving = is_committed_ && reason_;
+  reason_ = reason;
+  if (is_leaving) {
+    if (stopped_at_ != kNever) parts_.placement.leave(false);
+    return;
+  }
+  make_move(reason == DrainReason::kSignal    ? Move::Kind::kNotice
+            : reason == DrainReason::kCommand ? Move::Kind::kAnywhere
+                                              : Move::Kind::kToSpare);
+  if (reason == DrainReason::kUnreliable) move_->hurry();
+  if (reason == DrainReason::kSignal) move_->set_deadline(signal_deadline_);
+  review();
+}
+
+void Drains::begin_move_of_guests() {
+  const auto can_go_home = [&](Rank rank) { return self_.placement->can_go_home(rank); };
+  if (std::ranges::none_of(parts_.admissions.ranks(), can_go_home)) return;
+  if (now() >= next_move_of_guests_) return make_move(Move::Kind::kGuests);
+  timer_.set(next_move_of_guests_ - now(), [this] { review(); });
+}
+
+void Drains::make_move(Move::Kind kind) {
+  is_committed_ = false;
+  move_.emplace(self_,
+                Move::Parts{parts_.ranks, parts_.admissions, parts_.placement, bound_, [this] { review_soon(); }}, kind,
+                question_id_);
 }
 
 // Only SIGTERM is a notice that leaves time for a checkpoint.
 bool Drains::leave_on(int signal) {
+  if (leaving_) {
+    signal_deadline_ = std::min(signal_deadline_, now() + (signal == SIGTERM ? kPreemptionTimeout : 0s));
+    stay_while_needed();
+    return true;
+  }
   if (!can_move()) return false;
-  reason_ = DrainReason::kSignal;
+  if (parts_.pmi.is_used()) {
+    parts_.shutdown.end_by_signal(signal, Tell::kEveryHost);
+    return true;
+  }
   signal_ = signal;
   signal_deadline_ = now() + (signal == SIGTERM ? kPreemptionTimeout : 0s);
   parts_.output.say(fmt::format("draining host {}, on {}", host_, signal_name(signal)));
-  review();
+  is_announced_ = true;
+  answer_askers(DrainState::kAccepted);
+  begin_move(DrainReason::kSignal);
   return true;
 }
 
@@ -96,6 +153,15 @@ void Drains::note_cut_off() {
   });
 }
 
+void Drains::note_eviction(const Eviction& eviction) {
+  if (!can_move()) return;
+  const HostIndex other = self_.host_of(eviction.peer);
+  if (eviction.loser != eviction.peer)
+    other_end_of_cut_ = other;
+  else if (self_.placement->held(other))
+    parts_.rendezvous.send_to(self_.placement->holder(other).token, rendezvous::OtherEndOfCut{});
+}
+
 void Drains::note_joining() {
   const bool small = self_.options.hosts <= kMostHostsOnSmallNetwork;
   joining_timer_.set(small ? kJoiningTimeout : kJoiningTimeoutOnLargeNetwork, [this] {
@@ -108,147 +174,283 @@ void Drains::note_joining() {
 void Drains::on_placement_changed() {
   const placement::Placement& placement = *self_.placement;
   follow_commands();
+  for (std::set<Rank>* ranks : {&bound_, &restored_})
+    std::erase_if(*ranks, [&](Rank rank) { return !parts_.admissions.owns(rank); });
   const placement::Version held_since =
       self_.host == kNoHost ? placement::kNoVersion : placement.holder(self_.host).since;
   const HostIndex before = std::exchange(host_, self_.host);
   if (std::exchange(held_since_, held_since) != held_since && before != kNoHost) on_index_lost(before);
-
-  // Guests that were stopped have gone home, or their home has failed again and they must run here after all.
-  if (move_ && move_->stopped && !move_->whole_host) {
-    std::erase_if(move_->ranks, [&](Rank rank) {
-      if (parts_.admissions.owns(rank) && placement.can_go_home(rank)) return false;
-      if (parts_.admissions.owns(rank) && !parts_.shutdown.ending()) parts_.ranks.start(rank);
-      return true;
-    });
-    parts_.placement.release(move_->ranks);
-    if (move_->ranks.empty()) end_move();
-  }
   review();
 }
 
 void Drains::on_index_lost(HostIndex host) {
   const std::optional<DrainReason> reason = std::exchange(reason_, std::nullopt);
-  const char* when = move_ && move_->saved ? " at a checkpoint" : "";
   end_move();
-  asking_ = false;
-  cut_off_at_ = {};
-  if (reason == DrainReason::kSignal) {
-    const std::string text = fmt::format("host {} was ended by {}; its ranks left{}", host, signal_name(signal_), when);
-    parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + signal_, .text = text}, Tell::kNobody);
-  } else if (reason == DrainReason::kCommand) {
-    parts_.output.say(fmt::format("host {} is drained; its ranks left{}", host, when));
-    parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 0}, Tell::kNobody);
-  } else if (self_.host == kNoHost) {
+  stopping_.clear();
+  killer_.cancel();
+  hand_over_deadline_ = kNever;
+  cut_off_at_ = kLongAgo;
+  if (reason == DrainReason::kSignal || reason == DrainReason::kCommand) {
+    leaving_ = {host, *reason, had_only_files_ ? kNever : now() + self_.settings.startup_timeout};
+    if (!parts_.left_shards.empty())
+      parts_.output.say(
+          fmt::format("this machine is no longer host {}, and stays while its ranks' replacements may need it", host));
+    parts_.placement.retire();
+    return stay_while_needed();
+  }
+  askers_.clear();
+  unsafe_.clear();
+  left_at_checkpoint_ = false;
+  if (self_.host == kNoHost)
     parts_.output.say(fmt::format("this machine is no longer host {}, and stands by as a spare", host));
+}
+
+// Ranks that had consented could do without this machine. Those that had yet to restore have said no such thing.
+void Drains::stay_while_needed() {
+  if (!leaving_) return;
+  const Time own_deadline = parts_.left_shards.awaits_first_restore() ? kNever : leaving_->deadline;
+  const Time deadline = std::min({own_deadline, signal_deadline_, parts_.shutdown.exit_deadline()});
+  if (parts_.left_shards.empty() || now() >= deadline) return finish_leaving();
+  tell_askers(leaving_->host, DrainState::kHandingOver);
+  leaving_timer_.set(kRoundInterval, [this] { stay_while_needed(); });
+}
+
+void Drains::finish_leaving() {
+  if (!leaving_) return;
+  const auto [host, reason, deadline] = *std::exchange(leaving_, std::nullopt);
+  tell_askers(host, DrainState::kMoved);
+  if (commands_.erase(host) != 0) mailbox_.set_state(host, DrainState::kMoved);
+  const std::string how = describe_departure();
+  parts_.left_shards.withdraw_offers();
+  if (reason == DrainReason::kSignal) {
+    const std::string text = fmt::format("host {} was ended by {}; its ranks left{}", host, signal_name(signal_), how);
+    parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + signal_, .text = text}, Tell::kNobody);
+  } else {
+    parts_.output.say(fmt::format("host {} is drained; its ranks left{}", host, how));
+    parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 0}, Tell::kNobody);
   }
 }
 
-// One move at a time, since a group that has saved for some ranks stands still until exactly those have gone.
-void Drains::begin_next_move() {
-  Move move{.whole_host = reason_.has_value()};
-  for (const Rank rank : parts_.admissions.ranks())
-    if (move.whole_host || self_.placement->can_go_home(rank)) move.ranks.push_back(rank);
-  if (move.ranks.empty() && !move.whole_host) return;
-  for (const uint8_t flag : {kListedToMove, kAskedToMove})
-    for (const Rank rank : move.ranks) parts_.admissions.flags().set(rank, flag);
-  move_ = std::move(move);
+std::string Drains::describe_departure() const {
+  if (unsafe_.empty() && signal_ != 0 && parts_.left_shards.awaits_first_restore())
+    return ", and their replacements had yet to look for checkpoint files here";
+  if (unsafe_.empty()) return left_at_checkpoint_ ? " at a checkpoint" : "";
+  const std::string ranks = name_some("rank", unsafe_, unsafe_.size());
+  if (is_unsafe_kept_ && parts_.left_shards.empty())
+    return fmt::format(", and what {} had saved was handed over", ranks);
+  return fmt::format(", and what {} had saved {} lost with them", ranks, were_all_asked_ ? "is" : "may be");
+}
+
+void Drains::tell_askers(HostIndex host, DrainState state) {
+  for (const auto& [token, asker] : askers_)
+    if (asker.state == DrainState::kAccepted) parts_.rendezvous.send_to(token, DrainReply{host, state, asker.command});
+}
+
+void Drains::note_answer(const RankProcess& process) {
+  restored_.insert(process.rank());
+  if (const MoveAnswer& answer = process.move_answer(); answer.question == kNoMove) {
+    bound_.erase(process.rank());
+    if (answer.safety == MoveSafety::kAfterSave || answer.safety == MoveSafety::kNever) bound_.insert(process.rank());
+  }
+  end_ranks_once_handed_over();
+  review_soon();
+}
+
+void Drains::review_soon() {
+  if (move_) news_timer_.set(0s, [this] { review(); });
 }
 
 void Drains::review() {
   // A signalled host that can no longer hand its ranks on, or that nobody answers, ends as it would have anyway.
-  const bool overdue = move_ && move_->stopped && now() >= move_->deadline;
+  const bool overdue = stopped_at_ != kNever && now() - stopped_at_ >= kLeavingTimeout;
   if (reason_ == DrainReason::kSignal && (overdue || parts_.admissions.over()) && !parts_.shutdown.ending()) {
     if (overdue || now() >= signal_deadline_) return parts_.shutdown.end_by_signal(signal_, Tell::kNobody);
     timer_.set(kMissingRankReview, [this] { review(); });
   }
-  if (!can_move()) return end_move();
-  if (!move_) begin_next_move();
-  if (!move_) return;
-
-  Move& move = *move_;
-  if (!move.stopping && is_ready(move)) stop_ranks(move);
-  if (move.stopping && !move.stopped &&
-      std::ranges::none_of(move.ranks, [&](Rank rank) { return parts_.ranks.find(rank); })) {
-    move.stopped = true;
-    move.deadline = now() + kLeavingTimeout;
+  if (!can_move()) {
+    stopping_.clear();
     killer_.cancel();
-    if (move.whole_host)
-      parts_.placement.leave(reason_ == DrainReason::kSlow || reason_ == DrainReason::kUnreliable);
-    else
-      return on_placement_changed();
+    hand_over_deadline_ = kNever;
+    return end_move();
   }
+  follow_stopped_ranks();
+  if (!move_) begin_move_of_guests();
+  if (!move_) return;
   timer_.set(kMissingRankReview, [this] { review(); });
+  if (!is_committed_) advance_move();
 }
 
-// A process that has never saved a checkpoint has nothing to wait for. One that has stopped saving them is finishing
-// its work, which a move would throw away.
-bool Drains::is_ready(Move& move) {
-  size_t ready = 0;
-  size_t not_ready = 0;
-  for (const Rank rank : move.ranks) {
-    const RankProcess* process = parts_.ranks.find(rank);
-    if (process && process->has_checkpointed()) ++(process->ready_to_move() ? ready : not_ready);
+void Drains::advance_move() {
+  if (!move_) return;
+  const Duration patience = reason_ == DrainReason::kCommand ? self_.settings.startup_timeout : kConsentTimeout;
+  const Move::Outcome outcome = move_->advance(patience);
+  if (reason_ && move_->is_reserved() && !std::exchange(is_announced_, true)) {
+    answer_askers(DrainState::kAccepted);
+    parts_.output.say(fmt::format("draining host {}, {}", host_,
+                                  reason_ == DrainReason::kCommand ? "as halyard drain asked"
+                                  : reason_ == DrainReason::kSlow  ? "since it holds the job back"
+                                                                   : "since its ranks cannot stay in the job"));
   }
-  if (ready > 0) move.deadline = std::min(move.deadline, now() + kReadyTimeout);
-  move.saved = ready > 0 && not_ready == 0;
-  return not_ready == 0 || now() >= std::min(move.deadline, signal_deadline_) || reason_ == DrainReason::kUnreliable;
+  switch (outcome) {
+    case Move::Outcome::kCommitted:
+      return stop_ranks();
+    case Move::Outcome::kNoRoom:
+      return refuse(DrainState::kNoRoom);
+    case Move::Outcome::kWouldLoseCheckpoint:
+      return refuse(DrainState::kWouldLoseCheckpoint);
+    case Move::Outcome::kStayedUnsafe:
+      return refuse(DrainState::kStayedUnsafe);
+    case Move::Outcome::kPending:
+      // The checkpoint that would make the notice safe can only be saved by a whole group.
+      if (move_->is_answered() && !move_->unsafe().empty())
+        for (const Rank rank : std::exchange(unreplaced_, {})) parts_.ranks.start(rank);
+  }
 }
 
-// A program that keeps its own checkpoints gets the launcher's signal, and the usual time in which to act on it.
-void Drains::stop_ranks(Move& move) {
-  move.stopping = true;
-  for (const Rank rank : move.ranks) {
+void Drains::refuse(DrainState state) {
+  if (is_announced_ || (reason_ == DrainReason::kUnreliable && state != DrainState::kNoRoom))
+    parts_.output.say(fmt::format("host {} stays, since {}", host_,
+                                  state == DrainState::kNoRoom ? "its ranks have nowhere to go"
+                                                               : "a checkpoint could not be restored without it"));
+  if (reason_ == DrainReason::kUnreliable && state != DrainState::kNoRoom && now() - cut_off_at_ < kEvictionWindow)
+    if (const std::optional<HostIndex> other = std::exchange(other_end_of_cut_, std::nullopt))
+      request(*other, DrainReason::kUnreliable);
+  if (!reason_ && state != DrainState::kNoRoom) next_move_of_guests_ = now() + kConsentTimeout;
+  answer_askers(state);
+  reason_.reset();
+  end_move();
+}
+
+void Drains::stop_ranks() {
+  if (!move_) return;
+  is_committed_ = true;
+  is_offered_ = false;
+  unreplaced_.clear();
+  HALYARD_ASSERT(move_->unsafe().empty() || move_->kind() == Move::Kind::kNotice);
+  left_at_checkpoint_ = reason_ && move_->is_at_checkpoint();
+  unsafe_.assign(move_->unsafe().begin(), move_->unsafe().end());
+  were_all_asked_ = move_->is_answered();
+  had_only_files_ = move_->kind() == Move::Kind::kAnywhere && !bound_.empty();
+  if (had_only_files_)  // whether or not they live to hand over
+    for (const Rank rank : bound_) stay_for_files_of(rank);
+  founders_ = stopping_ = move_->ranks();
+  std::erase_if(founders_, [&](Rank rank) {
+    return !parts_.ranks.find(rank) || !parts_.admissions.joined(rank) ||
+           parts_.admissions.rank_table()->endpoints()[rank].incarnation != 0;
+  });
+  for (const Rank rank : stopping_) {
     parts_.restarts.forget(rank);
     parts_.ranks.cancel_start(rank);
+    parts_.admissions.flags().set(rank, kToHandOver);
+  }
+  hand_over_deadline_ = std::min(now() + kTimeToPackShards, signal_deadline_);
+  killer_.set(hand_over_deadline_ - now(), [this] { end_ranks_once_handed_over(); });
+  follow_stopped_ranks();
+}
+
+void Drains::stay_for_files_of(Rank rank) {
+  parts_.left_shards.keep({.rank = rank, .incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation},
+                          {});
+}
+
+// They are ended together, so that none sees another fail. A program that keeps its own checkpoints gets the launcher's
+// signal, and the usual time in which to act on it.
+void Drains::end_ranks_once_handed_over() {
+  if (hand_over_deadline_ == kNever) return;
+  const bool is_done = std::ranges::none_of(stopping_, [&](Rank rank) {
+    const RankProcess* process = parts_.ranks.find(rank);
+    return process && process->keeps_checkpoints() && !process->has_handed_over();
+  });
+  if (!is_done && now() < hand_over_deadline_) return;
+  is_unsafe_kept_ =
+      is_done && std::ranges::all_of(unsafe_, [&](Rank rank) { return parts_.left_shards.has_part_of(rank); });
+  hand_over_deadline_ = kNever;
+  for (const Rank rank : stopping_) {
     RankProcess* process = parts_.ranks.find(rank);
     if (!process) continue;
-    if (signal_ == 0 || process->ready_to_move()) {
+    if (signal_ == 0 || process->move_answer().stands_still) {
       process->kill_once_it_has_reported();
     } else {
       process->signal(signal_);
       process->signal(SIGCONT);
     }
   }
-  killer_.set(self_.settings.grace, [this, ranks = move.ranks] {
-    for (const Rank rank : ranks)
+  killer_.set(self_.settings.grace, [this] {
+    for (const Rank rank : stopping_)
       if (RankProcess* process = parts_.ranks.find(rank)) process->kill();
   });
 }
 
+void Drains::follow_stopped_ranks() {
+  end_ranks_once_handed_over();
+  const bool is_leaving = is_committed_ && reason_;
+  if (stopped_at_ != kNever || (stopping_.empty() && !is_leaving)) return;
+  if (std::ranges::any_of(stopping_, [&](Rank rank) { return parts_.ranks.find(rank); })) return;
+  killer_.cancel();
+  for (const Rank rank : stopping_)
+    if (is_leaving && is_resilient_ && !restored_.contains(rank)) stay_for_files_of(rank);
+  if (!std::exchange(is_offered_, true)) {
+    parts_.left_shards.offer_to_everyone();
+    parts_.rendezvous.send_to(placement::kEveryone, parts_.admissions.seen_exits(stopping_));
+  }
+  if (is_leaving) {
+    stopped_at_ = now();
+    if (!parts_.left_shards.empty()) tell_askers(host_, DrainState::kHandingOver);
+    if (!founders_.empty())
+      parts_.rendezvous.send_to(placement::kEveryone,
+                                rendezvous::LeftBeforeCheckpoints{parts_.admissions.rank_table()->job(), founders_});
+    return parts_.placement.leave(reason_ == DrainReason::kSlow || reason_ == DrainReason::kUnreliable);
+  }
+  // Guests that were stopped have gone home, or their home has failed again and they must run here after all.
+  std::erase_if(stopping_, [&](Rank rank) {
+    if (parts_.admissions.owns(rank) && self_.placement->can_go_home(rank)) return false;
+    if (parts_.admissions.owns(rank)) parts_.ranks.start(rank);
+    return true;
+  });
+  parts_.placement.release(stopping_);
+  if (stopping_.empty() && is_committed_) end_move();
+}
+
 // A rank that fails before the checkpoint is replaced as usual, so that its group can go on and save one. On a host
-// that has been given notice there may be no time for that.
-bool Drains::note_exit(Rank rank) {
-  if (!move_ || !can_move() || std::ranges::count(move_->ranks, rank) == 0) return false;
-  if (reason_ == DrainReason::kSignal) signal_deadline_ = now();
-  if (!move_->stopping && reason_ != DrainReason::kSignal) return false;
+// that has been given notice there may be no time for that, so it is replaced only if the notice is not yet safe.
+bool Drains::note_exit(const RankProcess& process) {
+  const Rank rank = process.rank();
+  if (process.has_checkpointed()) std::erase(founders_, rank);
+  if (!can_move()) return false;
+  if (std::ranges::count(stopping_, rank) == 0) {
+    if (!move_ || reason_ != DrainReason::kSignal) return false;
+    move_->hurry();
+    unreplaced_.push_back(rank);
+  }
   review();
   return true;
 }
 
 void Drains::end_move() {
-  if (!move_) return;
-  for (Rank rank = 0; rank < self_.options.ranks; ++rank)
-    parts_.admissions.flags().clear(rank, kListedToMove | kAskedToMove);
   move_.reset();
-  killer_.cancel();
+  is_committed_ = is_announced_ = false;
+  stopped_at_ = kNever;
+  unreplaced_.clear();
 }
 
 void Drains::on_command(HostIndex host) {
-  if (self_.options.hosts == 1 || (self_.host != kNoHost && !parts_.admissions.replaces_ranks()))
+  if (self_.options.hosts == 1 || (self_.host != kNoHost && !parts_.admissions.moves_ranks()))
     return mailbox_.set_state(host, DrainState::kNoRestarts);
-  if (!self_.placement) return mailbox_.set_state(host, DrainState::kNotRunning);
+  if (!self_.placement && self_.host != kNoHost) return mailbox_.set_state(host, DrainState::kNotRunning);
+  if (!self_.placement) return;  // a spare that has only just joined knows nothing, and must not refuse for the hosts
   if (!self_.placement->held(host)) return mailbox_.set_state(host, DrainState::kNoHolder);
-  commands_.try_emplace(host, self_.placement->holder(host).since);
+  commands_.try_emplace(host, Command{self_.placement->holder(host).since, ++commands_made_});
   follow_commands();
 }
 
 void Drains::follow_commands() {
   std::erase_if(commands_, [&](const auto& command) {
-    const bool moved = self_.placement->holder(command.first).since != command.second;
+    const bool moved = self_.placement->holder(command.first).since != command.second.since;
+    if (moved && now() < command.second.handing_over_until) return false;
     if (moved)
       mailbox_.set_state(command.first, DrainState::kMoved);
     else
-      request(command.first, DrainReason::kCommand);
+      request(command.first, DrainReason::kCommand, command.second.number);
     return moved;
   });
   if (!commands_.empty()) command_timer_.set(kStandbyInterval, [this] { follow_commands(); });

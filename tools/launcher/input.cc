@@ -1,63 +1,202 @@
 #include "launcher/input.h"
 
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <cerrno>
 #include <climits>
 #include <tuple>
 
+#include "base/digest.h"
 #include "launcher/thresholds.h"
 
 namespace halyard::launcher {
+namespace {
 
-Input::Input(Loop& loop, const JobOptions& options) : loop_(loop), options_(options), pause_(loop) {
-  if (struct stat facts{}; fstat(STDIN_FILENO, &facts) == 0 && S_ISREG(facts.st_mode))
+bool is_null_device(const struct stat& facts) {
+  struct stat null {};
+  return S_ISCHR(facts.st_mode) && stat("/dev/null", &null) == 0 && facts.st_rdev == null.st_rdev;
+}
+
+}  // namespace
+
+Input::Input(Loop& loop, const JobOptions& options, Handlers handlers)
+    : loop_(loop), options_(options), handlers_(std::move(handlers)), is_original_(options.hosts == 1), pause_(loop) {
+  struct stat facts {};
+  fstat(STDIN_FILENO, &facts);
+  if (S_ISREG(facts.st_mode)) {
     file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
+    file_bytes_ = std::max<off_t>(facts.st_size - *file_offset_, 0);
+  }
+  is_relayed_ = is_terminal_ || (options.restarts > 0 && (S_ISFIFO(facts.st_mode) || S_ISSOCK(facts.st_mode)));
 }
 
 int Input::open_for_rank_0() {
-  if (!copy_.empty() && !is_original_) {
-    copy_file_ = make_memory_file("halyard-input", copy_.size());
-    if (pwrite(copy_file_.get(), copy_.data(), copy_.size(), 0) != std::ssize(copy_)) fail_errno("copy the input");
-    return copy_file_.get();
-  }
+  watch_.reset();
+  pause_.cancel();
+  consume_what_was_taken();
+  if (is_original_ && is_relayed_) return dropped_ ? open_trap() : open_relay();
+  if (is_original_) return open_file();
+  if (copy_.kind == InputCopy::Kind::kWhole) return open_copy();
+  return copy_.kind == InputCopy::Kind::kDigest && digest_of_file() == copy_.digest ? open_file() : open_trap();
+}
+
+int Input::open_file() {
   if (file_offset_) lseek(STDIN_FILENO, *file_offset_, SEEK_SET);
-  if (!relay_ && isatty(STDIN_FILENO)) {
-    Fd& pipe = relay_.emplace().write;
-    watch_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); });
-  }
-  return relay_ ? relay_->read.get() : STDIN_FILENO;
+  return STDIN_FILENO;
 }
 
-Bytes Input::make_copy() {
-  is_original_ = true;
-  struct stat facts {};
-  if (!file_offset_ || options_.restarts == 0 || fstat(STDIN_FILENO, &facts) != 0) return {};
-  const off_t size = facts.st_size - *file_offset_;
-  if (size <= 0 || static_cast<size_t>(size) > kMostInputCopied / options_.hosts) return {};
-  Bytes bytes(size);
-  if (pread(STDIN_FILENO, bytes.data(), bytes.size(), *file_offset_) != size) return {};
-  return bytes;
+int Input::open_copy() {
+  const Bytes& bytes = copy_.bytes;
+  copy_file_ = make_memory_file("halyard-input", bytes.size());
+  if (!bytes.empty() && pwrite(copy_file_.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
+    fail_errno("copy the input");
+  return copy_file_.get();
 }
 
-void Input::relay(Fd& pipe) {
-  const pid_t foreground = tcgetpgrp(STDIN_FILENO);
-  pollfd ready[]{{.fd = pipe.get(), .events = POLLOUT}, {.fd = STDIN_FILENO, .events = POLLIN}};
-  // In the background, a read would stop the launcher. And it must not block on either end.
-  if ((foreground > 0 && foreground != getpgrp()) || poll(ready, 2, 0) < 2) {
+int Input::open_relay() {
+  Pipe& pipe = pipe_.emplace();
+  fcntl(pipe.write.get(), F_SETFL, O_NONBLOCK);
+  if (!is_terminal_) fcntl(pipe.write.get(), F_SETPIPE_SZ, 1);  // so that it is writable only when it is empty
+  fed_ = 0;
+  feed();
+  return pipe.read.get();
+}
+
+// Most programs never read their input, and can be replaced without it. So this is a full pipe, which becomes writable
+// only when the rank has taken its one byte. That byte ends no line, and no end of file follows it.
+int Input::open_trap() { return set_trap(pipe_.emplace()); }
+
+int Input::set_trap(const Pipe& pipe) {
+  if (fcntl(pipe.write.get(), F_SETPIPE_SZ, 1) < 0 || write(pipe.write.get(), "", 1) != 1) fail_errno("make a pipe");
+  watch_.emplace(loop_, pipe.write.get(), [this] {
     watch_.reset();
-    pause_.set(100ms, [this, &pipe] { watch_.emplace(loop_, STDIN_FILENO, [this, &pipe] { relay(pipe); }); });
+    handlers_.on_unavailable();
+  });
+  watch_->await(EPOLLOUT);
+  return pipe.read.get();
+}
+
+bool Input::is_small(size_t bytes) const { return bytes <= kMostInputCopied / options_.hosts; }
+
+const InputCopy& Input::make_copy() {
+  is_original_ = true;
+  if (struct stat facts{}; fstat(STDIN_FILENO, &facts) == 0 && is_null_device(facts))
+    copy_.kind = InputCopy::Kind::kWhole;
+  if (!file_offset_ || options_.restarts == 0) return copy_;
+  if (is_small(file_bytes_)) {
+    Bytes bytes(file_bytes_);
+    if (pread(STDIN_FILENO, bytes.data(), bytes.size(), *file_offset_) == std::ssize(bytes))
+      copy_ = {.kind = InputCopy::Kind::kWhole, .bytes = std::move(bytes)};
+  } else if (const std::optional<uint64_t> sum = digest_of_file()) {
+    copy_ = {.kind = InputCopy::Kind::kDigest, .digest = *sum};
+  }
+  return copy_;
+}
+
+void Input::keep_copy(InputCopy copy) {
+  if (copy.kind > copy_.kind) copy_ = std::move(copy);
+}
+
+std::optional<uint64_t> Input::digest_of_file() const {
+  if (!file_offset_ || file_bytes_ > kMostInputCompared) return std::nullopt;
+  uint64_t sum = 0;
+  Bytes piece;
+  for (size_t done = 0; done < file_bytes_; done += piece.size()) {
+    piece.resize(std::min(kMiB, file_bytes_ - done));
+    if (pread(STDIN_FILENO, piece.data(), piece.size(), *file_offset_ + static_cast<off_t>(done)) != std::ssize(piece))
+      return std::nullopt;
+    sum = mix(sum, digest(piece));
+  }
+  return sum;
+}
+
+// The input is read no faster than the rank takes it.
+void Input::feed() {
+  watch_.reset();
+  if (!pipe_) return;
+  if (fed_ < relayed_.size())
+    fed_ += std::max<ssize_t>(write(pipe_->write.get(), &relayed_[fed_], relayed_.size() - fed_), 0);
+  if (fed_ < relayed_.size())
+    watch_.emplace(loop_, pipe_->write.get(), [this] { feed(); }).await(EPOLLOUT);
+  else if (peeked_ > 0)
+    watch_
+        .emplace(loop_, pipe_->write.get(),
+                 [this] {
+                   consume(std::exchange(peeked_, 0));  // it is empty, or the rank has enlarged it to read ahead
+                   feed();
+                 })
+        .await(EPOLLOUT);
+  else if (ended_)
+    pipe_->write = {};
+  else
+    watch_.emplace(loop_, STDIN_FILENO, [this] { read_more(); });
+}
+
+void Input::read_more() {
+  const pid_t foreground = tcgetpgrp(STDIN_FILENO);
+  pollfd ready{.fd = STDIN_FILENO, .events = POLLIN};
+  // In the background, a read would stop the launcher. And it must not block.
+  if ((foreground > 0 && foreground != getpgrp()) || poll(&ready, 1, 0) < 1) {
+    watch_.reset();
+    return pause_.set(100ms, [this] { feed(); });
+  }
+  // An input whose writer has gone can be copied even if the rank reads none of it.
+  std::array<std::byte, 64 * kKiB> space;
+  const ByteSpan wanted = ByteSpan(space).first((ready.revents & POLLHUP) != 0 ? space.size() : PIPE_BUF);
+  const ssize_t count = is_terminal_ ? read(STDIN_FILENO, space.data(), PIPE_BUF) : peek(wanted);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
+  if (count < 0 && !is_terminal_) {
+    dropped_ = true;
+    if (pipe_) set_trap(*pipe_);
     return;
   }
-  char typed[PIPE_BUF];
-  const ssize_t count = read(STDIN_FILENO, typed, sizeof typed);
-  if (count > 0) {
-    std::ignore = write(pipe.get(), typed, count);
-  } else if (count == 0 || errno != EAGAIN) {
-    watch_.reset();
-    pipe = {};
+  const ByteView seen = wanted.first(std::max<ssize_t>(count, 0));
+  ended_ = seen.empty();
+  if (int all = 0; ended_ || (!is_terminal_ && (ready.revents & POLLHUP) != 0 &&
+                              ioctl(STDIN_FILENO, FIONREAD, &all) == 0 && all == count))
+    offer_copy(seen);
+  const ByteView piece = seen.first(std::min<size_t>(seen.size(), PIPE_BUF));
+  if (!ended_ && (dropped_ || relayed_.size() + piece.size() > kMostInputCopied)) {
+    dropped_ = true;
+    relayed_ = Bytes();
+    fed_ = 0;
   }
+  relayed_.insert(relayed_.end(), piece.begin(), piece.end());
+  peeked_ = is_terminal_ ? 0 : piece.size();
+  feed();
+}
+
+ssize_t Input::peek(ByteSpan space) {
+  const ssize_t received = recv(STDIN_FILENO, space.data(), space.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (received >= 0 || errno != ENOTSOCK) return received;
+  const Pipe& window = window_ ? *window_ : window_.emplace();
+  const ssize_t count = tee(STDIN_FILENO, window.write.get(), space.size(), SPLICE_F_NONBLOCK);
+  return count <= 0 ? count : read(window.read.get(), space.data(), count);
+}
+
+void Input::consume_what_was_taken() {
+  int unread = 0;
+  if (peeked_ == 0 || !pipe_ || ioctl(pipe_->read.get(), FIONREAD, &unread) != 0) return;
+  const size_t left = std::min(peeked_, unread + relayed_.size() - fed_);
+  relayed_.resize(relayed_.size() - left);
+  consume(std::exchange(peeked_, 0) - left);
+}
+
+void Input::consume(size_t taken) {
+  std::array<std::byte, PIPE_BUF> discarded;
+  pollfd ready{.fd = STDIN_FILENO, .events = POLLIN};  // another process may have read them meanwhile
+  if (taken > 0 && poll(&ready, 1, 0) > 0) std::ignore = read(STDIN_FILENO, discarded.data(), taken);
+}
+
+// The input ends with `rest`, which has not been relayed yet.
+void Input::offer_copy(ByteView rest) {
+  if (dropped_ || options_.hosts == 1 || options_.restarts == 0 || !is_small(relayed_.size() + rest.size())) return;
+  if (std::exchange(copy_.kind, InputCopy::Kind::kWhole) == InputCopy::Kind::kWhole) return;
+  copy_.bytes = relayed_;
+  copy_.bytes.insert(copy_.bytes.end(), rest.begin(), rest.end());
+  handlers_.on_copied();
 }
 
 }  // namespace halyard::launcher

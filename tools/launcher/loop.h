@@ -58,6 +58,7 @@ class Timer {
   // Replaces whatever was set before.
   void set(Duration delay, Loop::Handler handler);
   void cancel() { loop_.timers_.erase(key_); }
+  Time due() const { return key_.first; }  // if it is pending
   bool pending() const { return loop_.timers_.contains(key_); }
 
  private:

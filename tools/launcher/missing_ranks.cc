@@ -57,9 +57,11 @@ bool MissingRanks::is_overdue(Time since) const {
 }
 
 // A launcher that has no rank left in the job, and no answer from the others, does not know that any rank is missing.
-// A spare has probably taken its index, and it can become a spare itself when the cut heals.
+// A spare has probably taken its index, and it can become a spare itself when the cut heals. In a large job an
+// answer shows little, since the voters may be cut off with it.
 bool MissingRanks::waits_for_network(const RankTable& table) {
-  if (parts_.admissions.any_member() || !parts_.restarts.is_confirming()) return false;
+  const bool is_in_touch = !parts_.restarts.is_confirming() && self_.options.hosts <= kMostVoters;
+  if (parts_.admissions.any_member() || is_in_touch) return false;
   Time earliest = kNever;
   for (const auto& [rank, absence] : table.missing())
     if (parts_.admissions.owns(rank)) earliest = std::min(earliest, absence.since);
@@ -151,8 +153,11 @@ void MissingRanks::forget() {
   awaiting_ = false;
 }
 
+rendezvous::Done MissingRanks::describe_end() const {
+  return {.loss = lost_.empty() ? describe_unexplained_loss() : describe_loss(), .firsthand = !lost_.empty()};
+}
+
 std::string MissingRanks::describe_loss() const {
-  if (lost_.empty()) return {};
   const std::vector<uint32_t> ranks(lost_.begin(), lost_.end());
   std::set<uint32_t> host_set;
   for (const Rank rank : lost_) host_set.insert(self_.host_of(rank));
@@ -163,24 +168,35 @@ std::string MissingRanks::describe_loss() const {
 }
 
 std::string MissingRanks::describe_unexplained_loss() const {
-  const RankTable* table = parts_.admissions.rank_table();
-  if (!table || parts_.admissions.empty() || parts_.admissions.over()) return {};
   std::vector<uint32_t> ranks;
-  for (const Rank rank : given_up_)
-    if (table->is_missing(rank)) ranks.push_back(rank);
-  return ranks.empty() ? "" : "the job gave up " + name_some("rank", ranks, ranks.size());
+  if (const RankTable* table = parts_.admissions.rank_table();
+      table && !parts_.admissions.empty() && !parts_.admissions.over())
+    std::ranges::copy_if(given_up_, std::back_inserter(ranks), [&](Rank rank) { return table->is_missing(rank); });
+  if (!ranks.empty()) return "the job gave up " + name_some("rank", ranks, ranks.size());
+  ranks = parts_.admissions.unfinished();
+  return ranks.empty() ? "" : name_some("rank", ranks, ranks.size()) + " did not run to the end";
 }
 
+std::set<HostIndex> MissingRanks::hosts_lost_unwatched() const {
+  return parts_.rendezvous.hosts_lost_unwatched(!parts_.admissions.awaits_first_job());
+}
+
+bool MissingRanks::any_missing() const {
+  const RankTable* table = parts_.admissions.rank_table();
+  return (table && !table->missing().empty()) || !hosts_lost_unwatched().empty();
+}
+
+// No verdict comes on a host that is lost while the job starts, so the hubs' word stands in for it.
 std::vector<placement::FailedHost> MissingRanks::failed_hosts(const placement::Placement& placement) const {
   const RankTable* table = parts_.admissions.rank_table();
-  if (!table) return {};
   struct Count {
     size_t missing = 0;
     size_t given_up = 0;
     bool went_silent = false;
   };
   std::map<HostIndex, Count> counts;
-  for (const auto& [rank, absence] : table->missing()) {
+  const std::map<Rank, RankTable::Absence> none;
+  for (const auto& [rank, absence] : table ? table->missing() : none) {
     const HostIndex host = placement.host_of(rank);
     Count& count = counts[host];
     ++count.missing;
@@ -189,6 +205,8 @@ std::vector<placement::FailedHost> MissingRanks::failed_hosts(const placement::P
     count.went_silent |= absence.cause != HALYARD_CAUSE_EXITED &&
                          table->endpoints()[rank].launcher_id == launcher_id_of(placement.holder(host).token);
   }
+  for (const HostIndex host : hosts_lost_unwatched())
+    if (placement.runs_ranks(host)) counts[host].missing = placement.ranks_on(host).size();
   std::vector<placement::FailedHost> failed;
   for (const auto& [host, count] : counts)
     if (count.missing == placement.ranks_on(host).size())

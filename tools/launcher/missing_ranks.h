@@ -34,14 +34,18 @@ class MissingRanks {
   // This launcher has lost its index.
   void forget();
 
+  bool any_missing() const;
   bool any_given_up() const { return !given_up_.empty(); }
-  // The job's last line if any rank was given up, and otherwise empty.
-  std::string describe_loss() const;
-  // The same, for when the launcher that gave a rank up was lost before it could say why.
-  std::string describe_unexplained_loss() const;
+  // Its `loss` is the job's last line if any rank was given up or has not ended well, and otherwise empty.
+  rendezvous::Done describe_end() const;
   std::vector<placement::FailedHost> failed_hosts(const placement::Placement& placement) const;
 
  private:
+  std::string describe_loss() const;
+  // For when the launcher that gave a rank up was lost before it could say why, or a rank was stopped for a move
+  // that never came about.
+  std::string describe_unexplained_loss() const;
+  std::set<HostIndex> hosts_lost_unwatched() const;
   void tick();
   bool waits_for_network(const RankTable& table);
   bool is_overdue(Time since) const;

@@ -17,6 +17,8 @@ class OrphanKiller {
 
   // `group` is zero for none.
   void set(size_t slot, pid_t group) { groups()[slot] = group; }
+  // The process that joins the job from inside a wrapper, which may have put it in another group.
+  void set_member(size_t slot, const Fd& pidfd) const;
 
  private:
   std::span<pid_t> groups() const { return {reinterpret_cast<pid_t*>(shared_.data()), shared_.size() / sizeof(pid_t)}; }

@@ -34,10 +34,8 @@ PlacementService::PlacementService(Loop& loop, Self& self, rendezvous::Rendezvou
 placement::Holder PlacementService::begin(const IpAddress& address, bool founder) {
   const bool replaces_ranks = !founder || self_.options.restarts > 0;
   standby_ = {.as_holder = {.token = self_.token, .hub_address = address}, .preferred = self_.host};
-  if (replaces_ranks)
-    standby_.as_holder.hub_port = rendezvous_.serve_backup_hub(address);
-  else
-    node_.retire();
+  standby_.as_holder.hub_port = rendezvous_.serve_backup_hub(address);
+  if (!replaces_ranks) node_.retire();
   if (!founder) {
     self_.host = kNoHost;
     rendezvous_.rejoin();
@@ -61,6 +59,13 @@ void PlacementService::allow_backup_hubs() {
 void PlacementService::ask(placement::Question::Kind kind, std::function<void(bool)> on_answer) {
   questions_[node_.ask(kind)] = std::move(on_answer);
   review();
+}
+
+uint32_t PlacementService::reserve(placement::Departure::Kind kind, std::function<void()> on_refusal) {
+  questions_.erase(std::exchange(departure_, node_.reserve(kind)));
+  if (on_refusal) questions_[departure_] = [on_refusal = std::move(on_refusal)](bool /*yes*/) { on_refusal(); };
+  review();
+  return departure_;
 }
 
 void PlacementService::release(std::vector<Rank> guests) {

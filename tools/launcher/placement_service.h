@@ -20,6 +20,8 @@ class PlacementService {
 
   // `on_answer` is never called if this launcher loses its index first.
   void ask(placement::Question::Kind kind, std::function<void(bool)> on_answer);
+  // As in Node. `on_refusal` is called if there is no room.
+  uint32_t reserve(placement::Departure::Kind kind, std::function<void()> on_refusal = {});
   void release(std::vector<Rank> guests);
   // Gives up the index. With `stay_as_spare`, the launcher then stands by, to be used only when no other spare can be.
   void leave(bool stay_as_spare);
@@ -43,6 +45,7 @@ class PlacementService {
   placement::Standby standby_;
   placement::Version version_ = placement::kNoVersion;
   std::map<uint32_t, std::function<void(bool)>> questions_;
+  uint32_t departure_ = 0;  // the id of the latest
   bool backup_hubs_allowed_ = false;
   Time next_escalation_{};
   Timer timer_;

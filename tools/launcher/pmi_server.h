@@ -2,6 +2,7 @@
 // keys, and a barrier gathers what has been put since the last.
 #pragma once
 
+#include <algorithm>
 #include <string>
 #include <unordered_map>
 
@@ -32,6 +33,11 @@ class PmiServer {
   enum class Use { kNone, kUnfinished, kFinalized };
   // Reads the last requests of a rank that has exited, and says how far it got with PMI.
   Use close(Rank rank);
+
+  // Some rank here has begun to use MPI, which has no way to take a replacement.
+  bool is_used() const {
+    return std::ranges::any_of(clients_, [](const auto& client) { return client.second.use != Use::kNone; });
+  }
 
   bool barrier_in_progress() const { return !in_barrier_.empty(); }
   void release(ByteView puts);

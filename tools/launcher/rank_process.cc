@@ -10,6 +10,7 @@
 
 #include "base/proc.h"
 #include "launcher/descriptors.h"
+#include "launcher/exit_status.h"
 #include "launcher/thresholds.h"
 
 namespace halyard::launcher {
@@ -38,7 +39,10 @@ void RankProcess::read_reports() {
     if (!receive_packet(control_, writable_bytes_of(report), attachment)) {
       // A process that exits with an answer unread causes one reset, ahead of the reports that it left.
       if (errno == ECONNRESET) continue;
-      if (errno != EAGAIN) reports_.reset();
+      if (errno == EAGAIN) return;
+      if (errno == 0)  // it was of the wrong size, or else nobody is left to read this
+        send_refusal(control_, Error(HALYARD_LAUNCH_FAILED, "halyard run belongs to another version of Halyard"));
+      reports_.reset();
       return;
     }
     if (report.kind == Report::Kind::kEndpoint) adopt(attachment);
@@ -59,10 +63,18 @@ void RankProcess::note(const Report& report) {
   if (report.kind == Kind::kExiting && wrapped_) wrapped_->exit_status = report.exit_status;
   if (report.kind == Kind::kFinalized) wrapped_.reset();
   if (report.kind == Kind::kAwaitingReplacement) last_idle_at_ = now();
+  has_started_alone_ |= report.kind == Kind::kAlone;
   has_checkpointed_ |= report.kind == Kind::kCheckpointing;
-  ready_to_move_ |= report.kind == Kind::kReadyToMove;
+  if (report.kind == Kind::kCheckpointing || report.kind == Kind::kNotCheckpointing)
+    keeps_checkpoints_ = report.kind == Kind::kCheckpointing;
+  if (report.kind == Kind::kMoveAnswer) move_answer_ = report.move_answer;
+  has_handed_over_ |= report.kind == Kind::kHandedOver;
   dependency_lost_ |= report.kind == Kind::kDependencyLost;
   if (report.kind == Kind::kJoined && report.rank == rank_) awaits_first_recovery_ = report.endpoint.incarnation > 0;
+  if (report.kind == Kind::kJoined && report.rank == rank_ && stop_poller_.pending()) {
+    stop_poller_.cancel();
+    stop_.cancel();
+  }
   group_unreachable_ |= report.kind == Kind::kGroupUnreachable;
   if (report.kind == Kind::kRecovered) awaits_first_recovery_ = group_unreachable_ = false;
 }
@@ -84,7 +96,9 @@ void RankProcess::adopt(const Fd& member) {
 
 void RankProcess::member_exited() {
   member_exit_.reset();
+  const pid_t exited_with_0 = member_ && has_exited_with_0(member_) ? watched_pid_ : 0;
   member_ = {};
+  if (wrapped_ && wrapped_->pid == exited_with_0) wrapped_->exit_status = 0;  // one that calls _exit does not say so
   read_reports();
   // The wrapper may have started another, which says so some time before it can be watched.
   if (member_ || (member_pid_ != watched_pid_ && !wait_status_)) return;
@@ -98,6 +112,21 @@ void RankProcess::member_exited() {
 void RankProcess::time_stop(Duration limit) {
   if (limit == 0s) return stop_.cancel();
   stop_.set(limit, [this] { stop_.set(kVerdictHeadStart, [this] { listener_.on_long_stop(*this); }); });
+}
+
+void RankProcess::time_stops_until_joined(Duration limit) {
+  if (member_pid_ != pid_) poll_for_stop(limit, false);
+}
+
+void RankProcess::poll_for_stop(Duration limit, bool was_stopped) {
+  const bool is_stopped = kernel_status_of(member_pid_).value_or(KernelStatus{}).state == 'T';
+  if (is_stopped != was_stopped) time_stop(is_stopped ? limit : 0s);
+  stop_poller_.set(kStopCheck, [=, this] { poll_for_stop(limit, is_stopped); });
+}
+
+void RankProcess::limit_wait_for_wrapper() {
+  if (!wrapper_deadline_.pending())
+    wrapper_deadline_.set(kForWrapperToExit, [this] { listener_.on_lingering_wrapper(*this); });
 }
 
 void RankProcess::exited(int wait_status) {
@@ -116,6 +145,7 @@ void RankProcess::signal(int number) const {
 
 void RankProcess::check_for_core_dump() {
   if (core_signal_ != 0 || wait_status_) return;
+  dump_seen_at_ = now();
   core_signal_ = signal_being_dumped(member_pid());
   if (core_signal_ != 0) listener_.on_core_dump(*this, member_pid(), core_signal_);
 }
@@ -139,6 +169,10 @@ void RankProcess::dismiss() {
 }
 
 // On an overloaded machine the process may hardly have run since its verdict, and so has not seen the error yet.
+void RankProcess::postpone_kill(Duration span) {
+  if (killer_.pending()) killer_.set(span, [this] { kill(); });
+}
+
 void RankProcess::kill_soon() {
   if (killer_.pending()) return;
   killer_.set(kTimeToReportError, [this, before = core_waits_of(member_pid())]() mutable {

@@ -18,6 +18,8 @@ class RankProcess {
     virtual void on_report(RankProcess& process, const Report& report, const Fd& attachment) = 0;
     // The member has exited, and its last report has been heard.
     virtual void on_member_exit(RankProcess& process) = 0;
+    // The member has failed, and its wrapper has not exited in time to give the status.
+    virtual void on_lingering_wrapper(RankProcess& process) = 0;
     virtual void on_long_stop(RankProcess& process) = 0;
     // The member, whose id is `pid`, has been killed by that signal, and the kernel is writing its core dump.
     virtual void on_core_dump(RankProcess& process, pid_t pid, int signal) = 0;
@@ -40,6 +42,8 @@ class RankProcess {
   void kill();
   // Leaves it a moment to see the error that it is getting, and to say so.
   void kill_soon();
+  // If `kill_soon` has set a time, it is now this far off.
+  void postpone_kill(Duration span);
   // Kills it now, unless `kill_soon` has already set a time for that.
   void kill_once_it_has_reported();
   bool killed() const { return killed_; }
@@ -48,16 +52,26 @@ class RankProcess {
   bool dismissed() const { return dismissed_; }
   // The child has been stopped, and may stay so for `limit`. With zero there is no limit, or it has been continued.
   void time_stop(Duration limit);
+  // The kernel tells only a wrapper of its member's stops, so they are polled for, until a failure detector takes over.
+  void time_stops_until_joined(Duration limit);
+  void limit_wait_for_wrapper();
   // Tells the listener, once, if the member is dumping core.
   void check_for_core_dump();
   int core_signal() const { return core_signal_; }  // 0 if it has not been seen to
+  Duration dumping_for() const { return core_signal_ == 0 ? 0s : now() - dump_seen_at_; }
   // The child has been reaped.
   void exited(int wait_status);
 
   // What the process has said about itself.
   bool reached_init() const { return reached_init_; }
+  // It has started a job of one in a cleared environment, and has not also joined this job, as one with a helper would.
+  bool ran_alone() const { return has_started_alone_ && !reached_init_; }
+  void note_started_alone() { has_started_alone_ = true; }
   bool has_checkpointed() const { return has_checkpointed_; }
-  bool ready_to_move() const { return ready_to_move_; }
+  // It has checkpoint objects now, and so answers questions about moves.
+  bool keeps_checkpoints() const { return keeps_checkpoints_; }
+  const MoveAnswer& move_answer() const { return move_answer_; }
+  bool has_handed_over() const { return has_handed_over_; }
   // When it started, or last began to wait for a replacement. A process has no work in progress at such a time.
   Time last_idle_at() const { return last_idle_at_; }
   bool dependency_lost() const { return dependency_lost_; }
@@ -76,6 +90,8 @@ class RankProcess {
   std::string fault;             // completes "rank 3 ...", if the job has evicted it
   bool cut_off = false;          // by its own account
   bool aborting = false;         // and waiting for an answer
+  bool irreplaceable = false;    // a replacement would have the same fault
+  bool uses_files = false;       // it has named a checkpoint directory, or asked about files
   bool was_member = false;       // it had joined the job when it exited
   std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own
 
@@ -91,6 +107,7 @@ class RankProcess {
   void conclude_wrapped_member();
   void adopt(const Fd& member);
   void member_exited();
+  void poll_for_stop(Duration limit, bool was_stopped);
 
   Loop& loop_;
   Rank rank_;
@@ -106,14 +123,20 @@ class RankProcess {
   std::optional<MemberFailure> member_failure_;
   Timer killer_{loop_};
   Timer stop_{loop_};
+  Timer stop_poller_{loop_};
+  Timer wrapper_deadline_{loop_};
   Time started_at_ = now();
   Time last_idle_at_ = started_at_;
   bool killed_ = false;
   bool dismissed_ = false;
   int core_signal_ = 0;
+  Time dump_seen_at_ = started_at_;  // or, until then, when it was last looked for
   bool reached_init_ = false;
+  bool has_started_alone_ = false;
   bool has_checkpointed_ = false;
-  bool ready_to_move_ = false;
+  bool keeps_checkpoints_ = false;
+  MoveAnswer move_answer_;
+  bool has_handed_over_ = false;
   bool dependency_lost_ = false;
   bool awaits_first_recovery_ = false;
   bool group_unreachable_ = false;

@@ -39,7 +39,7 @@ void Restarts::note_job_over() {
       parts_.shutdown.end({.rank = rank,
                            .exit_status = each.failure.exit_status,
                            .text = fmt::format("rank {} {}{}", rank, each.failure.account, each.failure.location)},
-                          each.failure.cut_off ? Tell::kNobody : Tell::kEveryHost);
+                          Tell::kEveryHost);
 }
 
 bool Restarts::pending() const {
@@ -91,6 +91,7 @@ void Restarts::start_or_end(Rank rank, const Failure& failure) {
   const std::string what = fmt::format("rank {} {}", rank, failure.account);
   const unsigned most = self_.options.restarts;
   const Duration timeout = self_.settings.startup_timeout;
+  if (failure.irreplaceable) return stop_replacing(rank, failure, what + failure.location);
   if (failure.unreachable_since && now() - *failure.unreachable_since < timeout) {
     parts_.output.say(fmt::format("{} before it had recovered; trying again{}", what, failure.location));
   } else if (failure.unreachable_since && parts_.rendezvous.job_has_subgroups()) {

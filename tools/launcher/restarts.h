@@ -26,6 +26,7 @@ struct Failure {
   bool evicted = false;          // by the job, which may since have given this host's index to a spare
   bool cut_off = false;          // evicted for the network's fault, and not for a pause
   bool reached_init = true;      // it got as far as calling halyard_init
+  bool irreplaceable = false;    // a replacement would fail in the same way
   bool only_if_awaited = false;  // it exited with status 0, perhaps along with every other rank
   // When the process started, if it failed because the network kept it from recovering with its group.
   std::optional<Time> unreachable_since{};
@@ -51,7 +52,7 @@ class Restarts {
   void note_joined(Rank rank) { histories_.erase(rank); }
   // The rank is no longer this host's to replace.
   void forget(Rank rank);
-  // A rank here has finalized, so no replacement can join any more.
+  // Some rank has finalized, so no replacement can join any more.
   void note_job_over();
 
   // Whether some rank is waiting to be started again. One that exited with status 0 and is not awaited does not count.

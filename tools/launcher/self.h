@@ -16,6 +16,7 @@ struct Self {
   HostIndex host = kNoHost;
   // Null on one host, and on several until the launchers have exchanged their addresses.
   const placement::Placement* placement = nullptr;
+  bool came_as_spare = false;  // it was not one of the hosts that started the job
 
   HostIndex host_of(Rank rank) const { return placement ? placement->host_of(rank) : options.host_of(rank); }
   std::string name() const { return host == kNoHost ? "a spare" : "host " + std::to_string(host); }

@@ -16,7 +16,12 @@ Shutdown::Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& outp
       explainer_(loop),
       killer_(loop) {}
 
-void Shutdown::end(const Ending& ending, Tell tell) {
+void Shutdown::end(Ending ending, Tell tell) {
+  if (ending.is_signal() && outcome_.first()) ending.firsthand = false;
+  carry_out(ending, tell);
+}
+
+void Shutdown::carry_out(const Ending& ending, Tell tell) {
   if (!outcome_.consider(ending)) return;
   ranks_.cancel_starts();
   if (tell == Tell::kEveryHost) rendezvous_.announce(ending);
@@ -47,17 +52,17 @@ bool Shutdown::is_repeated_signal() {
   }
   if (now() - signalled_at_ <= kSameSignal) return true;
   kill_after(0s);
-  for (auto& [rank, process] : ranks_.processes())
-    if (process.core_signal() != 0) process.signal(SIGKILL);  // which `kill` would not do
+  ranks_.cut_core_dumps_short();
   return true;
 }
 
 void Shutdown::follow(const Ending& ending) {
+  if (!outcome_.first()) is_following_ = true;
   if (ending.kind == Ending::Kind::kInterrupt && signalled_at_ == kNever) {
     signalled_at_ = now();
     ranks_.signal_all(SIGINT);
   }
-  end(ending, Tell::kNobody);
+  carry_out(ending, Tell::kNobody);
 }
 
 void Shutdown::kill_after(Duration grace) {

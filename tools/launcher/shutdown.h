@@ -16,7 +16,7 @@ class Shutdown {
   Shutdown(Loop& loop, const Self& self, LocalRanks& ranks, Output& output, rendezvous::Rendezvous& rendezvous,
            std::function<void(const Ending&)> on_ending);
 
-  void end(const Ending& ending, Tell tell);
+  void end(Ending ending, Tell tell);
   // This launcher has been sent a signal that ends it. A second one kills the ranks at once.
   void end_by_signal(int signal, Tell tell);
   // Another launcher, or the rendezvous, has ended the job.
@@ -28,11 +28,16 @@ class Shutdown {
   void expect_exit_status() { exit_status_due_ = now() + kForExitStatus; }
 
   const std::optional<Ending>& ending() const { return outcome_.first(); }
+  // The ending came from another launcher.
+  bool is_following() const { return is_following_; }
   // Until when it is worth waiting for a better account of the ending.
   Time better_account_due() const { return ending() && !ending()->firsthand ? exit_status_due_ : Time{}; }
+  // When a launcher that has been signalled is to be gone; kNever for any other.
+  Time exit_deadline() const { return signalled_at_ == kNever ? kNever : kill_time_; }
   Ending ending_for(int signal) const;
 
  private:
+  void carry_out(const Ending& ending, Tell tell);
   void kill_after(Duration grace);
 
   const Self& self_;
@@ -41,6 +46,7 @@ class Shutdown {
   rendezvous::Rendezvous& rendezvous_;
   std::function<void(const Ending&)> on_ending_;
   Outcome outcome_;
+  bool is_following_ = false;
   Time signalled_at_ = kNever;
   Time exit_status_due_{};
   Time kill_time_ = kNever;

@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/text.h"
+#include "bootstrap/control.h"
 #include "launcher/binding.h"
 #include "launcher/descriptors.h"
 #include "launcher/exec.h"
@@ -88,6 +89,7 @@ rlimit raise_descriptor_limit(Rank ranks) {
 
 Spawner::Spawner(const JobOptions& options, const Settings& settings, std::vector<std::string> command)
     : bind_(options.bind),
+      has_several_ranks_(options.ranks > 1),
       command_(std::move(command)),
       program_(find_program(command_.at(0))),
       ranks_limit_(raise_descriptor_limit(options.block_of(options.host_index).count)),
@@ -123,6 +125,7 @@ std::vector<Spawned> Spawner::spawn(std::span<const Rank> ranks, int input) {
   std::vector<Spawned> spawned;
   for (const Rank rank : ranks) {
     const ChildResources& its = resources.emplace_back(rank, terminals_, environment_);
+    if (has_several_ranks_) name_control_socket(its.control.ours);
     spawned.push_back({rank, 0, keep(its.out.read), keep(its.error.read), keep(its.control.ours), keep(its.pmi.ours)});
     ExecRequest& request = requests.emplace_back(
         ExecRequest{.program = program_.c_str(),

@@ -40,6 +40,7 @@ class Spawner {
 
  private:
   bool bind_;
+  bool has_several_ranks_;
   RankRange bound_;
   std::vector<std::string> command_;
   std::string program_;

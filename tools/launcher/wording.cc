@@ -30,6 +30,12 @@ std::string location_of(const Endpoint& endpoint) {
   return fmt::format(" [pid {} on host {}, {}]", endpoint.pid, endpoint.host, address_text(endpoint.addresses[0]));
 }
 
+std::string describe_lost_hosts(std::span<const HostIndex> hosts) {
+  return fmt::format("lost {} before {} ranks were known to have ended well",
+                     name_some("host", hosts.first(std::min<size_t>(hosts.size(), 8)), hosts.size()),
+                     hosts.size() == 1 ? "its" : "their");
+}
+
 std::string describe_exit(int wait_status) {
   if (WIFSIGNALED(wait_status)) return "was killed by " + signal_name(WTERMSIG(wait_status));
   return fmt::format("exited with status {}", WEXITSTATUS(wait_status));

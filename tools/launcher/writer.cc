@@ -26,44 +26,46 @@ int write_all(int descriptor, std::string_view text) {
 
 }  // namespace
 
-Writer::Writer() : thread_(start_thread("halyard-output", [this] { run(); })) {}
+Writer::Writer() : thread_(start_thread("halyard-output", [state = state_] { run(*state); })) {}
 
 Writer::~Writer() {
-  const std::lock_guard lock(mutex_);
-  closing_ = true;
-  changed_.notify_one();
+  const std::lock_guard lock(state_->mutex);
+  state_->closing = true;
+  state_->changed.notify_one();
+  if (state_->queued_bytes > 0) thread_.detach();
 }
 
 void Writer::write(Stream stream, std::string_view text) {
-  const std::lock_guard lock(mutex_);
-  if (queue_.empty() || queue_.back().first != stream) queue_.emplace_back(stream, "");
-  queue_.back().second += text;
-  queued_bytes_ += text.size();
-  changed_.notify_one();
+  const std::lock_guard lock(state_->mutex);
+  auto& queue = state_->queue;
+  if (queue.empty() || queue.back().first != stream) queue.emplace_back(stream, "");
+  queue.back().second += text;
+  state_->queued_bytes += text.size();
+  state_->changed.notify_one();
 }
 
 size_t Writer::backlog() {
-  const std::lock_guard lock(mutex_);
-  return queued_bytes_;
+  const std::lock_guard lock(state_->mutex);
+  return state_->queued_bytes;
 }
 
 int Writer::error() {
-  const std::lock_guard lock(mutex_);
-  return error_;
+  const std::lock_guard lock(state_->mutex);
+  return state_->error;
 }
 
-void Writer::run() {
-  std::unique_lock lock(mutex_);
+void Writer::run(State& state) {
+  std::unique_lock lock(state.mutex);
   while (true) {
-    changed_.wait(lock, [&] { return closing_ || !queue_.empty(); });
-    if (queue_.empty()) return;
-    const auto [stream, text] = std::move(queue_.front());
-    queue_.pop_front();
+    state.changed.wait(lock, [&] { return state.closing || !state.queue.empty(); });
+    if (state.closing) return;
+    const auto [stream, text] = std::move(state.queue.front());
+    state.queue.pop_front();
     lock.unlock();
     const int error = write_all(static_cast<int>(stream), text);
     lock.lock();
-    queued_bytes_ -= text.size();
-    if (error != 0) error_ = error;
+    state.queued_bytes -= text.size();
+    if (error != 0) state.error = error;
   }
 }
 

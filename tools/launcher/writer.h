@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <string>
 
@@ -14,21 +15,26 @@ namespace halyard::launcher {
 class Writer {
  public:
   Writer();
-  ~Writer();  // waits until everything is written
+  ~Writer();  // drops what has not been written
 
   void write(Stream stream, std::string_view text);
   size_t backlog();
   int error();  // the errno of the latest write that failed
 
  private:
-  void run();
+  // The thread shares it, since one that is stuck in a write is left behind.
+  struct State {
+    std::mutex mutex;
+    std::condition_variable changed;
+    std::deque<std::pair<Stream, std::string>> queue;
+    size_t queued_bytes = 0;
+    bool closing = false;
+    int error = 0;
+  };
 
-  std::mutex mutex_;
-  std::condition_variable changed_;
-  std::deque<std::pair<Stream, std::string>> queue_;
-  size_t queued_bytes_ = 0;
-  bool closing_ = false;
-  int error_ = 0;
+  static void run(State& state);
+
+  std::shared_ptr<State> state_ = std::make_shared<State>();
   std::jthread thread_;
 };
 

@@ -15,10 +15,17 @@ bool is_given_up(std::span<const FailedHost> failed, HostIndex host) {
 
 }  // namespace
 
+Duration stretched(Duration interval, Electorate electorate) {
+  return electorate == Electorate::kVoters ? interval : interval * kSlowdownIfEveryHolderVotes;
+}
+
 void Coordinator::restart(const Placement& placement, Time now) {
   round_.reset();
   due_since_ = kNever;
   rest_until_ = {};
+  given_way_to_ = {};
+  trying_since_ = kNever;
+  if (highest_number_ >= Ballot::kFirstOfEveryHolder) highest_number_ -= Ballot::kFirstOfEveryHolder;
   callers_.clear();
   std::erase_if(spares_, [&](const auto& spare) { return placement.index_of(spare.first).has_value(); });
   for (HostIndex host = 0; host < placement.host_count(); ++host) {
@@ -38,6 +45,7 @@ void Coordinator::handle(Token from, const Envelope& envelope, const Placement& 
   if (!host) return;
   unanswered_since_.erase(*host);
   outlived_ranks_.insert(*host);
+  heard_at_[*host] = now;
   if (std::holds_alternative<Attention>(body)) callers_[*host] = now;
   if (!round_) return;
   if (callers_.contains(*host)) add_to_survey(placement, *host);
@@ -45,11 +53,29 @@ void Coordinator::handle(Token from, const Envelope& envelope, const Placement& 
   if (const auto* promise = std::get_if<Promise>(&body); promise && promise->ballot == round_->ballot) {
     round_->promises[*host] = {*promise, now};
   } else if (const auto* rejected = std::get_if<Rejected>(&body); rejected && rejected->promised > round_->ballot) {
-    highest_number_ = std::max(highest_number_, rejected->promised.number);
-    end_round(jittered(kCoordinatorStagger, mix(self_, highest_number_)), now);
+    give_way_to(rejected->promised, now);
   } else if (const auto* accepted = std::get_if<Accepted>(&body); accepted && accepted->ballot == round_->ballot) {
     round_->accepted_by.insert(*host);
   }
+}
+
+void Coordinator::give_way_to(Ballot ballot, Time now) {
+  highest_number_ = std::max(highest_number_, ballot.number);
+  given_way_to_ = ballot;
+  end_round(jittered(stretched(kCoordinatorStagger, ballot.electorate()), mix(self_, highest_number_)), now);
+}
+
+// Silence alone is not enough, since a launcher that is itself cut off would then slow down the next change.
+bool Coordinator::has_lost_voters(const Placement& placement, std::span<const FailedHost> failed, Time now) const {
+  const size_t total = placement.total_votes(Electorate::kVoters);
+  if (!round_ || round_->electorate() != Electorate::kVoters || now - trying_since_ < kPeerSilence ||
+      total == placement.total_votes(Electorate::kEveryHolder))
+    return false;
+  size_t lost = 0;
+  for (const FailedHost& each : failed)
+    if (const auto heard = heard_at_.find(each.host); heard == heard_at_.end() || now - heard->second > kPeerSilence)
+      lost += placement.votes_of(each.host);
+  return !placement.is_majority(total - lost);
 }
 
 size_t Coordinator::count_spares(Time now, bool last_resort_too) const {
@@ -67,16 +93,20 @@ bool Coordinator::has_callers(Time now) const {
                              [&](const auto& caller) { return now - caller.second < 2 * kAttentionInterval; });
 }
 
-// Besides the voters, a round needs the hosts that are accused or want something. If the spares may not cover those, it
-// needs some that could take guests, and all of them once an earlier sample has had too little room.
+// Besides the voters, a round needs the hosts that are accused, want something or have a departure. If the spares may
+// not cover those, it needs some that could take guests, and all of them once an earlier sample has had too little
+// room.
 std::set<HostIndex> Coordinator::hosts_to_survey(const Placement& placement, std::span<const FailedHost> failed,
                                                  Time now) const {
   std::set<HostIndex> hosts(placement.voters().begin(), placement.voters().end());
   for (const FailedHost& each : failed)
     if (placement.held(each.host)) hosts.insert(each.host);
   size_t guests = 0;
-  const bool has_enough_spares = count_spares(now, true) >= callers_.size();
-  for (const auto& [host, called_at] : callers_) {
+  std::set<HostIndex> in_need;
+  for (const auto& [host, called_at] : callers_) in_need.insert(host);
+  for (const Departure& departure : placement.departures()) in_need.insert(departure.host);
+  const bool has_enough_spares = count_spares(now, true) >= in_need.size();
+  for (const HostIndex host : in_need) {
     hosts.insert(host);
     if (!has_enough_spares) guests += placement.ranks_on(host).size();
   }
@@ -113,14 +143,22 @@ void Coordinator::advance(const Placement& placement, std::span<const FailedHost
   const auto is_well = [&](HostIndex host) { return !std::ranges::binary_search(failed, host, {}, &FailedHost::host); };
   std::erase_if(unanswered_since_, [&](const auto& entry) { return is_well(entry.first); });
   std::erase_if(outlived_ranks_, is_well);
+  if (highest.electorate() == Electorate::kEveryHolder && highest.proposer != self_ && highest > given_way_to_)
+    give_way_to(highest, now);
+  if (has_lost_voters(placement, failed, now)) {
+    highest_number_ = std::max(highest_number_, Ballot::kFirstOfEveryHolder);
+    round_.reset();
+  }
   if (!round_) {
     due_since_ = has_work(placement, failed, position, now) ? std::min(due_since_, now) : kNever;
+    if (due_since_ == kNever) trying_since_ = kNever;
     if (due_since_ == kNever || now < rest_until_) return;
     if (now - due_since_ < kCoordinatorStagger * static_cast<int>(std::min(position, kCoordinators))) return;
     round_ = Round{.ballot = {std::max(highest_number_, highest.number) + 1, self_},
                    .began_at = now,
                    .surveyed = hosts_to_survey(placement, failed, now)};
     highest_number_ = round_->ballot.number;
+    trying_since_ = std::min(trying_since_, now);
     return broadcast_round(placement, now);
   }
 
@@ -130,11 +168,11 @@ void Coordinator::advance(const Placement& placement, std::span<const FailedHost
   if (!round_->change) review_promises(placement, failed, now);
   if (!round_) return;
   size_t votes = 0;
-  for (const HostIndex host : round_->accepted_by) votes += placement.votes_of(host);
-  if (round_->change && placement.is_majority(votes)) {
+  for (const HostIndex host : round_->accepted_by) votes += placement.votes_of(host, round_->electorate());
+  if (round_->change && placement.is_majority(votes, round_->electorate())) {
     commit(placement, *round_->change);
     end_round(kRoundInterval, now);
-  } else if (now - round_->sent_at >= kRoundResend) {
+  } else if (now - round_->sent_at >= stretched(kRoundResend, round_->electorate())) {
     broadcast_round(placement, now);
   }
 }
@@ -152,13 +190,16 @@ void Coordinator::send(Token to, const Placement& placement, Body body) {
 void Coordinator::broadcast_round(const Placement& placement, Time now) {
   if (!round_) return;
   round_->sent_at = now;
+  const bool asks_everyone = round_->electorate() == Electorate::kEveryHolder;
   if (round_->change) {
+    if (asks_everyone) return send(kEveryone, placement, Accept{round_->ballot, *round_->change});
     for (const HostIndex host : placement.voters())
       send(placement.holder(host).token, placement, Accept{round_->ballot, *round_->change});
     return;
   }
   send(kEverySpare, placement, Prepare{round_->ballot});
   for (const HostIndex host : round_->surveyed) send(placement.holder(host).token, placement, Prepare{round_->ballot});
+  if (asks_everyone) send(kEveryone, placement, Prepare{round_->ballot});
 }
 
 // A hub takes its time over a message to everyone, so the launchers that have ranks to start get copies of their own.
@@ -170,6 +211,7 @@ void Coordinator::commit(const Placement& placement, const Change& change) {
   };
   for (const auto& [rank, host] : change.ranks) add_holder_of(host);
   for (const auto& [host, question] : change.confirmations) add_holder_of(host);
+  for (const Departure& departure : change.departures) add_holder_of(departure.host);
   for (const Token token : concerned)
     if (token != 0) send(token, placement, Commit{change});
   send(kEveryone, placement, Commit{change});
@@ -179,12 +221,13 @@ void Coordinator::commit(const Placement& placement, const Change& change) {
 void Coordinator::review_promises(const Placement& placement, std::span<const FailedHost> failed, Time now) {
   if (!round_) return;
   Round& round = *round_;
-  std::erase_if(round.promises, [&](const auto& entry) { return now - entry.second.heard_at > kPeerSilence; });
+  const Duration lifetime = stretched(kPeerSilence, round.electorate());
+  std::erase_if(round.promises, [&](const auto& entry) { return now - entry.second.heard_at > lifetime; });
   size_t votes = 0;
-  for (const auto& [host, vote] : round.promises) votes += placement.votes_of(host);
-  if (!placement.is_majority(votes)) {
+  for (const auto& [host, vote] : round.promises) votes += placement.votes_of(host, round.electorate());
+  if (!placement.is_majority(votes, round.electorate())) {
     round.majority_at = kNever;
-    if (now - round.began_at > kPeerSilence) unanswered_since_.clear();  // it may be this launcher that is cut off
+    if (now - round.began_at > lifetime) unanswered_since_.clear();  // it may be this launcher that is cut off
     return;
   }
   round.majority_at = std::min(round.majority_at, now);
@@ -197,13 +240,19 @@ void Coordinator::review_promises(const Placement& placement, std::span<const Fa
   if (change.empty()) {
     const Survey survey = take_survey(placement, round, failed, now);
     change = plan(placement, survey);
+    for (const Departure& refused : plan_departures(placement, survey, change))
+      send(placement.holder(refused.host).token, placement, Answer{refused.id, 0});
     for (const auto& [host, report] : survey.reports)
       for (const auto& [id, kind] : report.questions)
-        if (kind != Question::Kind::kStillHolder)
-          send(placement.holder(host).token, placement, Answer{id, answer(placement, survey, host, kind)});
+        if (kind == Question::Kind::kRoomToLeave)
+          send(placement.holder(host).token, placement, Answer{id, has_room_for(placement, survey, report.departure)});
     callers_.clear();
   }
-  if (change.empty()) return end_round(kRoundInterval, now);
+  if (change.empty()) {
+    trying_since_ = kNever;
+    return end_round(kRoundInterval, now);
+  }
+  change.overrules = round.electorate() == Electorate::kEveryHolder;
   round.change = std::move(change);
   broadcast_round(placement, now);
 }
@@ -225,12 +274,12 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
   for (const auto& [host, vote] : round.promises) {
     survey.reports[host] = vote.promise.report;
     if (!vote.promise.report.has_members) {
-      abstentions += placement.votes_of(host);
+      abstentions += placement.votes_of(host, round.electorate());
       continue;
     }
     for (const HostIndex accused :
          std::set(vote.promise.report.failed_hosts.begin(), vote.promise.report.failed_hosts.end()))
-      votes_for_failure[accused] += placement.votes_of(host);
+      votes_for_failure[accused] += placement.votes_of(host, round.electorate());
   }
   for (const auto& [host, went_silent, given_up] : failed) {
     if (given_up) survey.given_up.insert(host);
@@ -238,7 +287,7 @@ Survey Coordinator::take_survey(const Placement& placement, const Round& round, 
     const Time since = unanswered_since_.try_emplace(host, round.majority_at).first->second;
     const bool machine_gone = went_silent && !outlived_ranks_.contains(host);
     if ((machine_gone || now - since >= timeouts_.for_holder) &&
-        placement.is_majority(votes_for_failure[host], abstentions))
+        placement.is_majority(votes_for_failure[host], round.electorate(), abstentions))
       survey.lost.insert(host);
   }
   for (const auto& [host, since] : waiting_since_)

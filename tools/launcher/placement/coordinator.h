@@ -2,6 +2,9 @@
 // surveys the voters and the launchers concerned, plans a change, and has a majority accept it. Any holder may do this
 // at any time, and safety does not depend on there being only one. They merely take turns, so as not to interrupt each
 // other.
+//
+// If half of the voters' ranks have failed, it asks every holder instead. That is slow in a large job, but the ranks'
+// verdicts show that a majority of the job is here.
 #pragma once
 
 #include "base/time.h"
@@ -21,6 +24,9 @@ struct Timeouts {
   Duration for_holder;  // for which a launcher may fail to answer, when nothing else shows that its machine is gone
   Duration for_spare;   // for which a lost host's ranks wait, before survivors take them
 };
+
+// What one of a round's intervals comes to with that electorate.
+Duration stretched(Duration interval, Electorate electorate);
 
 class Coordinator {
  public:
@@ -58,8 +64,12 @@ class Coordinator {
     Time majority_at = kNever;     // since when the promises have been a majority
     std::optional<Change> change;  // set in the second phase
     std::set<HostIndex> accepted_by;
+
+    Electorate electorate() const { return ballot.electorate(); }
   };
 
+  bool has_lost_voters(const Placement& placement, std::span<const FailedHost> failed, Time now) const;
+  void give_way_to(Ballot ballot, Time now);
   bool is_recent(const Spare& spare, Time now) const;
   bool has_callers(Time now) const;
   std::set<HostIndex> hosts_to_survey(const Placement& placement, std::span<const FailedHost> failed, Time now) const;
@@ -80,10 +90,13 @@ class Coordinator {
   std::vector<Outgoing>& outgoing_;
   std::optional<Round> round_;
   uint64_t highest_number_ = 0;  // of any ballot that has beaten one of ours
-  Time due_since_ = kNever;      // since when there has been work that no round here has taken up
+  Ballot given_way_to_;
+  Time due_since_ = kNever;     // since when there has been work that no round here has taken up
+  Time trying_since_ = kNever;  // through however many rounds, since the coordinators may interrupt each other
   Time rest_until_{};
   Time guests_tried_at_{};
   std::map<Token, Spare> spares_;
+  std::map<HostIndex, Time> heard_at_;
   std::map<HostIndex, Time> callers_;           // when each holder that wants attention last said so
   std::map<HostIndex, Time> unanswered_since_;  // for failed hosts, counted only while a majority does answer
   std::set<HostIndex> outlived_ranks_;          // failed hosts whose launchers have been heard from since

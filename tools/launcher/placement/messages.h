@@ -17,9 +17,16 @@ constexpr Token kEverySpare = 2;
 
 // Orders the attempts to make one change. The proposer's token breaks ties.
 struct Ballot {
+  // From here on every holder votes. These beat all the voters' own, so among them Paxos holds as if there were no
+  // others.
+  static constexpr uint64_t kFirstOfEveryHolder = uint64_t{1} << 62;
+
   uint64_t number = 0;
   Token proposer = 0;
 
+  Electorate electorate() const {
+    return number < kFirstOfEveryHolder ? Electorate::kVoters : Electorate::kEveryHolder;
+  }
   auto operator<=>(const Ballot&) const = default;
 };
 
@@ -27,8 +34,7 @@ struct Ballot {
 struct Question {
   enum class Kind : uint32_t {
     kStillHolder,  // is this launcher in touch with the job, and is nobody about to take its index?
-    kRoomToLeave,  // is there a spare, or room on the other hosts, for all of its ranks?
-    kSpareFree,
+    kRoomToLeave,  // is the room that its departure has reserved still there?
   };
 
   uint32_t id = 0;
@@ -80,7 +86,8 @@ struct HostReport {
   std::vector<Question> questions;
   std::vector<Rank> released;  // guests that it has stopped, so that they can go home
   uint8_t leaving = 0;         // it has stopped all its ranks, and gives up its index
-  HALYARD_FIELDS(failed_hosts, has_members, capacity, questions, released, leaving)
+  Departure departure;         // that it wants to have; an Answer with its id says that there is no room
+  HALYARD_FIELDS(failed_hosts, has_members, capacity, questions, released, leaving, departure)
 };
 
 // The answer to a Prepare.

@@ -29,6 +29,14 @@ uint32_t Node::ask(Question::Kind kind) {
   return questions_asked_;
 }
 
+uint32_t Node::reserve(Departure::Kind kind) {
+  departure_ = {.id = kind == Departure::Kind::kNone ? 0 : ++questions_asked_, .kind = kind};
+  next_call_at_ = {};
+  return departure_.id;
+}
+
+Departure Node::wanted_departure() const { return {index().value_or(kNoHost), departure_.id, departure_.kind}; }
+
 void Node::adopt(Placement placement, Time now) {
   const std::optional<HostIndex> before = index();
   const Placement& adopted = placement_.emplace(std::move(placement));
@@ -39,6 +47,7 @@ void Node::adopt(Placement placement, Time now) {
   if (!before || before == index()) return;
   if (standby_) standby_->preferred = *before;
   questions_.clear();
+  departure_ = {};
   released_.clear();
   leaving_ = false;
 }
@@ -91,13 +100,18 @@ void Node::handle_current(Token from, const Envelope& envelope, Time now) {
 }
 
 void Node::take_answer(const Answer& answer) {
-  if (std::erase_if(questions_, [&](const Question& each) { return each.id == answer.question; }))
+  const bool refuses_departure = answer.question == departure_.id && departure_.kind != Departure::Kind::kNone;
+  if (refuses_departure) departure_ = {};
+  if (refuses_departure || std::erase_if(questions_, [&](const Question& each) { return each.id == answer.question; }))
     answers_.push_back(answer);
 }
 
 HostReport Node::report(const Placement& placement) {
-  HostReport report{
-      .has_members = host_.has_members(), .questions = questions_, .released = released_, .leaving = leaving_};
+  HostReport report{.has_members = host_.has_members(),
+                    .questions = questions_,
+                    .released = released_,
+                    .leaving = leaving_,
+                    .departure = wanted_departure()};
   for (const FailedHost& failed : host_.failed_hosts(placement)) report.failed_hosts.push_back(failed.host);
   report.capacity = host_.capacity();
   if (retired_) report.capacity.most_guests = 0;
@@ -111,8 +125,10 @@ void Node::advance(Time now) {
     const size_t position = choose_coordinators(placement, failed, now);
     if (index() && !retired_) coordinator_.advance(placement, failed, position, acceptor_.promised(), now);
     // A launcher that missed a Commit may be the one that has to start a rank, or to release it.
+    // Voters that have been overruled answer each other, and so never find out by asking.
     if (index() && position == 0 && now >= next_reminder_at_ && placement.version() > kFirstVersion &&
-        (host_.any_rank_missing() || placement.any_can_go_home())) {
+        (host_.any_rank_missing() || placement.any_can_go_home() ||
+         (placement.has_overruled() && now >= next_reminder_at_ + kRestBetweenOverruledReminders))) {
       next_reminder_at_ = now + kVersionReminder;
       send(kEveryone, Status{});
     }
@@ -122,28 +138,49 @@ void Node::advance(Time now) {
 }
 
 // The list takes voters in order until it has enough that seem to work. Those that do not stay on it, since the fault
-// may be at this end. Returns how many working ones come before this launcher, or kCoordinators if it is not listed.
+// may be at this end. One with no ranks hears no verdicts, and so does not count as working. If no voter
+// is left, the next holder stands in.
+// Returns how many working ones come before this launcher, or kCoordinators if it is not listed.
 size_t Node::choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now) {
+  const auto is_able = [&](HostIndex host) {
+    return placement.runs_ranks(host) && !std::ranges::binary_search(failed, host, {}, &FailedHost::host);
+  };
   size_t working = 0;
   size_t position = kCoordinators;
+  bool all_failed = true;
   coordinators_.clear();
   for (const HostIndex host : placement.voters()) {
-    if (working == kCoordinators || coordinators_.size() == kMostCoordinators) break;
+    const bool must_look_further = index() ? all_failed : working == 0;
+    if (working == kCoordinators || (coordinators_.size() >= kMostCoordinators && !must_look_further)) break;
     const Token token = placement.holder(host).token;
     const auto called = called_since_.find(token);
     const bool silent = called != called_since_.end() && now - called->second > kPeerSilence;
-    if (token == self_) position = working;
+    const bool able = is_able(host);
+    // One that is so far down the list waits a turn, so that it does not step in on a passing view.
+    if (token == self_) position = coordinators_.size() < kMostCoordinators ? working : 1;
     coordinators_.push_back(host);
-    working += !silent && std::ranges::find(failed, host, &FailedHost::host) == failed.end();
+    working += able && !silent;
+    all_failed = all_failed && !able;
   }
+  if (!all_failed) return position;
+  const auto others = placement.other_holders();
+  const auto stand_in = std::ranges::find_if(others, is_able);
+  if (stand_in == others.end()) return position;
+  coordinators_.push_back(*stand_in);
+  if (*stand_in == index()) position = 1;
   return position;
 }
 
 // A change whose coordinator has failed must be finished now. Left alone, it would be finished by the next round,
 // whenever that comes, and might then remove a host that has long been well again.
 bool Node::wants_attention(Time now) const {
-  const bool unfinished = acceptor_.has_accepted() && now - accepted_at_ > kPeerSilence && !retired_;
-  return index() && (leaving_ || !released_.empty() || !questions_.empty() || unfinished);
+  // If every holder has accepted it, a thousand may call at once.
+  const Duration patience = stretched(kPeerSilence, acceptor_.promised().electorate());
+  const bool unfinished = acceptor_.has_accepted() && now - accepted_at_ > patience && !retired_;
+  const std::optional<HostIndex> host = index();
+  if (!placement_ || !host) return false;
+  const bool wants_other_departure = placement_->departure_of(*host) != wanted_departure() && !retired_;
+  return leaving_ || !released_.empty() || !questions_.empty() || wants_other_departure || unfinished;
 }
 
 void Node::call_coordinators(Time now) {
@@ -182,7 +219,8 @@ bool Node::busy(Time now) const {
   if (!placement_ || !index() || retired_) return false;
   if (coordinator_.in_demand(now) || acceptor_.has_accepted()) return true;
   return std::ranges::count(coordinators_, index()) > 0 &&
-         (coordinator_.has_ranks_to_place() || host_.any_rank_missing() || placement_->any_can_go_home());
+         (coordinator_.has_ranks_to_place() || host_.any_rank_missing() || placement_->any_can_go_home() ||
+          placement_->has_overruled());
 }
 
 }  // namespace halyard::launcher::placement

@@ -36,6 +36,9 @@ class Node {
 
   // Returns the question's id. It is asked until it is answered, or until this launcher holds no index.
   uint32_t ask(Question::Kind kind);
+  // Asks for a departure in place of any earlier one, and returns its id. It is granted when the placement has it, and
+  // refused by an Answer with that id. kNone gives the reservation up.
+  uint32_t reserve(Departure::Kind kind);
   // These guests have been stopped, and can go home.
   void release(std::vector<Rank> guests) { released_ = std::move(guests); }
   // All the ranks here have been stopped, and this launcher gives up its index.
@@ -63,6 +66,7 @@ class Node {
   void take_answer(const Answer& answer);
   size_t choose_coordinators(const Placement& placement, std::span<const FailedHost> failed, Time now);
   void call_coordinators(Time now);
+  Departure wanted_departure() const;
   bool wants_attention(Time now) const;
   bool offers_itself() const { return standby_ && !retired_ && !index(); }
   HostReport report(const Placement& placement);
@@ -85,6 +89,7 @@ class Node {
   std::optional<Standby> standby_;
   std::vector<Question> questions_;
   uint32_t questions_asked_ = 0;
+  Departure departure_;  // but for its host
   std::vector<Rank> released_;
   bool leaving_ = false;
 

@@ -1,19 +1,27 @@
 #include "launcher/placement/placement.h"
 
+#include <array>
 #include <numeric>
 
 #include "base/assert.h"
+#include "base/digest.h"
 #include "launcher/thresholds.h"
 
 namespace halyard::launcher::placement {
 
 namespace {
 
-// Whether steps of `stride` reach every host, and put no two voters closer than half of their mean distance.
+// Whether steps of `stride` reach every host, put no two voters closer than half of their mean distance, and put fewer
+// than half of them in any run of two fifths of the hosts.
 bool scatters_well(HostIndex hosts, HostIndex stride) {
-  for (HostIndex steps = 1; steps < kMostVoters; ++steps)
-    if (const HostIndex gap = steps * stride % hosts; std::min(gap, hosts - gap) < hosts / (2 * kMostVoters))
-      return false;
+  std::array<HostIndex, kMostVoters> places{};
+  for (HostIndex steps = 0; steps < kMostVoters; ++steps) places[steps] = uint64_t{steps} * stride % hosts;
+  std::ranges::sort(places);
+  const auto span = [&](size_t first, size_t count) {
+    return (places[(first + count - 1) % kMostVoters] + hosts - places[first]) % hosts;
+  };
+  for (size_t first = 0; first < kMostVoters && hosts > kMostVoters; ++first)
+    if (span(first, 2) < hosts / (2 * kMostVoters) || span(first, kMostVoters / 2) < hosts * 2 / 5) return false;
   return std::gcd(stride, hosts) == 1;
 }
 
@@ -22,6 +30,14 @@ HostIndex stride_for(HostIndex hosts) {
   for (HostIndex stride = std::max<HostIndex>(1, hosts * 38 / 100); stride < hosts; ++stride)
     if (scatters_well(hosts, stride)) return stride;
   return 1;
+}
+
+constexpr int kLowBits = 48;  // of a version
+
+// Voters that were cut off may have gone on from `version` by steps of one. The high bits put this one beyond all of
+// theirs. The low ones are a digest, so that two lines of versions which are each overruled never share a number.
+Version overruling_version(Version version) {
+  return ((version >> kLowBits) + 1) << kLowBits | mix(version, 1) >> (64 - kLowBits + 1);
 }
 
 }  // namespace
@@ -37,17 +53,41 @@ Placement::Placement(const JobOptions& options, Version version, const Snapshot&
     : options_(&options), version_(version), holders_(snapshot.holders) {
   holders_.resize(options.hosts);
   for (Rank rank = 0; rank < options.ranks; ++rank) host_of_.push_back(home_of(rank));
+  reserve(snapshot.departures);
   move(snapshot.guests);
 }
 
 void Placement::apply(const Change& change) {
-  ++version_;
+  version_ = change.overrules ? overruling_version(version_) : version_ + 1;
+  reserve(change.departures);
   for (const auto& [host, holder] : change.holders) {
     if (host >= host_count()) continue;
     holders_[host] = holder;
     holders_[host].since = version_;
+    reserve(std::array{Departure{.host = host}});
   }
   move(change.ranks);
+}
+
+bool Placement::has_overruled() const { return version_ >> kLowBits != 0; }
+
+void Placement::reserve(std::span<const Departure> departures) {
+  for (const Departure& departure : departures) {
+    std::erase_if(departures_, [&](const Departure& each) { return each.host == departure.host; });
+    if (departure.kind != Departure::Kind::kNone && departure.host < host_count()) departures_.push_back(departure);
+  }
+}
+
+Departure Placement::departure_of(HostIndex host) const {
+  const auto found = std::ranges::find(departures_, host, &Departure::host);
+  return found == departures_.end() ? Departure{.host = host} : *found;
+}
+
+std::vector<Rank> Placement::leavers_of(const Departure& departure) const {
+  std::vector<Rank> ranks = ranks_on_[departure.host];
+  if (departure.kind == Departure::Kind::kGuests)
+    std::erase_if(ranks, [&](Rank rank) { return !has_home_elsewhere(rank); });
+  return ranks;
 }
 
 void Placement::move(std::span<const RankMove> moves) {
@@ -71,18 +111,21 @@ void Placement::move(std::span<const RankMove> moves) {
 
 // The order starts far from host 0, which usually serves the rendezvous.
 void Placement::choose_voters() {
-  voters_.clear();
-  total_votes_ = 0;
+  held_.clear();
+  voter_count_ = total_votes_ = all_votes_ = 0;
   size_t with_votes = 0;
   for (const HostIndex host : scattered_order(host_count(), host_count() / 2)) {
     if (!held(host)) continue;
-    voters_.push_back(host);
-    total_votes_ += ranks_on_[host].size();
-    if (runs_ranks(host) && ++with_votes == kMostVoters) break;
+    held_.push_back(host);
+    all_votes_ += ranks_on_[host].size();
+    if (with_votes == kMostVoters) continue;
+    voter_count_ = held_.size();
+    total_votes_ = all_votes_;
+    if (runs_ranks(host)) ++with_votes;
   }
 }
 
-Snapshot Placement::snapshot() const { return {holders_, guests_}; }
+Snapshot Placement::snapshot() const { return {holders_, guests_, departures_}; }
 
 std::optional<HostIndex> Placement::index_of(Token token) const {
   const auto found = index_of_.find(token);

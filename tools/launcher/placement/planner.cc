@@ -34,6 +34,12 @@ class Planner {
     const auto changed = holders_.find(host);
     return changed != holders_.end() ? changed->second.token != 0 : placement_.held(host);
   }
+  // A host that is about to leave gets no more ranks.
+  bool stays(HostIndex host) const {
+    const auto report = survey_.reports.find(host);
+    return !placement_.is_leaving(host) &&
+           (report == survey_.reports.end() || report->second.departure.kind != Departure::Kind::kNotice);
+  }
   bool wants_holder(HostIndex host) const {
     return host < placement_.host_count() && !will_be_held(host) && !survey_.given_up.contains(host);
   }
@@ -71,7 +77,7 @@ class Planner {
   void send_guests_home() {
     const auto send_home = [&](Rank rank, HostIndex from) {
       const HostIndex home = placement_.home_of(rank);
-      if (home != from && will_be_held(home)) moves_[rank] = home;
+      if (home != from && will_be_held(home) && (holders_.contains(home) || stays(home))) moves_[rank] = home;
     };
     for (HostIndex host = 0; host < placement_.host_count(); ++host) {
       const bool none_running = holders_.contains(host) || !placement_.held(host);
@@ -91,7 +97,7 @@ class Planner {
     for (const auto& [host, report] : survey_.reports) {
       const uint64_t usable = report.capacity.free_bytes / 100 * kPercentOfFreeMemoryForGuests;
       const uint64_t guests = std::min(usable / rank_bytes, report.capacity.most_guests);
-      if (guests > 0 && !holders_.contains(host)) room[host] = guests;
+      if (guests > 0 && !holders_.contains(host) && stays(host)) room[host] = guests;
     }
     return room;
   }
@@ -126,22 +132,81 @@ class Planner {
   std::map<Rank, HostIndex> moves_;
 };
 
+bool needs_room(const Departure& departure) {
+  return departure.kind == Departure::Kind::kToSpare || departure.kind == Departure::Kind::kAnywhere;
+}
+
+// The placement that would follow if every host that is about to leave did so now.
+Placement after_departures(Placement placement, Survey survey) {
+  for (const Departure& departure : placement.departures())
+    if (placement.is_leaving(departure.host)) survey.reports[departure.host].leaving = 1;
+  placement.apply(Planner(placement, survey).plan());
+  return placement;
+}
+
+size_t count_ranks_without_holder(const Placement& placement) {
+  size_t ranks = 0;
+  for (HostIndex host = 0; host < placement.host_count(); ++host)
+    if (!placement.held(host)) ranks += placement.ranks_on(host).size();
+  return ranks;
+}
+
+size_t count_indices_without_holder(const Placement& placement) {
+  size_t indices = 0;
+  for (HostIndex host = 0; host < placement.host_count(); ++host) indices += !placement.held(host);
+  return indices;
+}
+
 }  // namespace
 
 Change plan(const Placement& placement, const Survey& survey) { return Planner(placement, survey).plan(); }
 
-// It plans as if the host had already left.
-bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind) {
-  if (kind == Question::Kind::kSpareFree)
-    std::erase_if(survey.spares, [](const Standby& each) { return each.last_resort; });
+// It compares the outcomes with and without this departure, so that it takes no room that others have been promised.
+bool has_room_for(const Placement& placement, const Survey& survey, const Departure& departure) {
+  if (!needs_room(departure)) return true;
   // If no rank is left anywhere, only the launchers that saw the ranks exit can bring the job back. A spare cannot.
-  if (std::ranges::none_of(survey.reports,
-                           [&](const auto& each) { return each.first != host && each.second.has_members; }))
+  if (std::ranges::none_of(survey.reports, [&](const auto& each) {
+        return each.first != departure.host && each.second.has_members && !each.second.leaving &&
+               !placement.is_leaving(each.first);
+      }))
     return false;
-  survey.reports[host].leaving = 1;
-  Placement after = placement;
-  after.apply(plan(placement, survey));
-  return after.held(host) || (kind == Question::Kind::kRoomToLeave && after.ranks_on(host).empty());
+  Survey usable = survey;
+  const bool needs_spare = departure.kind == Departure::Kind::kToSpare;
+  if (needs_spare) std::erase_if(usable.spares, [](const Standby& each) { return each.last_resort; });
+  const auto outcome_with = [&](const Departure& reserved) {
+    Placement with = placement;
+    with.apply({.departures = {reserved}});
+    return after_departures(std::move(with), usable);
+  };
+  const Placement staying = outcome_with({.host = departure.host});
+  const Placement leaving = outcome_with(departure);
+  if (needs_spare) return count_indices_without_holder(leaving) <= count_indices_without_holder(staying);
+  return count_ranks_without_holder(leaving) <= count_ranks_without_holder(staying) &&
+         (leaving.held(departure.host) || leaving.ranks_on(departure.host).empty());
+}
+
+// Notices come first, since they cannot wait.
+std::vector<Departure> plan_departures(const Placement& placement, const Survey& survey, Change& change) {
+  std::vector<Departure> wanted;
+  for (const auto& [host, report] : survey.reports)
+    if (report.departure.host == host && report.departure != placement.departure_of(host) && !report.leaving)
+      wanted.push_back(report.departure);
+  const auto urgency = [](const Departure& each) {
+    return each.kind == Departure::Kind::kNone ? 0 : each.kind == Departure::Kind::kNotice ? 1 : 2;
+  };
+  std::ranges::stable_sort(wanted, {}, urgency);
+
+  std::vector<Departure> refused;
+  for (const Departure& departure : wanted) {
+    bool has_room = !needs_room(departure);
+    if (!has_room) {
+      Placement reserved = placement;
+      reserved.apply({.departures = change.departures});
+      has_room = has_room_for(reserved, survey, departure);
+    }
+    (has_room ? change.departures : refused).push_back(departure);
+  }
+  return refused;
 }
 
 }  // namespace halyard::launcher::placement

@@ -20,7 +20,9 @@ struct Survey {
 // Empty if there is nothing to do.
 Change plan(const Placement& placement, const Survey& survey);
 
-// Whether the holder of `host` has somewhere to go, in the sense that `kind` asks.
-bool answer(const Placement& placement, Survey survey, HostIndex host, Question::Kind kind);
+// Whether that host's ranks have somewhere to go, beside those of every other host that the placement has as leaving.
+bool has_room_for(const Placement& placement, const Survey& survey, const Departure& departure);
+// Adds to `change` the departures that the reports ask for or give up. Returns those that are refused for lack of room.
+std::vector<Departure> plan_departures(const Placement& placement, const Survey& survey, Change& change);
 
 }  // namespace halyard::launcher::placement

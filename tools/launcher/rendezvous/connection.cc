@@ -11,10 +11,11 @@
 #include "path/sockets.h"
 
 namespace halyard::launcher::rendezvous {
-Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready)
+Connection::Connection(Loop& loop, Fd socket, const Handshake& handshake, Loop::Handler on_ready, HelloCheck is_for_us)
     : socket_(std::move(socket)),
       watch_(loop, socket_.get(), std::move(on_ready)),
       handshake_(handshake),
+      is_for_us_(std::move(is_for_us)),
       flusher_(loop) {
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (handshake_.wants_to_write()) watch_.await(EPOLLOUT);
@@ -30,7 +31,11 @@ std::vector<Message> Connection::pump() {
   inbox_.insert(inbox_.end(), buffer.begin(), buffer.begin() + receive(buffer));
   ByteView rest = inbox_;
   try {
-    while (std::optional<Message> message = decode(rest)) messages.push_back(std::move(*message));
+    while (std::optional<Message> message = take_message(rest)) {
+      const LongMessage* announcement = std::get_if<LongMessage>(&*message);
+      longest_next_ = announcement ? announcement->bytes : kLongestUnannounced;
+      if (!announcement) messages.push_back(std::move(*message));
+    }
   } catch (const Error&) {
     closed_ = true;
   }
@@ -38,11 +43,28 @@ std::vector<Message> Connection::pump() {
   return messages;
 }
 
+// Nothing is parsed before its proof has been checked.
+std::optional<Message> Connection::take_message(ByteView& bytes) {
+  const std::optional<size_t> size = encoded_size(bytes);
+  const auto require = [this](bool is_genuine) {
+    if (is_genuine) return;
+    error_ = EBADMSG;
+    encoding::fail_malformed();
+  };
+  require(size.value_or(0) <= longest_next_);
+  if (!size || bytes.size() < *size + sizeof(Proof)) return std::nullopt;
+  ByteView message = bytes.first(*size);
+  require(proofs_.value().incoming.verify_next(message, bytes.subspan(*size, sizeof(Proof))));
+  bytes = bytes.subspan(*size + sizeof(Proof));
+  return decode(message);
+}
+
 void Connection::shake_hands() {
   const auto stage = [&] { return std::pair(state(), handshake_.wants_to_write()); };
   const auto before = stage();
-  closed_ = handshake_.pump(socket_, [](const Hello& hello) { return hello.purpose == Purpose::kRendezvous; }) ==
-            HandshakePump::Result::kFailed;
+  const auto is_for_us = [&](const Hello& hello) { return is_for_us_(hello, SocketAddress::local_end(socket_)); };
+  closed_ = handshake_.pump(socket_, is_for_us) == HandshakePump::Result::kFailed;
+  if (proven()) proofs_ = {handshake_.handshake().outgoing(), handshake_.handshake().incoming()};
   error_ = handshake_.error();
   if (stage() != before) restart_silence();
   if (!handshake_.wants_to_write()) watch_.await(EPOLLIN);
@@ -65,7 +87,10 @@ void Connection::send(Encoded bytes) {
 }
 
 void Connection::hold(Encoded bytes) {
-  if (!finishing_) outbox_.push_back(std::move(bytes));
+  if (finishing_) return;
+  if (bytes->size() > kLongestUnannounced)
+    outbox_.push_back(std::make_shared<Bytes>(encode(LongMessage{bytes->size()})));
+  outbox_.push_back(std::move(bytes));
 }
 
 void Connection::finish() {
@@ -77,14 +102,19 @@ void Connection::finish() {
 void Connection::flush() {
   while (!outbox_.empty()) {
     const ByteView rest = ByteView(*outbox_.front()).subspan(sent_);
-    const ssize_t count =
-        ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL | (outbox_.size() > 1 ? MSG_MORE : 0));
+    const bool more = !first_is_proof_ || outbox_.size() > 1;
+    const ssize_t count = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL | (more ? MSG_MORE : 0));
     if (count < 0 && errno != EAGAIN && error_ == 0) error_ = errno;
     if (count < 0) break;
     sent_ += count;
     if (sent_ < outbox_.front()->size()) break;
-    outbox_.pop_front();
     sent_ = 0;
+    if (std::exchange(first_is_proof_, !first_is_proof_)) {
+      outbox_.pop_front();
+    } else {
+      const Proof proof = proofs_.value().outgoing.prove_next(*outbox_.front());
+      outbox_.front() = std::make_shared<Bytes>(proof.begin(), proof.end());
+    }
   }
   watch_.await(outbox_.empty() ? EPOLLIN : EPOLLIN | EPOLLOUT);
   if (finishing_ && outbox_.empty()) shutdown(socket_.get(), SHUT_WR);

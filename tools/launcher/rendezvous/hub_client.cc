@@ -23,6 +23,7 @@ constexpr int kTicksWhenUrgent = 1;
 // Between attempts to connect.
 constexpr Duration kShortestBackoff = 20ms;
 constexpr Duration kLongestBackoff = 1s;
+constexpr Duration kLongestEagerBackoff = 100ms;
 constexpr Duration kTimeToReconnect = 1500ms;  // before a hub whose connection broke counts as gone
 constexpr Duration kWrongSecretTimeout = 5s;   // an earlier job may still be leaving the port
 constexpr Duration kHeadStart = 1s;            // for host 0 to serve the address, where launchers share a machine
@@ -40,6 +41,7 @@ HubClient::HubClient(Loop& loop, HubAddress hub_address, Kind kind, const Secret
       secret_(secret),
       self_(self),
       owner_(owner),
+      kind_(kind),
       serves_from_(kind == Kind::kBackup ? kNever : now() + (self.host == 0 ? 0s : kHeadStart)),
       trouble_(fmt::format("nothing answers at {}", hub_address_.text())) {
   call_first_after(0s);
@@ -62,7 +64,8 @@ void HubClient::await_address() {
   const std::optional<IpAddress> address = address_.get();
   if (!address) return give_up(fmt::format("the name {} does not resolve", hub_address_.name));
   if (!server_ && now() >= serves_from_)
-    if (Fd listener = hub_address_.try_listen(*address)) server_.emplace(loop_, std::move(listener), secret_, self_);
+    if (Fd listener = hub_address_.try_listen(*address))
+      server_.emplace(loop_, std::move(listener), secret_, self_, &hub_address_);
   connect_to(*address);
 }
 
@@ -75,8 +78,8 @@ void HubClient::connect_to(IpAddress address) {
   if (error != 0 && error != EINPROGRESS)
     return give_up(fmt::format("cannot call {}: {}", hub_address_.text(), std::generic_category().message(error)),
                    error == ECONNREFUSED);
-  connection_.emplace(loop_, std::move(socket), Handshake(secret_, {.purpose = Purpose::kRendezvous}),
-                      [this] { pump(); });
+  const Hello hello = hello_to(hub, kind_ == Kind::kListed ? &hub_address_ : nullptr);
+  connection_.emplace(loop_, std::move(socket), Handshake(secret_, hello), [this] { pump(); });
   timer_.set(kTick, [this] { tick(); });
 }
 
@@ -87,7 +90,7 @@ void HubClient::pump() {
     local_address_ = connection_->local_address();
     wrong_secret_since_.reset();
     refused_ = false;
-    lost_.clear();
+    lost_ = {};
     owner_.on_connected(*this);
   }
   for (Message& message : messages) {
@@ -105,8 +108,11 @@ void HubClient::pump() {
   }
   wrong_secret_since_.reset();
   const int error = connection_->error();
-  give_up(fmt::format("no launcher answers at {} ({}); it must be an address of one of the hosts", hub_address_.text(),
-                      error ? std::generic_category().message(error) : "Connection closed"),
+  // A hub hangs up on the hello of another version.
+  const bool hung_up = connection_->state() == Handshake::State::kWantsChallenge && (error == 0 || error == ECONNRESET);
+  give_up(fmt::format("no launcher answers at {} ({}); it must be an address of one of the hosts{}",
+                      hub_address_.text(), error ? std::generic_category().message(error) : "Connection closed",
+                      hung_up ? ", and that must run this version of Halyard" : ""),
           error == ECONNREFUSED);
 }
 
@@ -119,14 +125,15 @@ void HubClient::note(Message& message) {
     hub_status_ = *hub_status;
     attached_ = true;
     detachment_.cancel();
+    silent_socket_ = {};
     backoff_ = 0s;
   } else if (Lost* lost = std::get_if<Lost>(&message)) {
-    lost_ = std::move(lost->hosts);
+    lost_ = std::move(*lost);
     lost_hub_.reset();
     owner_.on_changed();
   } else if (std::holds_alternative<Done>(message)) {
     finished_ = true;
-    all_done_ = lost_.empty();
+    all_done_ = lost_.hosts.empty();
   }
 }
 
@@ -136,21 +143,34 @@ void HubClient::tick() {
   const int to_connect = urgent_ ? kTicksWhenUrgent : kTicksToConnect;
   if (silence > (connected() ? kTicksOfSilence : to_connect) ||
       (doubted_for_ && ++*doubted_for_ > (urgent_ ? kTicksWhenUrgent : kTicksInDoubt)))
-    return give_up(fmt::format("nothing answers at {}; a firewall may be in the way", hub_address_.text()));
+    return give_up_in_silence();
   const bool awaiting_hosts = hub_status_ && hub_status_->session == 0;
   // However much the hub says, it must hear something in return.
   if (awaiting_hosts || is_time_to_ping(++ticks_, self_.host, self_.options.hosts)) send(Ping{});
   timer_.set(kTick, [this] { tick(); });
 }
 
+// The hub would take the closing of a connection for this launcher's exit, if it came before the next call.
+void HubClient::give_up_in_silence() {
+  if (connected()) {
+    silent_socket_ = connection_.value().release();
+    if (attached_ && !detachment_.pending())
+      detachment_.set(kTimeToReconnect + extra_patience(self_.settings), [this] { detach(); });
+  }
+  give_up(fmt::format("nothing answers at {}; a firewall may be in the way", hub_address_.text()));
+}
+
 void HubClient::give_up(std::string trouble, bool refused) {
+  const Duration longest_backoff = eager_ && !connected() ? kLongestEagerBackoff : kLongestBackoff;
   refused_ = refused;
   connection_.reset();
   doubted_for_.reset();
   urgent_ = false;
   trouble_ = std::move(trouble);
+  if (refused && std::exchange(silent_socket_, {}) && detachment_.due() > now() + kTimeToReconnect)
+    detachment_.cancel();
   if (attached_ && !detachment_.pending()) detachment_.set(kTimeToReconnect, [this] { detach(); });
-  backoff_ = std::clamp(backoff_ * 3 / 2, kShortestBackoff, kLongestBackoff);
+  backoff_ = std::clamp(backoff_ * 3 / 2, kShortestBackoff, longest_backoff);
   const Duration jitter(random_word() % (backoff_.count() / 2));
   timer_.set(backoff_ / 2 + jitter, [this] { connect(); });
   owner_.on_changed();
@@ -158,7 +178,7 @@ void HubClient::give_up(std::string trouble, bool refused) {
 
 void HubClient::detach() {
   attached_ = false;
-  lost_.clear();
+  lost_ = {};
   if (hub_status_ && hub_status_->session != 0 && !finished_) lost_hub_ = hub_status_->hub_host;
   owner_.on_changed();
 }
@@ -185,6 +205,7 @@ void HubClient::doubt() {
 void HubClient::hang_up() {
   stop_reconnecting();
   timer_.cancel();
+  silent_socket_ = {};
   if (connected())
     connection_->finish();
   else
@@ -192,7 +213,7 @@ void HubClient::hang_up() {
 }
 
 std::vector<HostIndex> HubClient::hosts_lost() const {
-  std::vector<HostIndex> hosts = lost_;
+  std::vector<HostIndex> hosts = lost_.hosts;
   if (lost_hub_) hosts.push_back(*lost_hub_);
   return hosts;
 }

@@ -37,6 +37,9 @@ class HubClient {
   void doubt();
   // As `doubt`, and an attempt to connect is started afresh sooner than TCP would try again.
   void shorten_timeouts();
+  // While nothing serves the address it is called often, so that a new hub there hears of this job before it starts
+  // one.
+  void set_eager(bool eager) { eager_ = eager; }
   void stop_reconnecting() { reconnecting_ = false; }
   const HubAddress& address() const { return hub_address_; }
   // Stops for good, and closes the connection once everything is sent.
@@ -44,11 +47,13 @@ class HubClient {
 
   bool connected() const { return connection_ && connection_->proven(); }
   bool seems_well() const { return connected() && !doubted_for_; }
-  // It has a hub, or had one a moment ago.
+  // It has a hub, or had one that may yet answer again.
   bool attached() const { return attached_; }
   const std::optional<HubStatus>& hub_status() const { return hub_status_; }
   // Those that the hub has lost, and the hub's own if that has gone.
   std::vector<HostIndex> hosts_lost() const;
+  std::optional<HostIndex> lost_hub() const { return lost_hub_; }
+  const std::vector<HostIndex>& hosts_lost_while_starting() const { return lost_.starting; }
   // The hub has said that every host is done or lost; and that none of them was lost.
   bool finished() const { return finished_; }
   bool all_done() const { return all_done_; }
@@ -60,6 +65,7 @@ class HubClient {
   const std::string& trouble() const { return trouble_; }
   // The address from which this host reaches the hub.
   IpAddress local_address() const { return local_address_; }
+  bool serves() const { return server_.has_value(); }
   Server* server() { return server_ ? &*server_ : nullptr; }
 
  private:
@@ -69,6 +75,7 @@ class HubClient {
   void pump();
   void note(Message& message);
   void tick();
+  void give_up_in_silence();
   void give_up(std::string trouble, bool refused = false);
   void detach();
 
@@ -77,15 +84,18 @@ class HubClient {
   const Secret& secret_;
   const Self& self_;
   Owner& owner_;
+  Kind kind_;
   Time serves_from_;
   std::optional<Server> server_;
 
   std::future<std::optional<IpAddress>> address_;
   std::optional<Connection> connection_;
+  Fd silent_socket_;  // of a connection that was given up, until the hub has answered on another
   Duration backoff_{};
   unsigned ticks_ = 0;
   bool has_called_ = false;
   bool reconnecting_ = true;
+  bool eager_ = false;
   bool urgent_ = false;
   bool refused_ = false;
   std::optional<int> doubted_for_;  // ticks
@@ -95,7 +105,7 @@ class HubClient {
 
   bool attached_ = false;
   std::optional<HubStatus> hub_status_;
-  std::vector<HostIndex> lost_;
+  Lost lost_;
   std::optional<HostIndex> lost_hub_;
   bool finished_ = false;
   bool all_done_ = false;

@@ -16,6 +16,8 @@ using encoding::Length;
 // Only a digest of the work is sent, since a command line may hold things that should stay off the wire.
 Join join_of(const Self& self, SessionId session) {
   const std::string& work = self.options.work;
+  const auto is_guest = [&](Rank rank) { return self.options.host_of(rank) != self.host; };
+  const bool is_holder = self.placement && self.host != kNoHost;
   return {.ranks = self.options.ranks,
           .hosts = self.options.hosts,
           .host = self.host,
@@ -23,7 +25,17 @@ Join join_of(const Self& self, SessionId session) {
           .session = session,
           .version = self.placement ? self.placement->version() : placement::kNoVersion,
           .work = work.empty() ? 0 : digest(std::as_bytes(std::span(work))),
-          .failure_timeout = self.settings.failure_timeout.count()};
+          .failure_timeout = self.settings.failure_timeout.count(),
+          .guests = is_holder
+                        ? static_cast<uint32_t>(std::ranges::count_if(self.placement->ranks_on(self.host), is_guest))
+                        : 0};
+}
+
+Bytes launchers_part(const placement::Holder& holder, std::optional<InputCopy> input) {
+  Bytes part;
+  if (input) encoding::put(part, *input);
+  std::ranges::copy(bytes_of(holder), std::back_inserter(part));
+  return part;
 }
 
 Bytes encode(Message message) {
@@ -34,15 +46,19 @@ Bytes encode(Message message) {
   return out;
 }
 
-std::optional<Message> decode(ByteView& bytes) {
+std::optional<size_t> encoded_size(ByteView bytes) {
   if (bytes.size() < sizeof(Length)) return std::nullopt;
-  ByteView in = bytes;
   Length length = 0;
-  encoding::take(in, length);
+  encoding::take(bytes, length);
   if (length > kLongestMessage) encoding::fail_malformed();
-  if (length > in.size()) return std::nullopt;
-  bytes = in.subspan(length);
-  in = in.first(length);
+  return sizeof(Length) + length;
+}
+
+std::optional<Message> decode(ByteView& bytes) {
+  const std::optional<size_t> size = encoded_size(bytes);
+  if (!size || *size > bytes.size()) return std::nullopt;
+  ByteView in = bytes.first(*size).subspan(sizeof(Length));
+  bytes = bytes.subspan(*size);
 
   Message message;
   encoding::take(in, message);

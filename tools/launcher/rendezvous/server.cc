@@ -21,37 +21,49 @@ constexpr size_t kBurstBytes = kMiB;
 constexpr size_t kBurstConnections = 64;
 constexpr Duration kBurstGap = 10ms;
 
-// How many unproven connections to allow. Every launcher may call at once, and each is unproven at first.
-size_t room_for_strangers(const JobOptions& options) {
-  constexpr size_t kLeast = 16;
+constexpr size_t kLeastStrangers = 16;
+size_t living_servers = 0;  // they share the process's descriptors
+
+size_t descriptors_for_strangers(const JobOptions& options) {
   const size_t needed = descriptors_for(options.block_of(0).count) + options.hosts;
-  require_descriptors(needed + kLeast, fmt::format("serve the rendezvous for {} hosts", options.hosts));
-  return std::min<size_t>(options.hosts + 1024, std::max(kLeast, (descriptor_limit() - needed) / 2));
+  require_descriptors(needed + kLeastStrangers, fmt::format("serve the rendezvous for {} hosts", options.hosts));
+  return (descriptor_limit() - needed) / 2;
 }
 
 }  // namespace
 
-Server::Server(Loop& loop, Fd listener, const Secret& secret, const Self& self)
+Server::Server(Loop& loop, Fd listener, const Secret& secret, const Self& self, const HubAddress* entry)
     : loop_(loop),
       secret_(secret),
-      most_strangers_(room_for_strangers(self.options)),
+      hosts_(self.options.hosts),
+      descriptors_for_strangers_(descriptors_for_strangers(self.options)),
+      is_for_us_(parse_hub_addresses(self.options.rendezvous), entry, SocketAddress::local_end(listener).port()),
       hub_(self),
       listener_(std::move(listener)) {
   listening_.emplace(loop_, listener_.get(), [this] { accept_some(); });
+  ++living_servers;
+}
+
+Server::~Server() { --living_servers; }
+
+// Every launcher may call at once, and each is unproven at first.
+size_t Server::most_strangers() const {
+  return std::clamp<size_t>(descriptors_for_strangers_ / living_servers, kLeastStrangers, hosts_ + 1024);
 }
 
 // It accepts fewer than the queue of strangers holds, so that each gets one pass of the loop before it can be evicted.
 void Server::accept_some() {
   if (!ticker_.pending()) ticker_.set(Hub::kTick, [this] { tick(); });
-  for (size_t count = 0; count < std::min<size_t>(64, most_strangers_ / 4); ++count) {
+  for (size_t count = 0; count < std::min<size_t>(64, most_strangers() / 4); ++count) {
     Fd socket(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (errno != EAGAIN && errno != ECONNABORTED && !evict_stranger()) listening_->await(0);  // until the next tick
       return;
     }
-    if (mute_.size() + unproven_.size() >= most_strangers_) evict_stranger();
+    while (mute_.size() + unproven_.size() >= most_strangers()) evict_stranger();
     const ConnectionId id = next_id_++;
-    connections_.try_emplace(id, loop_, std::move(socket), Handshake(secret_), [this, id] { serve(id); });
+    connections_.try_emplace(
+        id, loop_, std::move(socket), Handshake(secret_), [this, id] { serve(id); }, std::cref(is_for_us_));
     mute_.insert(id);
   }
 }
@@ -73,6 +85,7 @@ void Server::serve(ConnectionId id) {
     hub_.reached_at(connection.local_address());
   for (Message& message : messages) hub_.handle(id, std::move(message));
   if (connection.has_other_secret()) hub_.note_other_secret();
+  if (connection.has_other_version()) hub_.note_other_version();
   if (connection.closed()) drop(id);
   deliver();
 }
@@ -89,7 +102,10 @@ void Server::tick() {
   for (auto& [id, connection] : connections_)
     if (connection.count_silence() > (connection.proven() ? kTicksOfCallersSilence : kTicksToProve))
       silent.push_back(id);
-  for (const ConnectionId id : silent) drop(id);
+  for (const ConnectionId id : silent) {
+    hub_.note_silent(id);
+    drop(id);
+  }
   if (listening_) listening_->await(EPOLLIN);
   hub_.tick();
   deliver();
@@ -126,6 +142,11 @@ void Server::send_burst() {
 
 void Server::note_all_done(SessionId session, Done done) {
   hub_.note_all_done(session, std::move(done));
+  deliver();
+}
+
+void Server::pass_on(SessionId session, Message news) {
+  hub_.pass_on(session, std::move(news));
   deliver();
 }
 

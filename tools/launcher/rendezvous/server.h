@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "launcher/rendezvous/callee.h"
 #include "launcher/rendezvous/connection.h"
 #include "launcher/rendezvous/hub.h"
 
@@ -11,9 +12,13 @@ namespace halyard::launcher::rendezvous {
 
 class Server {
  public:
-  Server(Loop& loop, Fd listener, const Secret& secret, const Self& self);
+  // `entry` is the one of --rendezvous that it serves, or null for a backup hub.
+  Server(Loop& loop, Fd listener, const Secret& secret, const Self& self, const HubAddress* entry = nullptr);
+  ~Server();
 
   void note_all_done(SessionId session, Done done);
+  void pass_on(SessionId session, Message news);
+  bool has_callers_to_tell() const { return hub_.has_callers_to_tell(); }
   // Keeps only the callers that belong to this job, so that the next job can have the port.
   void stop_listening();
   // Sends what is left, and closes every connection.
@@ -21,6 +26,7 @@ class Server {
   bool idle() const { return connections_.empty(); }
 
  private:
+  size_t most_strangers() const;
   void accept_some();
   bool evict_stranger();
   void serve(ConnectionId id);
@@ -31,7 +37,9 @@ class Server {
 
   Loop& loop_;
   const Secret& secret_;
-  size_t most_strangers_;
+  HostIndex hosts_;
+  size_t descriptors_for_strangers_;  // at all of this launcher's hubs together
+  CalleeCheck is_for_us_;
   Hub hub_;
   Fd listener_;
   std::optional<FdWatch> listening_;

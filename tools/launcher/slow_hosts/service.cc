@@ -30,12 +30,14 @@ Service::Service(Loop& loop, const Self& self, const Parts& parts)
   window_timer_.set(kWindow, [this] { ask_for_loads(); });
 }
 
-// A move would cost a program that keeps no checkpoints through the library more than its slow host does.
+// A move would cost a program that keeps no checkpoints through the library more than its slow host does. A host that
+// could not leave without losing one would only keep the next slowest from being moved.
 std::vector<pid_t> Service::movable_ranks() {
   const RankTable* table = parts_.admissions.rank_table();
   std::vector<pid_t> pids;
   for (const auto& [rank, process] : parts_.ranks.processes()) {
     if (!table || !parts_.admissions.joined(rank) || !process.has_checkpointed()) return {};
+    if (process.move_answer().safety == MoveSafety::kNever) return {};
     pids.push_back(static_cast<pid_t>(table->endpoints()[rank].pid));
   }
   return pids;

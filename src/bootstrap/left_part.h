@@ -1,0 +1,49 @@
+// One process's part of one checkpoint, which it has left with its launcher. See checkpoint/hand_over.h.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace halyard {
+
+// Where a checkpoint object stood among its process's. See checkpoint/twins.h.
+struct BirthOrder {
+  auto operator<=>(const BirthOrder&) const = default;
+
+  uint32_t position = 0;  // among those with the same group and options, in the order in which they were made
+  // A digest of how many had been made and destroyed, and of its twins' places, when the last was first restored.
+  uint32_t history = 0;
+  uint32_t of_its_kind = 0;  // how many of them had been restored with the same memory
+};
+
+struct LeftPart {
+  // The part is in files on the launcher's machine, so the launcher need only stay.
+  static constexpr uint64_t kOnDisk = 0;
+  // A process that was moved before its first restore may have been about to read an earlier job's files.
+  static constexpr uint64_t kUnknownObject = 0;
+
+  // What it is fetched by, with no directory.
+  std::string name() const { return fmt::format("{}-{:x}-{:x}", rank, object, generation); }
+  bool is_like(const LeftPart& other) const { return rank == other.rank && object == other.object; }
+  bool is_of_same_object(const LeftPart& other) const { return is_like(other) && twin == other.twin; }
+  auto operator<=>(const LeftPart&) const = default;
+
+  uint64_t object = kUnknownObject;  // the same for a checkpoint object in every incarnation of the rank, and its twins
+  Rank rank = kNoRank;
+  Incarnation incarnation = 0;
+  uint64_t generation = kOnDisk;
+  uint32_t twin = 0;
+  BirthOrder birth_order{};
+  uint64_t lineage = 0;  // of `generation`, if this names a part that a replacement has saved in a directory
+};
+
+struct OfferedPart {
+  LeftPart part;
+  uint64_t launcher = 0;
+};
+
+}  // namespace halyard

@@ -1,0 +1,40 @@
+#include "bootstrap/lone_ranks.h"
+
+#include <unistd.h>
+
+#include <atomic>
+
+#include "base/foreign_files.h"
+#include "base/proc.h"
+
+namespace halyard {
+namespace {
+
+constexpr const char* kLoneRanksFile = "halyard-lone-ranks-1";
+// Two children may share a slot. The later one's note is then left, and one is enough to fail the job.
+constexpr size_t kLoneRankSlots = 1024;
+
+off_t slot_offset(pid_t child) { return static_cast<off_t>(child % kLoneRankSlots * sizeof child); }
+
+}  // namespace
+
+LoneRanks::LoneRanks()
+    : file_(make_memory_file(kLoneRanksFile, kLoneRankSlots * sizeof(pid_t))),
+      mapping_(file_, Mapping::Access::kReadWrite) {}
+
+bool LoneRanks::take(pid_t child) {
+  return reinterpret_cast<std::atomic<pid_t>*>(mapping_.data() + slot_offset(child))->compare_exchange_strong(child, 0);
+}
+
+void LoneRanks::note_self() {
+  bool found = false;
+  for (pid_t child = getpid(), parent = getppid(); parent > 0 && !found;
+       child = std::exchange(parent, kernel_status_of(parent).value_or(KernelStatus{}).parent)) {
+    search_for_memory_file(
+        parent, kLoneRanksFile, Mapping::Access::kReadWrite, [&](const std::string&, const Fd& file) {
+          return found = pwrite(file.get(), &child, sizeof child, slot_offset(child)) == sizeof child;
+        });
+  }
+}
+
+}  // namespace halyard

@@ -1,0 +1,27 @@
+// How a launcher learns that a rank has started a job of one behind a wrapper that passed on neither the environment
+// nor the descriptors. Only its ancestry is left to such a process. So the launcher keeps a file in memory, and the
+// process opens that through /proc, as only the same user or root can, and notes the child that it descends from.
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/handles.h"
+
+namespace halyard {
+
+class LoneRanks {
+ public:
+  LoneRanks();
+
+  // Whether `child`, which has exited, has been noted. It is then forgotten, since its id may be used again.
+  bool take(pid_t child);
+
+  // Notes this process with the nearest launcher among its ancestors, if there is one.
+  static void note_self();
+
+ private:
+  Fd file_;
+  Mapping mapping_;
+};
+
+}  // namespace halyard

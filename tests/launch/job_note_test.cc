@@ -1,0 +1,91 @@
+#include "launcher/rendezvous/job_note.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+namespace fs = std::filesystem;
+
+class JobNotes : public testing::Test {
+ protected:
+  JobNotes() {
+    std::string name = fs::temp_directory_path() / "notes-XXXXXX";
+    place_ = mkdtemp(name.data());
+    fs::permissions(place_, fs::perms::all | fs::perms::sticky_bit);
+    folder_ = note().path().parent_path();
+  }
+  ~JobNotes() override { fs::remove_all(place_); }
+
+  JobNote note() { return JobNote(self_, place_); }
+  bool is_inherited() { return note().inherited().are_majority(); }
+  // So many of the three hosts have been replaced, the last first.
+  void note_spares(HostIndex count) {
+    placement::Snapshot snapshot;
+    for (HostIndex host = 0; host < 3; ++host)
+      snapshot.holders.push_back({Token{100} + host, host + count < 3 ? placement::kFirstVersion : 2, 7000});
+    note().follow(placement::Placement(options_, 2, snapshot));
+  }
+
+  JobOptions options_{.ranks = 3, .hosts = 3, .restarts = 1};
+  Settings settings_;
+  Self self_{options_, settings_, 100, 0};
+  fs::path place_;
+  fs::path folder_;
+};
+
+TEST_F(JobNotes, AreThereOnlyWhileSparesAreAMajorityAndOnlyForTheirUser) {
+  note_spares(1);
+  EXPECT_TRUE(fs::is_empty(place_));
+  note_spares(2);
+  EXPECT_TRUE(is_inherited());
+  EXPECT_EQ(fs::status(folder_).permissions(), fs::perms::owner_all);
+  EXPECT_EQ(fs::status(note().path()).permissions(), fs::perms::owner_read | fs::perms::owner_write);
+  note_spares(0);
+  EXPECT_TRUE(fs::is_empty(folder_));
+}
+
+TEST_F(JobNotes, SayNothingToAJobWithAnotherSecretOrCommand) {
+  note_spares(2);
+  options_.work = "other";
+  EXPECT_FALSE(is_inherited());
+  options_.work.clear();
+  settings_.secret = "another secret, long enough";
+  EXPECT_FALSE(is_inherited());
+}
+
+TEST_F(JobNotes, ThatAreCutShortSayNothing) {
+  note_spares(2);
+  fs::resize_file(note().path(), fs::file_size(note().path()) - 1);
+  EXPECT_FALSE(is_inherited());
+}
+
+TEST_F(JobNotes, AreNeitherReadNorWrittenInAFolderThatOthersCanOpen) {
+  note_spares(2);
+  fs::permissions(folder_, fs::perms::all);
+  EXPECT_FALSE(is_inherited());
+  fs::remove(note().path());
+  note_spares(2);
+  EXPECT_TRUE(fs::is_empty(folder_));
+}
+
+TEST_F(JobNotes, FollowNoLinkOfAnotherUsersAndUseNoFolderOfOne) {
+  if (geteuid() != 0) GTEST_SKIP() << "it needs root";
+  const fs::path target = place_ / "target";
+  fs::create_directory(target);
+  fs::permissions(target, fs::perms::owner_all);
+  fs::create_symlink(target, folder_);
+  ASSERT_EQ(lchown(folder_.c_str(), 65534, 65534), 0);
+  note_spares(2);
+  EXPECT_TRUE(fs::is_empty(target));
+
+  fs::remove(folder_);
+  fs::rename(target, folder_);
+  ASSERT_EQ(chown(folder_.c_str(), 65534, 65534), 0);
+  note_spares(2);
+  EXPECT_TRUE(fs::is_empty(folder_));
+}
+
+}  // namespace
+}  // namespace halyard::launcher::rendezvous

@@ -1,0 +1,154 @@
+"""A process that is moved or evicted leaves its shards with its launcher, so that it is none of a checkpoint's losses."""
+import re
+import signal
+import time
+import unittest
+
+import spares_test
+from harness import Network, enter_private_namespaces, send_signal, until
+from moves_test import MoveTest
+
+
+class HandOverTest(MoveTest):
+    def start_behind_gate(self, hosts, ranks, *arguments, **keywords):
+        """Replacements will join the job, and then wait for `open_gate`."""
+        job = self.start(hosts, ranks, "gate={}/gate", *arguments, stepping=False, **keywords)
+        self.open_gate()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        return job
+
+    def open_gate(self):
+        (self.job.folder / "gate").touch()
+
+    def await_replacement(self, machine, ranks):
+        for rank in ranks:
+            self.job.launchers[machine].wait_for(f"{rank} has joined")
+
+    def newest_saved(self, rank):
+        return max(map(int, re.findall(rf"(?m)^{rank} saved (\d+)", self.job.everything_said())))
+
+    def expect_restore(self, rank, origin):
+        """The rank's replacement, which has yet to restore, gets the newest step that was saved."""
+        saved = self.newest_saved(rank)
+        self.job.forget_events()
+        self.open_gate()
+        outcomes = until(lambda: re.findall(rf"(?m)^{rank} (?:restored (\d+) (\w+)|error)", self.job.events()),
+                         lambda: f"a restore: {self.job}")
+        self.assertEqual(outcomes[0][1], origin, self.job)
+        self.assertGreaterEqual(int(outcomes[0][0]), saved, self.job)
+
+
+class FailuresInMoves(HandOverTest):
+    def test_a_group_of_two_survives_the_crash_of_one_while_the_other_is_on_its_way(self):
+        job = self.start_behind_gate(3, 3, "shape=011", spares=[5])
+        drain = self.begin_drain(2)
+        self.await_replacement(5, [2])
+        job.kill(1)
+        self.assertFalse(drain.exited or job.launchers[2].exited, f"the machine was let go while it was needed: {job}")
+        self.expect_restore(1, "memory")
+        self.assertEqual((drain.wait(), job.launchers[2].wait()), (0, 0), job)
+        self.settled()
+        job.finish()
+
+    def test_a_group_on_three_hosts_survives_the_loss_of_both_that_stay_while_the_third_has_notice(self):
+        job = self.start_behind_gate(4, 4, "shape=0111", spares=[5])
+        job.launchers[3].process.terminate()
+        self.await_replacement(5, [3])
+        job.kill(1, 2)
+        self.expect_restore(1, "memory")
+        self.assertEqual(job.launchers[3].wait(), 143, job)
+        self.settled()
+        job.finish()
+
+    def test_the_files_on_a_drained_machine_serve_if_the_host_that_stays_is_lost_with_its_disk(self):
+        job = self.start_behind_gate(4, 4, "shape=0011", spares=[5, 6], local_disks=True)
+        drain = self.begin_drain(3)
+        until(lambda: re.search(r"(?m)^3 has joined", "".join(job.launchers[each].out for each in (5, 6))), "a replacement")
+        job.power_off(2)
+        self.expect_restore(2, "directory")
+        self.assertEqual((drain.wait(), job.launchers[3].wait()), (0, 0), job)
+        self.settled()
+        job.finish()
+
+
+class LastRanksInMoves(HandOverTest):
+    def test_a_job_of_two_survives_the_crash_of_one_before_the_others_replacement_has_joined(self):
+        for drained in 0, 1:
+            with self.subTest(drained=drained):
+                job = self.start(2, 2, "unborn={}/unborn", spares=[5])
+                (job.folder / "unborn").touch()
+                drain = self.begin_drain(drained)
+                until(lambda: job.launchers[5].pids_of(drained), lambda: f"a replacement: {job}")
+                job.forget_events()
+                job.kill(1 - drained)
+                job.launchers[1 - drained].wait_for("replacing it")
+                (job.folder / "unborn").unlink()
+                self.assertEqual(drain.wait(), 0, job)
+                self.settled()
+                self.assertEqual(re.findall(r"(?m)^\d restored \d+ (\w+)", job.events()), ["memory"] * 2, job)
+                job.finish()
+
+
+class WholeGroups(HandOverTest):
+    def test_a_notice_to_the_only_host_of_a_group_loses_nothing(self):
+        for keywords, origin in ({}, "memory"), ({"local_disks": True}, "directory"):
+            with self.subTest(origin):
+                job = self.start_behind_gate(3, 6, "shape=000011", spares=[5], **keywords)
+                job.launchers[2].process.terminate()
+                self.await_replacement(5, [4, 5])
+                self.expect_restore(4, origin)
+                self.assertEqual(job.launchers[2].wait(), 143, job)
+                self.assertIn("what ranks 4 and 5 had saved was handed over", job.launchers[2].out)
+                self.settled()
+                job.finish()
+
+    def test_nothing_is_fetched_from_a_machine_that_has_gone_since_its_offer(self):
+        job = self.start_behind_gate(3, 6, "shape=000011", "start_again=1", spares=[5])
+        job.launchers[2].process.terminate()
+        self.await_replacement(5, [4, 5])
+        job.power_off(2)
+        time.sleep(1.5)  # for its last offers to be read
+        self.open_gate()
+        job.launchers[5].wait_for("4 restored 0 lost")
+        self.assertNotIn("has stopped answering", job.launchers[5].out)
+        self.settled()
+        job.finish()
+
+    def test_each_object_gets_its_own_checkpoint_back(self):
+        job = self.start(3, 6, "shape=000011", "table=1", spares=[5])
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+        self.settled()
+        self.assertIn("4 table memory", job.launchers[5].out)
+        job.finish()
+
+
+class Pauses(HandOverTest):
+    def test_the_checkpoint_survives_a_pause_of_half_of_the_ranks_if_its_level_names_so_many(self):
+        for hosts, ranks in (2, 2), (4, 4), (1, 2):
+            with self.subTest(hosts=hosts):
+                job = self.start_behind_gate(hosts, ranks)
+                self.assertRegex(job.everything_said(), rf"(?m)^0 saved \d+ \d {ranks // 2} ")
+                send_signal([job.pid_of(rank) for rank in range(ranks // 2, ranks)], signal.SIGSTOP)
+                job.await_matches("has joined", ranks + ranks // 2)
+                self.expect_restore(ranks - 1, "memory")
+                self.settled()
+                job.finish()
+
+    def test_so_it_does_if_the_others_make_no_call_before_they_are_killed(self):
+        job = self.start_behind_gate(2, 2, "shape=11", "hold={}/hold")
+        (job.folder / "hold").touch()
+        time.sleep(0.5)
+        send_signal([job.pid_of(1)], signal.SIGSTOP)
+        job.await_matches("has joined", 3)
+        (job.folder / "hold").unlink()
+        self.expect_restore(1, "memory")
+        self.settled()
+        job.finish()
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    spares_test.network = Network(9)
+    unittest.main()

@@ -1,0 +1,487 @@
+"""Nothing that the launchers choose to do makes a saved checkpoint unrestorable. The program is checkpoint/moves_workload.cc."""
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+import spares_test
+from harness import Network, Started, enter_private_namespaces, send_signal, test_program, until
+
+
+class MoveTest(spares_test.ClusterTest):
+    def start(self, hosts, ranks, *arguments, spares=(), local_disks=False, shared_disk=False, stepping=True, prefix=None,
+              **keywords):
+        """In `arguments`, {} stands for the job's folder."""
+        job = self.cluster(running=False, hosts=hosts, ranks=ranks, **{"MOVE_SLOW_HOSTS": "off"} | keywords)
+        job.program = [test_program("checkpoint_moves_workload"), f"stop={job.stop_file}",
+                       *(each.format(job.folder) for each in arguments)]
+        if local_disks or shared_disk:
+            job.environment["DISK"] = str(job.folder / "disk")
+            (job.folder / "disk").mkdir(0o700)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m,mode=700", "disk", job.folder / "disk"], check=True)
+            self.addCleanup(subprocess.run, ["umount", "--lazy", job.folder / "disk"], check=True)
+        for machine in *spares, *range(hosts):
+            if local_disks:  # one path, with another disk behind it on each machine
+                job.prefix = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700 disk "$DISK" && exec "$@"', "sh"]
+            job.prefix = prefix(machine) if prefix else job.prefix
+            job.start_spare(machine) if machine in spares else job.start_host(machine)
+        for machine in spares:  # until it has called the backup hubs
+            until(lambda: len(job.network[machine].connections()) >= 3, lambda: f"the spare to join: {job}")
+        if stepping:
+            job.await_stepping()
+        return job
+
+    def begin_drain(self, host):
+        command = Started([self.job.halyard, "drain", host], self.job.environment, self.job.folder / f"drain{host}.log")
+        self.addCleanup(command.close)
+        return command
+
+    def drain(self, host):
+        result = self.job.drain(host)
+        self.assertEqual(result.returncode, 0, f"{result.stdout}{self.job}")
+        self.assertEqual(self.job.launchers[host].wait(), 0, self.job)
+        self.settled()
+
+    def await_ranks(self, machine, ranks):
+        until(lambda: self.job.ranks_on(machine) == ranks or self.losses(), lambda: f"ranks {ranks} to move: {self.job}")
+        self.assertEqual(self.losses(), [], self.job)
+        self.settled()
+
+    def losses(self):
+        return re.findall(r"(?m)^\d+ (?:error .*|restored \d+ lost|table lost)", self.job.events())
+
+    def finish_with_nothing_lost(self):
+        self.assertEqual((self.losses(), self.job.steps_computed_twice()), ([], 0), self.job)
+        self.job.finish()
+
+    def expect_refusal(self, host, reason):
+        result = self.job.drain(host)
+        self.assertNotEqual(result.returncode, 0, self.job)
+        self.assertIn(reason, result.stdout)
+        self.job.await_stepping()
+        self.assertNotRegex(self.job.everything_said(), "interrupted|draining")
+
+
+class GuestsGoHome(MoveTest):
+    def test_from_the_one_host_that_the_whole_group_runs_on(self):
+        job = self.start(2, 8)
+        self.drain(1)
+        job.start_spare(5)
+        self.await_ranks(5, [4, 5, 6, 7])
+        self.finish_with_nothing_lost()
+
+    def test_in_batches_if_they_are_the_whole_group(self):
+        """In the first case they are on two hosts, and in the second on one."""
+        for hosts, shape in (3, "000011"), (2, "0011"):
+            with self.subTest(hosts=hosts):
+                job = self.start(hosts, len(shape), f"shape={shape}", "start_again=1")
+                job.launchers[hosts - 1].process.terminate()
+                self.assertEqual(job.launchers[hosts - 1].wait(), 143, job)
+                self.settled()
+                job.forget_events()
+                job.start_spare(5)
+                self.await_ranks(5, [job.ranks - 2, job.ranks - 1])
+                self.finish_with_nothing_lost()
+
+    def test_without_losing_an_object_that_is_never_stepped(self):
+        job = self.start(4, 12, "table=1")
+        self.drain(3)
+        job.start_spare(5)
+        self.await_ranks(5, [9, 10, 11])
+        self.finish_with_nothing_lost()
+
+
+class SlowGroups(MoveTest):
+    def test_guests_wait_for_the_save_of_a_group_whose_steps_are_slow(self):
+        job = self.start(4, 24, "shape=" + "01" * 12, "slow={}/slow", "slow_ms=4000")
+        self.drain(3)
+        (job.folder / "slow").touch()  # the next poll is dozens of steps away
+        job.start_spare(5).wait_for("in place of host 3")
+        time.sleep(13)
+        (job.folder / "slow").unlink()
+        self.await_ranks(5, list(range(18, 24)))
+        self.finish_with_nothing_lost()
+
+    def test_guests_of_a_group_that_makes_no_steps_do_not_take_its_checkpoint_with_them(self):
+        job = self.start(4, 24, "shape=" + "01" * 12, "hold={}/hold")
+        self.drain(3)
+        (job.folder / "hold").touch()
+        job.start_spare(5)
+        until(lambda: job.ranks_on(5), lambda: f"the first guests to move: {job}")
+        (job.folder / "hold").unlink()
+        self.await_ranks(5, list(range(18, 24)))
+        job.finish()
+
+
+class Notices(MoveTest):
+    def test_one_that_comes_while_guests_wait_to_go_home_gets_a_checkpoint_of_its_own(self):
+        job = self.start(3, 6, "shape=111111", "hold={}/hold")
+        self.drain(1)
+        (job.folder / "hold").touch()
+        job.start_spare(5).wait_for("in place of host 1")
+        job.launchers[0].process.terminate()
+        job.launchers[0].wait_for("draining")
+        (job.folder / "hold").unlink()
+        self.assertEqual(job.launchers[0].wait(), 143, job)
+        self.assertIn("at a checkpoint", job.launchers[0].out)
+        self.settled()
+        self.finish_with_nothing_lost()
+
+    def test_hosts_that_hold_a_whole_group_between_them_leave_in_turn(self):
+        job = self.start(5, 10, "shape=0000001111", spares=[5, 6])
+        send_signal([job.launchers[machine].process.pid for machine in (3, 4)], signal.SIGTERM)
+        self.assertEqual([job.launchers[machine].wait() for machine in (3, 4)], [143, 143], job)
+        self.settled()
+        self.finish_with_nothing_lost()
+
+    def test_one_that_cannot_be_made_safe_says_what_is_lost(self):
+        """The replacements do not come for the shards before the notice runs out."""
+        job = self.start(3, 6, "shape=000011", "start_again=1", "gate={}/gate", spares=[5], stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+        self.assertIn("what ranks 4 and 5 had saved is lost", job.launchers[2].out)
+        (job.folder / "gate").touch()
+        self.settled()
+        self.assertIn("4 restored 0 lost", job.launchers[5].out)
+        job.finish()
+
+
+class Refusals(MoveTest):
+    def test_a_group_on_one_host_is_not_drained_if_it_has_no_directory(self):
+        self.start(3, 6, "shape=001122", spares=[5])
+        self.expect_refusal(2, "a checkpoint could not be restored")
+        self.finish_with_nothing_lost()
+
+    def test_one_with_a_disk_of_its_own_is_and_the_launcher_serves_its_files_past_the_start_up_timeout(self):
+        job = self.start(3, 6, "shape=001122", "gate={}/gate", spares=[5], local_disks=True, stepping=False,
+                         STARTUP_TIMEOUT="10s")
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        (job.folder / "gate").unlink()
+        drain = self.begin_drain(2)
+        job.await_matches("has joined", 8)
+        time.sleep(11)
+        self.assertFalse(job.launchers[2].exited, job)
+        (job.folder / "gate").touch()
+        self.assertEqual((drain.wait(), job.launchers[2].wait()), (0, 0), job)
+        self.settled()
+        self.assertRegex(job.launchers[5].out, r"4 restored [1-9]\d* directory")
+        self.finish_with_nothing_lost()
+
+    def start_with_a_folder_for_each_machine(self, command):
+        """They are all on one file system. `command` is given the machine's own as $0, and sets DISK."""
+        def prefix(machine):
+            (folder := self.job.folder / f"machine{machine}").mkdir(0o700)
+            return ["sh", "-c", f'{command} exec "$@"', folder]
+        return self.start(3, 6, "shape=001122", spares=[5], prefix=prefix)
+
+    def test_a_relative_directory_is_not_shared_just_because_other_machines_could_reach_it(self):
+        """A notice gets no consent for files that are not shared, and says so as it ends."""
+        job = self.start_with_a_folder_for_each_machine('cd "$0" && DISK=checkpoints')
+        job.launchers[2].process.terminate()
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+        self.assertIn("what ranks 4 and 5 had saved was handed over", job.launchers[2].out)
+        self.settled()
+        self.assertEqual(self.losses(), [], job)
+
+    def test_a_group_whose_replacements_are_given_another_directory_finds_its_files_in_the_first(self):
+        self.start_with_a_folder_for_each_machine('DISK="$0"')
+        self.drain(2)
+        self.finish_with_nothing_lost()
+
+    def test_a_group_on_one_host_is_drained_if_another_machine_sees_its_directory(self):
+        self.start(3, 6, "shape=001122", spares=[5], shared_disk=True)
+        self.drain(2)
+        self.finish_with_nothing_lost()
+
+    def test_a_group_on_one_host_is_not_drained_if_its_files_cannot_be_written(self):
+        job = self.start(3, 6, "shape=000011", "ignore_full_disk=1", spares=[5], shared_disk=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "none", job.folder / "disk/group-4.1"], check=True)
+        until(lambda: re.search(r"(?m)^4 saved \d+ \d \d 0$", job.events()), lambda: f"a write to fail: {job}")
+        self.expect_refusal(2, "a checkpoint could not be restored")
+
+    def test_a_group_on_one_host_is_not_drained_while_its_replacements_have_yet_to_read_their_disk(self):
+        job = self.start(3, 6, "shape=001122", "gate={}/gate", spares=[5], local_disks=True, stepping=False)
+        (job.folder / "gate").touch()
+        until(lambda: job.saves()[4] >= 20, lambda: f"some checkpoints: {job}")
+        (job.folder / "gate").unlink()
+        job.kill(4, 5)
+        job.await_matches("has joined", 8)
+        drain = self.begin_drain(2)
+        time.sleep(4)  # longer than a new process is waited for
+        self.assertNotIn("draining", job.launchers[2].out)
+        (job.folder / "gate").touch()
+        self.assertEqual(drain.wait(), 0, job)
+        self.settled()
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+    def test_ranks_that_use_mpi_are_not_drained(self):
+        self.start(3, 3, "mpi=1", spares=[5])
+        self.expect_refusal(1, "use MPI")
+
+    def test_of_two_drains_at_once_only_one_gets_the_only_spare(self):
+        job = self.start(4, 8, "shape=11111111", "hold={}/hold", spares=[5], options=["--max-guests", 0])
+        (job.folder / "hold").touch()
+        first = self.begin_drain(1)
+        job.launchers[1].wait_for("draining")
+        second = self.begin_drain(2)
+        until(lambda: second.exited or "draining" in job.launchers[2].out, lambda: f"an answer: {job}")
+        (job.folder / "hold").unlink()
+        self.assertEqual((first.wait(), second.wait()), (0, 1), job)
+        self.settled()
+        self.finish_with_nothing_lost()
+
+    def test_the_last_host_is_not_drained_with_all_the_others(self):
+        job = self.start(3, 6, "shape=111111", "hold={}/hold")
+        (job.folder / "hold").touch()
+        launchers = [launcher.process.pid for launcher in job.launchers.values()]
+        send_signal(launchers, signal.SIGSTOP)  # so that the requests meet in one of the coordinator's rounds
+        drains = [self.begin_drain(host) for host in range(3)]
+        time.sleep(0.5)
+        send_signal(launchers, signal.SIGCONT)
+        time.sleep(1)
+        (job.folder / "hold").unlink()
+        self.assertEqual(sorted(each.wait() for each in drains), [0, 0, 1], job)
+        self.settled()
+        self.finish_with_nothing_lost()
+
+    def test_a_drain_whose_spare_has_gone_is_called_off_and_the_group_that_saved_goes_on(self):
+        job = self.start(3, 6, "shape=010101", "hold={}/hold", spares=[5], options=["--max-guests", 0])
+        (job.folder / "hold").touch()
+        drain = self.begin_drain(1)
+        job.launchers[1].wait_for("draining")
+        job.power_off(5)
+        self.assertEqual(drain.wait(), 1, job)
+        self.assertIn("no spare is free", drain.out)
+        (job.folder / "hold").unlink()
+        self.settled()
+        self.assertNotIn("interrupted", job.everything_said())
+        job.finish()
+
+
+class UnaskedMoves(MoveTest):
+    def test_a_host_does_not_yield_for_one_groups_cut_if_another_has_its_only_checkpoint_there(self):
+        job = self.start(4, 12, "shape=000000000011", spares=[5])
+        network = job.network
+        network.drop(network.between([network[2]], [network[3]]), network.between([network[3]], [network[2]]))
+        until(lambda: "in place of" in job.launchers[5].out, lambda: f"a host to yield: {job}")
+        self.assertEqual(self.takers_of(2), [5], job)
+        self.settled()
+        self.assertNotRegex(job.everything_said(), r"(?m)^1[01] interrupted")
+        job.finish()
+
+    def test_a_slow_host_stays_if_its_group_has_its_only_checkpoint_on_that_hosts_disk(self):
+        """Another host is slowed later, and its move shows that there was cause and time."""
+        job = self.start(6, 12, "shape=000000000011", spares=[6, 7], local_disks=True, MOVE_SLOW_HOSTS="on")
+        slowed = [job.pid_of(rank) for rank in (10, 11, 2, 3)]
+        head_start = time.monotonic() + 7
+        spares_test.slow_down(slowed[:2], lambda: time.monotonic() > head_start, job)
+        spares_test.slow_down(slowed, lambda: "draining" in job.everything_said(), job)
+        # The job steps on until the move has been agreed, so steps alone do not show that it is over.
+        until(lambda: len(re.findall(r"(?m)^\d+ restored", job.launchers[6].out + job.launchers[7].out)) >= 2,
+              lambda: f"a spare to restore the moved ranks: {job}", 40)
+        self.settled()
+        self.assertEqual(re.findall(r"draining host (\d+)", job.everything_said()), ["1"])
+        self.finish_with_nothing_lost()
+
+
+class Levels(MoveTest):
+    def test_the_job_survives_the_loss_of_as_many_hosts_as_it_reports(self):
+        job = self.start(4, 4, spares=[5, 6])
+        self.assertEqual(set(re.findall(r"(?m)^\d+ saved \d+ (\d \d)", job.everything_said())), {"1 2"})
+        job.power_off(3)
+        self.settled()
+        self.assertEqual(self.losses(), [])
+        job.finish()
+
+    def test_ranks_that_have_been_given_up_are_no_part_of_the_majority(self):
+        job = self.start(5, 5, "shape=00001", options=["--max-guests", 0], STARTUP_TIMEOUT="8s")
+        self.assertRegex(job.events(), r"(?m)^0 saved \d+ 2 ")
+        job.power_off(4)
+        until(lambda: re.search(r"(?m)^0 saved \d+ 1 ", job.events()), lambda: f"a lower level: {job}", 60)
+
+    def test_the_members_report_one_level_though_a_launcher_has_not_heard_of_that(self):
+        job = self.start(5, 5, "shape=00001", "every=40", options=["--max-guests", 0], STARTUP_TIMEOUT="8s")
+        job.launchers[3].process.send_signal(signal.SIGSTOP)
+        job.power_off(4)
+        step = until(lambda: re.search(r"(?m)^0 saved (\d+) 1 ", job.events()), lambda: f"a lower level: {job}", 60)[1]
+        job.launchers[3].process.send_signal(signal.SIGCONT)
+        self.assertEqual(job.await_matches(rf"(?m)^3 saved {step} (\d)", 1), ["1"], job)
+
+    def test_a_guest_that_is_alone_on_its_machine_is_given_no_more_shards_than_it_has_room_for(self):
+        job = self.start(5, 20, "shape=" + "0" * 12 + "1" * 8, f"bytes={2 << 20}", ARENA_SIZE="16MiB")
+        self.drain(2)
+        self.finish_with_nothing_lost()
+
+
+class OtherMoments(MoveTest):
+    def test_a_group_that_is_drained_before_it_has_made_its_checkpoint_object_starts_from_the_start(self):
+        self.drain_before_first_restore()
+
+    def test_so_does_one_whose_directory_is_empty(self):
+        self.drain_before_first_restore(local_disks=True)
+
+    def drain_before_first_restore(self, **keywords):
+        job = self.start(3, 6, "shape=000011", "gate={}/gate", spares=[5], stepping=False, **keywords)
+        job.await_matches("has joined", 6)
+        drain = self.begin_drain(2)
+        job.await_matches("has joined", 8)
+        (job.folder / "gate").touch()
+        self.assertEqual(drain.wait(), 0, job)
+        self.await_ranks(5, [4, 5])
+        self.finish_with_nothing_lost()
+
+    def test_a_drain_between_the_first_restore_and_the_first_step_waits_for_a_save(self):
+        job = self.start(3, 3, "first_step_ms=1500", spares=[5], stepping=False)
+        job.await_matches("restored", 3)
+        self.drain(2)
+        self.assertIn("at a checkpoint", job.launchers[2].out)
+        self.finish_with_nothing_lost()
+
+    def test_a_group_that_stands_still_does_not_consent_while_a_member_is_silent(self):
+        job = self.start(3, 6, "shape=000111", "hold={}/hold", spares=[5, 6])
+        (job.folder / "hold").touch()
+        self.begin_drain(1)
+        job.launchers[1].wait_for("draining")
+        time.sleep(1.5)  # for group 0 to save
+        job.power_off(0)
+        time.sleep(1.2)  # well before the verdict
+        (job.folder / "hold").unlink()
+        self.await_ranks(1, [])
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+    def test_the_checkpoint_before_a_drains_save_is_restored_if_too_much_is_lost_during_that_save(self):
+        """Rank 2 does all its part of the save, and rank 0 cannot get its state to rank 1."""
+        job = self.start(3, 3, "shape=111", "hold={}/hold", "every=400", "bytes=80000", spares=[5, 6])
+        (job.folder / "hold").touch()
+        pids = [job.pid_of(rank) for rank in (0, 1)]
+        for host in 1, 2:
+            self.begin_drain(host)
+            job.launchers[host].wait_for("draining")
+        job.network.drop(job.network.between([job.network[0]], [job.network[1]]) + " ip length > 1400")
+        (job.folder / "hold").unlink()
+        time.sleep(1.2)
+        for number in signal.SIGSTOP, signal.SIGKILL:
+            send_signal(pids, number)
+        job.network.heal()
+        self.await_ranks(1, [])
+        self.await_ranks(2, [])
+        job.finish()
+
+    def test_a_drain_does_not_wait_for_the_step_of_a_program_that_only_saves_by_hand(self):
+        job = self.start(3, 3, "by_hand=1", spares=[5])
+        self.drain(2)
+        self.assertEqual(self.losses(), [])
+        job.finish()
+
+
+class ResumptionTest(MoveTest):
+    def lasting_disks(self):
+        """Returns a `prefix` that gives each machine a disk which outlasts the job."""
+        disks = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+        def prefix(machine):
+            (disks / str(machine)).mkdir(0o700, exist_ok=True)
+            return ["sh", "-c", 'cd "$0" && DISK=checkpoints exec "$@"', disks / str(machine)]
+        return prefix
+
+    def resume(self, disk_of=lambda machine: machine, more=(), **keywords):
+        """Three groups finish on a host each. The next job has joined, and waits for its gate before it restores."""
+        prefix = self.lasting_disks()
+        self.start(3, 6, "shape=001122", prefix=prefix).finish()
+        job = self.start(3, 6, "shape=001122", "gate={}/gate", *more, prefix=lambda machine: prefix(disk_of(machine)),
+                         stepping=False, **keywords)
+        job.await_matches("has joined", 6)
+        return job
+
+    def first_outcome_of_group_2(self):
+        (self.job.folder / "gate").touch()
+        return self.job.await_matches(r"(?m)^[45] (restored \d+ \w+|error.*)", 1)[0]
+
+
+class SilentHosts(ResumptionTest):
+    """Host 1 has the files of the group on host 2, and its launcher is stopped."""
+
+    def resume_with_host_1_silent(self, **settings):
+        job = self.resume(lambda machine: (0, 2, 1)[machine], **settings)
+        job.launchers[1].process.send_signal(signal.SIGSTOP)
+        return job
+
+    def test_a_new_job_waits_for_the_files_of_a_host_that_does_not_answer(self):
+        job = self.resume_with_host_1_silent()
+        (job.folder / "gate").touch()
+        time.sleep(12)  # longer than one listing waits
+        job.launchers[1].process.send_signal(signal.SIGCONT)
+        self.assertRegex(self.first_outcome_of_group_2(), "^restored .* directory", job)
+
+    def test_and_gets_an_error_if_it_never_does(self):
+        job = self.resume_with_host_1_silent(STARTUP_TIMEOUT="9s")
+        self.assertRegex(self.first_outcome_of_group_2(), "no resources.*host 1 did not say which checkpoints", job)
+
+
+class DrainInSetUp(ResumptionTest):
+    def expect_resumption(self, drain):
+        job = self.job
+        self.assertFalse(drain.exited or job.launchers[2].exited, f"the machine was let go while it was needed: {job}")
+        self.assertRegex(self.first_outcome_of_group_2(), "^restored .* directory", job)
+        self.assertEqual((drain.wait(), job.launchers[2].wait()), (0, 0), job)
+        self.settled()
+        job.finish()
+
+    def test_the_command_and_the_launcher_stay_for_a_group_that_has_yet_to_read_an_earlier_jobs_files(self):
+        job = self.resume(spares=[5])
+        drain = self.begin_drain(2)
+        job.await_matches("has joined", 8)
+        time.sleep(1)
+        self.expect_resumption(drain)
+
+    def test_they_do_though_its_set_up_outlasts_every_timeout(self):
+        job = self.resume(spares=[5], STARTUP_TIMEOUT="8s", REJOIN_TIMEOUT="8s")
+        drain = self.begin_drain(2)
+        job.await_matches("has joined", 8)
+        time.sleep(17)
+        self.expect_resumption(drain)
+
+    def test_they_do_for_ranks_that_had_crashed_in_their_set_up(self):
+        job = self.resume(spares=[5])
+        job.kill(4, 5)
+        job.await_matches("has joined", 8)
+        drain = self.begin_drain(2)
+        job.await_matches("has joined", 10)
+        time.sleep(1)
+        self.expect_resumption(drain)
+
+    def test_they_do_for_an_object_that_is_restored_only_after_another_has_been_saved(self):
+        prefix = self.lasting_disks()
+        self.start(3, 3, "later=/", prefix=prefix).finish()
+        job = self.start(3, 3, "later={}/later", prefix=prefix, spares=[5])
+        drain = self.begin_drain(2)
+        job.launchers[5].wait_for("2 saved")
+        time.sleep(1)
+        (job.folder / "later").touch()
+        self.assertEqual(job.await_matches(r"(?m)^2 later (\w+)", 1), ["directory"], job)
+        self.assertEqual(drain.wait(), 0, job)
+        job.finish()
+
+
+class DrainBeforeARecovery(ResumptionTest):
+    def test_replacements_find_the_files_though_they_recover_before_they_name_their_directory(self):
+        job = self.resume(spares=[5], more=["recover=1"])
+        self.begin_drain(2)
+        patience = time.monotonic() + 30
+        until(lambda: job.launchers[2].exited or time.monotonic() > patience, "the drain")
+        self.assertRegex(self.first_outcome_of_group_2(), "^restored .* directory", "the group was moved away from its files")
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    spares_test.network = Network(9)
+    unittest.main()

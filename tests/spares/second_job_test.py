@@ -1,0 +1,121 @@
+"""A job has moved to spares, and its first hosts are started again, perhaps behind a cut from those."""
+import os
+import signal
+import subprocess
+import tempfile
+import time
+import unittest
+from pathlib import Path
+
+from cluster import Cluster
+from harness import Network, enter_private_namespaces, test_program, until
+
+network = None
+NOTES = Path(f"/var/tmp/halyard-{os.geteuid()}")
+HOLDS_BACK = "may still run there"
+
+
+class MovedJob(unittest.TestCase):
+    def setUp(self):
+        NOTES.mkdir(mode=0o700, exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        job = self.job = self.enterContext(Cluster(network, folder, hosts=3, ranks=3, GRACE="0"))
+        job.program = [test_program("launch_member"), "steps", job.stop_file]
+        job.start_all(spares=[3, 4, 5])
+        self.spares = [job.launchers[machine] for machine in (3, 4, 5)]
+        for spare in self.spares:
+            spare.wait_for("waits as a spare")
+        job.await_matches("is stepping", 3)
+        for host in range(3):
+            self.remove_host(host)
+            until(lambda: sum("is stepping" in spare.out for spare in self.spares) > host, lambda: f"a spare to step: {job}")
+        self.addCleanup(network.heal)
+
+    def remove_host(self, host):
+        self.assertEqual(self.job.drain(host).returncode, 0, self.job)
+        self.assertEqual(self.job.launchers[host].wait(), 0, self.job)
+
+    def cut(self):
+        network.isolate([network[machine] for machine in range(3)])
+
+    def start_again(self, until_one_says, **settings):
+        self.job.environment |= {f"HALYARD_{name}": value for name, value in settings.items()}
+        self.returned = [self.job.start_host(machine) for machine in range(3)]
+        until(lambda: any(until_one_says in each.out or "is stepping" in each.out or each.exited for each in self.returned),
+              lambda: f"a start: {self.job}")
+
+    def start_with_empty_disks_behind_a_cut(self):
+        for note in NOTES.iterdir():
+            note.unlink()
+        self.cut()
+        self.start_again("is stepping")
+
+    def finishes(self, launchers):
+        self.job.stop_file.touch()
+        self.assertEqual([launcher.wait() for launcher in launchers], [0] * len(launchers), self.job)
+
+    def stand_by_once_the_cut_heals(self):
+        self.assertFalse(any("is stepping" in each.out or each.exited for each in self.returned), self.job)
+        network.heal()
+        for launcher in self.returned:
+            launcher.wait_for("waits as a spare")
+        self.finishes(self.spares)
+        for launcher in self.returned:
+            launcher.wait()
+            self.assertNotIn("is stepping", launcher.out)
+        self.assertEqual(list(NOTES.iterdir()), [])
+
+
+class Notes(MovedJob):
+    def test_keep_a_second_job_from_starting_behind_a_cut_that_outlasts_the_start_up_timeout(self):
+        self.cut()
+        self.start_again(HOLDS_BACK, STARTUP_TIMEOUT="15s")
+        time.sleep(17)
+        self.stand_by_once_the_cut_heals()
+
+    def test_hold_no_job_back_once_the_spares_machines_answer_that_theirs_has_gone(self):
+        self.job.signal(signal.SIGKILL, 3, 4, 5)
+        self.start_again("is stepping")
+        self.finishes(self.returned)
+
+    def test_nor_for_longer_than_the_rejoin_timeout(self):
+        self.cut()
+        self.job.signal(signal.SIGKILL, 3, 4, 5)
+        self.start_again("is stepping", REJOIN_TIMEOUT="3s")
+        self.finishes(self.returned)
+
+
+class NotesOfCrashedHosts(MovedJob):
+    def remove_host(self, host):
+        self.job.signal(signal.SIGKILL, host)
+
+    def test_do_the_same(self):
+        self.cut()
+        self.start_again(HOLDS_BACK)
+        self.stand_by_once_the_cut_heals()
+
+
+class Healing(MovedJob):
+    def test_ends_the_second_job_and_not_the_first(self):
+        self.start_with_empty_disks_behind_a_cut()
+        for launcher in self.returned:
+            launcher.wait_for("is stepping")
+        network.heal()
+        self.assertEqual([launcher.wait() for launcher in self.returned], [1] * 3, self.job)
+        self.assertIn("an earlier job", self.returned[0].out)
+        self.finishes(self.spares)
+
+
+class TwoJobs(MovedJob):
+    """A known bug."""
+
+    def test_no_rank_runs_twice(self):
+        self.start_with_empty_disks_behind_a_cut()
+        self.assertNotIn("is stepping", "".join(launcher.out for launcher in self.returned), "a second job has started")
+
+
+if __name__ == "__main__":
+    enter_private_namespaces()
+    network = Network(6)
+    unittest.main()

@@ -1,0 +1,230 @@
+#include "launcher/file_service.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include "bootstrap/control.h"
+#include "launcher/descriptors.h"
+#include "launcher/thresholds.h"
+#include "launcher/wording.h"
+
+namespace halyard::launcher {
+namespace {
+
+// The lowest descriptors must stay free for the ranks that are still to be started.
+Fd keep_for_query(const Fd& descriptor) { return Fd(fcntl(descriptor.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)); }
+
+bool append_to(Fd& contents, ByteView bytes) {
+  if (!contents) contents = keep_for_query(Fd(memfd_create("halyard-checkpoint", MFD_CLOEXEC)));
+  return contents && (bytes.empty() || write(contents.get(), bytes.data(), bytes.size()) == std::ssize(bytes));
+}
+
+void send_answer(const Fd& socket, const FileAnswer& answer, const Fd& contents) {
+  send_packet(socket, bytes_of(answer), contents && answer.error.view().empty() ? &contents : nullptr);
+}
+
+void send_contents(const Fd& socket, const FileAnswer& answer, ByteView bytes) {
+  Fd contents;
+  if (!append_to(contents, bytes)) contents = {};
+  send_answer(socket, answer, contents);
+}
+
+}  // namespace
+
+FileService::FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous)
+    : self_(self),
+      rendezvous_(rendezvous),
+      left_shards_(loop, self, rendezvous, [this](const LeftPart& successor) { note_superseded(successor); }),
+      server_(self, rendezvous, left_shards_),
+      listing_timer_(loop),
+      search_timer_(loop),
+      chunk_timer_(loop) {
+  rendezvous.subscribe<rendezvous::FileList>([this](Token from, auto& list) { on_list(from, list); });
+  rendezvous.subscribe<rendezvous::FileChunk>([this](Token /*from*/, auto& chunk) { on_chunk(chunk); });
+  rendezvous.subscribe<rendezvous::KeepRun>([this](Token /*from*/, auto& record) {
+    keep(record);
+    if (self_.host == kNoHost || server_.has_listed(record.location.name))
+      server_.note_outdated(record,
+                            [&](const checkpoint::FileName& file) { return file.progress < record.run.progress; });
+  });
+  rendezvous.subscribe<rendezvous::WantRuns>([this](Token from, auto& /*request*/) {
+    for (const auto& [key, record] : runs_)
+      if (record.members > 0) rendezvous_.reply(from, record);
+  });
+}
+
+void FileService::on_query(const Fd& socket) {
+  FileQuery query;
+  Bytes packet(sizeof query + self_.options.ranks * sizeof(uint32_t));
+  const ssize_t bytes = recv(socket.get(), packet.data(), packet.size(), MSG_DONTWAIT);
+  if (bytes < static_cast<ssize_t>(sizeof query)) return;
+  copy_bytes(ByteView(packet).first(sizeof query), writable_bytes_of(query));
+  switch (query.kind) {
+    case FileQuery::Kind::kUse:
+      return server_.note_directory(query.directory.view());
+    case FileQuery::Kind::kList:
+      return start_listing(socket, query, ByteView(packet).first(bytes).subspan(sizeof query));
+    case FileQuery::Kind::kFetch:
+      if (const Fd* left = left_shards_.find(query.name.view()); left && query.directory.view().empty())
+        return send_answer(socket, {}, *left);
+      fetches_.push_back({keep_for_query(socket), {++queries_, std::string(query.name.view()), query.file}, {}});
+      if (fetches_.size() == 1) ask_for_chunk(0s);
+      return;
+    case FileQuery::Kind::kRecord: {
+      const rendezvous::KeepRun record{query.run, server_.locate(query), query.members};
+      if (self_.placement) rendezvous_.send_to(placement::kEveryone, record);
+      return keep(record);
+    }
+    case FileQuery::Kind::kRecall:
+      return recall(socket, query.run.key);
+    case FileQuery::Kind::kListLeft:
+      searches_.push_back({keep_for_query(socket), query.part});
+      return review_searches();
+  }
+}
+
+std::vector<RunRecord> FileService::runs() const {
+  std::vector<RunRecord> all;
+  for (const auto& [key, record] : runs_) all.push_back(record.run);
+  return all;
+}
+
+void FileService::keep(const rendezvous::KeepRun& record) {
+  rendezvous::KeepRun& known = runs_[record.run.key];
+  if (std::pair(record.run.began, record.run.sequence) >= std::pair(known.run.began, known.run.sequence))
+    known.run = record.run;
+  if (record.members > 0) std::tie(known.location, known.members) = std::tie(record.location, record.members);
+}
+
+void FileService::ask_for_runs() { rendezvous_.send_to(placement::kAnyHolder, rendezvous::WantRuns{}); }
+
+// A drained launcher ends once the replacements have saved the same step again, and will not hear how far they get.
+void FileService::note_superseded(const LeftPart& successor) {
+  if (successor.lineage == 0 || std::exchange(superseded_by_, successor.generation) == successor.generation) return;
+  const auto is_older = [&](const checkpoint::FileName& file) { return file.id < successor.generation; };
+  for (const auto& [key, record] : runs_)
+    if (record.run.lineage == successor.lineage) server_.note_outdated(record, is_older);
+}
+
+void FileService::recall(const Fd& socket, uint64_t key) const {
+  const auto found = runs_.find(key);
+  send_contents(socket, {}, found == runs_.end() ? ByteView() : bytes_of(found->second.run));
+}
+
+// An offer may be on its way, as from a host whose cut has just healed. An old one is waited out, which takes less time
+// than a fetch that gets no answer.
+void FileService::review_searches() {
+  std::erase_if(searches_, [&](const Search& search) {
+    const std::vector<OfferedPart> parts = left_shards_.list(search.like);
+    if (parts.empty() && self_.placement && now() - search.began < kTimeForSpares) return false;
+    if (!left_shards_.are_offers_fresh(search.like, search.began)) return false;
+    send_contents(search.socket, {}, std::as_bytes(std::span(parts)));
+    return true;
+  });
+  if (!searches_.empty()) search_timer_.set(kFileQueryPeriod, [this] { review_searches(); });
+}
+
+void FileService::start_listing(const Fd& socket, const FileQuery& query, ByteView excused_ids) {
+  std::vector<uint32_t> excused(excused_ids.size() / sizeof(uint32_t));
+  copy_bytes(excused_ids.first(excused.size() * sizeof(uint32_t)), std::as_writable_bytes(std::span(excused)));
+  ++queries_;
+  Listing& listing = listings_[queries_] = {keep_for_query(socket),
+                                            {queries_, server_.locate(query), query.members, std::move(excused)}};
+  listing.answer.may_grow = self_.placement && self_.options.restarts > 0;
+  for (const HostIndex host : unanswered(listing)) listing.asked[host] = self_.placement->holder(host).token;
+  if (self_.placement)
+    rendezvous_.send_to(listing.asked.empty() ? placement::kEverySpare : placement::kEveryone, listing.request);
+  listing_timer_.set(listing.answer.may_grow ? kFileQueryPeriod : 0s, [this] { review_listings(); });
+}
+
+std::vector<HostIndex> FileService::unanswered(const Listing& listing) const {
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; self_.placement && host < self_.placement->host_count(); ++host) {
+    const Token token = self_.placement->holder(host).token;
+    if (token != 0 && token != self_.token && !listing.answered.contains(token) &&
+        !std::ranges::binary_search(listing.request.excused, launcher_id_of(token)))
+      hosts.push_back(host);
+  }
+  return hosts;
+}
+
+// A spare's bad disk must not keep a job from starting. If it has files that are needed, the rest shows that.
+void FileService::on_list(Token from, const rendezvous::FileList& list) {
+  const auto found = listings_.find(list.query);
+  if (found == listings_.end()) return;
+  Listing& listing = found->second;
+  listing.answered.insert(from);
+  if (!list.error.empty())
+    (list.is_spare ? listing.answer.warning : listing.answer.error) = decltype(FileAnswer::error)(list.error);
+  for (const RemoteFile& file : list.files) {
+    RemoteFile& known = listing.files[{file.member, std::string(file.name.view())}];
+    if (known.launcher == 0 || known.is_on_spare) known = file;
+  }
+}
+
+void FileService::review_listings() {
+  for (auto each = listings_.begin(); each != listings_.end();)
+    each = ask_again_or_answer(each->second) ? listings_.erase(each) : std::next(each);
+  if (!listings_.empty()) listing_timer_.set(kFileQueryPeriod, [this] { review_listings(); });
+}
+
+// Only the hubs know which spares have joined, so those get a fixed time in which to answer.
+bool FileService::ask_again_or_answer(Listing& listing) {
+  const Duration waited = now() - listing.began;
+  const std::vector<HostIndex> hosts = unanswered(listing);
+  const bool awaits_spares = listing.answer.may_grow && waited < kTimeForSpares;
+  const bool awaits_leavers = std::ranges::any_of(left_shards_.keepers_of_files(), [&](Token keeper) {
+    return !listing.answered.contains(keeper) && self_.placement && !self_.placement->index_of(keeper);
+  });
+  if (awaits_spares || ((awaits_leavers || !hosts.empty()) && waited < kFileListTimeout)) {
+    if (awaits_spares || awaits_leavers) rendezvous_.send_to(placement::kEverySpare, listing.request);
+    for (const HostIndex host : hosts) rendezvous_.send_to(self_.placement->holder(host).token, listing.request);
+    return false;
+  }
+  const auto describe = [&](const std::vector<HostIndex>& silent) {
+    return decltype(FileAnswer::silence)(fmt::format("{} did not say which checkpoints are in {} there",
+                                                     name_some("host", silent, silent.size()),
+                                                     listing.request.location.directory));
+  };
+  if (!hosts.empty()) listing.answer.silence = describe(hosts);
+  std::vector<HostIndex> lost;
+  for (const auto& [host, token] : listing.asked)
+    if (!listing.answered.contains(token) && !self_.placement->index_of(token)) lost.push_back(host);
+  if (!lost.empty()) listing.answer.warning = describe(lost);
+  Bytes files;
+  for (const auto& [key, file] : listing.files) std::ranges::copy(bytes_of(file), std::back_inserter(files));
+  send_contents(listing.socket, listing.answer, files);
+  return true;
+}
+
+// Each wait is as long as all before it, so that a hub which is only slow is not sent ever more.
+void FileService::ask_for_chunk(Duration waited) {
+  const rendezvous::WantChunk& request = fetches_.front().request;
+  if (waited >= kFileChunkTimeout)
+    return end_fetch(
+        fmt::format("the machine that has the checkpoint {} has stopped answering", request.file.name.view()));
+  rendezvous_.send_to(request.file.launcher, request);
+  const Duration wait = std::max<Duration>(waited, kFirstChunkWait);
+  chunk_timer_.set(wait, [this, total = waited + wait] { ask_for_chunk(total); });
+}
+
+void FileService::on_chunk(const rendezvous::FileChunk& chunk) {
+  if (fetches_.empty()) return;
+  Fetch& fetch = fetches_.front();
+  if (chunk.query != fetch.request.query || chunk.offset != fetch.request.offset) return;
+  if (!append_to(fetch.contents, chunk.bytes)) return end_fetch("the launcher has no memory for a checkpoint file");
+  if (chunk.bytes.empty()) return end_fetch(chunk.error);
+  fetch.request.offset += chunk.bytes.size();
+  ask_for_chunk(0s);
+}
+
+void FileService::end_fetch(std::string_view error) {
+  send_answer(fetches_.front().socket, {.error = decltype(FileAnswer::error)(error)}, fetches_.front().contents);
+  fetches_.pop_front();
+  chunk_timer_.cancel();
+  if (!fetches_.empty()) ask_for_chunk(0s);
+}
+
+}  // namespace halyard::launcher

@@ -1,0 +1,73 @@
+// Answers this host's ranks' queries for checkpoint files on other machines (bootstrap/file_query.h), by asking the
+// launchers there through the hubs. One chunk is on its way at a time, which bounds what a hub holds for each host.
+#pragma once
+
+#include <deque>
+
+#include "launcher/file_server.h"
+
+namespace halyard::launcher {
+
+class FileService {
+ public:
+  FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous);
+
+  void on_query(const Fd& socket);
+  LeftShards& left_shards() { return left_shards_; }
+
+  // A launcher that joins a running job is given the records that it has missed.
+  std::vector<RunRecord> runs() const;
+  void keep(const RunRecord& run) { keep(rendezvous::KeepRun{run}); }
+  // So that it can note which of this machine's files are out of date.
+  void ask_for_runs();
+
+ private:
+  struct Listing {
+    Fd socket;
+    rendezvous::WantFiles request;
+    Time began = now();
+    std::map<HostIndex, Token> asked{};  // at first
+    std::set<Token> answered{};
+    std::map<std::pair<int32_t, std::string>, RemoteFile> files{};  // machines that share a disk give the same
+    FileAnswer answer{};
+  };
+  struct Search {
+    Fd socket;
+    LeftPart like;
+    Time began = now();
+  };
+  struct Fetch {
+    Fd socket;
+    rendezvous::WantChunk request;
+    Fd contents;
+  };
+
+  void keep(const rendezvous::KeepRun& record);
+  void note_superseded(const LeftPart& successor);
+  void recall(const Fd& socket, uint64_t key) const;
+  void review_searches();
+  void start_listing(const Fd& socket, const FileQuery& query, ByteView excused_ids);
+  std::vector<HostIndex> unanswered(const Listing& listing) const;
+  void on_list(Token from, const rendezvous::FileList& list);
+  void review_listings();
+  bool ask_again_or_answer(Listing& listing);  // returns whether it has answered
+  void ask_for_chunk(Duration waited);
+  void on_chunk(const rendezvous::FileChunk& chunk);
+  void end_fetch(std::string_view error);
+
+  const Self& self_;
+  rendezvous::Rendezvous& rendezvous_;
+  LeftShards left_shards_;
+  FileServer server_;
+  std::map<uint64_t, rendezvous::KeepRun> runs_;  // by key
+  uint64_t superseded_by_ = 0;                    // the generation that was last noted
+  uint64_t queries_ = 0;
+  std::map<uint64_t, Listing> listings_;
+  std::vector<Search> searches_;
+  std::deque<Fetch> fetches_;  // the first is under way
+  Timer listing_timer_;
+  Timer search_timer_;
+  Timer chunk_timer_;
+};
+
+}  // namespace halyard::launcher

@@ -1,0 +1,134 @@
+#include "launcher/left_shards.h"
+
+#include <fcntl.h>
+
+#include "launcher/descriptors.h"
+
+namespace halyard::launcher {
+
+LeftShards::LeftShards(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous,
+                       std::function<void(const LeftPart&)> on_superseded)
+    : self_(self), rendezvous_(rendezvous), timer_(loop) {
+  rendezvous.subscribe<rendezvous::OfferParts>([this](Token from, auto& offer) { on_offer(from, offer.parts); });
+  rendezvous.subscribe<rendezvous::ReleaseParts>(
+      [this, on_superseded = std::move(on_superseded)](Token /*from*/, auto& release) {
+        for (const LeftPart& successor : release.successors) on_superseded(successor);
+        for (const LeftPart& part : release.parts) kept_.erase(part);
+      });
+}
+
+// A restore chooses between an object's two newest generations, so no more are kept. A replacement that leaves the one
+// that it was given adds nothing but its name: the earlier file has that, and shards too.
+void LeftShards::keep(const LeftPart& part, const Fd& file) {
+  Kept kept{file ? Fd(fcntl(file.get(), F_DUPFD_CLOEXEC, kFirstKeptDescriptor)) : Fd()};
+  if (!kept.file && part.generation != LeftPart::kOnDisk) return;
+  std::map<uint64_t, LeftPart> by_generation;
+  for (const auto& [each, its] : kept_)
+    if (each.is_of_same_object(part)) by_generation[each.generation] = each;
+  if (const auto same = by_generation.find(part.generation); same != by_generation.end())
+    kept.file = std::move(kept_.extract(same->second).mapped().file);
+  kept_[part] = std::move(kept);
+  by_generation[part.generation] = part;
+  if (by_generation.size() > 2) kept_.erase(by_generation.begin()->second);
+  timer_.set(0s, [this] { offer(); });
+}
+
+void LeftShards::note_taken_over(const LeftPart& part) {
+  taken_over_by_[{part.rank, part.object, part.twin}] = part;
+  std::erase_if(kept_, [&](const auto& kept) { return successor_of(kept.first) != nullptr; });
+  std::erase_if(offers_, [&](const auto& offer) {
+    const LeftPart* successor = successor_of(offer.first);
+    if (!successor) return false;
+    rendezvous_.send_to(offer.second.launcher, rendezvous::ReleaseParts{{offer.first}, {*successor}});
+    return true;
+  });
+}
+
+const LeftPart* LeftShards::successor_of(const LeftPart& part) const {
+  const auto found = taken_over_by_.find({part.rank, part.object, part.twin});
+  return found != taken_over_by_.end() && found->second.incarnation > part.incarnation ? &found->second : nullptr;
+}
+
+void LeftShards::offer_to_everyone() {
+  rendezvous::OfferParts all;
+  for (const auto& [part, kept] : kept_) all.parts.push_back(part);
+  if (!empty()) rendezvous_.send_to(placement::kEveryone, std::move(all));
+}
+
+void LeftShards::withdraw_offers() {
+  if (!empty()) rendezvous_.send_to(placement::kEveryone, rendezvous::OfferParts{});
+  kept_.clear();
+}
+
+// A host that is cut off, or that has lost its majority, may have its ranks' only parts for as long as it can return.
+// Files cost no memory, and are served for as long as a replacement takes over its set-up.
+void LeftShards::offer() {
+  const Duration lifetime = std::max(self_.settings.rejoin_timeout, 2 * self_.settings.startup_timeout);
+  if (awaits_first_restore())
+    for (auto& [part, kept] : kept_)
+      if (part.generation == LeftPart::kOnDisk) kept.since = now();
+  std::erase_if(kept_, [&](const auto& kept) { return now() - kept.second.since > lifetime; });
+  std::map<Token, rendezvous::OfferParts> by_launcher;
+  for (const auto& [part, kept] : kept_)
+    if (self_.placement) by_launcher[self_.placement->holder(self_.host_of(part.rank)).token].parts.push_back(part);
+  for (auto& [launcher, parts] : by_launcher)
+    if (launcher != 0 && launcher != self_.token) rendezvous_.send_to(launcher, std::move(parts));
+  if (!empty()) timer_.set(kFileQueryPeriod, [this] { offer(); });
+}
+
+void LeftShards::on_offer(Token from, std::span<const LeftPart> parts) {
+  std::erase_if(offers_, [&](const auto& offer) {
+    return !offer.second.stands() || (parts.empty() && offer.second.launcher == from);
+  });
+  rendezvous::ReleaseParts release;
+  for (const LeftPart& part : parts) {
+    if (const LeftPart* successor = successor_of(part)) {
+      release.parts.push_back(part);
+      release.successors.push_back(*successor);
+    } else {
+      offers_[part] = {from};
+    }
+  }
+  if (!release.parts.empty()) rendezvous_.send_to(from, std::move(release));
+}
+
+bool LeftShards::has_checkpoints() const {
+  return std::ranges::any_of(kept_, [](const auto& kept) { return kept.first.object != LeftPart::kUnknownObject; });
+}
+
+bool LeftShards::awaits_first_restore() const {
+  return std::ranges::any_of(kept_, [](const auto& kept) { return kept.first.object == LeftPart::kUnknownObject; });
+}
+
+bool LeftShards::has_part_of(Rank rank) const {
+  return std::ranges::any_of(kept_, [&](const auto& kept) { return kept.first.rank == rank; });
+}
+
+const Fd* LeftShards::find(std::string_view name) const {
+  const auto found = std::ranges::find(kept_, name, [](const auto& kept) { return kept.first.name(); });
+  return found == kept_.end() || !found->second.file ? nullptr : &found->second.file;
+}
+
+std::vector<OfferedPart> LeftShards::list(const LeftPart& like) const {
+  std::vector<OfferedPart> parts;
+  for (const auto& [part, kept] : kept_)
+    if (part.is_like(like)) parts.push_back({part, self_.token});
+  for (const auto& [part, offer] : offers_)
+    if (part.is_like(like) && offer.stands()) parts.push_back({part, offer.launcher});
+  return parts;
+}
+
+bool LeftShards::are_offers_fresh(const LeftPart& like, Time since) const {
+  return std::ranges::none_of(offers_, [&](const auto& each) {
+    return each.first.is_like(like) && each.second.stands() && each.second.heard_at < since;
+  });
+}
+
+std::set<Token> LeftShards::keepers_of_files() const {
+  std::set<Token> keepers;
+  for (const auto& [part, offer] : offers_)
+    if (part.generation == LeftPart::kOnDisk && offer.stands()) keepers.insert(offer.launcher);
+  return keepers;
+}
+
+}  // namespace halyard::launcher

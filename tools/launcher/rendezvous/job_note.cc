@@ -1,0 +1,88 @@
+#include "launcher/rendezvous/job_note.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/error.h"
+#include "base/private_files.h"
+#include "path/secret.h"
+
+namespace halyard::launcher::rendezvous {
+namespace {
+
+constexpr size_t kLongestNote = 64 * kKiB;
+
+// The notes' names would let others test guesses at the secret.
+Folder closed_to_others(Folder folder) {
+  struct stat status {};
+  require_success(fstat(folder.get(), &status));
+  if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) throw std::system_error(EACCES, std::generic_category());
+  return folder;
+}
+
+}  // namespace
+
+bool Successors::are_majority() const {
+  uint64_t votes = 0;
+  for (const Hub& hub : hubs) votes += hub.votes;
+  return 2 * votes > total_votes;
+}
+
+JobNote::JobNote(const Self& self, const std::filesystem::path& place)
+    : self_(self), folder_(place / fmt::format("halyard-{}", geteuid())) {
+  const JobOptions& options = self.options;
+  if (options.hosts == 1 || options.spare || options.restarts == 0) return;
+  std::error_code no_directory;
+  const std::string job =
+      fmt::format("{} {} {} {} {}\n{}", options.ranks, options.hosts, options.host_index, options.rendezvous,
+                  std::filesystem::current_path(no_directory).native(), options.work);
+  for (const std::byte each : Secret(self.settings.secret).prove("job note 1", {std::as_bytes(std::span(job))}))
+    name_ += fmt::format("{:02x}", std::to_integer<int>(each));
+  read();
+}
+
+void JobNote::read() try {
+  const Fd file = closed_to_others(Folder::reach_own(folder_)).open(name_, O_RDONLY | O_NOFOLLOW);
+  Bytes bytes(kLongestNote);
+  bytes.resize(require_success(static_cast<int>(::read(file.get(), bytes.data(), bytes.size()))));
+  kept_ = bytes;
+  ByteView rest = bytes;
+  encoding::take(rest, inherited_);
+} catch (const std::exception&) {
+  inherited_ = {};
+}
+
+void JobNote::follow(const placement::Placement& placement) {
+  Successors successors{.total_votes = placement.total_votes(placement::Electorate::kVoters)};
+  for (const HostIndex host : placement.voters()) {
+    const placement::Holder& holder = placement.holder(host);
+    const auto votes = static_cast<uint32_t>(placement.votes_of(host));
+    if (holder.since != placement::kFirstVersion && holder.token != self_.token && holder.hub_port != 0 && votes != 0)
+      successors.hubs.push_back({holder.hub_address, static_cast<uint32_t>(holder.hub_port), votes});
+  }
+  Bytes bytes;
+  if (successors.are_majority()) encoding::put(bytes, successors);
+  keep(std::move(bytes));
+}
+
+// It is not synced, since the launcher's loop must not wait for a disk.
+void JobNote::keep(Bytes bytes) try {
+  if (name_.empty() || bytes == kept_) return;
+  const Folder folder = closed_to_others(Folder::make_own(folder_));
+  const std::string draft = fmt::format("{}.{:x}", name_, self_.token);
+  if (bytes.empty()) {
+    unlinkat(folder.get(), name_.c_str(), 0);
+  } else if (const Fd file = folder.open(draft, O_WRONLY | O_CREAT | O_EXCL);
+             write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) ||
+             renameat(folder.get(), draft.c_str(), folder.get(), name_.c_str()) != 0) {
+    unlinkat(folder.get(), draft.c_str(), 0);
+    return;
+  }
+  kept_ = std::move(bytes);
+} catch (const std::system_error&) {
+  return;  // it is tried again at the next change
+}
+
+}  // namespace halyard::launcher::rendezvous

@@ -1,0 +1,52 @@
+// A note on this machine's disk that the job has moved to spares, and may outlive all of its first hosts. If those are
+// started again behind a cut from the spares, nothing else keeps them from beginning a second job.
+//
+// A job can run without its notes, so no failure to read or write one is an error.
+#pragma once
+
+#include <filesystem>
+
+#include "launcher/self.h"
+
+namespace halyard::launcher::rendezvous {
+
+// The voters that came to the job as spares.
+struct Successors {
+  struct Hub {
+    IpAddress address;
+    uint32_t port = 0;
+    uint32_t votes = 0;
+  };
+
+  std::vector<Hub> hubs;
+  uint64_t total_votes = 0;  // of all the voters
+  HALYARD_FIELDS(hubs, total_votes)
+
+  bool are_majority() const;
+};
+
+class JobNote {
+ public:
+  // Each user has a folder in `place`. The note's name depends on the secret, the command, the rendezvous, the host
+  // index and the working directory.
+  explicit JobNote(const Self& self, const std::filesystem::path& place = "/var/tmp");
+
+  // What the last launcher that was started like this one has left.
+  const Successors& inherited() const { return inherited_; }
+  // The note is there only while the successors are a majority.
+  void follow(const placement::Placement& placement);
+  void remove() { keep({}); }
+  std::filesystem::path path() const { return folder_ / name_; }
+
+ private:
+  void read();
+  void keep(Bytes bytes);
+
+  const Self& self_;
+  std::filesystem::path folder_;
+  std::string name_;  // empty if this launcher could never begin a job that outlives it
+  Bytes kept_;
+  Successors inherited_;
+};
+
+}  // namespace halyard::launcher::rendezvous
