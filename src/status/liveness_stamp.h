@@ -10,7 +10,7 @@ class LivenessStamp {
  public:
   LivenessStamp(uint32_t pid, JobId job, Rank rank);
 
-  // kNever if the process has yet to join, or the system will not show its page.
+  // kNever if the process has yet to join, has a clock of its own, or the system will not show its page.
   Time last_ran() const;
 
  private:

@@ -35,6 +35,15 @@ class WaitSlot {
   Cell<WaitRecord> record;
 };
 
+// A place in the ring of events. The stamp is 0 while it is empty, kBeingWritten, or else one more than its event's
+// index.
+struct EventSlot {
+  static constexpr uint64_t kBeingWritten = UINT64_MAX;
+
+  std::atomic<uint64_t> stamp;
+  Cell<Event> event;
+};
+
 struct StatusPage {
   static constexpr const char* kFileName = "halyard-status";
   static constexpr size_t kEvents = 1024;
@@ -47,7 +56,7 @@ struct StatusPage {
 
   // Tools and launchers must agree on this with the library. Raise the revision with any change of layout or meaning.
   static constexpr uint64_t layout() {
-    constexpr uint64_t kRevision = 2;
+    constexpr uint64_t kRevision = 3;
     return kRevision << 48 | kCounterTable.size() << 32 | sizeof(StatusPage);
   }
 
@@ -60,18 +69,18 @@ struct StatusPage {
   ProcessInfo facts;
   Secret secret;
   std::atomic<Incarnation> incarnation;
-  std::atomic<bool> joined;
+  std::atomic<uint8_t> joined;  // not a bool, since a forged page may hold any value
 
   alignas(kCacheLine) std::atomic<uint64_t> events_recorded;
   Counters counters;
 
-  alignas(kCacheLine) std::array<Cell<Event>, kEvents> events;
+  alignas(kCacheLine) std::array<EventSlot, kEvents> events;
   std::array<std::array<Cell<RecentWrite>, kRecentWriteWays>, kRecentWriteSets> recent_writes;
   std::array<Cell<ProgressCounter>, kProgressCounters> progress_counters;  // by topic, modulo their number
   std::array<WaitSlot, kWaits> waits;
   std::array<Cell<OverdueAck>, kOverdueAcks> overdue_acks;
   std::array<Cell<VerdictRecord>, kVerdicts> verdicts;  // the latest
 };
-static_assert(sizeof(StatusPage) <= 52 * kKiB);
+static_assert(sizeof(StatusPage) <= 60 * kKiB);
 
 }  // namespace halyard

@@ -1,5 +1,5 @@
-// Keeps this process's status page. What the fast path calls is inline, and is only plain loads and stores: threads
-// that race can lose or mix up an event or a count, which is accepted in order to avoid a lock.
+// Keeps this process's status page. What the fast path calls is inline, and takes no lock. Threads that race can lose a
+// count of recent writes, which is only a hint, but no event.
 #pragma once
 
 #include "base/handles.h"
@@ -30,14 +30,15 @@ class Recorder {
     note({.time = now, .amount = step, .activity = Activity::kHaloStart});
   }
   void note(const Event& event) {
-    const uint64_t index = page_.events_recorded.load(std::memory_order_relaxed);
-    Cell<Event>& place = page_.events[index % StatusPage::kEvents];
+    const auto [index, slot] = claim_slot();
+    if (!slot) return;
+    Cell<Event>& place = slot->event;
     place.set(&Event::time, event.time);
     place.set(&Event::address, event.address);
     place.set(&Event::amount, event.amount);
     place.set(&Event::peer, event.peer);
     place.set(&Event::activity, event.activity);
-    page_.events_recorded.store(index + 1, std::memory_order_release);  // pairs with a tool's load
+    slot->stamp.store(index + 1, std::memory_order_release);  // pairs with a tool's load
   }
   // Code that has read the clock for its own purposes reports the time here. Events use it, and read no clock.
   void note_time(Time now) { page_.counters.clock_ns.set(now.time_since_epoch().count()); }
@@ -61,6 +62,21 @@ class Recorder {
   using RecentWriteSet = std::array<Cell<RecentWrite>, StatusPage::kRecentWriteWays>;
 
   Time latest_time() const { return Time(Duration(page_.counters.clock_ns.get())); }
+
+  // A slot that a preempted thread is still writing is passed over. Null if this thread has been preempted itself, for
+  // so long that its event is already older than the whole ring.
+  std::pair<uint64_t, EventSlot*> claim_slot() {
+    for (size_t tries = 0; tries < StatusPage::kEvents; ++tries) {
+      const uint64_t index = page_.events_recorded.fetch_add(1, std::memory_order_relaxed);
+      EventSlot& slot = page_.events[index % StatusPage::kEvents];
+      uint64_t stamp = slot.stamp.load(std::memory_order_relaxed);
+      while (stamp <= index && !slot.stamp.compare_exchange_weak(stamp, EventSlot::kBeingWritten)) {
+      }
+      std::atomic_thread_fence(std::memory_order_release);  // pairs with a tool's fence, before its second look
+      if (stamp != EventSlot::kBeingWritten) return {index, stamp <= index ? &slot : nullptr};
+    }
+    return {};
+  }
 
   void count_write(Rank rank, Address word) {
     constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;

@@ -65,6 +65,17 @@ struct FakeJob {
   Survey survey;
 };
 
+TEST(Diagnosis, ADeadlockIsNotCertainWhileOneOfItsRanksHasAThreadThatDoesNotWait) {
+  FakeJob job(2);
+  for (const Rank rank : {0, 1}) {
+    job.wait(rank, Activity::kWait, {1 - rank});
+    job[rank].threads = 1;
+  }
+  EXPECT_THAT(job.headlines(), ElementsAre(testing::StartsWith("deadlock")));
+  job[1].threads = 2;
+  EXPECT_THAT(job.headlines(), ElementsAre(testing::StartsWith("probably a deadlock")));
+}
+
 TEST(Diagnosis, FollowsAHaloExchangeAcrossFourThousandRanks) {
   constexpr Rank kSide = 16;
   constexpr Rank kLate = 17;

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "inspect/reader.h"
+#include "memory/segment.h"
 #include "status/wait_recorder.h"
 
 namespace halyard::inspect {
@@ -28,11 +29,11 @@ class Page : public testing::Test {
     wait_recorder.note_unsatisfied();
   }
 
-  const Endpoint endpoint_{};
-  const Fd file_ = make_memory_file("test", 4 * kKiB);
+  const std::array<Endpoint, 26> endpoints_{};
+  const Fd file_ = make_memory_file(Segment::kFileName, 4 * kKiB);
   const Mapping memory_{file_, Mapping::Access::kReadWrite};
   Regions regions_;
-  Recorder recorder_{Job{.secret = Secret("test"), .endpoints = {&endpoint_, 1}}, file_, memory_.data()};
+  Recorder recorder_{Job{.secret = Secret("test"), .endpoints = endpoints_}, file_, memory_.data()};
   const halyard_condition condition_{memory_.data(), 6, HALYARD_GE, HALYARD_WORD_U64};
   const WaitReason plain_{};
   const Time start_ = now() + 1h;  // so that nothing goes stale by the real clock
@@ -100,6 +101,27 @@ TEST_F(Page, ARingThatIsBeingWrittenIsReadWithNoGapAndNothingTorn) {
       ASSERT_EQ(events[index].address.bits(), events[index].amount);
     }
     full_reads += !events.empty();
+  }
+}
+
+TEST_F(Page, ThreadsThatRecordAtOnceLoseNoEventAndMixNone) {
+  constexpr uint64_t kEach = 500;  // so that both threads' fit in the ring
+  for (uint64_t round = 1; round <= 200; ++round) {
+    std::atomic<int> ready = 0;
+    const auto record = [&](Rank thread) {
+      for (++ready; ready != 2;) std::this_thread::yield();
+      for (uint64_t count = 0; count < kEach; ++count) recorder_.note_get(thread, Address(round), 2 * count + thread);
+    };
+    {
+      const std::jthread other(record, 1);
+      record(0);
+    }
+    std::array<uint64_t, 2> counts{};
+    for (const Event& event : read().events) {
+      if (event.address.bits() != round) continue;
+      ASSERT_EQ(event.amount, 2 * counts.at(event.peer)++ + event.peer);
+    }
+    ASSERT_THAT(counts, ElementsAre(kEach, kEach));
   }
 }
 

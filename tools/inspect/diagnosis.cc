@@ -144,6 +144,9 @@ void Diagnostician::find_deadlocks() {
 void Diagnostician::report(Cause cause, std::vector<Rank> ranks) {
   if (ranks.empty()) return;
   Finding& finding = result_.findings.emplace_back(Finding{cause, std::move(ranks)});
+  // A thread that is not waiting may yet break a deadlock.
+  const auto has_free_thread = [&](Rank rank) { return survey_.ranks[rank]->threads > result_.waits[rank].size(); };
+  if (cause == Cause::kDeadlock && std::ranges::any_of(finding.ranks, has_free_thread)) finding.certain = false;
   const bool any_length = cause < Cause::kUnseen;
   std::vector<bool> reached(survey_.size());
   std::deque<std::pair<Rank, size_t>> queue;

@@ -1,6 +1,7 @@
 #include "inspect/proc.h"
 
 #include <dirent.h>
+#include <fmt/format.h>
 
 #include <charconv>
 #include <memory>
@@ -35,6 +36,10 @@ pid_t inner_pid(pid_t pid) {
   for (const std::string_view line : split(text, '\n'))
     if (line.starts_with("NSpid:")) return static_cast<pid_t>(number_in(split(line, '\t').back()));
   return pid;
+}
+
+bool runs_only_as(pid_t pid, uid_t user) {
+  return read_proc_file(pid, "status").find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t", user)) != std::string::npos;
 }
 
 std::vector<pid_t> all_processes() {

@@ -16,6 +16,8 @@ std::optional<KernelStatus> read_process(pid_t pid);
 bool descends_from(pid_t pid, pid_t ancestor);
 // What the process takes its own id to be, which differs if it is in a container.
 pid_t inner_pid(pid_t pid);
+// Whether its real, effective and saved users are all `user`, unlike those of a set-user-id program.
+bool runs_only_as(pid_t pid, uid_t user);
 
 std::vector<pid_t> all_processes();
 

@@ -13,12 +13,14 @@ pollfd Query::interest() const {
   return {socket_.get(), static_cast<short>(sending() || handshake_.wants_to_write() ? POLLOUT : POLLIN), 0};
 }
 
-void Query::pump() {
+void Query::pump(HostIndex host) {
   if (!closed_ && !proven()) {
     const auto stage = [&] { return std::pair(handshake_.state(), handshake_.wants_to_write()); };
     const auto before = stage();
-    closed_ = handshake_.pump(socket_, [](const Hello& hello) { return hello.purpose == Purpose::kStatus; }) ==
-              HandshakePump::Result::kFailed;
+    const auto is_for_us = [&](const Hello& hello) {
+      return hello.purpose == Purpose::kStatus && hello.to == launcher_of(host);
+    };
+    closed_ = handshake_.pump(socket_, is_for_us) == HandshakePump::Result::kFailed;
     error_ = handshake_.error();
     if (stage() != before) last_progress_ = now();
   }
@@ -30,6 +32,19 @@ void Query::pump() {
     answer_.insert(answer_.end(), buffer.begin(), buffer.begin() + count);
     closed_ = answer_.size() > longest_answer_;
   }
+}
+
+void Query::send_answer(Bytes answer) {
+  const Proof proof = handshake_.handshake().outgoing().prove_next(answer);
+  send_buffer_ = std::move(answer);
+  send_buffer_.insert(send_buffer_.end(), proof.begin(), proof.end());
+}
+
+std::optional<ByteView> Query::answer() const {
+  if (!proven() || answer_.size() < sizeof(Proof)) return std::nullopt;
+  const ByteView body = ByteView(answer_).first(answer_.size() - sizeof(Proof));
+  if (!handshake_.handshake().incoming().verify_next(body, ByteView(answer_).last(sizeof(Proof)))) return std::nullopt;
+  return body;
 }
 
 void Query::flush() {

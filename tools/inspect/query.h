@@ -1,14 +1,21 @@
 // One question from a tool to a launcher, on a TCP connection of its own. The handshake's hello is the whole question:
-// the job, and the detail as its ordinal. Once both ends have proved the secret, the launcher answers and hangs up.
+// the job, the host, and the detail as its ordinal. Once both ends have proved the secret, the launcher sends its
+// answer and a proof of that, and hangs up.
 #pragma once
 
 #include <poll.h>
 
+#include <optional>
+
+#include "base/function_ref.h"
 #include "base/handles.h"
 #include "base/time.h"
 #include "path/handshake_pump.h"
 
 namespace halyard::inspect {
+
+// Whom a hello to the launcher of `host` is addressed to.
+inline Identity launcher_of(HostIndex host) { return {static_cast<Rank>(host), 0}; }
 
 class Query {
  public:
@@ -16,9 +23,9 @@ class Query {
   Query(Fd socket, const Handshake& handshake, size_t longest_answer = 0);
 
   pollfd interest() const;
-  // Moves what bytes it can.
-  void pump();
-  void send(ByteView bytes) { send_buffer_.insert(send_buffer_.end(), bytes.begin(), bytes.end()); }
+  // Moves what bytes it can. `host` is the one that is asked: its launcher hangs up on a question for another.
+  void pump(HostIndex host);
+  void send_answer(Bytes answer);
 
   const HandshakePump& handshake() const { return handshake_; }
   bool proven() const { return handshake_.proven(); }
@@ -26,7 +33,8 @@ class Query {
   bool closed() const { return closed_; }
   int error() const { return error_; }  // the errno that closed it, if one did
   Time last_progress() const { return last_progress_; }
-  ByteView answer() const { return answer_; }
+  // Nothing unless it is whole, and as the launcher sent it.
+  std::optional<ByteView> answer() const;
 
  private:
   void flush();

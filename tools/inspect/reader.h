@@ -1,4 +1,5 @@
-// Reads one process's status page, with no help from that process.
+// Reads one process's status page, with no help from that process. The page may be another user's, and forged. That
+// user can change it at any moment, so everything is copied first, and then checked.
 #pragma once
 
 #include "base/handles.h"
@@ -13,14 +14,16 @@ class Reader {
   static std::optional<Reader> open(const Fd& file, std::optional<pid_t> pid = {});
 
   pid_t pid() const { return pid_; }
-  const ProcessInfo& facts() const { return page().facts; }
-  const Secret& secret() const { return page().secret; }
+  const ProcessInfo& facts() const { return facts_; }
+  const Secret& secret() const { return secret_; }
+  // Whether the other page is of the same job. Only someone who has the job's secret can make that so.
+  bool shares_job_with(const ProcessInfo& facts, const Secret& secret) const;
   std::vector<HostRecord> hosts() const;
 
   Snapshot read(Detail detail) const;
 
  private:
-  Reader(Mapping mapping, pid_t pid) : mapping_(std::move(mapping)), pid_(pid) {}
+  Reader(Mapping mapping, uid_t owner, std::optional<pid_t> pid);
 
   const StatusPage& page() const { return *reinterpret_cast<const StatusPage*>(mapping_.data()); }
   void read_summary(Snapshot& snapshot) const;
@@ -29,6 +32,9 @@ class Reader {
   std::vector<Event> read_events(size_t most) const;
 
   Mapping mapping_;
+  ProcessInfo facts_;
+  Secret secret_;
+  uid_t owner_;
   pid_t pid_;
 };
 

@@ -10,9 +10,11 @@
 
 namespace halyard::inspect {
 
-Server::Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports)
+Server::Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports,
+               std::function<void(const AbortNotice&)> on_abort)
     : secret_(secret),
       host_(host),
+      on_abort_(std::move(on_abort)),
       listener_(bind_socket(SOCK_STREAM, address, ports)),
       wake_event_(Fd::checked(eventfd(0, EFD_CLOEXEC), "make an eventfd")) {
   // A connection is not accepted until it has sent data, so a silent one cannot displace a client.
@@ -56,15 +58,16 @@ void Server::accept_one() {
 }
 
 void Server::serve(Client& client) {
-  client.query.pump();
-  if (!client.query.proven() || std::exchange(client.answered, true)) return;
+  client.query.pump(host_);
   const Hello& question = client.query.handshake().hello();
-  if (question.purpose != Purpose::kStatus) return;
+  if (client.query.handshake().state() == Handshake::State::kWantsProof && question.purpose == Purpose::kAbort)
+    return on_abort_(AbortNotice::from(question));
+  if (!client.query.proven() || std::exchange(client.answered, true)) return;
   std::vector<Snapshot> snapshots;
   for (const Reader* reader : finder_.find())
-    if (reader->facts().job == question.job && reader->facts().host == host_)
+    if (reader->facts().job == question.job && reader->facts().host == host_ && reader->secret().same_as(secret_))
       snapshots.push_back(reader->read(static_cast<Detail>(question.ordinal)));
-  client.query.send(encode(snapshots));
+  client.query.send_answer(encode(snapshots));
 }
 
 }  // namespace halyard::inspect

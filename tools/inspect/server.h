@@ -2,9 +2,11 @@
 // own, so that a question never holds up a restart and does not depend on any other host.
 #pragma once
 
+#include <functional>
 #include <list>
 
 #include "base/threads.h"
+#include "bootstrap/abort_notice.h"
 #include "inspect/finder.h"
 #include "inspect/query.h"
 #include "path/interfaces.h"
@@ -13,7 +15,9 @@ namespace halyard::inspect {
 
 class Server {
  public:
-  Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports);
+  // `on_abort` is called on the server's thread.
+  Server(const Secret& secret, HostIndex host, IpAddress address, PortRange ports,
+         std::function<void(const AbortNotice&)> on_abort);
   ~Server();
 
   uint16_t port() const { return listener_.port; }
@@ -30,6 +34,7 @@ class Server {
 
   const Secret secret_;
   const HostIndex host_;
+  const std::function<void(const AbortNotice&)> on_abort_;
   BoundSocket listener_;
   Fd wake_event_;
   std::atomic<bool> stopping_{false};

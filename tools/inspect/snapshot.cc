@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 #include "halyard/wait.h"
 
@@ -22,25 +23,74 @@ void for_each_list(AnySnapshot& snapshot, const Visit& visit) {
 bool is_cause(const halyard_cause& cause) {
   uint32_t number = 0;
   std::memcpy(&number, &cause, sizeof number);
-  return number <= HALYARD_CAUSE_LEFT;
+  return number <= HALYARD_CAUSE_LEFT || number == HALYARD_CAUSE_UNCONFIRMED;
 }
 
+bool is_in_job(Rank rank, Rank ranks) { return rank >= 0 && rank < ranks; }
+bool is_event(const Event& event) { return event.activity <= Activity::kHaloStart; }
+bool is_verdict(const VerdictRecord& heard) { return is_cause(heard.verdict.cause); }
+
 bool is_sound(const Snapshot& snapshot, Rank ranks) {
-  const auto in_job = [&](Rank rank) { return rank >= 0 && rank < ranks; };
-  const auto sound_event = [](const Event& event) { return event.activity <= Activity::kHaloStart; };
-  const auto sound_wait = [&](const SeenWait& wait) {
-    return is_wait(wait.activity) && wait.rank_count <= WaitRecord::kMaxRanks && wait.compare <= HALYARD_LE &&
-           wait.type <= HALYARD_WORD_I16 && std::ranges::all_of(wait.named(), in_job);
-  };
+  const auto in_job = [&](Rank rank) { return is_in_job(rank, ranks); };
+  const auto sound_wait = [&](const SeenWait& wait) { return inspect::is_sound(wait, ranks); };
   return in_job(snapshot.facts.rank) && snapshot.condition <= Condition::kExited && snapshot.program.back() == 0 &&
-         snapshot.machine.back() == 0 && sound_event(snapshot.last_event) &&
-         std::ranges::all_of(snapshot.waits, sound_wait) && std::ranges::all_of(snapshot.events, sound_event) &&
+         snapshot.machine.back() == 0 && is_event(snapshot.last_event) && snapshot.waits.size() <= StatusPage::kWaits &&
+         std::ranges::all_of(snapshot.waits, sound_wait) && std::ranges::all_of(snapshot.events, is_event) &&
          std::ranges::all_of(snapshot.overdue_acks, in_job, &OverdueAck::rank) &&
          std::ranges::all_of(snapshot.recent_writes, in_job, &RecentWrite::rank) &&
-         std::ranges::all_of(snapshot.verdicts, [](const auto& heard) { return is_cause(heard.verdict.cause); });
+         std::ranges::all_of(snapshot.verdicts, is_verdict);
+}
+
+// Nine years of uptime. Sums of a page's times then cannot overflow.
+constexpr Duration kLatestTime(int64_t{1} << 58);
+constexpr Duration kLatestDate(int64_t{1} << 62);  // in the year 2116
+
+void bound(Time& time) { time = std::clamp(time, Time(), Time(kLatestTime)); }
+
+void bound(Event& event) {
+  bound(event.time);
+  event.amount = std::min<uint64_t>(event.amount, kLatestTime.count());
+}
+
+void make_printable(std::span<char> text) {
+  std::ranges::replace_if(
+      text, [](char each) { return each != 0 && (each < ' ' || each > '~'); }, '?');
 }
 
 }  // namespace
+
+bool is_sound(const WaitRecord& wait, Rank ranks) {
+  return is_wait(wait.activity) && wait.rank_count <= WaitRecord::kMaxRanks && wait.compare <= HALYARD_LE &&
+         wait.type <= HALYARD_WORD_I16 &&
+         std::ranges::all_of(wait.named(), [&](Rank rank) { return is_in_job(rank, ranks); });
+}
+
+void make_sound(Snapshot& snapshot) {
+  const auto outside_job = [&](const auto& record) { return !is_in_job(record.rank, snapshot.facts.ranks); };
+  std::erase_if(snapshot.overdue_acks, outside_job);
+  std::erase_if(snapshot.recent_writes, outside_job);
+  std::erase_if(snapshot.verdicts, std::not_fn(is_verdict));
+  std::erase_if(snapshot.events, std::not_fn(is_event));
+  if (!is_event(snapshot.last_event)) snapshot.last_event = {};
+
+  bound(snapshot.taken_at);
+  snapshot.to_unix_time = std::clamp(snapshot.to_unix_time, -kLatestTime, kLatestDate);
+  snapshot.cpu = std::clamp(snapshot.cpu, Duration(), kLatestTime);
+  bound(snapshot.facts.started);
+  bound(snapshot.last_event);
+  for (Event& event : snapshot.events) bound(event);
+  for (OverdueAck& overdue_ack : snapshot.overdue_acks) bound(overdue_ack.since);
+  for (VerdictRecord& heard : snapshot.verdicts) bound(heard.time);
+  for (SeenWait& wait : snapshot.waits) {
+    bound(wait.since);
+    bound(wait.began);
+    if (wait.try_ended_at != kNever) bound(wait.try_ended_at);
+  }
+  for (uint64_t& counter : snapshot.counters) counter = std::min<uint64_t>(counter, kLatestTime.count());
+
+  make_printable(snapshot.program);
+  make_printable(snapshot.machine);
+}
 
 uint64_t Snapshot::count(Counter Counters::*field) const {
   return counters[std::ranges::find(kCounterTable, field, &CounterInfo::field) - kCounterTable.begin()];
@@ -106,6 +156,7 @@ std::optional<std::vector<Snapshot>> decode(ByteView bytes, Rank ranks) {
       take(std::as_writable_bytes(std::span(list)));
     });
     whole = whole && is_sound(snapshot, ranks);
+    if (whole) make_sound(snapshot);
   }
   if (!whole || !bytes.empty()) return std::nullopt;
   return snapshots;

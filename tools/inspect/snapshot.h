@@ -25,8 +25,9 @@ struct Summary {
   ProcessInfo facts;
   Incarnation incarnation = 0;
   Condition condition{};
-  int32_t pid = 0;      // as the reader sees it
-  uint32_t asleep = 0;  // whether its main thread is
+  int32_t pid = 0;       // as the reader sees it
+  uint32_t asleep = 0;   // whether its main thread is
+  uint64_t threads = 0;  // the program's own
   Time taken_at;
   Duration to_unix_time{};  // what to add to any of its times
   Duration cpu{};
@@ -60,6 +61,10 @@ struct Snapshot : Summary {
   bool has_reached(ProgressCounter progress) const { return progress_in(progress.topic) >= progress.round; }
   const OverdueAck* overdue_ack_of(Rank rank) const;
 };
+
+bool is_sound(const WaitRecord& wait, Rank ranks);
+// Drops the records that are out of range, brings the times into range, and replaces what a terminal would act on.
+void make_sound(Snapshot& snapshot);
 
 Bytes encode(std::span<const Snapshot> snapshots);
 // Nothing unless every field is in range for a job of this size.

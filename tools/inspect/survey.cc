@@ -15,13 +15,18 @@
 namespace halyard::inspect {
 namespace {
 
-using Jobs = std::map<JobId, const Reader*>;  // one rank of each
+using Jobs = std::vector<const Reader*>;  // one rank of each
+
+void add_if_new(Jobs& jobs, const Reader* reader) {
+  const auto same_job = [&](const Reader* known) { return reader->shares_job_with(known->facts(), known->secret()); };
+  if (std::ranges::none_of(jobs, same_job)) jobs.push_back(reader);
+}
 
 std::string list(const Jobs& jobs) {
   std::string text;
-  for (const auto& [id, reader] : jobs) {
+  for (const Reader* reader : jobs) {
     const Snapshot rank = reader->read(Detail::kBrief);
-    text += fmt::format("\n  --job {}   {}, {} ranks, for {:.0f} s", job_text(id), rank.program.data(),
+    text += fmt::format("\n  --job {}   {}, {} ranks, for {:.0f} s", job_text(rank.facts.job), rank.program.data(),
                         rank.facts.ranks, in_seconds(rank.age(rank.facts.started)));
   }
   return text;
@@ -31,8 +36,8 @@ std::string list(const Jobs& jobs) {
 void prefer_own_secret(Jobs& jobs) {
   const char* passphrase = std::getenv("HALYARD_SECRET");
   if (!passphrase) return;
-  const Proof proof = Secret(passphrase).prove("choice", {});
-  const auto differs = [&](const auto& job) { return !job.second->secret().verify(proof, "choice", {}); };
+  const Secret own(passphrase);
+  const auto differs = [&](const Reader* job) { return !job->secret().same_as(own); };
   if (!std::ranges::all_of(jobs, differs)) std::erase_if(jobs, differs);
 }
 
@@ -41,10 +46,10 @@ const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice&
   Jobs chosen;
   for (const Reader* reader : readers) {
     const JobId job = reader->facts().job;
-    all.emplace(job, reader);
-    if (!chosen.contains(job) && fmt::format("{:016x}", job).starts_with(choice.job) &&
+    add_if_new(all, reader);
+    if (fmt::format("{:016x}", job).starts_with(choice.job) &&
         (choice.pid == 0 || descends_from(reader->pid(), choice.pid)))
-      chosen.emplace(job, reader);
+      add_if_new(chosen, reader);
   }
   prefer_own_secret(chosen);
   if (all.empty())
@@ -52,7 +57,7 @@ const Reader& choose(const std::vector<const Reader*>& readers, const JobChoice&
          "no job of yours is running on this machine; one shows once all its ranks have called halyard_init");
   if (chosen.empty()) fail(HALYARD_INVALID_ARGUMENT, "there is no such job; these are running here:{}", list(all));
   if (chosen.size() > 1) fail(HALYARD_INVALID_ARGUMENT, "several jobs are running here; choose one:{}", list(chosen));
-  return *chosen.begin()->second;
+  return *chosen.front();
 }
 
 // Raises the limit on descriptors, so that hosts that do not answer are all waited for at once.
@@ -78,8 +83,10 @@ std::optional<std::string> accept_answer(const Query& query, Survey& survey) {
   if (!query.closed()) return "did not answer in time";
   if (query.error() != 0) return unreachable(query.error());
   if (!query.proven()) return "did not prove the job's secret";
-  std::optional<std::vector<Snapshot>> snapshots = decode(query.answer(), survey.size());
-  if (!snapshots) return "gave an answer that was cut short, or is from another version of Halyard";
+  const std::optional<ByteView> answer = query.answer();
+  if (!answer) return "gave an answer that was cut short or changed on its way";
+  std::optional<std::vector<Snapshot>> snapshots = decode(*answer, survey.size());
+  if (!snapshots) return "gave an answer that is from another version of Halyard";
   for (Snapshot& snapshot : *snapshots) survey.add(std::move(snapshot));
   return std::nullopt;
 }
@@ -123,7 +130,7 @@ Survey Surveyor::take(Detail detail) {
   Time latest{};
   for (const Reader* reader : finder_.find()) {
     const ProcessInfo& facts = reader->facts();
-    if (facts.job != facts_.job || facts.host != only_host_.value_or(facts.host)) continue;
+    if (!reader->shares_job_with(facts_, secret_.value()) || facts.host != only_host_.value_or(facts.host)) continue;
     here[facts.host] = true;
     Snapshot snapshot = reader->read(detail);
     if (snapshot.condition == Condition::kRunning && snapshot.last_ran() > latest) {
@@ -143,7 +150,7 @@ Survey Surveyor::take(Detail detail) {
 }
 
 void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) const {
-  const Hello question{.purpose = Purpose::kStatus, .ordinal = static_cast<uint16_t>(detail), .job = facts_.job};
+  Hello question{.purpose = Purpose::kStatus, .ordinal = static_cast<uint16_t>(detail), .job = facts_.job};
   const auto give_up = [&](HostIndex host, std::string trouble) {
     survey.unseen.push_back({host, hosts_[host], std::move(trouble)});
   };
@@ -155,6 +162,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
         give_up(hosts.back(), "has no launcher to ask, so it can be seen only from there");
       } else if (Fd socket = connect_tcp(host.address, host.port)) {
         const size_t longest = (2 * host.ranks + 1) * sizeof(StatusPage);  // each rank may have a replacement
+        question.to = launcher_of(hosts.back());
         queries.emplace_back(hosts.back(), Query(std::move(socket), Handshake(secret_.value(), question), longest));
       } else {
         give_up(hosts.back(), unreachable(errno));
@@ -173,7 +181,7 @@ void Surveyor::ask(std::vector<HostIndex> hosts, Detail detail, Survey& survey) 
     auto interest = interests.begin();
     queries.remove_if([&](auto& entry) {
       auto& [host, query] = entry;
-      if (interest++->revents != 0) query.pump();
+      if (interest++->revents != 0) query.pump(host);
       if (!query.closed() && looked - query.last_progress() < timeout_) return false;
       if (std::optional<std::string> trouble = accept_answer(query, survey)) give_up(host, std::move(*trouble));
       return true;

@@ -21,6 +21,8 @@ constexpr uint32_t kLockStepSpread = 2;
 constexpr size_t kFewSuspects = 8;
 // The most events in a trace of the whole job. A viewer can still open a trace of this size.
 constexpr size_t kEventsInTrace = 1 << 20;
+// A page that claims more ranks or hosts is taken for a forgery, since the tools keep a row for each.
+constexpr int32_t kMostRanksShown = 1 << 18;
 
 // How many tools a launcher serves at once. Beyond that it drops the oldest that has not proved the secret.
 constexpr size_t kMostClients = 16;
