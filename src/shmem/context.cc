@@ -10,9 +10,10 @@ namespace {
 int create_context(shmem_team_t handle, shmem_ctx_t* ctx) {
   *ctx = SHMEM_CTX_INVALID;
   if (handle == SHMEM_TEAM_INVALID) return 1;
-  Context context{nullptr, handle, &team_of(handle)};
-  if (halyard_context_create(&context.context) != HALYARD_OK) return 1;
-  *ctx = reinterpret_cast<shmem_ctx_t>(&this_pe().teams.add(context));
+  Teams& teams = initialized_pe().teams;
+  halyard_context context = nullptr;
+  if (halyard_context_create(&context) != HALYARD_OK) return 1;
+  *ctx = teams.add(context, handle).handle.as<shmem_ctx_t>();
   return 0;
 }
 
@@ -31,7 +32,8 @@ SHMEMI_CALL(int, shmem_team_create_ctx, (shmem_team_t team, long, shmem_ctx_t* c
 }
 
 SHMEMI_CALL(void, shmem_ctx_destroy, (shmem_ctx_t ctx)) {
-  if (ctx != SHMEM_CTX_INVALID) initialized_pe().teams.remove(reinterpret_cast<const Context*>(ctx));
+  if (ctx == SHMEM_CTX_DEFAULT) fatal("shmem_ctx_destroy was given the default context");
+  if (ctx != SHMEM_CTX_INVALID) initialized_pe().teams.remove(&context_of(ctx));
 }
 
 SHMEMI_CALL(int, shmem_ctx_get_team, (shmem_ctx_t ctx, shmem_team_t* team)) {

@@ -11,7 +11,7 @@ struct Route {
   int rank;
 };
 
-inline const Context& context_of(shmem_ctx_t ctx) { return *reinterpret_cast<const Context*>(ctx); }
+inline const Context& context_of(shmem_ctx_t ctx) { return Handle<Context>::find(ctx); }
 
 [[gnu::always_inline]] inline Route route(shmem_ctx_t ctx, int pe) {
   if (ctx == SHMEM_CTX_DEFAULT) return {HALYARD_DEFAULT_CONTEXT, pe};

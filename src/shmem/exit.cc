@@ -4,6 +4,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <optional>
 #include <thread>
 
 #include "shmem/pe.h"
@@ -16,6 +17,8 @@ constexpr uint64_t kGlobalExitCalled = uint64_t{1} << 32;
 
 std::atomic_flag exiting_globally;
 thread_local bool is_the_exiting_thread = false;
+std::optional<int> status_to_leave_with;  // once exit has begun, if the PE was still initialized then
+std::atomic<pid_t> leaving_thread{0};
 
 void set_word(uint64_t* word, uint64_t value, int rank) {
   halyard_put_signal(HALYARD_DEFAULT_CONTEXT, nullptr, nullptr, 0, word, value, HALYARD_SIGNAL_SET, rank);
@@ -35,11 +38,26 @@ bool exit_barrier(const Pe& pe) {
 
 // Many programs never call shmem_finalize. If their PEs end together that is harmless, but one that ends alone has
 // failed.
-void leave_job(int status, void*) {
-  if (is_forked_child() || is_exiting_globally()) return;
+void leave_job(int status) {
   const Pe& pe = this_pe();
+  leaving_thread = gettid();
   std::fflush(stdout);
   if (pe.initializations == 0 || (status == 0 && (pe.finalizes_implicitly || exit_barrier(pe)))) halyard_finalize();
+}
+
+// An exit handler that was registered before this one, or the destructor of a global object, may yet make calls. So a
+// PE that is still initialized leaves only after all of those, when the loader finishes with this library.
+void on_program_exit(int status, void*) {
+  Pe& pe = this_pe();
+  if (is_forked_child()) return;
+  pe.flusher.stop();  // exit flushes the streams itself, without taking their locks
+  if (pe.program_owns_job || is_exiting_globally()) return;
+  if (pe.initializations == 0) return leave_job(status);
+  status_to_leave_with = status;
+}
+
+[[gnu::destructor]] void after_exit_handlers() {
+  if (status_to_leave_with && !is_forked_child() && !is_exiting_globally()) leave_job(*status_to_leave_with);
 }
 
 // Only one thread may call exit.
@@ -63,7 +81,11 @@ void notify_everyone(int status) {
 
 }  // namespace
 
-void leave_job_at_exit() { on_exit(leave_job, nullptr); }
+void handle_exit() { [[maybe_unused]] static const int once = on_exit(on_program_exit, nullptr); }
+
+void stand_aside_at_exit() {
+  while (leaving_thread != 0 && leaving_thread != gettid() && !is_forked_child()) pause();
+}
 
 bool is_forked_child() { return this_pe().process != 0 && this_pe().process != getpid(); }
 

@@ -4,8 +4,10 @@
 namespace halyard::shmem {
 
 // A program may initialize again after its last shmem_finalize, but a launcher may let a process join only once. So the
-// process stays in the job until it exits.
-void leave_job_at_exit();
+// process stays in the job until it exits, unless the program owns the job.
+void handle_exit();
+// Stops this thread for good if another is leaving the job at exit, which may be why its call has failed.
+void stand_aside_at_exit();
 
 // Whether this process is a child that a PE has forked. It inherits the exit handlers, but is not in the job.
 bool is_forked_child();

@@ -45,6 +45,7 @@ void fatal(const char* format, ...) {
 }
 
 void handle_error() {
+  stand_aside_at_exit();
   const halyard_error& error = *halyard_last_error();
   if (error.status == HALYARD_NOT_STARTED && !is_forked_child()) fatal("an OpenSHMEM call was made before shmem_init");
   if (error.status != HALYARD_PEER_FAILED) fatal("%s: %s", halyard_status_name(error.status), error.message);

@@ -5,12 +5,63 @@
 #include <algorithm>
 #include <cstdlib>
 #include <span>
+#include <string_view>
 
 namespace halyard::shmem {
 namespace {
 
 void widen(Range& range, Range part) {
   if (!part.empty()) range = {std::min(range.begin, part.begin), std::max(range.end, part.end)};
+}
+
+// The symbols that a loaded object takes from others.
+class Imports {
+ public:
+  explicit Imports(const dl_phdr_info& object) : base_(object.dlpi_addr) {
+    for (const auto& header : std::span(object.dlpi_phdr, object.dlpi_phnum))
+      if (header.p_type == PT_DYNAMIC) entries_ = reinterpret_cast<const ElfW(Dyn)*>(base_ + header.p_vaddr);
+  }
+
+  bool has(std::string_view name) const { return has(name, DT_JMPREL, DT_PLTRELSZ) || has(name, DT_RELA, DT_RELASZ); }
+
+ private:
+  bool has(std::string_view name, int64_t table, int64_t table_bytes) const {
+    const std::span relocations(at<ElfW(Rela)>(table), value(table_bytes) / sizeof(ElfW(Rela)));
+    const auto* const symbols = at<ElfW(Sym)>(DT_SYMTAB);
+    const char* const names = at<char>(DT_STRTAB);
+    return std::ranges::any_of(relocations, [&](const ElfW(Rela) & relocation) {
+      const ElfW(Sym)& symbol = symbols[ELF64_R_SYM(relocation.r_info)];
+      return symbol.st_shndx == SHN_UNDEF && names + symbol.st_name == name;
+    });
+  }
+
+  uintptr_t value(int64_t tag) const {
+    for (const auto* entry = entries_; entry && entry->d_tag != DT_NULL; ++entry)
+      if (entry->d_tag == tag) return entry->d_un.d_val;
+    return 0;
+  }
+
+  template <typename Item>
+  const Item* at(int64_t tag) const {
+    const uintptr_t address = value(tag);
+    return reinterpret_cast<const Item*>(address < base_ ? address + base_ : address);  // it may still be relative
+  }
+
+  uintptr_t base_;
+  const ElfW(Dyn) * entries_ = nullptr;
+};
+
+bool executable_forks_unusually(const Imports& imports) {
+  return imports.has("syscall") || (imports.has("fork") && imports.has("makecontext"));
+}
+
+// A library's `syscall` shows nothing, since the C++ library and this one use it for other things.
+bool any_object_forks_without_handlers() {
+  const auto forks = [](dl_phdr_info* object, size_t, void*) {
+    const Imports imports(*object);
+    return imports.has("_Fork") || imports.has("clone") ? 1 : 0;
+  };
+  return dl_iterate_phdr(forks, nullptr) != 0;
 }
 
 Image read_headers(const dl_phdr_info& object) {
@@ -26,6 +77,7 @@ Image read_headers(const dl_phdr_info& object) {
   }
 
   Image image;
+  image.forks_unusually = executable_forks_unusually(Imports(object));
   for (const auto& header : headers) {
     if (header.p_type != PT_LOAD) continue;
     Range segment = range_of(header);
@@ -41,7 +93,7 @@ Image read_headers(const dl_phdr_info& object) {
 }  // namespace
 
 bool Image::is_movable() const {
-  return writable_segments == 1 && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
+  return writable_segments == 1 && !forks_unusually && !whole.contains(reinterpret_cast<const void*>(&std::malloc), 1);
 }
 
 Image Image::of_executable() {
@@ -51,6 +103,7 @@ Image Image::of_executable() {
     return 1;
   };
   dl_iterate_phdr(take_first, &image);
+  image.forks_unusually |= any_object_forks_without_handlers();
   return image;
 }
 

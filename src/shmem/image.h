@@ -23,13 +23,15 @@ struct Image {
   Range whole;
   Range variables;  // what is still writable once the program runs
   int writable_segments = 0;
+  bool forks_unusually = false;  // it may make a child without fork's handlers, or on a stack among its variables
 
   // Every PE has the same constants, so they need not be registered: reading a peer's is reading one's own.
   bool is_constant(const void* memory, size_t bytes) const {
     return whole.contains(memory, bytes) && !variables.contains(memory, 1);
   }
 
-  // Whether the variables may move to shared memory. An allocator among them could not be copied safely at a fork.
+  // Whether the variables may move to shared memory. A child must get its own, and an allocator among them could not be
+  // copied safely at a fork.
   bool is_movable() const;
 
   static Image of_executable();

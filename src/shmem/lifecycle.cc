@@ -80,7 +80,7 @@ bool start(Pe& pe) {
   if (const halyard_status status = agree_on_shared_team(pe); status != HALYARD_PEER_FAILED && !report(status))
     return false;
 
-  if (!pe.program_owns_job) leave_job_at_exit();
+  handle_exit();
   flush_output_by_lines();
   if (pe.rank == 0) print_requested_information();
   if (variable("DEBUG")) {
@@ -96,6 +96,7 @@ bool initialize() {
   if (pe.initializations == 0) {
     if (pe.anchor ? !ok(halyard_sync(HALYARD_WORLD)) : !start(pe)) return false;
     pe.teams.create_world(pe.rank, pe.size);
+    pe.flusher.start(&pe.anchor->global_exit);
   }
   ++pe.initializations;
   return true;
@@ -157,9 +158,13 @@ SHMEMI_CALL(void, shmem_finalize, ()) {
   if (last) pe.teams.destroy_contexts();
   barrier_all();
   if (last) {
+    pe.flusher.stop();
     pe.teams.clear();
     free_all_allocations();
     if (pe.program_owns_job) halyard_free(std::exchange(pe.anchor, nullptr));
+    // A PE may end with _exit as soon as it returns, before its last messages have left. So none returns until all have
+    // finished the calls above. That PE's exit can fail only this one.
+    if (!pe.rejoining) halyard_sync(HALYARD_WORLD);
   }
   --pe.initializations;
 }
@@ -193,6 +198,7 @@ int shmemx_recover() {
     int out = 0;
     if (status != HALYARD_PEER_FAILED || halyard_is_out(&out) != HALYARD_OK || out) return 1;
   }
+  if (pe.epoch >= lock_epochs(pe.size)) return 1;
   pe.rejoining = false;
   pe.teams.renew(pe.epoch);
   forget_failure();

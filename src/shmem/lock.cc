@@ -5,13 +5,16 @@
 //
 // It may be that no live PE knows which locks a dead PE held, so recovery cannot visit them. Instead the tail carries
 // the epoch in which it was written, and a tail from another epoch means that the lock is free.
+#include <bit>
+
 #include "shmem/pe.h"
 
 namespace halyard::shmem {
 namespace {
 
-constexpr int kRankBits = 20;
-constexpr uint32_t kRankMask = (1U << kRankBits) - 1;  // holds a rank plus one, so that 0 is nobody
+// A word's low bits hold a rank plus one, so that 0 is nobody. The tail has the epoch in all its other bits.
+int rank_bits(int size) { return std::bit_width(static_cast<unsigned>(size)); }
+
 constexpr uint32_t kGranted = 1U << 31;
 
 class Lock {
@@ -20,14 +23,15 @@ class Lock {
     static_assert(sizeof *lock == 2 * sizeof *tail_);
     const Pe& pe = initialized_pe();
     home_ = static_cast<int>(symmetric_offset(lock) / sizeof *lock % pe.size);
-    ticket_ = static_cast<uint32_t>(pe.epoch << kRankBits) | (pe.rank + 1);
+    rank_mask_ = (1U << rank_bits(pe.size)) - 1;
+    ticket_ = static_cast<uint32_t>(pe.epoch << rank_bits(pe.size)) | (pe.rank + 1);
   }
 
   void acquire() {
     clear_node();
     uint32_t last = 0;
     if (!update(HALYARD_ATOMIC_SET, tail_, ticket_, 0, &last, home_) || is_free(last)) return;
-    if (update(HALYARD_ATOMIC_OR, node_, ticket_ & kRankMask, 0, nullptr, rank_in(last))) await_node(kGranted);
+    if (update(HALYARD_ATOMIC_OR, node_, ticket_ & rank_mask_, 0, nullptr, rank_in(last))) await_node(kGranted);
   }
 
   bool try_acquire() {
@@ -43,13 +47,20 @@ class Lock {
     }
   }
 
+  // Any PE may be the holder, and the attempt involved only the tail's.
+  void check_every_pe() const {
+    const halyard_condition never{node_, 0, HALYARD_LT, HALYARD_WORD_U32};
+    int met = 0;
+    ok(halyard_test_all(&never, 1, nullptr, &met));
+  }
+
   void release() {
     if (!ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT))) return;
-    if ((node() & kRankMask) == 0) {
+    if ((node() & rank_mask_) == 0) {
       uint32_t last = 0;
       if (!update(HALYARD_ATOMIC_COMPARE_SWAP, tail_, 0, ticket_, &last, home_)) return;
       if (last == ticket_) return clear_node();
-      if (!await_node(kRankMask)) return;
+      if (!await_node(rank_mask_)) return;
     }
     const int successor = rank_in(node());
     clear_node();
@@ -57,8 +68,8 @@ class Lock {
   }
 
  private:
-  static int rank_in(uint32_t word) { return static_cast<int>(word & kRankMask) - 1; }
-  bool is_free(uint32_t tail) const { return tail == 0 || tail >> kRankBits != ticket_ >> kRankBits; }
+  int rank_in(uint32_t word) const { return static_cast<int>(word & rank_mask_) - 1; }
+  bool is_free(uint32_t tail) const { return tail == 0 || ((tail ^ ticket_) & ~rank_mask_) != 0; }
 
   static bool update(halyard_atomic_op op, uint32_t* word, uint32_t operand, uint32_t expected, uint32_t* old,
                      int rank) {
@@ -80,14 +91,23 @@ class Lock {
   uint32_t* tail_;
   uint32_t* node_;
   int home_;
+  uint32_t rank_mask_;
   uint32_t ticket_;  // what this PE writes to the tail
 };
 
 }  // namespace
+
+uint64_t lock_epochs(int size) { return uint64_t{1} << (32 - rank_bits(size)); }
+
 }  // namespace halyard::shmem
 
 using namespace halyard::shmem;
 
 SHMEMI_CALL(void, shmem_set_lock, (long* lock)) { Lock(lock).acquire(); }
-SHMEMI_CALL(int, shmem_test_lock, (long* lock)) { return Lock(lock).try_acquire() ? 0 : 1; }
+SHMEMI_CALL(int, shmem_test_lock, (long* lock)) {
+  Lock tried(lock);
+  if (tried.try_acquire()) return 0;
+  tried.check_every_pe();
+  return 1;
+}
 SHMEMI_CALL(void, shmem_clear_lock, (long* lock)) { Lock(lock).release(); }

@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "shmem/failure.h"
+#include "shmem/flusher.h"
 #include "shmem/image.h"
 #include "shmem/team.h"
 
@@ -42,6 +43,7 @@ struct Pe {
   std::map<const void*, size_t> allocations;
 
   Teams teams;
+  Flusher flusher;  // it runs while the PE is initialized, until the process exits
 };
 
 // Never destroyed: other threads may be inside a call when the process exits.
@@ -58,6 +60,9 @@ inline Pe& initialized_pe() {
 
 // A number for a symmetric address that is the same on every PE. It is 0 for any other address.
 uint64_t symmetric_offset(const void* memory);
+
+// How many epochs a lock can tell apart, in a job of this size.
+uint64_t lock_epochs(int size);
 
 void barrier_all();
 void free_all_allocations();

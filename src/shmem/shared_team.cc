@@ -11,8 +11,8 @@ namespace {
 
 bool can_map_all(const Pe& pe, const std::vector<int>& ranks) {
   const auto can_map = [&](int rank) {
-    void* pointer = nullptr;
-    return halyard_pointer_to(pe.anchor, rank, &pointer) != HALYARD_OK || pointer;
+    int can = 0;
+    return halyard_can_point_to(pe.anchor, rank, &can) != HALYARD_OK || can;
   };
   rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
   getrlimit(RLIMIT_AS, &limit);

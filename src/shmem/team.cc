@@ -128,12 +128,12 @@ void Teams::remove(const Team& team) {
   std::list<Team> removed;  // destroyed once the lock is released
   const std::lock_guard lock(mutex_);
   const auto found = std::find_if(splits_.begin(), splits_.end(), [&](const Team& split) { return &split == &team; });
-  if (found == splits_.end()) fatal("shmem_team_destroy was given a predefined team, or one that is destroyed already");
+  if (found == splits_.end()) fatal("shmem_team_destroy was given a predefined team");
   removed.splice(removed.end(), splits_, found);
 }
 
-Context& Teams::add(const Context& context) {
-  auto owned = std::make_unique<Context>(context);
+Context& Teams::add(halyard_context context, shmem_team_t team) {
+  std::unique_ptr<Context> owned(new Context{context, team, &team_of(team)});
   Context& added = *owned;
   const std::lock_guard lock(mutex_);
   contexts_.emplace(&added, std::move(owned));
@@ -144,7 +144,7 @@ void Teams::remove(const Context* context) {
   std::unique_lock lock(mutex_);
   const auto removed = contexts_.extract(context);
   lock.unlock();
-  if (!removed) fatal("shmem_ctx_destroy was given the default context, or one that is destroyed already");
+  if (!removed) fatal("shmem_ctx_destroy was given a context that another thread is destroying");
   ok(halyard_context_destroy(context->context));
 }
 
@@ -177,7 +177,7 @@ Team& team_of(shmem_team_t handle) {
   if (handle == SHMEM_TEAM_WORLD) return teams.world();
   if (handle == SHMEM_TEAM_SHARED) return teams.shared();
   if (handle == SHMEM_TEAM_INVALID) fatal("a collective was called on SHMEM_TEAM_INVALID");
-  return *reinterpret_cast<Team*>(handle);
+  return Handle<Team>::find(handle);
 }
 
 shmem_team_t active_set(int start, int log_stride, int size, const long* sync) {

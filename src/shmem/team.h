@@ -9,7 +9,7 @@
 #include <tuple>
 #include <vector>
 
-#include "shmem/failure.h"
+#include "shmem/handle.h"
 
 namespace halyard::shmem {
 
@@ -44,6 +44,8 @@ class Team {
   // Only while the team has no group.
   void set_ranks(std::vector<int> ranks, int own_rank);
 
+  static constexpr const char* kKind = "team";
+  const Handle<Team> handle{*this};
   int num_contexts = 0;
 
  private:
@@ -62,6 +64,9 @@ struct Context {
   halyard_context context;
   shmem_team_t team_handle;
   const Team* team;
+  const Handle<Context> handle{*this};
+
+  static constexpr const char* kKind = "context";
 };
 
 // Owns every team, active set and context of this PE. Any thread may use it.
@@ -77,7 +82,7 @@ class Teams {
   Team& add(std::vector<int> ranks, uint64_t tag);
   void remove(const Team& team);
 
-  Context& add(const Context& context);
+  Context& add(halyard_context context, shmem_team_t team);
   void remove(const Context* context);
   // Those of one team, or all of them.
   void destroy_contexts(const Team* team = nullptr);
@@ -95,9 +100,9 @@ class Teams {
   std::map<const Context*, std::unique_ptr<Context>> contexts_;
 };
 
-// Ends the process if the handle is SHMEM_TEAM_INVALID.
+// Ends the process if the handle is SHMEM_TEAM_INVALID, or names no team.
 Team& team_of(shmem_team_t handle);
-inline shmem_team_t handle_of(Team& team) { return reinterpret_cast<shmem_team_t>(&team); }
+inline shmem_team_t handle_of(Team& team) { return team.handle.as<shmem_team_t>(); }
 
 // The team that stands for an active set.
 shmem_team_t active_set(int start, int log_stride, int size, const long* sync);

@@ -19,6 +19,8 @@ constexpr size_t kHeapSlackBytes = size_t{4} << 20;
 constexpr uint64_t kAddressBytesPerPe = uint64_t{32} << 30;
 // How long a PE that exits without shmem_finalize waits to see whether all the others do too.
 constexpr uint64_t kExitBarrierTimeoutNs = 1'000'000'000;
+// How often a PE looks whether another has called shmem_global_exit. The launcher gives it a second.
+constexpr uint64_t kLookForGlobalExitNs = 100'000'000;
 // Another thread may change a word by a plain store, which wakes nobody. So a sleeping wait looks again this often.
 constexpr uint64_t kLookAgainNs = 50'000'000;
 

@@ -62,12 +62,11 @@ void generic_wait(T* word, T value) {
   one<T, await>(word, SHMEM_CMP_NE, value);
 }
 
-// The conditions on the words that `excluded` leaves in, valid until this thread's next call. `values` is one value or
-// an array of them.
+// The conditions on the words that `excluded` leaves in. `values` is one value or an array of them.
 template <typename T, typename Values>
-std::span<halyard_condition> wait_set(T* words, size_t count, const int* excluded, int cmp, Values values) {
-  thread_local std::vector<halyard_condition> conditions;
-  conditions.clear();
+std::vector<halyard_condition> wait_set(T* words, size_t count, const int* excluded, int cmp, Values values) {
+  std::vector<halyard_condition> conditions;  // not thread_local, which exit destroys before the exit handlers run
+  conditions.reserve(count);
   for (size_t i = 0; i < count; ++i) {
     if (excluded && excluded[i]) continue;
     if constexpr (std::is_pointer_v<Values>) {
@@ -97,7 +96,7 @@ bool all(T* words, size_t count, const int* excluded, int cmp, Values values) {
 
 template <typename T, typename Values, auto kSearch>
 size_t any(T* words, size_t count, const int* excluded, int cmp, Values values) {
-  const std::span conditions = wait_set(words, count, excluded, cmp, values);
+  std::vector conditions = wait_set(words, count, excluded, cmp, values);
   if (conditions.empty()) return SIZE_MAX;
   start_at_random(conditions);
   size_t index = 0;
@@ -106,7 +105,7 @@ size_t any(T* words, size_t count, const int* excluded, int cmp, Values values) 
 
 template <typename T, typename Values, auto kSearch>
 size_t some(T* words, size_t count, size_t* indices, const int* excluded, int cmp, Values values) {
-  const std::span conditions = wait_set(words, count, excluded, cmp, values);
+  const std::vector conditions = wait_set(words, count, excluded, cmp, values);
   size_t first = 0;
   if (conditions.empty() || !kSearch(conditions, first)) return 0;
   size_t found = 0;

@@ -10,6 +10,28 @@ foreach(program lifecycle victim recovering early_crash)
   shmem_program(${program} programs/${program}.c)
 endforeach()
 
+# The counter is linked last, so the loader would start it first.
+add_library(shmem_fork_counter SHARED programs/fork_counter.c)
+shmem_program(endings programs/endings.c)
+target_link_libraries(shmem_endings PRIVATE halyard shmem_fork_counter)
+target_link_options(shmem_endings PRIVATE -Wl,--no-as-needed -no-pie)
+set_target_properties(shmem_endings PROPERTIES POSITION_INDEPENDENT_CODE OFF)
+shmem_program(bare_fork programs/bare_fork.c)
+shmem_program(system_call_fork programs/bare_fork.c)
+target_compile_definitions(shmem_system_call_fork PRIVATE BY_SYSTEM_CALL)
+add_library(shmem_forking_library SHARED programs/forking_library.c)
+shmem_program(library_fork programs/bare_fork.c)
+target_compile_definitions(shmem_library_fork PRIVATE IN_LIBRARY)
+target_link_libraries(shmem_library_fork PRIVATE shmem_forking_library)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT HALYARD_SANITIZE)
+  shmem_program(instruction_fork programs/bare_fork.c)
+  target_compile_definitions(shmem_instruction_fork PRIVATE BY_INSTRUCTION)
+  halyard_known_bug(shmem.InstructionFork SHOWS "not so: waitpid"
+                    COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:shmem_instruction_fork>)
+endif()
+halyard_python_tests(shmem endings_test.py Exits Locks Handles Forks)
+set_tests_properties(shmem.Forks PROPERTIES LABELS unsanitized) # a sanitizer must be started before the library
+
 # Static variables must be symmetric whether or not the executable is position-independent.
 shmem_program(profiled programs/profiled.cc)
 target_link_options(shmem_families PRIVATE -pie)

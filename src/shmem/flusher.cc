@@ -1,0 +1,63 @@
+#include "shmem/flusher.h"
+
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <chrono>
+#include <csignal>
+#include <cstdio>
+#include <system_error>
+
+#include "shmem/failure.h"
+#include "shmem/thresholds.h"
+
+namespace halyard::shmem {
+namespace {
+
+// A call of the library's would count as the program's own in `halyard why`. The kernel reads the word if it is allowed
+// to, since a program that owns the job may have unmapped it with halyard_finalize.
+bool is_set(uint64_t* word) {
+  uint64_t value = 0;
+  const iovec to{&value, sizeof value}, from{word, sizeof value};
+  if (syscall(SYS_process_vm_readv, gettid(), &to, 1, &from, 1, 0) >= 0 || errno == EFAULT) return value != 0;
+  return halyard_is_symmetric(word, sizeof *word) == HALYARD_OK && __atomic_load_n(word, __ATOMIC_RELAXED) != 0;
+}
+
+}  // namespace
+
+void Flusher::start(uint64_t* notice) {
+  const std::lock_guard lock(thread_mutex_);
+  is_stopped_ = false;
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);  // the thread must take none of the program's signals
+  try {
+    thread_ = std::thread(&Flusher::run, this, notice);
+  } catch (const std::system_error& error) {
+    fatal("shmem_init cannot start a thread: %s", error.what());
+  }
+  pthread_setname_np(thread_.native_handle(), "halyard-flush");
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+void Flusher::stop() {
+  const std::lock_guard thread_lock(thread_mutex_);
+  if (!thread_.joinable()) return;
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  lock.unlock();
+  stopped_.notify_one();
+  thread_.join();
+}
+
+// It polls, because a thread that slept in a wait would be woken by every write to this PE.
+void Flusher::run(uint64_t* notice) {
+  std::unique_lock lock(mutex_);
+  while (!stopped_.wait_for(lock, std::chrono::nanoseconds(kLookForGlobalExitNs), [&] { return is_stopped_; }))
+    if (is_set(notice)) std::fflush(nullptr);
+}
+
+}  // namespace halyard::shmem

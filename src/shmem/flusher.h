@@ -1,0 +1,28 @@
+// Flushes the program's streams once some PE has called shmem_global_exit. The launcher kills a PE that has not exited
+// a second later, and that PE may be computing, or making only calls that still succeed.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+#include <thread>
+
+namespace halyard::shmem {
+
+class Flusher {
+ public:
+  // `notice` is a symmetric word, which stays 0 until then.
+  void start(uint64_t* notice);
+  void stop();
+
+ private:
+  void run(uint64_t* notice);
+
+  std::mutex thread_mutex_;
+  std::thread thread_;
+  std::mutex mutex_;
+  std::condition_variable stopped_;
+  bool is_stopped_ = false;
+};
+
+}  // namespace halyard::shmem
