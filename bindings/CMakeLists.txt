@@ -13,6 +13,8 @@ target_link_libraries(halyard_fortran PUBLIC halyard PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}>)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
                       Fortran_MODULE_DIRECTORY ${modules} VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+include(fortran/overlap.cmake)
+halyard_try_overlapping_generics(halyard_fortran)
 
 # An array's descriptor is the Fortran compiler's own, so its header is too, whichever compiler builds the C.
 find_path(fortran_binding_folder ISO_Fortran_binding.h HINTS ${CMAKE_Fortran_IMPLICIT_LINK_DIRECTORIES}

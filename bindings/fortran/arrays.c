@@ -1,3 +1,4 @@
+#define _GNU_SOURCE
 #include "arrays.h"
 
 #include <halyard.h>
@@ -7,8 +8,38 @@
 
 #include "errors.h"
 
+// Moves `at` to the array's next block, and returns the distance to it.
+static CFI_index_t next_block(const Layout* array, CFI_index_t* at) {
+  CFI_index_t distance = 0;
+  for (int i = 0; i < array->dimensions; i++) {
+    distance += array->stride[i];
+    if (++at[i] < array->count[i]) break;
+    distance -= array->stride[i] * at[i];
+    at[i] = 0;
+  }
+  return distance;
+}
+
+int require_no_component(const Layout* array, size_t element_bytes, const TypeTable* allocating_type) {
+  CFI_index_t at[CFI_MAX_RANK] = {0}, offset = 0;
+  for (size_t done = 0; done < array->bytes; done += array->block_bytes, offset += next_block(array, at)) {
+    for (size_t element = 0; element < array->block_bytes; element += element_bytes) {
+      const char* value = array->base + offset + element;
+      if (holds_array_descriptor(value, element_bytes)) return refuse_component();
+      const int status = allocating_type ? require_nothing_allocated(value, allocating_type) : HALYARD_OK;
+      if (status) return status;
+    }
+  }
+  return HALYARD_OK;
+}
+
+static int refuse_polymorphic(void) {
+  return refuse(BAD_ARRAY, "the type of a polymorphic array is not known; pass it from inside SELECT TYPE");
+}
+
 int read_layout(const CFI_cdesc_t* array, Layout* layout) {
   *layout = (Layout){.base = array->base_addr, .bytes = array->elem_len, .block_bytes = array->elem_len};
+  if (array->type == CFI_type_other) return refuse_polymorphic();
   // The last extent of an assumed-size array, such as a(*), is -1. gfortran says the same of an empty a(5:3).
   if (array->rank > 0 && array->dim[array->rank - 1].extent == -1)
     return refuse(BAD_ARRAY, "the size of an assumed-size array is not known; pass a section, such as a(1:n)");
@@ -27,24 +58,29 @@ int read_layout(const CFI_cdesc_t* array, Layout* layout) {
       layout->stride[layout->dimensions++] = dimension.sm;
     }
   }
-  return HALYARD_OK;
+  if (layout->bytes != 0 && !layout->base) return refuse(BAD_ARRAY, "an array is not allocated, or not associated");
+  if (layout->bytes == 0) return HALYARD_OK;
+  const Description* description = description_of(array);
+  if (description && description->elements == MISPLACED)
+    return refuse(BAD_ARRAY, "a part of each element is not contiguous; add the whole array to the checkpoint");
+  if (description && description->elements == CUT_SHORT) return refuse_polymorphic();
+  if (array->type != CFI_type_struct) return HALYARD_OK;
+  return require_no_component(layout, array->elem_len, description ? description->allocating_type : NULL);
+}
+
+int read_string(const CFI_cdesc_t* text, char** copy) {
+  if (text && (text->type != CFI_type_char || text->rank != 0))
+    return refuse(HALYARD_INVALID_ARGUMENT, "a name must be one string");
+  const char* letters = text ? text->base_addr : NULL;
+  size_t length = letters ? text->elem_len : 0;
+  while (length > 0 && letters[length - 1] == ' ') length--;
+  *copy = strndup(letters ? letters : "", length);
+  return *copy ? HALYARD_OK : refuse(HALYARD_NO_RESOURCES, "there is no memory for a name");
 }
 
 int require_bytes(const Layout* array, size_t bytes) {
   if (array->bytes == bytes) return HALYARD_OK;
   return refuse(BAD_ARRAY, "an array has %zu bytes where %zu are needed", array->bytes, bytes);
-}
-
-// Moves `at` to the array's next block, and returns the distance to it.
-static CFI_index_t next_block(const Layout* array, CFI_index_t* at) {
-  CFI_index_t distance = 0;
-  for (int i = 0; i < array->dimensions; i++) {
-    distance += array->stride[i];
-    if (++at[i] < array->count[i]) break;
-    distance -= array->stride[i] * at[i];
-    at[i] = 0;
-  }
-  return distance;
 }
 
 void pack(const Layout* array, char* packed) {
@@ -77,10 +113,11 @@ void release_contiguous(const Layout* array, char* packed, bool changed) {
 
 enum { TYPE_BITS = 16 };  // of a descriptor's type; the element's size goes above them
 
-// A string's length is left out, so that strings may be cut into other lengths.
+// A string's length is left out, so that strings may be cut into other lengths. To a class(*) dummy, c_ptr is just a
+// derived type.
 TypeCode type_of(const CFI_cdesc_t* array) {
   const size_t bytes = array->type == CFI_type_char ? 1 : array->elem_len;
-  return (TypeCode)bytes << TYPE_BITS | (uint16_t)array->type;
+  return (TypeCode)bytes << TYPE_BITS | (uint16_t)(array->type == CFI_type_cptr ? CFI_type_struct : array->type);
 }
 
 typedef struct {

@@ -5,6 +5,8 @@
 #include <stdbool.h>
 #include <stdint.h>
 
+#include "components.h"
+
 #pragma GCC visibility push(hidden)
 
 // An array's elements, in order, as equal blocks of contiguous bytes that are repeated along `dimensions` strides.
@@ -19,7 +21,11 @@ typedef struct {
 
 // The functions that return an int give HALYARD_OK, or a refusal.
 int read_layout(const CFI_cdesc_t* array, Layout* layout);
+// For an array of a derived type. read_layout includes it. `allocating_type` is a Description's, or NULL.
+int require_no_component(const Layout* array, size_t element_bytes, const TypeTable* allocating_type);
 int require_bytes(const Layout* array, size_t bytes);
+// A copy of a Fortran string without its trailing blanks, which the caller frees. An absent string is empty.
+int read_string(const CFI_cdesc_t* text, char** copy);
 
 void pack(const Layout* array, char* packed);
 void unpack(const Layout* array, const char* packed);

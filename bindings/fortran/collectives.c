@@ -4,6 +4,21 @@
 #include "arrays.h"
 #include "errors.h"
 
+// Whether the group was made. If not, it has ended the call with an error. It is in Fortran.
+bool halyard_fortran_is_made(const halyard_group* group, int* stat);
+
+// Passes on the result of checking a call's arguments. A refusal is repeated to the library, so that it knows that this
+// member may be a call behind the others. Each of these calls begins with a reduction.
+static int checked(halyard_group group, int status) {
+  if (status) halyard_allreduce(group, NULL, NULL, 1, HALYARD_INT64, HALYARD_MAX);
+  return status;
+}
+
+static bool is_made(const halyard_group* group, int* stat) {
+  static char not_a_group;
+  return !checked((halyard_group)&not_a_group, !halyard_fortran_is_made(group, stat));
+}
+
 // The library compares only sizes in a broadcast or an allgather. This extra round fails at every member if their
 // types differ.
 static int agree_on_type(halyard_group group, const CFI_cdesc_t* array) {
@@ -12,18 +27,18 @@ static int agree_on_type(halyard_group group, const CFI_cdesc_t* array) {
   return status ? status : require_type(extremes[0], "be exchanged with another member's", -extremes[1]);
 }
 
-int halyard_fortran_broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
+static int broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
   Layout array;
   char* packed = NULL;
   int status = read_layout(data, &array);
   if (!status) status = make_contiguous(&array, &packed);
-  if (!status) status = agree_on_type(group, data);
+  if (!checked(group, status)) status = agree_on_type(group, data);
   if (!status) status = halyard_broadcast(group, packed, array.bytes, root);
   release_contiguous(&array, packed, true);
   return status;
 }
 
-int halyard_fortran_allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all) {
+static int allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all) {
   Layout part = {0}, whole = {0};
   char *from = NULL, *to = NULL;
   int members = 0;
@@ -34,14 +49,14 @@ int halyard_fortran_allgather(halyard_group group, const CFI_cdesc_t* mine, cons
   if (!status) status = require_bytes(&whole, members * part.bytes);
   if (!status) status = make_contiguous(&part, &from);
   if (!status) status = make_contiguous(&whole, &to);
-  if (!status) status = agree_on_type(group, mine);
+  if (!checked(group, status)) status = agree_on_type(group, mine);
   if (!status) status = halyard_allgather(group, from, to, part.bytes);
   release_contiguous(&part, from, false);
   release_contiguous(&whole, to, true);
   return status;
 }
 
-int halyard_fortran_allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction) {
+static int allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction) {
   const CFI_type_t given = data->type;
   const bool is_complex = given == CFI_type_float_Complex || given == CFI_type_double_Complex;
   const int type = given == CFI_type_float || given == CFI_type_float_Complex     ? HALYARD_FLOAT
@@ -49,15 +64,30 @@ int halyard_fortran_allreduce(halyard_group group, const CFI_cdesc_t* data, int 
                    : given == CFI_type_int32_t                                    ? HALYARD_INT32
                    : given == CFI_type_int64_t                                    ? HALYARD_INT64
                                                                                   : -1;
-  if (type < 0) return refuse(BAD_ARRAY, "a reduction takes integers, reals or complex numbers of kind 4 or 8");
-  if (is_complex && reduction != HALYARD_SUM) return refuse(BAD_ARRAY, "complex numbers can only be summed");
+  if (type < 0)
+    return checked(group, refuse(BAD_ARRAY, "a reduction takes integers, reals or complex numbers of kind 4 or 8"));
+  if (is_complex && reduction != HALYARD_SUM)
+    return checked(group, refuse(BAD_ARRAY, "complex numbers can only be summed"));
 
   Layout array;
   char* packed = NULL;
   int status = read_layout(data, &array);
   if (!status) status = make_contiguous(&array, &packed);
   const size_t count = array.bytes / data->elem_len * (is_complex ? 2 : 1);
-  if (!status) status = halyard_allreduce(group, packed, packed, count, type, reduction);
+  if (!checked(group, status)) status = halyard_allreduce(group, packed, packed, count, type, reduction);
   release_contiguous(&array, packed, true);
   return status;
+}
+
+// The module's type(halyard_group) begins with the handle.
+void halyard_fortran_broadcast(const halyard_group* group, const CFI_cdesc_t* data, int root, int* stat) {
+  if (is_made(group, stat)) halyard_fortran_report(broadcast(*group, data, root), stat);
+}
+
+void halyard_fortran_allgather(const halyard_group* group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all, int* stat) {
+  if (is_made(group, stat)) halyard_fortran_report(allgather(*group, mine, all), stat);
+}
+
+void halyard_fortran_allreduce(const halyard_group* group, const CFI_cdesc_t* data, int reduction, int* stat) {
+  if (is_made(group, stat)) halyard_fortran_report(allreduce(*group, data, reduction), stat);
 }

@@ -5,8 +5,32 @@
 
 #include "arrays.h"
 #include "errors.h"
+#include "notes.h"
 
 enum { AXES = 3 };
+
+// What a field's array must keep when it is bound to another.
+typedef struct {
+  int64_t type, components, extent[AXES], stride[AXES];
+} ArrayShape;
+
+typedef struct {
+  int dimensions, fields;
+  ArrayShape shapes[];  // by field
+} GridNotes;
+
+static int make_room(halyard_grid grid, int fields, GridNotes** notes) {
+  *notes = resize_notes(grid, sizeof(GridNotes) + fields * sizeof(ArrayShape));
+  return *notes ? HALYARD_OK : refuse(HALYARD_NO_RESOURCES, "there is no memory for the shapes of a grid's fields");
+}
+
+// It asks the library first, which refuses a grid that does not exist.
+static int find_grid(halyard_grid grid, halyard_block* block, GridNotes** notes) {
+  const int status = halyard_grid_block(grid, block);
+  if (status) return status;
+  *notes = notes_of(grid);
+  return *notes ? HALYARD_OK : refuse(HALYARD_INVALID_ARGUMENT, "the grid could not be made");
+}
 
 // Reads up to `most` integers of 4 or 8 bytes from a scalar or an array, in array element order. An argument that is
 // absent has none.
@@ -58,7 +82,15 @@ int halyard_fortran_grid_create(halyard_group group, halyard_grid_options* optio
   if (!status && block_cells) status = point_at_lengths(options, lengths, count);
   if (!status) status = halyard_grid_create(group, options, grid);
   free(lengths);
+  GridNotes* notes = NULL;
+  if (!status) status = make_room(*grid, 0, &notes);
+  if (!status) *notes = (GridNotes){.dimensions = options->dimensions};
   return status;
+}
+
+int halyard_fortran_grid_destroy(halyard_grid grid) {
+  drop_notes(grid);
+  return halyard_grid_destroy(grid);
 }
 
 static int field_type_of(const CFI_cdesc_t* array) {
@@ -73,11 +105,6 @@ static int field_type_of(const CFI_cdesc_t* array) {
          : type == CFI_type_int64_t        ? HALYARD_FIELD_INT64
                                            : 0;
 }
-
-// What a field's array must keep when it is bound to another. The module stores it as plain integers.
-typedef struct {
-  int64_t type, components, extent[AXES], stride[AXES];
-} ArrayShape;
 
 // An array may have one more dimension than the grid. That is its first, and it holds each cell's components.
 static int read_shape(const CFI_cdesc_t* array, int dimensions, ArrayShape* shape) {
@@ -147,32 +174,57 @@ static int read_origin(const CFI_cdesc_t* lower_bounds, const halyard_block* blo
   return HALYARD_OK;
 }
 
-int halyard_fortran_grid_add_field(halyard_grid grid, int dimensions, const CFI_cdesc_t* array,
-                                   const CFI_cdesc_t* ghost, const CFI_cdesc_t* lower_bounds, const char* name,
-                                   int fill, ArrayShape* shape) {
+static int add_field(halyard_grid grid, const CFI_cdesc_t* array, const CFI_cdesc_t* ghost,
+                     const CFI_cdesc_t* lower_bounds, const char* name, int fill, int* number) {
   halyard_block block;
-  int status = halyard_grid_block(grid, &block);
-  if (!status) status = read_shape(array, dimensions, shape);
+  GridNotes* notes = NULL;
+  ArrayShape shape;
+  int status = find_grid(grid, &block, &notes);
+  if (!status) status = make_room(grid, notes->fields + 1, &notes);
+  if (!status) status = read_shape(array, notes->dimensions, &shape);
   if (status) return status;
   halyard_field field = {.size = sizeof field,
                          .name = name,
-                         .type = shape->type,
-                         .components = (int)shape->components,
+                         .type = shape.type,
+                         .components = (int)shape.components,
                          .fill = fill,
                          .data = array->base_addr};
-  memcpy(field.extent, shape->extent, sizeof field.extent);
-  memcpy(field.stride, shape->stride, sizeof field.stride);
-  status = read_ghosts(ghost, dimensions, &field);
-  if (!status) status = read_origin(lower_bounds, &block, dimensions, &field);
-  return status ? status : (int)halyard_grid_add_field(grid, &field, NULL);
+  memcpy(field.extent, shape.extent, sizeof field.extent);
+  memcpy(field.stride, shape.stride, sizeof field.stride);
+  status = read_ghosts(ghost, notes->dimensions, &field);
+  if (!status) status = read_origin(lower_bounds, &block, notes->dimensions, &field);
+  if (!status) status = halyard_grid_add_field(grid, &field, NULL);
+  if (status) return status;
+  notes->shapes[notes->fields++] = shape;
+  if (number) *number = notes->fields;
+  return HALYARD_OK;
 }
 
-int halyard_fortran_grid_bind(halyard_grid grid, int dimensions, int field, const CFI_cdesc_t* array,
-                              const ArrayShape* before) {
+static int bind_field(halyard_grid grid, int field, const CFI_cdesc_t* array) {
+  halyard_block block;
+  GridNotes* notes = NULL;
   ArrayShape shape;
-  const int status = read_shape(array, dimensions, &shape);
+  int status = find_grid(grid, &block, &notes);
   if (status) return status;
-  if (memcmp(&shape, before, sizeof shape) != 0)
+  if (field < 1 || field > notes->fields)
+    return refuse(HALYARD_INVALID_ARGUMENT, "the grid has no such field; fields count from 1");
+  status = read_shape(array, notes->dimensions, &shape);
+  if (status) return status;
+  if (memcmp(&shape, &notes->shapes[field - 1], sizeof shape) != 0)
     return refuse(BAD_ARRAY, "a field can only be bound to an array with the type, shape and strides of its first");
-  return halyard_grid_bind(grid, field, array->base_addr, 0);
+  return halyard_grid_bind(grid, field - 1, array->base_addr, 0);
+}
+
+void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t* array, const CFI_cdesc_t* ghost,
+                                    const CFI_cdesc_t* name, const int* fill, const CFI_cdesc_t* lower_bounds,
+                                    int* field, int* stat) {
+  char* text = NULL;
+  int status = read_string(name, &text);
+  if (!status) status = add_field(*grid, array, ghost, lower_bounds, text, fill ? *fill : HALYARD_FILL_FACES, field);
+  free(text);
+  halyard_fortran_report(status, stat);
+}
+
+void halyard_fortran_grid_bind(const halyard_grid* grid, int field, const CFI_cdesc_t* array, int* stat) {
+  halyard_fortran_report(bind_field(*grid, field, array), stat);
 }

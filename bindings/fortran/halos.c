@@ -8,15 +8,32 @@
 
 #include "arrays.h"
 #include "errors.h"
+#include "notes.h"
+
+// The notes on a halo object are one of these for each edge.
+typedef struct {
+  halyard_edge edge;
+  halyard_strip_type type;
+} EdgeNote;
 
 static size_t with_type_code(size_t bytes) {
   return bytes == 0 || bytes > SIZE_MAX / 2 ? bytes : bytes + sizeof(TypeCode);
 }
 
+static int take_notes(halyard_halo halo, const halyard_edge* edges, const halyard_strip_type* types, size_t count) {
+  EdgeNote* notes = resize_notes(halo, count * sizeof *notes);
+  if (!notes) return refuse(HALYARD_NO_RESOURCES, "there is no memory for a list of %zu edges", count);
+  for (size_t i = 0; i < count; i++) notes[i] = (EdgeNote){edges[i], types[i]};
+  return HALYARD_OK;
+}
+
 int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, const halyard_strip_type* types,
                                 size_t count, halyard_halo* halo) {
   halyard_edge* longer = calloc(count + 1, sizeof *longer);
-  if (!longer) return refuse(HALYARD_NO_RESOURCES, "there is no memory for a list of %zu edges", count);
+  if (!longer) {
+    halyard_halo_create(group, NULL, 0, NULL);  // refused too, so the library knows that this rank may be a call behind
+    return refuse(HALYARD_NO_RESOURCES, "there is no memory for a list of %zu edges", count);
+  }
   for (size_t i = 0; i < count; i++) {
     longer[i] = edges[i];
     if (types[i] != HALYARD_STRIP_BYTES) continue;
@@ -25,6 +42,7 @@ int halyard_fortran_halo_create(halyard_group group, const halyard_edge* edges, 
   }
   const int status = halyard_halo_create_typed(group, longer, types, count, halo);
   free(longer);
+  if (!status) return take_notes(*halo, edges, types, count);
   if (status != HALYARD_MISMATCH) return status;
   return refuse(status, "%s (the Fortran module adds %zu bytes to each strip that has no declared type)",
                 halyard_last_error()->message, sizeof(TypeCode));
@@ -39,34 +57,54 @@ static int require_declared_type(const CFI_cdesc_t* data, halyard_strip_type dec
   return HALYARD_OK;
 }
 
-int halyard_fortran_halo_pack(halyard_halo halo, const halyard_edge* edges, const halyard_strip_type* types, int edge,
-                              const CFI_cdesc_t* data) {
+int halyard_fortran_halo_destroy(halyard_halo halo) {
+  drop_notes(halo);
+  return halyard_halo_destroy(halo);
+}
+
+// The library has accepted `halo` and `edge`.
+static int read_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, EdgeNote* note, Layout* array) {
+  const EdgeNote* notes = notes_of(halo);
+  if (!notes) return refuse(HALYARD_INVALID_ARGUMENT, "the halo object could not be made");
+  *note = notes[edge - 1];
+  const int status = read_layout(data, array);
+  return status ? status : require_declared_type(data, note->type);
+}
+
+static int pack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data) {
   void* strip = NULL;
-  Layout array;
+  EdgeNote note = {0};
+  Layout array = {0};
   int status = halyard_halo_outbox(halo, (size_t)edge - 1, &strip);
-  if (!status) status = read_layout(data, &array);
-  if (!status) status = require_declared_type(data, types[edge - 1]);
-  if (!status) status = require_bytes(&array, edges[edge - 1].send_bytes);
-  if (status || array.bytes == 0 || edges[edge - 1].member == HALYARD_NO_MEMBER) return status;
+  if (!status) status = read_strip(halo, edge, data, &note, &array);
+  if (!status) status = require_bytes(&array, note.edge.send_bytes);
+  if (status || array.bytes == 0 || note.edge.member == HALYARD_NO_MEMBER) return status;
   pack(&array, strip);
   const TypeCode type = type_of(data);
-  if (types[edge - 1] == HALYARD_STRIP_BYTES) memcpy((char*)strip + array.bytes, &type, sizeof type);
+  if (note.type == HALYARD_STRIP_BYTES) memcpy((char*)strip + array.bytes, &type, sizeof type);
   return HALYARD_OK;
 }
 
 // With no neighbour the array keeps its values, as it does in a receive from MPI_PROC_NULL.
-int halyard_fortran_halo_unpack(halyard_halo halo, const halyard_edge* edges, const halyard_strip_type* types, int edge,
-                                const CFI_cdesc_t* data) {
+static int unpack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data) {
   const void* strip = NULL;
-  Layout array;
+  EdgeNote note = {0};
+  Layout array = {0};
   int status = halyard_halo_inbox(halo, (size_t)edge - 1, &strip);
-  if (!status) status = read_layout(data, &array);
-  if (!status) status = require_declared_type(data, types[edge - 1]);
-  if (!status) status = require_bytes(&array, edges[edge - 1].receive_bytes);
-  if (status || array.bytes == 0 || edges[edge - 1].member == HALYARD_NO_MEMBER) return status;
+  if (!status) status = read_strip(halo, edge, data, &note, &array);
+  if (!status) status = require_bytes(&array, note.edge.receive_bytes);
+  if (status || array.bytes == 0 || note.edge.member == HALYARD_NO_MEMBER) return status;
   TypeCode sent = 0;  // and still 0 if the neighbour has never packed this edge
-  if (types[edge - 1] == HALYARD_STRIP_BYTES) memcpy(&sent, (const char*)strip + array.bytes, sizeof sent);
+  if (note.type == HALYARD_STRIP_BYTES) memcpy(&sent, (const char*)strip + array.bytes, sizeof sent);
   if (sent != 0) status = require_type(type_of(data), "be unpacked from a strip of", sent);
   if (!status) unpack(&array, strip);
   return status;
+}
+
+void halyard_fortran_halo_pack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat) {
+  halyard_fortran_report(pack_strip(*halo, edge, data), stat);
+}
+
+void halyard_fortran_halo_unpack(const halyard_halo* halo, int edge, const CFI_cdesc_t* data, int* stat) {
+  halyard_fortran_report(unpack_strip(*halo, edge, data), stat);
 }

@@ -71,23 +71,6 @@ module halyard_c
       integer(c_size_t), value :: element_bytes
       type(c_ptr), intent(out) :: memory
     end function
-    integer(c_int) function c_free(memory) bind(c, name='halyard_free')
-      import
-      type(c_ptr), value :: memory
-    end function
-    integer(c_int) function c_put(target, source, signal, value, op, rank) bind(c, name='halyard_fortran_put')
-      import
-      type(*), intent(in) :: target(..), source(..)
-      type(c_ptr), value :: signal
-      integer(c_int64_t), value :: value
-      integer(c_int), value :: op, rank
-    end function
-    integer(c_int) function c_get(destination, target, rank) bind(c, name='halyard_fortran_get')
-      import
-      type(*), intent(inout) :: destination(..)
-      type(*), intent(in) :: target(..)
-      integer(c_int), value :: rank
-    end function
     integer(c_int) function c_atomic(context, op, word, width, operand, expected, fetched, rank) &
         bind(c, name='halyard_atomic')
       import
@@ -105,12 +88,12 @@ module halyard_c
       import
       type(c_ptr), value :: context
     end function
-    integer(c_int) function c_wait(signal, compare, value, options, seen) bind(c, name='halyard_wait')
+    integer(c_int) function c_wait(signal, compare, value, options, seen) bind(c, name='halyard_fortran_wait')
       import
       type(c_ptr), value :: signal
       integer(c_int), value :: compare
       integer(c_int64_t), value :: value
-      type(wait_options), intent(in) :: options
+      type(wait_options), value :: options
       integer(c_int64_t), intent(out), optional :: seen
     end function
     integer(c_int) function c_group_create(ranks, count, tag, group) bind(c, name='halyard_group_create')
@@ -138,24 +121,6 @@ module halyard_c
       import
       type(c_ptr), value :: group
     end function
-    integer(c_int) function c_broadcast(group, data, root) bind(c, name='halyard_fortran_broadcast')
-      import
-      type(c_ptr), value :: group
-      type(*), intent(inout) :: data(..)
-      integer(c_int), value :: root
-    end function
-    integer(c_int) function c_allgather(group, mine, all) bind(c, name='halyard_fortran_allgather')
-      import
-      type(c_ptr), value :: group
-      type(*), intent(in) :: mine(..)
-      type(*), intent(inout) :: all(..)
-    end function
-    integer(c_int) function c_allreduce(group, data, reduction) bind(c, name='halyard_fortran_allreduce')
-      import
-      type(c_ptr), value :: group
-      type(*), intent(inout) :: data(..)
-      integer(c_int), value :: reduction
-    end function
     integer(c_int) function c_recover(group) bind(c, name='halyard_recover')
       import
       type(c_ptr), value :: group
@@ -172,7 +137,7 @@ module halyard_c
       integer(c_size_t), value :: count
       type(c_ptr), intent(out) :: halo
     end function
-    integer(c_int) function c_halo_destroy(halo) bind(c, name='halyard_halo_destroy')
+    integer(c_int) function c_halo_destroy(halo) bind(c, name='halyard_fortran_halo_destroy')
       import
       type(c_ptr), value :: halo
     end function
@@ -188,22 +153,6 @@ module halyard_c
       import
       type(c_ptr), value :: halo
       integer(c_int), intent(inout) :: done
-    end function
-    integer(c_int) function c_halo_pack(halo, edges, types, edge, data) bind(c, name='halyard_fortran_halo_pack')
-      import
-      type(c_ptr), value :: halo
-      type(halyard_edge), intent(in) :: edges(*)
-      integer(c_int), intent(in) :: types(*)
-      integer(c_int), value :: edge
-      type(*), intent(in) :: data(..)
-    end function
-    integer(c_int) function c_halo_unpack(halo, edges, types, edge, data) bind(c, name='halyard_fortran_halo_unpack')
-      import
-      type(c_ptr), value :: halo
-      type(halyard_edge), intent(in) :: edges(*)
-      integer(c_int), intent(in) :: types(*)
-      integer(c_int), value :: edge
-      type(*), intent(inout) :: data(..)
     end function
     integer(c_int) function c_grid_propose(group, shape, members) bind(c, name='halyard_grid_propose')
       import

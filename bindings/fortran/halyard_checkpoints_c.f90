@@ -28,15 +28,21 @@ module halyard_checkpoints_c
       type(c_ptr), intent(inout) :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_checkpoint_destroy')
+    integer(c_int) function c_checkpoint_destroy(checkpoint) bind(c, name='halyard_fortran_checkpoint_destroy')
       import
       type(c_ptr), value :: checkpoint
     end function
 
-    integer(c_int) function c_checkpoint_add(checkpoint, name, array) bind(c, name='halyard_fortran_checkpoint_add')
+    integer(c_int) function c_checkpoint_check(checkpoint) bind(c, name='halyard_fortran_checkpoint_check')
       import
       type(c_ptr), value :: checkpoint
-      character(kind=c_char), intent(in) :: name(*)
+    end function
+
+    integer(c_int) function c_checkpoint_add_pointer(checkpoint, name, array, descriptor) &
+        bind(c, name='halyard_fortran_checkpoint_add_pointer')
+      import
+      type(c_ptr), value :: checkpoint, descriptor
+      character(*, c_char), intent(in) :: name
       type(*), intent(inout), target :: array(..)
     end function
 
@@ -52,7 +58,7 @@ module halyard_checkpoints_c
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_checkpoint_step')
+    integer(c_int) function c_checkpoint_step(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_step')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step
@@ -64,7 +70,7 @@ module halyard_checkpoints_c
       integer(c_int64_t), intent(inout) :: step
     end function
 
-    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_checkpoint_save')
+    integer(c_int) function c_checkpoint_save(checkpoint, step) bind(c, name='halyard_fortran_checkpoint_save')
       import
       type(c_ptr), value :: checkpoint
       integer(c_int64_t), value :: step

@@ -15,10 +15,12 @@ module halyard_grids
                                 HALYARD_PLACE_FIRST_FASTEST = 2
   integer, parameter, public :: HALYARD_FILL_FACES = 0, HALYARD_FILL_EDGES = 1, HALYARD_FILL_CORNERS = 2
 
-  type, public :: halyard_grid
+  type, bind(c), public :: halyard_grid
     type(c_ptr), private :: handle = c_null_ptr
-    integer, private :: dimensions = 0
-    type(array_shape), allocatable, private :: shapes(:)  ! by field
+  end type
+
+  ! No program can make one, so the optional arguments after one of this type can be given only by name.
+  type :: give_the_rest_by_name
   end type
 
   ! One member's part of the grid. An axis that the grid does not have is given one block of one cell.
@@ -33,6 +35,37 @@ module halyard_grids
   type, public :: halyard_box
     integer(c_int64_t) :: first(3), last(3)
   end type
+
+  interface
+    ! The grid keeps the address of `array`, so that must be a target or a pointer. `ghost` is one width, one for each
+    ! axis, or an array (side, axis). An array that is longer than the block with its ghost cells needs `lower_bounds`:
+    ! its lowest index along each axis, counted so that the block's first cell has index 1.
+    subroutine halyard_grid_add_field(grid, array, ghost, name, fill, lower_bounds, field, stat) &
+        bind(c, name='halyard_fortran_grid_add_field')
+      import
+      type(halyard_grid), intent(in) :: grid
+      type(*), intent(inout), target :: array(..)
+      type(*), intent(in) :: ghost(..)
+      character(*, c_char), intent(in), optional :: name
+      integer(c_int), intent(in), optional :: fill
+      type(*), intent(in), optional :: lower_bounds(..)
+      integer(c_int), intent(out), optional :: field
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+
+    subroutine halyard_grid_bind(grid, field, array, stat) bind(c, name='halyard_fortran_grid_bind')
+      import
+      type(halyard_grid), intent(in) :: grid
+      integer(c_int), value :: field
+      type(*), intent(inout), target :: array(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
+
+  ! A third argument by position, and nothing after it, could be a `stat`. It would be taken for the member.
+  interface halyard_grid_block
+    module procedure halyard_grid_block, block_by_position
+  end interface
 
 contains
 
@@ -70,8 +103,6 @@ contains
       options%members = c_loc(listed)
     end if
     if (status == HALYARD_OK) status = c_grid_create(handle_of(group), options, cells, block_cells, grid%handle)
-    grid%dimensions = options%dimensions
-    allocate (grid%shapes(0))
     call report(status, stat)
   end subroutine
 
@@ -81,14 +112,14 @@ contains
     type(c_ptr) :: handle
     handle = grid%handle
     grid%handle = c_null_ptr
-    if (allocated(grid%shapes)) deallocate (grid%shapes)
     call report(c_grid_destroy(handle), stat)
   end subroutine
 
   ! The caller's block, or that of `member`.
-  subroutine halyard_grid_block(grid, block, member, stat)
+  subroutine halyard_grid_block(grid, block, by_name, member, stat)
     type(halyard_grid), intent(in) :: grid
     type(halyard_block), intent(out) :: block
+    type(give_the_rest_by_name), intent(in), optional :: by_name
     integer, intent(in), optional :: member
     integer, intent(out), optional :: stat
     type(c_block) :: found
@@ -103,49 +134,18 @@ contains
     call report(status, stat)
   end subroutine
 
-  ! The grid keeps the address of `array`, so that must be a target or a pointer. `ghost` is one width, one for each
-  ! axis, or an array (side, axis). An array that is longer than the block with its ghost cells needs `lower_bounds`:
-  ! its lowest index along each axis, counted so that the block's first cell has index 1.
-  subroutine halyard_grid_add_field(grid, array, ghost, name, fill, lower_bounds, field, stat)
-    type(halyard_grid), intent(inout) :: grid
-    type(*), intent(inout), target :: array(..)
-    type(*), intent(in) :: ghost(..)
-    character(*), intent(in), optional :: name
-    integer, intent(in), optional :: fill
-    type(*), intent(in), optional :: lower_bounds(..)
-    integer, intent(out), optional :: field, stat
-    type(array_shape) :: shape
-    character(:), allocatable :: c_name
-    integer :: c_fill, status
-    c_name = c_null_char
-    if (present(name)) c_name = trim(name)//c_null_char
-    c_fill = HALYARD_FILL_FACES
-    if (present(fill)) c_fill = fill
-    status = c_grid_add_field(grid%handle, grid%dimensions, array, ghost, lower_bounds, c_name, c_fill, shape)
-    if (status == HALYARD_OK) grid%shapes = [grid%shapes, shape]
-    if (status == HALYARD_OK .and. present(field)) field = size(grid%shapes)
-    call report(status, stat)
+  subroutine block_by_position(grid, block, of_member, stat)
+    type(halyard_grid), intent(in) :: grid
+    type(halyard_block), intent(out) :: block
+    integer, intent(in) :: of_member
+    integer, intent(out) :: stat
+    call halyard_grid_block(grid, block, member=of_member, stat=stat)
   end subroutine
 
   subroutine halyard_grid_commit(grid, stat)
     type(halyard_grid), intent(in) :: grid
     integer, intent(out), optional :: stat
     call report(c_grid_commit(grid%handle), stat)
-  end subroutine
-
-  subroutine halyard_grid_bind(grid, field, array, stat)
-    type(halyard_grid), intent(in) :: grid
-    integer, intent(in) :: field
-    type(*), intent(inout), target :: array(..)
-    integer, intent(out), optional :: stat
-    integer :: fields
-    fields = 0
-    if (allocated(grid%shapes)) fields = size(grid%shapes)
-    if (field < 1 .or. field > fields) then
-      call refuse(HALYARD_INVALID_ARGUMENT, 'the grid has no such field; fields count from 1', stat)
-    else
-      call report(c_grid_bind(grid%handle, grid%dimensions, field - 1, array, grid%shapes(field)), stat)
-    end if
   end subroutine
 
   ! Without `fields`, it exchanges all of them.

@@ -31,10 +31,6 @@ module halyard_grids_c
     type(c_box) :: boundary(6)
   end type
 
-  type, bind(c) :: array_shape
-    integer(c_int64_t) :: type, components, extent(3), stride(3)
-  end type
-
   interface
     integer(c_int) function c_grid_create(group, options, cells, block_cells, grid) &
         bind(c, name='halyard_fortran_grid_create')
@@ -45,7 +41,7 @@ module halyard_grids_c
       type(*), intent(in), optional :: block_cells(..)
       type(c_ptr), intent(inout) :: grid
     end function
-    integer(c_int) function c_grid_destroy(grid) bind(c, name='halyard_grid_destroy')
+    integer(c_int) function c_grid_destroy(grid) bind(c, name='halyard_fortran_grid_destroy')
       import
       type(c_ptr), value :: grid
     end function
@@ -60,27 +56,9 @@ module halyard_grids_c
       integer(c_int), value :: member
       type(c_block), intent(out) :: block
     end function
-    integer(c_int) function c_grid_add_field(grid, dimensions, array, ghost, lower_bounds, name, fill, shape) &
-        bind(c, name='halyard_fortran_grid_add_field')
-      import
-      type(c_ptr), value :: grid
-      integer(c_int), value :: dimensions, fill
-      type(*), intent(inout), target :: array(..)
-      type(*), intent(in) :: ghost(..)
-      type(*), intent(in), optional :: lower_bounds(..)
-      character(kind=c_char), intent(in) :: name(*)
-      type(array_shape), intent(out) :: shape
-    end function
     integer(c_int) function c_grid_commit(grid) bind(c, name='halyard_grid_commit')
       import
       type(c_ptr), value :: grid
-    end function
-    integer(c_int) function c_grid_bind(grid, dimensions, field, array, shape) bind(c, name='halyard_fortran_grid_bind')
-      import
-      type(c_ptr), value :: grid
-      integer(c_int), value :: dimensions, field
-      type(*), intent(inout), target :: array(..)
-      type(array_shape), intent(in) :: shape
     end function
     integer(c_int) function c_grid_start(grid, fields, count) bind(c, name='halyard_grid_start')
       import

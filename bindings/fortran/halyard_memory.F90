@@ -16,13 +16,15 @@ module halyard_memory
     module procedure alloc_int64, alloc_int64_short
   end interface
 
-contains
+  interface
+    subroutine halyard_free(array, stat) bind(c, name='halyard_fortran_free')
+      import
+      type(*), intent(in), target :: array(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
 
-  subroutine halyard_free(array, stat)
-    type(*), intent(in), target :: array(..)
-    integer, intent(out), optional :: stat
-    call report(c_free(c_loc(array)), stat)
-  end subroutine
+contains
 
 #define ELEMENT_TYPE real(c_float)
 #define ALLOC_LONG alloc_real32

@@ -13,7 +13,8 @@ module halyard_statuses
   integer, parameter, public :: HALYARD_BAD_ARRAY = -1  ! an array of the wrong size, type or layout
   integer, parameter, public :: HALYARD_CAUSE_NONE = 0, HALYARD_CAUSE_EXITED = 1, HALYARD_CAUSE_SILENT = 2, &
                                 HALYARD_CAUSE_PAUSED = 3, HALYARD_CAUSE_UNREACHABLE = 4, &
-                                HALYARD_CAUSE_NO_MAJORITY = 5, HALYARD_CAUSE_LEFT = 6, HALYARD_CAUSE_RECOVERING = 7
+                                HALYARD_CAUSE_NO_MAJORITY = 5, HALYARD_CAUSE_LEFT = 6, HALYARD_CAUSE_RECOVERING = 7, &
+                                HALYARD_CAUSE_UNCONFIRMED = 8
 
 contains
 
@@ -38,10 +39,10 @@ contains
   end function
 
   ! Ends each call: hands `status` to the caller, or stops the program if it has failed and `stat` is absent.
-  subroutine report(status, stat)
+  subroutine report(status, stat) bind(c, name='halyard_fortran_report')
     use, intrinsic :: iso_fortran_env, only: error_unit
-    integer, intent(in) :: status
-    integer, intent(out), optional :: stat
+    integer(c_int), value :: status
+    integer(c_int), intent(out), optional :: stat
     if (status /= HALYARD_OK) call c_note_failure()
     if (present(stat)) then
       stat = status

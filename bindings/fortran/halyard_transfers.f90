@@ -1,6 +1,7 @@
 ! Puts, gets, atomics and waits, on the default context.
 module halyard_transfers
   use halyard_c
+  use halyard_descriptions
   use halyard_statuses
   use halyard_groups
   implicit none
@@ -15,32 +16,48 @@ module halyard_transfers
   integer, parameter, public :: HALYARD_EQ = 0, HALYARD_NE = 1, HALYARD_GT = 2, HALYARD_GE = 3, HALYARD_LT = 4, &
                                 HALYARD_LE = 5
 
+  interface
+    integer(c_int) function c_put(target, source, signal, value, op, rank) bind(c, name='halyard_fortran_put')
+      import
+      type(description), intent(in) :: target, source
+      type(c_ptr), value :: signal
+      integer(c_int64_t), value :: value
+      integer(c_int), value :: op, rank
+    end function
+
+    integer(c_int) function c_get(destination, target, rank) bind(c, name='halyard_fortran_get')
+      import
+      type(description), intent(in) :: destination, target
+      integer(c_int), value :: rank
+    end function
+  end interface
+
 contains
 
   subroutine halyard_put(target, source, rank, stat)
     type(*), intent(inout), target :: target(..)
-    type(*), intent(in) :: source(..)
+    type(*), intent(in), target :: source(..)
     integer, intent(in) :: rank
     integer, intent(out), optional :: stat
-    call report(c_put(target, source, c_null_ptr, 0_c_int64_t, HALYARD_SIGNAL_SET, rank), stat)
+    call report(c_put(described(target), described(source), c_null_ptr, 0_c_int64_t, HALYARD_SIGNAL_SET, rank), stat)
   end subroutine
 
   subroutine halyard_put_signal(target, source, signal, value, op, rank, stat)
     type(*), intent(inout), target :: target(..)
-    type(*), intent(in) :: source(..)
+    type(*), intent(in), target :: source(..)
     integer(c_int64_t), intent(inout), target :: signal
     integer(c_int64_t), intent(in) :: value
     integer, intent(in) :: op, rank
     integer, intent(out), optional :: stat
-    call report(c_put(target, source, c_loc(signal), value, op, rank), stat)
+    call report(c_put(described(target), described(source), c_loc(signal), value, op, rank), stat)
   end subroutine
 
   subroutine halyard_get(destination, target, rank, stat)
-    type(*), intent(inout) :: destination(..)
+    type(*), intent(inout), target :: destination(..)
     type(*), intent(in), target :: target(..)
     integer, intent(in) :: rank
     integer, intent(out), optional :: stat
-    call report(c_get(destination, target, rank), stat)
+    call report(c_get(described(destination), described(target), rank), stat)
   end subroutine
 
   subroutine halyard_atomic(op, word, operand, rank, expected, fetched, stat)
@@ -66,7 +83,7 @@ contains
     call report(c_quiet(c_null_ptr), stat)
   end subroutine
 
-  ! The wait depends on `group`, or on every rank. `timeout` is in seconds.
+  ! The wait depends on `group`, or on every rank. The comparison is signed. `timeout` is in seconds.
   subroutine halyard_wait(signal, compare, value, group, timeout, seen, stat)
     integer(c_int64_t), intent(inout), target :: signal
     integer, intent(in) :: compare

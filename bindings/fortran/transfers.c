@@ -58,10 +58,16 @@ int halyard_fortran_get(const CFI_cdesc_t* destination, const CFI_cdesc_t* targe
   return status;
 }
 
+void halyard_fortran_free(const CFI_cdesc_t* array, int* stat) {
+  halyard_fortran_report(halyard_free(array->base_addr), stat);
+}
+
 int halyard_fortran_alloc(int64_t count, size_t element_bytes, void** memory) {
   size_t bytes = 0;
-  if (count < 0 || __builtin_mul_overflow(count, element_bytes, &bytes))
+  if (count < 0 || __builtin_mul_overflow(count, element_bytes, &bytes)) {
+    halyard_alloc(0, 0, NULL);  // refused too, so the library knows that this rank may be a call behind
     return refuse(HALYARD_INVALID_ARGUMENT, "an array cannot have %lld elements of %zu bytes", (long long)count,
                   element_bytes);
+  }
   return halyard_alloc(bytes, 0, memory);
 }

@@ -9,7 +9,7 @@ FORTRAN_ONLY = {"HALYARD_BAD_ARRAY"}
 
 
 def fortran_constants():
-    source = "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard*.f90"))
+    source = "".join(module.read_text() for module in ROOT.glob("bindings/fortran/halyard*.[fF]90"))
     declarations = re.findall(r"integer, parameter, public :: (.*)", re.sub(r"&\n", "", source))
     return {name: int(value) for line in declarations for name, value in re.findall(r"(HALYARD_\w+) = (-?\d+)", line)}
 

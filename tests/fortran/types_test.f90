@@ -2,10 +2,10 @@
 ! sizes in bytes agree. A group that was never made must not pass for the world.
 program types_test
   use, intrinsic :: iso_fortran_env, only: int32, int64, real32, real64
+  use expectations
   use halyard
   implicit none
   integer :: rank, ranks, left, right, stat
-  logical :: failed = .false.
 
   call halyard_init()
   call halyard_rank(rank)
@@ -16,18 +16,14 @@ program types_test
   call transfers_need_one_type()
   call unpacking_needs_the_type_that_was_packed()
   call collectives_need_one_type()
+  call a_refused_collective_shifts_no_later_one()
+  call a_refused_halo_object_shifts_no_later_one()
+  call a_refused_exchange_shifts_no_later_one()
   call a_group_that_was_never_made_is_refused()
   call halyard_finalize()
-  if (failed) error stop 1
+  call stop_if_any_failed()
 
 contains
-
-  subroutine expect(condition, behaviour)
-    logical, intent(in) :: condition
-    character(*), intent(in) :: behaviour
-    if (.not. condition) print '(2a)', 'not so: ', behaviour
-    failed = failed .or. .not. condition
-  end subroutine
 
   subroutine transfers_need_one_type()
     real(real32), pointer :: singles(:)
@@ -95,6 +91,55 @@ contains
     if (rank == 0) call halyard_broadcast(HALYARD_WORLD, double, 0, stat)
     if (rank /= 0) call halyard_broadcast(HALYARD_WORLD, singles, 0, stat)
     call expect(stat == HALYARD_BAD_ARRAY .and. all(singles == 3), 'a broadcast between kinds fails at every member')
+  end subroutine
+
+  subroutine a_refused_collective_shifts_no_later_one()
+    integer :: all(ranks), total
+    type(halyard_group) :: meeting
+    call halyard_allgather(HALYARD_WORLD, rank, all(:ranks - merge(1, 0, rank == 0)), stat=stat)
+    call expect(stat /= 0, 'a gather that one member refuses fails at every member')
+    call halyard_allgather(HALYARD_WORLD, rank, all, stat=stat)
+    call expect(stat == HALYARD_MISMATCH, 'the next does not pass for it')
+    call halyard_group_create([(total, total=0, ranks - 1)], 0, meeting)  ! a recovery would change a slower member's error
+    call halyard_recover(HALYARD_WORLD)
+    total = 1
+    call halyard_allreduce(HALYARD_WORLD, total, HALYARD_SUM)
+    call expect(total == ranks, 'after a recovery the calls meet')
+  end subroutine
+
+  subroutine a_refused_halo_object_shifts_no_later_one()
+    type(halyard_halo) :: halo
+    type(halyard_group) :: never_made, meeting
+    type(halyard_edge) :: edges(1)
+    integer :: way, each
+    edges = halyard_edge(rank, 1, 1, 8, 8)
+    do way = 1, 2
+      if (rank == 0 .and. way == 1) call halyard_halo_create(never_made, edges, halo, stat)
+      if (rank == 0 .and. way == 2) call halyard_halo_create(HALYARD_WORLD, edges, halo, stat, types=[0, 0])
+      call halyard_halo_create(HALYARD_WORLD, edges, halo, stat)
+      call expect(stat == HALYARD_MISMATCH, 'the next halo object does not pass for a refused one')
+      call halyard_group_create([(each, each=0, ranks - 1)], way, meeting)
+      call halyard_recover(HALYARD_WORLD)
+    end do
+  end subroutine
+
+  subroutine a_refused_exchange_shifts_no_later_one()
+    type(halyard_grid) :: grid
+    integer, target :: cells(0:2)
+    call halyard_grid_create(HALYARD_WORLD, [ranks], grid, periodic=[.true.])
+    call halyard_grid_add_field(grid, cells, 1)
+    call halyard_grid_commit(grid)
+    cells = [0, 1, 0]
+    if (rank == 0) call halyard_grid_exchange(grid, [0], stat)
+    call halyard_grid_exchange(grid)
+    call expect(all(cells == 1), 'a refused exchange may be repeated')
+    call halyard_barrier(HALYARD_WORLD)
+    if (rank == 0) call halyard_grid_exchange(grid, [0], stat)
+    if (rank == 0) cells = 2
+    call halyard_grid_exchange(grid, stat=stat)
+    call expect(stat == HALYARD_MISMATCH .or. stat == HALYARD_PEER_FAILED, 'the next step does not pass for it')
+    call halyard_recover(HALYARD_WORLD)
+    call halyard_grid_destroy(grid)
   end subroutine
 
   subroutine a_group_that_was_never_made_is_refused()

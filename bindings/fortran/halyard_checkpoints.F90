@@ -3,22 +3,112 @@ module halyard_checkpoints
   use halyard_checkpoints_c
   use halyard_grids
   use halyard_groups
+  use halyard_descriptions
   use halyard_statuses
   implicit none
   private
 
   public :: halyard_checkpoint_create, halyard_checkpoint_destroy, halyard_checkpoint_add, halyard_checkpoint_add_grid
   public :: halyard_checkpoint_loop, halyard_checkpoint_step, halyard_checkpoint_restore, halyard_checkpoint_save
-  public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info
+  public :: halyard_checkpoint_wait, halyard_checkpoint_get_info, halyard_checkpoint_info, halyard_checkpoint_add_pointer
 
   integer, parameter, public :: HALYARD_REDUNDANCY_DEFAULT = 0, HALYARD_REDUNDANCY_COPIES = 1, &
                                 HALYARD_REDUNDANCY_ERASURE_CODE = 2
   integer, parameter, public :: HALYARD_ORIGIN_START = 0, HALYARD_ORIGIN_MEMORY = 1, HALYARD_ORIGIN_DIRECTORY = 2, &
                                 HALYARD_ORIGIN_LOST = 3
 
-  type, public :: halyard_checkpoint
+  type, bind(c), public :: halyard_checkpoint
     type(c_ptr), private :: handle = c_null_ptr
   end type
+
+  ! The object keeps the address of `array`, so that must be a target or a pointer, and contiguous. It may be a scalar.
+  ! halyard_descriptions.F90 says why the forms overlap, and why some take any `name` or `checkpoint`.
+  interface halyard_checkpoint_add
+    subroutine halyard_checkpoint_add(checkpoint, name, array, stat) bind(c, name='halyard_fortran_checkpoint_add')
+      import
+      type(halyard_checkpoint), intent(in) :: checkpoint
+      type(*), intent(in) :: name(..)
+      type(*), intent(inout), target :: array(..)
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+#ifdef GENERICS_OVERLAP
+    module procedure add_scalar
+#define ADD add_1
+#define ARRAY array(:)
+#include "add.inc"
+#define ADD add_2
+#define ARRAY array(:,:)
+#include "add.inc"
+#define ADD add_3
+#define ARRAY array(:,:,:)
+#include "add.inc"
+#define ADD add_4
+#define ARRAY array(:,:,:,:)
+#include "add.inc"
+#define ADD add_5
+#define ARRAY array(:,:,:,:,:)
+#include "add.inc"
+#define ADD add_6
+#define ARRAY array(:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_7
+#define ARRAY array(:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_8
+#define ARRAY array(:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_9
+#define ARRAY array(:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_10
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_11
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_12
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_13
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_14
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_15
+#define ARRAY array(:,:,:,:,:,:,:,:,:,:,:,:,:,:,:)
+#include "add.inc"
+#define ADD add_real32
+#define ELEMENT_TYPE real(c_float)
+#include "add_intrinsic.inc"
+#define ADD add_real64
+#define ELEMENT_TYPE real(c_double)
+#include "add_intrinsic.inc"
+#define ADD add_complex32
+#define ELEMENT_TYPE complex(c_float_complex)
+#include "add_intrinsic.inc"
+#define ADD add_complex64
+#define ELEMENT_TYPE complex(c_double_complex)
+#include "add_intrinsic.inc"
+#define ADD add_int32
+#define ELEMENT_TYPE integer(c_int32_t)
+#include "add_intrinsic.inc"
+#define ADD add_int64
+#define ELEMENT_TYPE integer(c_int64_t)
+#include "add_intrinsic.inc"
+#endif
+  end interface
+
+  ! Adds whichever array a pointer, or an allocatable target, stands for at each save and restore. The variable must last
+  ! as long as the object, and keep its shape.
+  interface halyard_checkpoint_add_pointer
+    module procedure pointer_real32, allocatable_real32
+    module procedure pointer_real64, allocatable_real64
+    module procedure pointer_complex32, allocatable_complex32
+    module procedure pointer_complex64, allocatable_complex64
+    module procedure pointer_int32, allocatable_int32
+    module procedure pointer_int64, allocatable_int64
+  end interface
 
 contains
 
@@ -58,14 +148,54 @@ contains
     call report(c_checkpoint_destroy(checkpoint%handle), stat)
   end subroutine
 
-  ! The object keeps the address of `array`, so that must be a target or a pointer, and contiguous. It may be a scalar.
-  subroutine halyard_checkpoint_add(checkpoint, name, array, stat)
+#ifdef GENERICS_OVERLAP
+  subroutine add_scalar(checkpoint, name, array, stat)
     type(halyard_checkpoint), intent(in) :: checkpoint
     character(*), intent(in) :: name
-    type(*), intent(inout), target :: array(..)
+    class(*), intent(inout), target :: array
     integer, intent(out), optional :: stat
-    call report(c_checkpoint_add(checkpoint%handle, trim(name)//c_null_char, array), stat)
+    interface
+      subroutine c_add(checkpoint, name, array, stat) bind(c, name='halyard_fortran_checkpoint_add')
+        import
+        type(halyard_checkpoint), intent(in) :: checkpoint
+        character(*, c_char), intent(in) :: name
+        type(description), intent(in) :: array
+        integer(c_int), intent(out), optional :: stat
+      end subroutine
+    end interface
+    call c_add(checkpoint, name, described_scalar(array), stat)
   end subroutine
+#endif
+
+#define ELEMENT_TYPE real(c_float)
+#define ADD_POINTER pointer_real32
+#define ADD_ALLOCATABLE allocatable_real32
+#include "add_pointer.inc"
+
+#define ELEMENT_TYPE real(c_double)
+#define ADD_POINTER pointer_real64
+#define ADD_ALLOCATABLE allocatable_real64
+#include "add_pointer.inc"
+
+#define ELEMENT_TYPE complex(c_float_complex)
+#define ADD_POINTER pointer_complex32
+#define ADD_ALLOCATABLE allocatable_complex32
+#include "add_pointer.inc"
+
+#define ELEMENT_TYPE complex(c_double_complex)
+#define ADD_POINTER pointer_complex64
+#define ADD_ALLOCATABLE allocatable_complex64
+#include "add_pointer.inc"
+
+#define ELEMENT_TYPE integer(c_int32_t)
+#define ADD_POINTER pointer_int32
+#define ADD_ALLOCATABLE allocatable_int32
+#include "add_pointer.inc"
+
+#define ELEMENT_TYPE integer(c_int64_t)
+#define ADD_POINTER pointer_int64
+#define ADD_ALLOCATABLE allocatable_int64
+#include "add_pointer.inc"
 
   subroutine halyard_checkpoint_add_grid(checkpoint, grid, stat)
     type(halyard_checkpoint), intent(in) :: checkpoint
@@ -81,6 +211,12 @@ contains
     integer, intent(inout) :: step
     integer(c_int64_t) :: c_step
     integer :: status, outcome
+    goes_on = .false.
+    status = c_checkpoint_check(checkpoint%handle)
+    if (status /= HALYARD_OK) then
+      call report(status, stat)
+      return
+    end if
     c_step = 0
     outcome = stat
     status = stat
@@ -108,7 +244,8 @@ contains
     integer(c_int64_t) :: c_step
     integer :: status
     c_step = 0
-    status = c_checkpoint_restore(checkpoint%handle, c_step)
+    status = c_checkpoint_check(checkpoint%handle)
+    if (status == HALYARD_OK) status = c_checkpoint_restore(checkpoint%handle, c_step)
     if (status == HALYARD_OK) step = int(c_step)
     call report(status, stat)
   end subroutine

@@ -1,6 +1,7 @@
 ! The halo object, for programs that pack their own strips.
 module halyard_halos
   use halyard_c
+  use halyard_descriptions
   use halyard_statuses
   use halyard_groups
   implicit none
@@ -13,11 +14,38 @@ module halyard_halos
   integer, parameter, public :: HALYARD_NO_MEMBER = -1
   integer, parameter, public :: HALYARD_STRIP_BYTES = 0, HALYARD_STRIP_FLOAT = 1, HALYARD_STRIP_DOUBLE = 2
 
-  type, public :: halyard_halo
+  type, bind(c), public :: halyard_halo
     type(c_ptr), private :: handle = c_null_ptr
-    type(halyard_edge), allocatable, private :: edges(:)
-    integer(c_int), allocatable, private :: types(:)
   end type
+
+  ! halyard_descriptions.F90 says why a scalar has forms of its own.
+#ifdef GENERICS_OVERLAP
+  interface halyard_halo_pack
+    module procedure halyard_halo_pack, pack_scalar
+  end interface
+
+  interface halyard_halo_unpack
+    module procedure halyard_halo_unpack, unpack_scalar
+  end interface
+#endif
+
+  interface
+    subroutine c_pack(halo, edge, data, stat) bind(c, name='halyard_fortran_halo_pack')
+      import
+      type(halyard_halo), intent(in) :: halo
+      integer(c_int), value :: edge
+      type(description), intent(in) :: data
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+
+    subroutine c_unpack(halo, edge, data, stat) bind(c, name='halyard_fortran_halo_unpack')
+      import
+      type(halyard_halo), intent(in) :: halo
+      integer(c_int), value :: edge
+      type(description), intent(in) :: data
+      integer(c_int), intent(out), optional :: stat
+    end subroutine
+  end interface
 
 contains
 
@@ -28,14 +56,20 @@ contains
     type(halyard_halo), intent(out) :: halo
     integer, intent(out), optional :: stat
     integer, intent(in), optional :: types(:)
-    if (.not. is_made(group, stat)) return
-    halo%edges = edges
-    halo%types = spread(HALYARD_STRIP_BYTES, 1, size(edges))
-    if (present(types)) halo%types = types
-    if (size(halo%types) /= size(edges)) then
+    integer(c_int), allocatable :: c_types(:)
+    integer(c_int) :: refused
+    ! Each refusal makes a call that the library refuses too, so it knows that this rank may be a call behind.
+    if (.not. is_made(group, stat)) then
+      refused = c_halo_create(transfer(-1_c_intptr_t, halo%handle), edges, [0], 0_c_size_t, halo%handle)
+      return
+    end if
+    c_types = spread(HALYARD_STRIP_BYTES, 1, size(edges))
+    if (present(types)) c_types = types
+    if (size(c_types) /= size(edges)) then
+      refused = c_halo_create(handle_of(group), [halyard_edge(0, 0, 0, 0, 0)], [-1], 1_c_size_t, halo%handle)
       call refuse(HALYARD_BAD_ARRAY, 'types needs one element for each edge', stat)
     else
-      call report(c_halo_create(handle_of(group), edges, halo%types, size(edges, kind=c_size_t), halo%handle), stat)
+      call report(c_halo_create(handle_of(group), edges, c_types, size(edges, kind=c_size_t), halo%handle), stat)
     end if
   end subroutine
 
@@ -50,10 +84,37 @@ contains
   subroutine halyard_halo_pack(halo, edge, data, stat)
     type(halyard_halo), intent(in) :: halo
     integer, intent(in) :: edge
-    type(*), intent(in) :: data(..)
+    type(*), intent(in), target :: data(..)
     integer, intent(out), optional :: stat
-    call report(c_halo_pack(halo%handle, halo%edges, halo%types, edge, data), stat)
+    call c_pack(halo, edge, described(data), stat)
   end subroutine
+
+  ! Copies the inbox of edges(edge) into `data`. If the edge has no neighbour, `data` keeps its values.
+  subroutine halyard_halo_unpack(halo, edge, data, stat)
+    type(halyard_halo), intent(in) :: halo
+    integer, intent(in) :: edge
+    type(*), intent(inout), target :: data(..)
+    integer, intent(out), optional :: stat
+    call c_unpack(halo, edge, described(data), stat)
+  end subroutine
+
+#ifdef GENERICS_OVERLAP
+  subroutine pack_scalar(halo, edge, data, stat)
+    type(halyard_halo), intent(in) :: halo
+    class(*), intent(in) :: edge
+    class(*), intent(in), target :: data
+    integer, intent(out), optional :: stat
+    call c_pack(halo, number_in(edge), described_scalar(data), stat)
+  end subroutine
+
+  subroutine unpack_scalar(halo, edge, data, stat)
+    type(halyard_halo), intent(in) :: halo
+    class(*), intent(in) :: edge
+    class(*), intent(inout), target :: data
+    integer, intent(out), optional :: stat
+    call c_unpack(halo, number_in(edge), described_scalar(data), stat)
+  end subroutine
+#endif
 
   subroutine halyard_halo_start(halo, stat)
     type(halyard_halo), intent(in) :: halo
@@ -75,15 +136,6 @@ contains
     flag = 0
     call report(c_halo_test(halo%handle, flag), stat)
     done = flag /= 0
-  end subroutine
-
-  ! Copies the inbox of edges(edge) into `data`. If the edge has no neighbour, `data` keeps its values.
-  subroutine halyard_halo_unpack(halo, edge, data, stat)
-    type(halyard_halo), intent(in) :: halo
-    integer, intent(in) :: edge
-    type(*), intent(inout) :: data(..)
-    integer, intent(out), optional :: stat
-    call report(c_halo_unpack(halo%handle, halo%edges, halo%types, edge, data), stat)
   end subroutine
 
   ! Zeros in `shape` are filled in, and `members` comes back in that shape.

@@ -1,0 +1,11 @@
+# Defines GENERICS_OVERLAP for a target if the compiler does what halyard_descriptions.F90 relies on.
+function(halyard_try_overlapping_generics target)
+  if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+    try_compile(generics_overlap ${CMAKE_CURRENT_BINARY_DIR}/overlap ${CMAKE_CURRENT_FUNCTION_LIST_DIR}/overlap.f90)
+  endif()
+  if(generics_overlap)
+    target_compile_definitions(${target} PRIVATE GENERICS_OVERLAP)
+  else()
+    message(STATUS "This Fortran compiler's module cannot look for scalar allocatable components")
+  endif()
+endfunction()

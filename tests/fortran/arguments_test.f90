@@ -1,0 +1,104 @@
+! Each argument means what it does in Fortran, or is refused. random_program.py covers sections of components.
+program arguments_test
+  use, intrinsic :: iso_fortran_env, only: int64
+  use expectations
+  use halyard
+  implicit none
+  type(halyard_checkpoint) :: checkpoint
+  integer :: stat
+
+  call halyard_init()
+  call halyard_checkpoint_create(HALYARD_WORLD, checkpoint)
+  call waits_compare_signed_integers()
+  call a_checkpoint_refuses_a_component_section()
+  call a_type_that_holds_an_address_is_refused()
+  call an_array_with_no_storage_or_no_type_is_refused()
+  call halyard_finalize()
+  call stop_if_any_failed()
+
+contains
+
+  subroutine waits_compare_signed_integers()
+    integer(int64), pointer :: word(:)
+    integer(int64) :: seen
+    call halyard_alloc(word, 1)
+    word = -1
+    call halyard_wait(word(1), HALYARD_GE, 0_int64, timeout=0.01, stat=stat)
+    call expect(stat == HALYARD_TIMED_OUT, '-1 is not at least 0')
+    call halyard_wait(word(1), HALYARD_GT, 5_int64, timeout=0.01, seen=seen, stat=stat)
+    call expect(stat == HALYARD_TIMED_OUT, '-1 is not above 5')
+    call halyard_wait(word(1), HALYARD_LT, 0_int64, timeout=1.0, seen=seen, stat=stat)
+    call expect(stat == HALYARD_OK .and. seen == -1, '-1 is below 0')
+    word = 3
+    call halyard_wait(word(1), HALYARD_GE, -2_int64, timeout=1.0, seen=seen, stat=stat)
+    call expect(stat == HALYARD_OK .and. seen == 3, '3 is at least -2')
+    call halyard_wait(word(1), HALYARD_LE, -2_int64, timeout=0.01, stat=stat)
+    call expect(stat == HALYARD_TIMED_OUT, '3 is not at most -2')
+  end subroutine
+
+  subroutine a_checkpoint_refuses_a_component_section()
+    type cell
+      real(8) :: p = 0, v = 0
+    end type
+    type(cell), target, save :: cells(10)
+    real(8), pointer :: pressures(:)
+    pressures => cells%p
+    call halyard_checkpoint_add(checkpoint, 'p', cells%p, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a component of an array is refused')
+    call halyard_checkpoint_add(checkpoint, 'p', pressures, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a pointer to one is refused')
+    call halyard_checkpoint_add_pointer(checkpoint, 'p', pressures, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'and cannot be followed')
+    call halyard_checkpoint_add(checkpoint, 'cells', cells, stat)
+    call expect(stat == HALYARD_OK, 'the whole array is taken')
+  end subroutine
+
+  subroutine a_type_that_holds_an_address_is_refused()
+    type holder
+      integer :: count = 0
+      real(8), allocatable :: p(:, :)
+    end type
+    type pointing
+      real, pointer :: p(:) => null()
+    end type
+    type plain
+      integer(int64) :: words(16) = 0
+    end type
+    type(holder), target :: holders(3)
+    type(pointing) :: view
+    type(plain), target, save :: numbers
+    real, target :: viewed(9)
+    type(halyard_checkpoint) :: early
+    integer :: i
+    call halyard_checkpoint_create(HALYARD_WORLD, early)
+    call halyard_checkpoint_add(early, 'holders', holders)
+    allocate (holders(3)%p(-2:5, 7))
+    call halyard_checkpoint_add(checkpoint, 'holders', holders, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an allocatable component is refused')
+    call expect(.not. halyard_checkpoint_loop(early, stat, i), 'so is one that is allocated after it has been added')
+    call expect(stat == HALYARD_BAD_ARRAY, 'and the loop says why')
+    call halyard_checkpoint_destroy(early)
+    view%p => viewed(9:1:-2)
+    call halyard_broadcast(HALYARD_WORLD, view, 0, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'a pointer component is refused')
+    numbers%words = [(i, i=1, 16)]
+    call halyard_checkpoint_add(checkpoint, 'numbers', numbers, stat)
+    call expect(stat == HALYARD_OK, 'a type of numbers is taken')
+    deallocate (holders(3)%p)
+  end subroutine
+
+  subroutine an_array_with_no_storage_or_no_type_is_refused()
+    real(8), allocatable, target :: freed(:)
+    class(*), allocatable :: anything(:)
+    real :: empty(0)
+    allocate (freed(5))
+    deallocate (freed)
+    call halyard_broadcast(HALYARD_WORLD, freed, 0, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an array that has been freed is refused')
+    allocate (anything(3), source=(1d0, 2d0))
+    call halyard_broadcast(HALYARD_WORLD, anything, 0, stat)
+    call expect(stat == HALYARD_BAD_ARRAY, 'an unlimited polymorphic array is refused')
+    call halyard_broadcast(HALYARD_WORLD, empty, 0, stat)
+    call expect(stat == HALYARD_OK, 'an empty array is taken')
+  end subroutine
+end program
