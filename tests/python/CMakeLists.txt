@@ -10,7 +10,30 @@ foreach(paths shm tcp)
   set_tests_properties(python.calls.${paths} PROPERTIES LABELS unsanitized)
 endforeach()
 
-foreach(class Endings Interrupts Recovery Starting Installing)
-  halyard_python_tests(python programs_test.py ${class})
-  set_tests_properties(python.${class} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+halyard_job_test(python.agreement RANKS 3 ENV ${package}
+                 COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/agreement_test.py --failfast)
+set_tests_properties(python.agreement PROPERTIES LABELS unsanitized)
+
+halyard_job_test(python.mixed RANKS 3 ENV ${package} COMMAND ${HALYARD_PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/mixed_test.py --failfast)
+set_tests_properties(python.mixed PROPERTIES LABELS unsanitized)
+
+function(python_program_tests file)
+  halyard_python_tests(python ${file} ${ARGN})
+  list(TRANSFORM ARGN PREPEND python.)
+  set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
+endfunction()
+python_program_tests(state_test.py Restores RandomPrograms Mistakes SwapsWithNoSurvivor)
+python_program_tests(twins_test.py Twins)
+python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
+python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
+
+foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut)
+  halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
 endforeach()
+halyard_known_bug(python.SkippedOnlyObject SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py SkippedOnlyObject)
+halyard_known_bug(python.ObjectBetweenTwins SOMETIMES SHOWS "the checkpoints are lost" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ObjectBetweenTwins)
+halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)

@@ -54,6 +54,19 @@ class Endings(unittest.TestCase):
             self.assertIn("lost 1", job.lines)
             self.assertIn("rank 1", job.errors[-1])
 
+    def test_a_wait_for_a_rank_that_has_exited_with_an_error_ends_the_job(self):
+        with start(2, script("""
+            halyard.init()
+            ready = halyard.signals()
+            if halyard.rank() == 1:
+                sys.exit("cannot read the model")
+            try:
+                halyard.wait(ready, "==", 1)
+            except (halyard.Mismatch, halyard.PeerFailed) as error:
+                print("gave up on", error.rank)
+            """)) as job:
+            self.assertEqual((job.finish(), job.lines), (1, ["gave up on 1"]), job)
+
     def test_symmetric_arrays_can_be_read_after_the_job_and_in_a_forked_child(self):
         with start(2, script("""
             halyard.init()
@@ -85,6 +98,25 @@ class Endings(unittest.TestCase):
             self.assertEqual((job.finish(), job.lines), (1, []), job)
             self.assertIn("rank 1 exited with status 1", job.errors[-1])
 
+    def test_a_daemon_thread_may_be_in_a_call_when_the_program_ends(self):
+        for ending in "halyard.finalize()", "pass":
+            with start(2, (PYTHON, "-c", "import atexit, time; atexit.register(time.sleep, 0.3)\n" + script(f"""
+                import threading
+                halyard.init()
+                word, started = halyard.signals(), threading.Event()
+                def listen():
+                    started.set()
+                    try:
+                        halyard.wait(word, "==", 1)
+                    except halyard.Error:
+                        pass
+                threading.Thread(target=listen, daemon=True).start()
+                started.wait()
+                time.sleep(0.05)
+                {ending}
+                """)[-1])) as job:
+                self.assertEqual((job.finish(), job.errors), (0, []), job)
+
     def test_an_abort_gives_the_job_its_status(self):
         with start(3, script("halyard.init(); halyard.abort(7) if halyard.rank() == 2 else time.sleep(600)")) as job:
             self.assertEqual(job.finish(), 7, job)
@@ -93,15 +125,15 @@ class Endings(unittest.TestCase):
 class Interrupts(unittest.TestCase):
     """Rank 0 blocks for good, and gets SIGINT. Rank 1 is alive, and does not take part."""
 
-    def interrupted(self, call, afterwards="pass"):
+    def interrupted(self, call, afterwards="pass", peer="halyard.wait(word, '==', 1)"):
         job = self.enterContext(start(2, script(f"""
-            import signal, threading
+            import asyncio, atexit, signal, threading
             signal.signal(signal.SIGINT, signal.default_int_handler)  # a test runner may have had it ignored
             halyard.init()
             word = halyard.signals()
             halo = halyard.Halo([halyard.Edge(1 - halyard.rank(), 8)])
             if halyard.rank() == 1:
-                halyard.wait(word, "==", 1)
+                {peer}
                 sys.exit()
             threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
             try:
@@ -123,10 +155,72 @@ class Interrupts(unittest.TestCase):
             self.assertIn("PeerFailed", "".join(job.errors))
             self.assertNotEqual(status, 0)
 
-    def test_an_interrupted_finalize_ends_the_process(self):
-        status, job = self.interrupted("halyard.finalize()")
+    def test_a_collective_call_is_interrupted_under_asyncio(self):
+        status, job = self.interrupted("""async def main():
+                    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, print)
+                    halyard.world.barrier()
+                asyncio.run(main())""")
+        self.assertEqual(job.lines, ["caught"], job)
+        self.assertNotEqual(status, 0)
+
+    def test_the_programs_own_wake_up_descriptor_hears_of_signals_that_come_during_a_call(self):
+        status, job = self.interrupted("""read_end, write_end = os.pipe2(os.O_NONBLOCK)
+                signal.set_wakeup_fd(write_end)
+                halyard.world.barrier()""", "print(list(os.read(read_end, 9)), signal.set_wakeup_fd(-1) == write_end)")
+        self.assertEqual(job.lines, ["caught", "[2] True"], job)
+
+    def test_an_interrupted_finalize_raises_and_fails_the_job(self):
+        status, job = self.interrupted("halyard.finalize()", "raise", peer="time.sleep(600)")
+        self.assertEqual(job.lines, ["caught"], job)
         self.assertIn("KeyboardInterrupt", job.errors, job)
         self.assertNotEqual(status, 0)
+
+    def test_so_does_the_one_at_exit(self):
+        status, job = self.interrupted("atexit._run_exitfuncs()", peer="time.sleep(600)")
+        self.assertIn("KeyboardInterrupt", job.errors, job)
+        self.assertNotEqual(status, 0)
+
+    def test_an_interrupted_init_raises(self):
+        """Rank 1 never calls it, or stops inside it, before rank 0 has come."""
+        for peer in "time.sleep(600)", "threading.Timer(1, os.kill, [os.getpid(), signal.SIGSTOP]).start(); halyard.init()":
+            with self.subTest(peer), start(2, script(f"""
+                import signal, threading
+                signal.signal(signal.SIGINT, signal.default_int_handler)
+                if os.environ["HALYARD_RANK"] == "1":
+                    {peer}
+                    time.sleep(600)
+                time.sleep(2)
+                try:
+                    threading.Timer(1, os.kill, [os.getpid(), signal.SIGINT]).start()
+                    halyard.init()
+                    time.sleep(600)
+                finally:
+                    print("cleaned up")
+                """), HALYARD_GRACE="1s", HALYARD_FAILURE_TIMEOUT="off") as job:
+                self.assertNotEqual(job.finish(), 0)
+                self.assertEqual(job.lines, ["cleaned up"], job)
+                self.assertIn("KeyboardInterrupt", job.errors, job)
+
+    def test_so_does_one_that_waits_for_a_connection(self):
+        rule = "table ip t { chain c { type filter hook input priority 0; ip protocol tcp drop; }; }"
+        without_tcp = ["unshare", "-rn", "sh", "-c", f'ip link set lo up && nft "{rule}" && exec "$@"', "sh"]
+        if subprocess.run([*without_tcp, "true"], capture_output=True).returncode != 0:
+            self.skipTest("cannot make a network namespace that drops TCP")
+        settings = dict(HALYARD_PATHS="tcp", HALYARD_STARTUP_TIMEOUT="60s", HALYARD_FAILURE_TIMEOUT="off", HALYARD_GRACE="1s")
+        run = subprocess.run([*without_tcp, BUILD / "bin/halyard", "run", "-n", "2", "--", *script("""
+            import signal, threading
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            if os.environ["HALYARD_RANK"] == "1":
+                halyard.init()
+            began = time.monotonic()
+            try:
+                threading.Timer(2, os.kill, [os.getpid(), signal.SIGINT]).start()
+                halyard.init()
+            except KeyboardInterrupt:
+                print("before the timeout" if time.monotonic() - began < 55 else "only after it")
+                os._exit(1)
+            """)], env=os.environ | PACKAGE | settings, text=True, capture_output=True, timeout=LoopbackJob.LONGEST)
+        self.assertEqual(run.stdout, "before the timeout\n", run.stderr)
 
 
 class Recovery(WithFolder):
@@ -142,6 +236,48 @@ class Recovery(WithFolder):
             lines, again = self.wave(6, "--crash", victim, hosts=hosts)
             self.assertEqual((lines[-1], again), (result, picture))
             self.assertRegex(lines[-2], "starting at step (50|100)$")
+
+    def lose_a_rank_in_the_second_job(self, skips):
+        with start(2, script(f"""
+            def run(job):
+                if {skips} and os.path.exists(f"{self.folder}/{{job}}"): return
+                halyard.init(resilient=True)
+                if job == 2 and halyard.rank() == 1 and halyard.incarnation() == 0: os._exit(3)
+                try:
+                    halyard.world.barrier()
+                except halyard.PeerFailed:
+                    halyard.world.recover()
+                print(job, halyard.world.allreduce(job))
+                halyard.finalize()
+                open(f"{self.folder}/{{job}}", "w").close()
+            run(1)
+            run(2)"""), restarts=1, HALYARD_GRACE="0") as job:
+            return job.finish(), sorted(job.lines), "\n".join(job.errors)
+
+    def test_a_replacement_that_comes_to_the_second_jobs_line_is_let_in(self):
+        status, lines, errors = self.lose_a_rank_in_the_second_job(skips=True)
+        self.assertEqual((status, lines), (0, ["1 2", "1 2", "2 4", "2 4"]), errors)
+
+    def test_one_that_comes_to_the_first_jobs_line_is_not(self):
+        status, lines, errors = self.lose_a_rank_in_the_second_job(skips=False)
+        self.assertEqual((status, lines), (1, ["1 2", "1 2"]), errors)
+        self.assertIn("not known to be meant for", errors)
+
+    def test_nor_is_one_of_a_script_that_was_edited_between_two_runs_of_one_command(self):
+        program = self.folder / "program.py"
+        program.write_text("import halyard, os\nhalyard.init()\nhalyard.finalize()\n")
+        (self.folder / "edited.py").write_text(textwrap.dedent("""
+            import halyard, os
+            halyard.init(resilient=True)
+            if halyard.incarnation() > 0: halyard.abort(7)
+            if halyard.rank() == 1: os._exit(3)
+            try: halyard.world.barrier()
+            except halyard.PeerFailed: halyard.world.recover()"""))
+        run = f"{PYTHON} {program}"
+        wrapper = f"{run} && cp {self.folder}/edited.py {program}$$ && mv {program}$$ {program} && exec {run}"
+        with start(2, ["sh", "-c", wrapper], restarts=1, HALYARD_GRACE="0") as job:
+            self.assertNotIn(job.finish(), (0, 7), job)
+            self.assertNotIn("replacing it", "".join(job.errors))
 
     def test_kills_at_random_moments_change_no_bit(self):
         """The ranks step until told to stop, and then compare their state with that of one process that did it all."""

@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import math
+import zlib
 from typing import Any, Sequence, Union
 
 import numpy as np
@@ -56,3 +57,9 @@ def view(pointer: Any, shape: Shape, dtype: DTypeLike) -> Array:
     """An array over memory that the library owns."""
     size = bytes_for(shape, dtype)
     return np.ndarray(as_shape(shape), dtype, buffer=ffi.buffer(pointer, size)) if size else np.empty(shape, dtype)
+
+
+def signature(dtype: DTypeLike, lengths: tuple[int, ...]) -> int:
+    """A number of 30 bits that differs between two arrays whose bytes mean different things, in any process."""
+    dtype = np.dtype(dtype)
+    return zlib.crc32(f"{np.dtype((np.void, dtype)) if dtype.names else dtype.str} {lengths}".encode()) >> 2

@@ -2,18 +2,18 @@
 from __future__ import annotations
 
 import dataclasses
-import numbers
 import os
 import sys
 from types import SimpleNamespace
-from typing import Any, Callable, Literal, Mapping, TypeVar
+from typing import Callable, Literal, MutableMapping, TypeVar
 
 from . import _job
-from ._arrays import Array, checked, first_element
+from ._arrays import Array
 from ._errors import Error, check, result_of
 from ._grid import _grids
 from ._group import Group, world
 from ._library import c_string, choose, ffi, lib, sized
+from ._state import State
 
 Result = TypeVar("Result")
 
@@ -46,6 +46,8 @@ class Checkpoint:
         state: A dict or a ``SimpleNamespace`` of contiguous arrays. It is looked at afresh at each save and restore,
             so its entries may be swapped, or replaced by others of the same shape and dtype. Use the arrays through
             it: a variable that is swapped elsewhere is not followed. Keep a number in an array of one element.
+            A restore writes into the arrays of entries that have at most been swapped.
+            An entry that has been replaced is given a new array. Fields are bound to the entries as at the save.
         directory: Each checkpoint is also written here, and a new job resumes from the newest whole one.
         name: Tells apart the objects that share a directory.
         description: Whatever must be equal for a checkpoint to be valid, such as the model and its size.
@@ -56,31 +58,27 @@ class Checkpoint:
             :class:`NoCheckpoint`.
     """
 
-    def __init__(self, state: Mapping[str, Array] | SimpleNamespace, *, group: Group = world,
+    def __init__(self, state: MutableMapping[str, Array] | SimpleNamespace, *, group: Group = world,
                  directory: str | os.PathLike[str] | None = None, name: str | None = None, description: str | None = None,
                  interval_steps: int = 0, seconds_between_failures: float = 0, hosts_lost: int = 0,
                  redundancy: Literal["default", "copies", "erasure_code"] = "default",
                  start_again_if_lost: bool = False) -> None:
-        self._state: Mapping[str, Array] = vars(state) if isinstance(state, SimpleNamespace) else state
-        self._layouts = {key: _layout(key, array) for key, array in self._state.items()}
-        self._arrays: dict[str, Array] = {}  # those that `_pointers` point into
-        self._pointers = ffi.new("void*[]", len(self._layouts))
-        self._follow_state()
-
+        self._group, self._state = group, State(vars(state) if isinstance(state, SimpleNamespace) else state)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
-                 "program": os.path.basename(sys.argv[0])}
+                 "program": _program()}
         strings = {key: c_string(text or None) for key, text in texts.items()}
         options = sized("halyard_checkpoint_options", **strings, interval_steps=interval_steps, hosts_lost=hosts_lost,
                         seconds_between_failures=seconds_between_failures, start_again_if_lost=start_again_if_lost,
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
         _checkpoints.add(self)
-        self._added = False
+        self._added = self._has_looped = self._is_in_work = False
 
     def close(self) -> None:
         """Destroys the object. Its files stay."""
         status = lib.halyard_checkpoint_destroy(self._handle)
         _checkpoints.discard(self)
+        self._state.close()
         check(status)
 
     def run(self, work: Callable[[int], Result]) -> Result | None:
@@ -89,12 +87,22 @@ class Checkpoint:
         When a member fails, ``work`` is left by :class:`PeerFailed`. The group then recovers, the state is restored,
         and ``work`` is called again with the checkpoint's step. It must call :meth:`step` before each step. Write the
         results inside it: a replacement that comes after the others have finished never calls it, and gets None.
+
+        If ``work`` raises an exception of its own, calling this again takes every member back to the latest checkpoint.
         """
         status, first = ffi.new("halyard_status*"), ffi.new("uint64_t*")
         result, failure = None, None
-        self._prepare()
-        while lib.halyard_checkpoint_loop(self._handle, status, first):
+        self._add_state()
+        if self._is_in_work:  # the library would take the work that an exception has left for work that has succeeded
+            lib.halyard_checkpoint_loop(self._handle, ffi.new("halyard_status*", lib.HALYARD_INTERNAL_ERROR), first)
+        while True:
+            self._state.prepare_restore(as_copies=not self._has_looped)  # the first call reads the initial state
+            self._has_looped = self._is_in_work = True
+            if not lib.halyard_checkpoint_loop(self._handle, status, first):
+                break
+            self._state.finish_restore()
             try:
+                self._state.turns.share(self._group)
                 result, failure = work(first[0]), None
             except Error as error:
                 status[0], failure = error.status, error
@@ -102,7 +110,8 @@ class Checkpoint:
                 if leaving.code:  # an exit handler cannot see the status, and would finalize as if all were well
                     _job.failing = True
                 raise
-            self._follow_state()
+        self._is_in_work = False
+        self._state.release()
         if failure and failure.status == status[0]:
             raise failure
         check(status[0])
@@ -110,12 +119,14 @@ class Checkpoint:
 
     def step(self, step: int) -> None:
         """Every member calls it when the state is that from which ``step`` is computed. It saves if that is due."""
-        self._prepare()
+        self._add_state()
+        self._state.begin_step(step)
         check(lib.halyard_checkpoint_step(self._handle, step))
 
     def save(self, step: int) -> None:
         """Copies the state now, and starts to save it in the background. Collective."""
-        self._prepare()
+        self._add_state()
+        self._state.follow()
         check(lib.halyard_checkpoint_save(self._handle, step))
 
     def wait(self) -> None:
@@ -127,8 +138,12 @@ class Checkpoint:
 
         Collective. Call it before the first save, and after each :meth:`Group.recover`.
         """
-        self._prepare()
-        return int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        self._add_state()
+        self._state.prepare_restore(as_copies=False)
+        step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        self._state.finish_restore()
+        self._state.turns.share(self._group)
+        return step
 
     @property
     def info(self) -> CheckpointInfo:
@@ -139,38 +154,24 @@ class Checkpoint:
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
-    def _prepare(self) -> None:
+    def _add_state(self) -> None:
         """The arrays are added at the first use, when the program has made its grids. Their names hold their types and
         this rank's blocks, so that a new job in which it has another block, as on other hosts, is refused the files."""
-        self._follow_state()
         if self._added:
             return
+        parts = list(self._state.begin([field for grid in _grids for field in grid._fields]))
         self._added = True
         blocks = "".join(sorted(f" of the block {grid.block.shape} at {grid.block.first}" for grid in _grids))
-        for index, (key, array) in enumerate(self._arrays.items()):
-            name = c_string(f"{key}: {array.dtype}{list(array.shape)}{'' if array.flags.c_contiguous else ' F'}{blocks}")
-            check(lib.halyard_checkpoint_add_pointer(self._handle, name, self._pointers + index, array.nbytes))
-
-    def _follow_state(self) -> None:
-        """Points the library at the arrays that the state holds now."""
-        if self._state.keys() != self._layouts.keys():
-            raise ValueError(f"the state had the entries {list(self._layouts)}, and now has {list(self._state)}")
-        changed = False
-        for index, (key, layout) in enumerate(self._layouts.items()):
-            if (array := self._state[key]) is not self._arrays.get(key):
-                if _layout(key, array) != layout:
-                    raise ValueError(f"the state's {key!r} has changed its shape, order or dtype")
-                self._arrays[key], self._pointers[index], changed = array, first_element(array), True
-        if changed and len({id(array) for array in self._arrays.values()}) < len(self._arrays):
-            raise ValueError("two of the state's entries are the same array, so a restore could not give both back")
+        for name, pointer, size in parts:
+            check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(name + blocks), pointer, size))
 
 
-def _layout(key: str, array: Any) -> tuple[Any, ...]:
-    if isinstance(array, numbers.Number):
-        raise TypeError(f"the state's {key!r} is a number, which cannot be restored in place; keep it in an array of one element")
-    if not checked(array, f"the state's {key!r}", writable=True).flags.forc:
-        raise ValueError(f"the state's {key!r} must be contiguous; give the whole array, with its ghost cells")
-    return array.shape, array.flags.c_contiguous, array.dtype
+def _program() -> str:
+    """The script's name. That of every package is __main__.py, so a module is known by the name that -m was given."""
+    spec = getattr(sys.modules.get("__main__"), "__spec__", None)
+    if spec and spec.name != "__main__":
+        return str(spec.name).removesuffix(".__main__")
+    return os.path.basename(os.path.abspath(sys.argv[0]).removesuffix("/__main__.py")) if sys.argv[0] else ""
 
 
 _checkpoints: set[Checkpoint] = set()  # the library holds pointers into them until they are closed

@@ -18,6 +18,7 @@ class Cause(enum.IntEnum):
     NO_MAJORITY = lib.HALYARD_CAUSE_NO_MAJORITY
     LEFT = lib.HALYARD_CAUSE_LEFT
     RECOVERING = lib.HALYARD_CAUSE_RECOVERING
+    UNCONFIRMED = lib.HALYARD_CAUSE_UNCONFIRMED
 
 
 class Error(Exception):
@@ -86,6 +87,35 @@ def check(status: int) -> None:
     error.status, error.incarnation, error.cause = status, details.incarnation, Cause(details.cause)
     error.rank = details.rank if details.rank >= 0 else None
     raise error
+
+
+def invalid_argument(message: str) -> InvalidArgument:
+    """The error for a mistake that the binding has found, and not the library."""
+    error = InvalidArgument(message)
+    error.status = lib.HALYARD_INVALID_ARGUMENT
+    return error
+
+
+def mismatch(message: str) -> Mismatch:
+    """The error for a disagreement that the binding has found, and not the library."""
+    error = Mismatch(message)
+    error.status = lib.HALYARD_MISMATCH
+    return error
+
+
+class CollectiveArguments:
+    """Surrounds the checks of a collective call's arguments. If they raise, it calls `function`, which the library
+    refuses too. So the library knows that this member may be a call behind the others."""
+
+    def __init__(self, function: Any, *invalid_arguments: Any) -> None:
+        self._function, self._arguments = function, invalid_arguments
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, kind: type[BaseException] | None, *_: Any) -> None:
+        if kind is not None and issubclass(kind, Exception):
+            self._function(*self._arguments)
 
 
 def result_of(c_type: str, function: Any, *arguments: Any) -> Any:

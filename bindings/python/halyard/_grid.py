@@ -2,16 +2,18 @@
 from __future__ import annotations
 
 import dataclasses
-from typing import Any, Literal, Sequence, Tuple, Union
+from typing import Any, Callable, Literal, Sequence, Tuple, Union
 
 import numpy as np
 from numpy.typing import DTypeLike
 
+from . import _job
 from ._arrays import Array, Shape, as_shape, checked, first_element
-from ._errors import check, result_of
+from ._errors import CollectiveArguments, check, result_of
 from ._group import Group, world
 from ._halo import NO_MEMBER
 from ._library import c_string, choose, ffi, lib, sized
+from ._mistakes import ForgottenBind
 
 Ghost = Union[int, Sequence[Union[int, Tuple[int, int]]]]
 Slices = Tuple[slice, ...]
@@ -67,14 +69,18 @@ class Grid:
                         order=choose("order", order, _ORDERS), placement=choose("placement", placement, _PLACEMENTS))
         self._handle = result_of("halyard_grid", lib.halyard_grid_create, group._handle, options)
         self._fields: list[Field] = []
+        self._forgotten_bind = ForgottenBind()
+        self._moved: dict[Field, Array] = {}  # by a restore, with the arrays that the library still points into
         self.block = self.block_of(group.member)  #: this member's block
-        _grids.add(self)
+        _grids.append(self)
 
     def close(self) -> None:
         """Destroys the object. Collective if it was committed."""
         status = lib.halyard_grid_destroy(self._handle)
-        _grids.discard(self)
+        if self in _grids:
+            _grids.remove(self)
         check(status)
+        self._forgotten_bind.on_end()
 
     def block_of(self, member: int) -> Block:
         """Any member's block."""
@@ -105,7 +111,9 @@ class Grid:
         components = array.shape[axes] if array.ndim > axes else 1
         if components == 0 or (components > 1 and array.strides[axes] != array.itemsize):
             raise ValueError("the components of a cell must lie side by side in memory")
-        kept_name = c_string(name)
+        # The library knows other types only by their size. It compares the members' names too, so those carry the rest.
+        is_known = array.dtype in _REAL_TYPES or (array.dtype.kind == "i" and array.dtype.isnative) or self.group._is_mixed()
+        kept_name = c_string(name if is_known else f"{name or len(self._fields)} of {array.dtype}")
         described = sized("halyard_field", name=kept_name, type=_field_type(array.dtype), components=components,
                           ghost=widths, fill=choose("fill", fill, _FILLS), data=first_element(array), extent=wanted,
                           stride=array.strides[:axes])
@@ -118,7 +126,7 @@ class Grid:
 
     def start(self, *fields: Field) -> None:
         """Starts to fill the ghost cells of these fields, or of all. The block's own cells may be changed at once."""
-        check(lib.halyard_grid_start(self._handle, self._indices(fields), len(fields)))
+        check(lib.halyard_grid_start(self._handle, self._prepare(fields), len(fields)))
 
     def wait(self) -> None:
         """Completes the exchange. Ghost cells beyond an open end are never written."""
@@ -130,14 +138,20 @@ class Grid:
 
     def exchange(self, *fields: Field) -> None:
         """:meth:`start`, and then :meth:`wait`."""
-        check(lib.halyard_grid_exchange(self._handle, self._indices(fields), len(fields)))
+        check(lib.halyard_grid_exchange(self._handle, self._prepare(fields), len(fields)))
 
-    def _indices(self, fields: Sequence[Field]) -> Any:
-        if not fields:
-            return ffi.NULL
-        if not all(isinstance(field, Field) and field._grid is self for field in fields):
-            raise TypeError("give the fields that this grid's add_field returned")
-        return [field._index for field in fields]
+    def _prepare(self, fields: Sequence[Field]) -> Any:
+        """Returns the list of fields for an exchange."""
+        with CollectiveArguments(lib.halyard_grid_start, self._handle, ffi.NULL, 1):
+            for field in list(self._moved):
+                field.bind(field._array)
+            if not all(isinstance(field, Field) and field._grid is self for field in fields):
+                raise TypeError("give the fields that this grid's add_field returned")
+            self._forgotten_bind.on_exchange(fields or self._fields)
+            for field in fields or self._fields:
+                for observer in field._observers:
+                    observer(field)
+        return [field._index for field in fields] or ffi.NULL
 
     def _for_each_axis(self, value: Any, what: str) -> list[Any]:
         values = [value] * len(self.shape) if np.isscalar(value) else list(value)
@@ -158,6 +172,9 @@ class Field:
 
     def __init__(self, grid: Grid, index: int, array: Array, widths: list[tuple[int, int]]) -> None:
         self._grid, self._index, self._array, self._widths = grid, index, array, widths
+        self._binds = 0
+        self._was_held = self._was_asked = False  # its present array, by the program
+        self._observers: list[Callable[[Field], None]] = []  # of its exchanges
         self._layout = array.shape, array.strides, array.dtype
         #: Selects the block's own cells from the field's array.
         self.owned = self._slices([0] * 3, grid.block.shape)
@@ -165,6 +182,7 @@ class Field:
     @property
     def array(self) -> Array:
         """The array that the field is bound to."""
+        self._was_asked = True
         return self._array
 
     def bind(self, array: Array) -> None:
@@ -172,7 +190,18 @@ class Field:
         if (checked(array, "the field", writable=True).shape, array.strides, array.dtype) != self._layout:
             raise ValueError("the shape, strides and dtype must be {}, {} and {}".format(*self._layout))
         check(lib.halyard_grid_bind(self._grid._handle, self._index, first_element(array), 0))
+        self._grid._forgotten_bind.on_bind(self)
         self._array = array
+        self._binds += 1
+        self._was_held = self._was_asked = False
+        self._grid._moved.pop(self, None)
+
+    def _move(self, entry: Array, offset: int) -> None:
+        """Binds the field to a place in ``entry`` before the next exchange. Its group may not have recovered yet."""
+        shape, strides, dtype = self._layout
+        self._grid._moved.setdefault(self, self._array)
+        self._array = entry if (entry.shape, entry.strides, entry.dtype) == self._layout else np.ndarray(
+            shape, dtype, np.asarray(entry).reshape(-1, order="A"), offset, strides)
 
     def regions(self) -> tuple[Slices, list[Slices]]:
         """Returns the interior, which a stencil can compute during an exchange, and the parts that must wait for it."""
@@ -204,4 +233,12 @@ def _field_type(dtype: np.dtype[Any]) -> int:
     return int(getattr(lib, f"HALYARD_FIELD_INT{8 * dtype.itemsize}"))
 
 
-_grids: set[Grid] = set()  # the library holds pointers to their arrays until they are closed
+_grids: list[Grid] = []  # the library holds pointers to their arrays until they are closed
+
+
+def _check_open_grids() -> None:
+    for grid in _grids:
+        grid._forgotten_bind.on_end()
+
+
+_job.final_checks.append(_check_open_grids)

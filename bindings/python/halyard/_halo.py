@@ -2,13 +2,14 @@
 from __future__ import annotations
 
 import dataclasses
+import functools
 from typing import Any, Sequence
 
 import numpy as np
 from numpy.typing import DTypeLike
 
-from ._arrays import Array, Shape, bytes_for, view
-from ._errors import check, result_of
+from ._arrays import Array, Shape, as_shape, bytes_for, signature, view
+from ._errors import CollectiveArguments, Mismatch, check, result_of
 from ._group import Group, world
 from ._library import ffi, lib
 
@@ -17,7 +18,7 @@ NO_MEMBER = -1  # HALYARD_NO_MEMBER
 
 @dataclasses.dataclass(frozen=True)
 class Edge:
-    """One neighbour. Its edge back has the two tags, and the two shapes, swapped.
+    """One neighbour. Its edge back has the two tags, and the two shapes, swapped, and the same dtype.
 
     ``member`` is None at an open end, where nothing is sent and the inbox holds zeros. ``receive_shape`` is ``shape``
     by default.
@@ -38,16 +39,22 @@ class Halo:
     """
 
     def __init__(self, edges: Sequence[Edge], group: Group = world) -> None:
-        self._sent = [(edge.shape, edge.dtype) for edge in edges]
-        self._received = [(edge.shape if edge.receive_shape is None else edge.receive_shape, edge.dtype) for edge in edges]
-        described = ffi.new("halyard_edge[]", [
-            (NO_MEMBER if edge.member is None else edge.member, edge.send_tag, edge.receive_tag, bytes_for(*sent),
-             bytes_for(*received)) for edge, sent, received in zip(edges, self._sent, self._received)])
-        self._handle = result_of("halyard_halo", lib.halyard_halo_create_typed, group._handle, described,
-                                 [_strip_type(edge.dtype) for edge in edges], len(edges))
-        # An edge has only a few buffers, and making an array costs more than the C call, so each is made once.
-        self._outboxes: list[dict[Any, Array]] = [{} for _ in edges]
-        self._inboxes: list[dict[Any, Array]] = [{} for _ in edges]
+        with CollectiveArguments(lib.halyard_halo_create, group._handle, ffi.NULL, 0, ffi.NULL):
+            self._sent = [(edge.shape, edge.dtype) for edge in edges]
+            self._received = [(edge.shape if edge.receive_shape is None else edge.receive_shape, edge.dtype) for edge in edges]
+            tag = functools.partial(_tag, group._is_mixed())
+            described = ffi.new("halyard_edge[]", [
+                (NO_MEMBER if edge.member is None else edge.member, tag(edge.send_tag, *sent), tag(edge.receive_tag, *received),
+                 bytes_for(*sent), bytes_for(*received)) for edge, sent, received in zip(edges, self._sent, self._received)])
+        try:
+            self._handle = result_of("halyard_halo", lib.halyard_halo_create_typed, group._handle, described,
+                                     [_strip_type(edge.dtype) for edge in edges], len(edges))
+        except Mismatch as error:
+            error.args = (f"{error} (in Python a tag also stands for the strip's dtype and shape, which must agree too)",)
+            raise
+        # Making an array costs more than the C call, so each is made once.
+        self._outboxes: dict[int, Array] = {}
+        self._inboxes: dict[int, Array] = {}
         self._strip = ffi.new("void**")
 
     def close(self) -> None:
@@ -55,19 +62,19 @@ class Halo:
         check(lib.halyard_halo_destroy(self._handle))
 
     def outbox(self, edge: int) -> Array:
-        """Where to write the strip that the next start sends along that edge. Ask again at each step."""
+        """Where to write the strip that the next start sends along that edge. It is the same array at every step."""
         if status := lib.halyard_halo_outbox(self._handle, edge, self._strip):
             check(status)
-        if (strip := self._outboxes[edge].get(self._strip[0])) is None:
-            strip = self._outboxes[edge][self._strip[0]] = view(self._strip[0], *self._sent[edge])
+        if (strip := self._outboxes.get(edge)) is None:
+            strip = self._outboxes[edge] = view(self._strip[0], *self._sent[edge])
         return strip
 
     def inbox(self, edge: int) -> Array:
         """The strip that the latest wait received along that edge. It may be read until the next start."""
         if status := lib.halyard_halo_inbox(self._handle, edge, self._strip):
             check(status)
-        if (strip := self._inboxes[edge].get(self._strip[0])) is None:
-            strip = self._inboxes[edge][self._strip[0]] = view(self._strip[0], *self._received[edge])
+        if (strip := self._inboxes.get(edge)) is None:
+            strip = self._inboxes[edge] = view(self._strip[0], *self._received[edge])
             strip.flags.writeable = False
         return strip
 
@@ -82,6 +89,12 @@ class Halo:
     def test(self) -> bool:
         """Completes the step and returns True if every strip has arrived. It does not wait."""
         return bool(result_of("int", lib.halyard_halo_test, self._handle))
+
+
+def _tag(is_mixed: bool, tag: int, shape: Shape, dtype: DTypeLike) -> int:
+    """The library matches edges by their tags and sizes, and knows of two types. What else must agree goes into the tag."""
+    is_plain = len(as_shape(shape)) <= 1 and np.dtype(dtype) in (np.float32, np.float64, np.uint8)
+    return tag if is_mixed or is_plain or bytes_for(shape, dtype) == 0 else tag ^ signature(dtype, as_shape(shape))
 
 
 def _strip_type(dtype: DTypeLike) -> int:

@@ -4,16 +4,40 @@ from __future__ import annotations
 import atexit
 import io
 import os
+import signal
 import sys
-from typing import Any, Iterable
+import traceback
+import zlib
+from typing import Any, Callable, Iterable
 
-from . import _interrupt
+from . import _interrupt, _places
 from ._errors import Error, check, result_of
 from ._library import c_string, ffi, lib, sized
 
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
 failing = False  # the program is known to be exiting with an error
+final_checks: list[Callable[[], None]] = []  # which may raise once the job has been left
+foreign_ranks: set[int] = set()  # those in another language, which make none of this package's own collective calls
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
+
+
+def _call_path() -> list[int]:
+    """As in halyard_init_options. A file counts by its text, since its folder may differ between hosts."""
+    def digest(value: object) -> int:
+        return zlib.crc32(ascii(value).encode())
+
+    def text_of(file: str) -> bytes:
+        try:
+            with open(file if os.path.isfile(file) else os.devnull, "rb") as source:
+                return source.read()
+        except OSError:
+            return b""
+
+    calls = [(frame.f_code.co_filename, line) for frame, line in traceback.walk_stack(sys._getframe())]
+    main = calls[-1][0]
+    others = dict.fromkeys(file for file, _ in calls if file != main)
+    return [digest(text_of(main)), digest([line for file, line in calls if file == main]),
+            digest([text_of(file) for file in others]), digest([line for file, line in calls if file != main])]
 
 
 def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> None:
@@ -26,14 +50,15 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         heap_bytes: Overrides ``HALYARD_HEAP_SIZE``.
     """
     global _joined_pid
-    options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True)
+    options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True,
+                    compares_types=True, call_path=_call_path())
     failures: list[BaseException] = []
     if comm is not None:
-        def allgather(mine: Any, everyone: Any, size: int, _: Any) -> int:
+        def gather_through_mpi(mine: Any, everyone: Any, size: int, _: Any) -> int:
             comm.Allgather(ffi.buffer(mine, size), ffi.buffer(everyone, size * options.ranks))
             return 0
 
-        callback = ffi.callback("halyard_allgather_callback", allgather, error=1,
+        callback = ffi.callback("halyard_allgather_callback", gather_through_mpi, error=1,
                                 onerror=lambda _type, error, _traceback: failures.append(error))
         _keep_alive.append(callback)
         options.allgather, options.rank, options.ranks = callback, comm.Get_rank(), comm.Get_size()
@@ -45,6 +70,9 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         raise failures[0]
     check(status)
     _joined_pid = os.getpid()
+    _places.begin_job()
+    foreign_ranks.clear()
+    foreign_ranks.update(other for other in range(size()) if not result_of("int", lib.halyard_compares_types, other))
 
 
 def finalize() -> None:
@@ -59,6 +87,8 @@ def finalize() -> None:
     status = lib.halyard_finalize()
     _keep_alive.clear()
     check(status)
+    for final_check in final_checks:
+        final_check()
 
 
 @atexit.register
@@ -73,6 +103,9 @@ def _finalize_at_exit() -> None:
     except Error as error:  # an exception here would leave the exit status at 0
         print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
         os._exit(1)
+    except KeyboardInterrupt:
+        print("KeyboardInterrupt", file=sys.stderr, flush=True)
+        os._exit(128 + signal.SIGINT)
 
 
 def abort(exit_status: int = 1) -> None:

@@ -4,6 +4,7 @@ The build makes halyard.cdef by preprocessing halyard.h, so no declaration is re
 Python, so one installation serves every interpreter.
 """
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import cffi
@@ -12,7 +13,8 @@ _FOLDER = Path(__file__).parent
 
 ffi: Any = cffi.FFI()
 ffi.cdef((_FOLDER / "halyard.cdef").read_text())
-lib: Any = ffi.dlopen(str((_FOLDER / (_FOLDER / "library.path").read_text().strip()).resolve()))
+_opened = ffi.dlopen(str((_FOLDER / (_FOLDER / "library.path").read_text().strip()).resolve()))
+lib: Any = SimpleNamespace(**{name: getattr(_opened, name) for name in dir(_opened)})  # whose functions can be wrapped
 
 
 # ffi.from_buffer without its Python wrapper, which would cost as much again.

@@ -6,9 +6,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike
 
-from . import _job
+from . import _job, _places
 from ._arrays import Array, Shape, bytes_for, contiguous, view
-from ._errors import check, result_of
+from ._errors import CollectiveArguments, check, result_of
 from ._library import ffi, lib
 
 
@@ -20,7 +20,11 @@ def zeros(shape: Shape, dtype: DTypeLike = float) -> Array:
 
     It is not garbage-collected, since freeing is collective too.
     """
-    return view(result_of("void*", lib.halyard_alloc, max(1, bytes_for(shape, dtype)), 0), shape, dtype)
+    with CollectiveArguments(lib.halyard_alloc, 0, 0, ffi.NULL):
+        size = max(1, bytes_for(shape, dtype))
+    pointer = result_of("void*", lib.halyard_alloc, size, 0)
+    _places.add_block(_address(pointer))
+    return view(pointer, shape, dtype)
 
 
 def signals(count: int = 1) -> Array:
@@ -30,15 +34,25 @@ def signals(count: int = 1) -> Array:
 
 def free(array: Array) -> None:
     """Frees an array from :func:`zeros` or :func:`signals`. Collective. No view of it may be used afterwards."""
-    pointer = contiguous(array, "the array")
+    with CollectiveArguments(lib.halyard_free, ffi.NULL):
+        pointer = contiguous(array, "the array")
     if array.nbytes:
         check(lib.halyard_free(pointer))
+        _places.remove_block(_address(pointer), array.nbytes)
 
 
 def register(array: Array) -> None:
     """Makes an existing array symmetric until :func:`finalize`. Collective, with equal sizes everywhere."""
-    check(lib.halyard_register(contiguous(array, "the array", writable=True), array.nbytes))
+    with CollectiveArguments(lib.halyard_register, ffi.NULL, 1):
+        pointer = contiguous(array, "the array", writable=True)
+    check(lib.halyard_register(pointer, array.nbytes))
+    if array.nbytes:
+        _places.add_block(_address(pointer))
     _job._keep_alive.append(array)
+
+
+def _address(pointer: Any) -> int:
+    return int(ffi.cast("uintptr_t", pointer))
 
 
 def word_of(array: Any, what: str, widths: tuple[int, ...] = (8,)) -> Any:
@@ -50,9 +64,11 @@ def word_of(array: Any, what: str, widths: tuple[int, ...] = (8,)) -> Any:
     return ffi.cast("uint64_t*", pointer)
 
 
-def bits_of(value: int, word: Array) -> int:
-    """An integer as the C API takes it, after checking that the word can hold it."""
-    bits, value = 8 * word.itemsize, value.__index__()
-    if not -(1 << bits - 1) <= value < 1 << bits:
+def bits_of(value: int, word: Array, op: str = "set") -> int:
+    """An integer as the C API takes it, after checking that it means the same in the word's type."""
+    bits, value, is_signed = 8 * word.itemsize, value.__index__(), word.dtype.kind == "i"
+    is_mask = op in ("and", "or", "xor")
+    lowest = -(1 << bits - 1) if is_signed or is_mask or op == "add" else 0
+    if not lowest <= value < 1 << bits - (is_signed and not is_mask):
         raise OverflowError(f"{value} does not fit in {word.dtype}")
     return value & (1 << 64) - 1

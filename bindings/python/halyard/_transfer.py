@@ -10,6 +10,7 @@ from ._arrays import Array, checked, first_element
 from ._errors import check, result_of
 from ._library import BYTES, WORDS, choose, ffi, from_buffer, lib
 from ._memory import SIGNAL, bits_of, word_of
+from ._places import out_of_turn, require_in_turn
 
 SignalOp = Literal["set", "add"]
 AtomicOp = Literal["set", "add", "and", "or", "xor", "compare_swap", "read"]
@@ -82,9 +83,11 @@ class Context:
         It returns when ``source`` may be changed, which says nothing about arrival. With ``blocking=False``, leave
         ``source`` alone until the next :meth:`quiet`.
         """
+        if out_of_turn:
+            require_in_turn(target, signal)
         # The usual case, in as few steps as possible. Whatever is unusual or wrong falls through to the general one.
         try:
-            usual = (blocking and signal is not None and signal.dtype is SIGNAL and signal.shape == (1,)
+            usual = (blocking and signal is not None and signal.dtype is SIGNAL and signal.shape == (1,) and value >= 0
                      and target.dtype is source.dtype and target.shape == source.shape)
             if usual:
                 far, near, word = from_buffer(BYTES, target), from_buffer(BYTES, source), from_buffer(WORDS, signal)
@@ -97,7 +100,7 @@ class Context:
             return
 
         update = (ffi.NULL, 0, 0) if signal is None else (
-            word_of(signal, "the signal"), bits_of(value, signal), choose("op", op, _SIGNAL_OPS))
+            word_of(signal, "the signal"), bits_of(value, signal, op), choose("op", op, _SIGNAL_OPS))
         if not _check_pair(target, source, "the source", writable=False):
             *earlier, last = _strided_parts(target, source)
             for far, near, strides in earlier:
@@ -115,14 +118,18 @@ class Context:
 
     def signal(self, signal: Array, value: int, rank: int, op: SignalOp = "set") -> None:
         """Updates ``signal`` at ``rank``, with no data."""
+        if out_of_turn:
+            require_in_turn(signal)
         check(lib.halyard_put_signal(self._handle, ffi.NULL, ffi.NULL, 0, word_of(signal, "the signal"),
-                                     bits_of(value, signal), choose("op", op, _SIGNAL_OPS), rank))
+                                     bits_of(value, signal, op), choose("op", op, _SIGNAL_OPS), rank))
 
     def get(self, target: Array, rank: int, out: Array | None = None, *, blocking: bool = True) -> Array:
         """Copies ``target`` at ``rank`` into ``out``, or into a new array, and returns that.
 
         With ``blocking=False`` it is filled by the next :meth:`quiet`.
         """
+        if out_of_turn:
+            require_in_turn(target)
         if out is None:
             out = np.empty_like(checked(target, "the symmetric array"))
         if not _check_pair(target, out, "out", writable=True):
@@ -139,10 +146,12 @@ class Context:
 
         ``"compare_swap"`` sets it to ``operand`` if it equals ``expected``.
         """
+        if out_of_turn:
+            require_in_turn(word)
         pointer = word_of(word, "the word", (4, 8))
         old, mask = np.empty(1, word.dtype), (1 << 8 * word.itemsize) - 1
         check(lib.halyard_atomic(self._handle, choose("op", op, _ATOMIC_OPS), pointer, word.itemsize,
-                                 bits_of(operand, word) & mask, bits_of(expected, word) & mask, first_element(old), rank))
+                                 bits_of(operand, word, op) & mask, bits_of(expected, word) & mask, first_element(old), rank))
         return int(old[0])
 
     def fence(self) -> None:

@@ -2,14 +2,16 @@
 from __future__ import annotations
 
 import math
+import threading
 import time
 from typing import Any, Callable, Iterable, Literal, Sequence, Tuple
 
 import numpy as np
 
 from ._arrays import Array
-from ._errors import check
+from ._errors import Cause, check, mismatch
 from ._group import Group, world
+from ._job import rank
 from ._library import WORDS, choose, ffi, from_buffer, lib, sized
 from ._memory import SIGNAL, bits_of, word_of
 
@@ -21,6 +23,8 @@ _COMPARES = {"==": lib.HALYARD_EQ, "!=": lib.HALYARD_NE, ">": lib.HALYARD_GT, ">
 _WORD_TYPES = {(kind, size): getattr(lib, f"HALYARD_WORD_{kind.upper()}{8 * size}") for kind in "ui" for size in (2, 4, 8)}
 # A wait returns to Python this often, so that signal handlers run and Ctrl-C leaves the job usable.
 _SLICE_SECONDS = 0.1
+# When a wait gives up on ranks that have all finalized. It leaves a Ctrl-C in one of them time to be reported first.
+_ABANDONED_SECONDS = 6
 _DEFAULT_OPTIONS = sized("halyard_wait_options", timeout_ns=int(1e9 * _SLICE_SECONDS))
 _new, _WORD = ffi._backend.newp, ffi.typeof("uint64_t*")
 
@@ -31,24 +35,40 @@ def _conditions(conditions: Sequence[Condition]) -> Any:
          _WORD_TYPES[word.dtype.kind, word.itemsize]) for word, compare, value in conditions])
 
 
+def _require_a_writer(began: float, listed: list[int] | None = None) -> None:
+    """For a wait with no timeout, after a slice has timed out. Only Python's threads could still write, and not NumPy's."""
+    details = lib.halyard_last_error()
+    if details.cause != lib.HALYARD_CAUSE_LEFT or time.monotonic() - began < _ABANDONED_SECONDS:
+        return
+    depends_on_itself = listed is None or rank() in listed
+    if not depends_on_itself or sum(thread.name != "halyard-interrupt" for thread in threading.enumerate()) == 1:
+        error = mismatch(ffi.string(details.message).decode())
+        error.rank, error.incarnation, error.cause = details.rank, details.incarnation, Cause.LEFT
+        raise error
+
+
 def _call(function: Callable[[Any], Any], ranks: Iterable[int] | None, group: Group, timeout: float | None) -> None:
     """Calls `function` with wait options, again after each slice of the timeout."""
     if ranks is None and group is world and timeout is None:
+        began = None
         while (status := function(_DEFAULT_OPTIONS)) == lib.HALYARD_TIMED_OUT:
-            pass
+            _require_a_writer(began := began or time.monotonic())
         return check(status)
     options = sized("halyard_wait_options", group=group._handle)
-    if ranks is not None:
-        listed = list(ranks)
+    listed = None if ranks is None else list(ranks)
+    if listed is not None:
         options.ranks = kept = ffi.new("int[]", listed or 1)  # noqa: F841, it owns the memory
         options.rank_count = len(listed)
     left = math.inf if timeout is None else timeout
-    deadline = time.monotonic() + left
+    began = time.monotonic()
+    deadline = began + left
     while True:
         options.timeout_ns = max(1, int(1e9 * min(left, _SLICE_SECONDS)))
         status = function(options)
         if status != lib.HALYARD_TIMED_OUT or (left := deadline - time.monotonic()) <= 0:
             return check(status)
+        if left == math.inf:
+            _require_a_writer(began, listed)
 
 
 def wait(signal: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world,
@@ -77,8 +97,14 @@ def wait_any(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = N
 def wait_all(conditions: Sequence[Condition], *, ranks: Iterable[int] | None = None, group: Group = world,
              timeout: float | None = None) -> None:
     """Waits until each ``(word, compare, value)`` has been seen to hold."""
-    listed = _conditions(conditions)
-    _call(lambda options: lib.halyard_wait_all(listed, len(listed), options), ranks, group, timeout)
+    listed, index, ranks = _conditions(conditions), ffi.new("size_t*"), None if ranks is None else list(ranks)
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
+    if not conditions:
+        _call(lambda options: lib.halyard_wait_all(listed, 0, options), ranks, group, timeout)
+    # One call of the library's would forget, at the end of each slice, which conditions it had seen.
+    for left in range(len(listed), 0, -1):
+        _call(lambda options: lib.halyard_wait_any(listed, left, options, index), ranks, group, deadline - time.monotonic())
+        listed[index[0]] = listed[left - 1]
 
 
 def test(word: Array, compare: Compare, value: int, *, ranks: Iterable[int] | None = None, group: Group = world) -> bool:

@@ -1,0 +1,262 @@
+"""A checkpoint's state: the arrays that a mapping holds, which the program may swap, replace or alias at any time.
+
+A restore must not write into an array that has another use, such as the input from which an entry started. It must
+also keep the arrays of a program that works in place, which may be symmetric. So the library restores into new arrays,
+with a table that says what the entries were at the save. An entry whose array has only changed places with others, then
+and now, gets the values copied back. Peers name a symmetric array by its place, so an entry also gets back the very
+symmetric array that it had at the save, if the state still holds that. Any other entry is given its new array. A field
+that was bound to an entry at the save is bound to it again.
+"""
+from __future__ import annotations
+
+import numbers
+from typing import Any, Iterator, MutableMapping, cast
+
+import numpy as np
+
+from . import _places
+from ._arrays import Array, checked
+from ._grid import Field
+from ._library import ffi
+from ._mistakes import LeftOutLevel
+from ._places import NOWHERE, place_of
+
+_NONE = -1
+_ma: Any = np.ma  # which has no type hints
+
+
+class State:
+    def __init__(self, entries: MutableMapping[str, Array]) -> None:
+        self._entries = entries
+        self._layouts = {key: _layout(key, array) for key, array in entries.items()}
+        self._classes = {key: type(array) for key, array in entries.items()}
+        self._followed: list[Array] = []  # the entries, as they were at the latest `follow`
+        self._originals: dict[tuple[int, int], tuple[int, Array]] = {}  # by their memory, until they leave the state
+        self.turns = _places.Turns()
+        self._pointed_at: list[Array] = []
+        self._fields: list[Field] = []
+        self._levels: dict[Field, LeftOutLevel] = {}
+        self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
+        self._require_distinct(self._present())
+
+    def begin(self, fields: list[Field]) -> Iterator[tuple[str, Any, int]]:
+        """Takes the present arrays for the originals. Yields each part's name, the address of its pointer, and its size."""
+        arrays = self._present()
+        self._originals = {_memory(array): (index, array) for index, array in enumerate(arrays)}
+        for array in arrays:
+            _places.adopt(array)
+        self._fields, self._levels = fields, {field: LeftOutLevel() for field in fields}
+        for field in fields:
+            field._observers.append(self._on_exchange)
+        # An entry's row: whether it is in a cycle, its block and offset, and its place in symmetric memory.
+        self._table = np.zeros((len(arrays) + len(fields), 4), np.int64)
+        names = [f"{key}: {dtype}{list(shape)}{'' if order == 'C' else ' F'}"
+                 for key, (shape, order, dtype, _) in self._layouts.items()]
+        names += [f"the mask of {key}" for key, (*_, is_masked) in self._layouts.items() if is_masked]
+        self._pointers = ffi.new("void*[]", len(names) + 1)
+        self.follow()
+        for index, (name, part) in enumerate(zip([*names, "the entries' and fields' places"], self._pointed_at)):
+            yield name, self._pointers + index, part.nbytes
+
+    def follow(self) -> None:
+        """Points the library at the arrays that the state holds now, for a save."""
+        arrays, bindings = self._present(), [field._binds for field in self._fields]
+        has_changed = not self._pointed_at or not _same(arrays, self._followed)
+        if has_changed:
+            self._require_distinct(arrays)
+            self._followed, self._spans = arrays, [_memory(array) for array in arrays]
+            self._originals = {span: self._originals[span] for span in self._spans if span in self._originals}
+            self._table[:len(arrays), 0] = self._in_cycles(self._spans)
+            self._table[:len(arrays), 3] = [place_of(array) for array in arrays]
+            self._table[:len(arrays), 1:3] = np.reshape(_overlaps(self._spans), (-1, 2))
+        if has_changed or bindings != self._bindings:
+            self._bindings = bindings
+            self._table[len(arrays):, 1:3] = np.reshape([_place(field._array, self._spans) for field in self._fields], (-1, 2))
+        masks = [np.ascontiguousarray(_ma.getmaskarray(array)) for array in arrays if isinstance(array, np.ma.MaskedArray)]
+        if has_changed or masks:
+            self._point_at([*arrays, *masks, self._table])
+
+    def begin_step(self, step: int) -> None:
+        self.follow()
+        self.turns.on_step(self._table[:len(self._layouts), 3].tolist())
+        for field, level in self._levels.items():
+            level.on_step(field, step)
+
+    def close(self) -> None:
+        while self._levels:
+            self._levels.popitem()[0]._observers.remove(self._on_exchange)
+
+    def _on_exchange(self, field: Field) -> None:
+        if self._pointed_at and self._followed:  # a step has begun
+            is_in_state = any(field._array is entry for entry in self._followed) or _place(field._array, self._spans)[0] != _NONE
+            self._levels[field].on_exchange(field, is_in_state, self._followed)
+
+    def prepare_restore(self, *, as_copies: bool) -> None:
+        """Points the library at new arrays. With ``as_copies`` they hold the state, for the library to read first."""
+        if as_copies:
+            self.follow()
+            parts = [np.array(part, order="K") for part in self._pointed_at]
+        else:
+            parts = [np.empty(shape, dtype, order) for shape, order, dtype, _ in self._layouts.values()]
+            parts += [_ma.make_mask_none(shape, dtype) for shape, _, dtype, is_masked in self._layouts.values() if is_masked]
+            parts.append(np.empty_like(self._table))
+        self._point_at(parts)
+        self._followed = []
+        for field, level in self._levels.items():
+            level.on_restore(field)
+
+    def finish_restore(self) -> None:
+        """Gives the program what the library has restored."""
+        count, (*parts, table) = len(self._layouts), self._pointed_at
+        values, masks = parts[:count], iter(parts[count:])
+        # A step may have been interrupted anywhere, so the entries can be anything, or missing.
+        present: list[Any] = [self._entries.get(key) for key in self._layouts]
+        spans = [_memory(array) if _fits(array, layout) else (0, _NONE) for array, layout in zip(present, self._layouts.values())]
+        places = [NOWHERE if size == _NONE else place_of(array) for array, (_, size) in zip(present, spans)]
+        wanted = table[:count, 3].tolist()
+        for index, (place, layout) in enumerate(zip(wanted, self._layouts.values())):
+            if place not in (NOWHERE, places[index]) and place in places and _fits(present[other := places.index(place)], layout):
+                for each in present, spans, places:
+                    each[index], each[other] = each[other], each[index]
+        in_place = [bool(now and table[index, 0] and table[self._originals[span][0], 0])
+                    for index, (now, span) in enumerate(zip(self._in_cycles(spans), spans))]
+        for index, (first, size) in enumerate(spans):  # a new array could not stand in for a symmetric one
+            is_alone = sum(start < first + size and first < start + length for start, length in spans) == 1
+            in_place[index] |= is_alone and wanted[index] == places[index] != NOWHERE
+        blocks = [int(block) for block in table[:count, 1]]
+        in_place = [all(kept for kept, other in zip(in_place, blocks) if other == block) for block in blocks]
+        _rejoin(values, table[:count, 1:3].tolist())
+        for then, now, value, is_kept in zip(wanted, places, values, in_place):
+            if not is_kept:
+                self.turns.on_private_array(then, now, value.nbytes)
+
+        for index, (key, (*_, is_masked)) in enumerate(self._layouts.items()):
+            array = present[index] if in_place[index] else values[index]
+            if in_place[index]:
+                np.asarray(array)[...] = values[index]
+            elif is_masked:
+                old = present[index] if _fits(present[index], self._layouts[key]) else _ma.array(array)
+                array = _ma.MaskedArray(array, fill_value=old.fill_value, hard_mask=old.hardmask)
+            else:
+                array = _as_class(array, self._classes[key], present[index] if _fits(present[index], self._layouts[key]) else None)
+            if is_masked:
+                _set_mask(array, next(masks))
+            if self._entries.get(key) is not array:  # the mapping may be read-only
+                self._entries[key] = array
+        for key in self._entries.keys() - self._layouts.keys():
+            del self._entries[key]
+        for field, (_, index, offset, _) in zip(self._fields, table[count:].tolist()):
+            if index != _NONE:
+                field._move(self._entries[list(self._layouts)[index]], offset)
+        self.release()
+
+    def release(self) -> None:
+        """Lets go of what the library was pointed at. It reads the pointers only after the next ``follow`` or restore."""
+        self._pointed_at = []
+
+    def _present(self) -> list[Array]:
+        if self._entries.keys() != self._layouts.keys():
+            raise ValueError(f"the state had the entries {list(self._layouts)}, and now has {list(self._entries)}")
+        arrays = [self._entries[key] for key in self._layouts]
+        for (key, layout), array in zip(self._layouts.items(), arrays):
+            if not _fits(array, layout) and _layout(key, array) != layout:
+                raise ValueError(f"the state's {key!r} has changed its shape, order or dtype, or has gained or lost its mask")
+        return arrays
+
+    @staticmethod
+    def _require_distinct(arrays: list[Array]) -> None:
+        if len(set(map(id, arrays))) < len(arrays):
+            raise ValueError("two of the state's entries are the same array, so a restore could not give both back")
+
+    def _in_cycles(self, spans: list[tuple[int, int]]) -> list[bool]:
+        """For each entry, whether it is one of a set that holds just its own original arrays, in any order."""
+        homes = [self._originals[span][0] if span in self._originals else _NONE for span in spans]
+        found = []
+        for first, at in enumerate(homes):
+            for _ in homes:
+                if at in (first, _NONE):
+                    break
+                at = homes[at]
+            found.append(at == first)
+        return found
+
+    def _point_at(self, parts: list[Array]) -> None:
+        self._pointed_at = parts
+        for index, part in enumerate(parts):
+            self._pointers[index] = ffi.cast("void*", _memory(part)[0])
+
+
+def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], bool]:
+    if isinstance(array, numbers.Number):
+        raise TypeError(f"the state's {key!r} is a number, which cannot be restored in place; keep it in an array of one element")
+    if not checked(array, f"the state's {key!r}", writable=True).flags.forc:
+        raise ValueError(f"the state's {key!r} must be contiguous; give the whole array, with its ghost cells")
+    return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
+
+
+def _fits(array: Any, layout: tuple[Any, ...]) -> bool:
+    try:
+        return _layout("", array) == layout
+    except (TypeError, ValueError):
+        return False
+
+
+def _same(these: list[Array], those: list[Array]) -> bool:
+    return len(these) == len(those) and all(this is that for this, that in zip(these, those))
+
+
+def _memory(array: Array) -> tuple[int, int]:
+    return array.__array_interface__["data"][0], array.nbytes
+
+
+def _place(array: Array, spans: list[tuple[int, int]]) -> tuple[int, int]:
+    """The entry in which an array lies, and its offset there."""
+    first = _memory(array)[0]
+    end = first + array.itemsize + sum((length - 1) * stride for length, stride in zip(array.shape, array.strides))
+    return next(((index, first - start) for index, (start, size) in enumerate(spans) if start <= first < end <= start + size),
+                (_NONE, 0))
+
+
+def _overlaps(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """For each entry, a number for the block of entries that overlap it, and its offset in that block."""
+    places, block, start, end = [(0, 0)] * len(spans), 0, 0, 0
+    for index in sorted(range(len(spans)), key=spans.__getitem__):
+        first, size = spans[index]
+        if first >= end:
+            block, start = index, first
+        places[index], end = (block, first - start), max(end, first + size)
+    return places
+
+
+def _rejoin(values: list[Array], places: list[list[int]]) -> None:
+    """Makes the arrays overlap as they did at the save."""
+    for block in {block for index, (block, _) in enumerate(places) if block != index}:
+        members = [(index, offset) for index, (other, offset) in enumerate(places) if other == block]
+        joined = np.empty(max(offset + values[index].nbytes for index, offset in members), np.uint8)
+        for index, offset in members:
+            value = values[index]
+            values[index] = np.ndarray(value.shape, value.dtype, joined, offset, value.strides)
+            values[index][...] = value
+
+
+def _as_class(array: Array, first_class: type[Array], entry: Array | None) -> Array:
+    """A subclass has its own attributes, and may have its own arithmetic."""
+    wanted = first_class if entry is None else type(entry)
+    if wanted is np.ndarray:
+        return array
+    if entry is None or array.base is not None:  # it overlaps another
+        made: Any = array.view(wanted)
+        if entry is not None and hasattr(entry, "__dict__"):
+            vars(made).update(vars(entry))
+    else:
+        made = np.ndarray.copy(entry, "K")
+        np.asarray(made)[...] = array
+    return cast(Array, made)
+
+
+def _set_mask(array: Any, mask: Array) -> None:
+    """The old mask may be shared with another array, and a hard one cannot be cleared by assignment."""
+    is_hard = array.hardmask
+    array.unshare_mask().soften_mask().mask = mask
+    if is_hard:
+        array.harden_mask()

@@ -1,0 +1,89 @@
+"""Open bugs that a short Python program shows, most of them mistakes that give a wrong result with status 0. See journal/bugs/."""
+import unittest
+
+from programs_test import script, start
+
+
+class Case(unittest.TestCase):
+    def assert_right_or_refused(self, text, wanted):
+        with start(2, script(text), restarts=1) as job:
+            if job.finish() == 0:
+                self.assertEqual(job.lines, [wanted] * 2, "a wrong result in silence")
+
+    def assert_right_after_a_failure(self, state, step, *, set_up="", interval=5):
+        self.assert_right_or_refused(f"""
+            halyard.init(resilient=True)
+            levels = [np.ones(3, int), np.zeros(3, int)]
+            {set_up}
+            checkpoint = halyard.Checkpoint({state}, interval_steps={interval})
+            def work(first):
+                for step in range(first, 10):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 7):
+                        os._exit(9)
+                    {step}
+            checkpoint.run(work)
+            print(levels[0][1])
+            """, "89")
+
+
+class SwappedWithoutAGrid(Case):
+    def test(self):
+        self.assert_right_after_a_failure("dict(a=levels[0], b=levels[1])", "levels[1] += levels[0]; levels.reverse()")
+
+
+class LeftOutWithoutAGrid(Case):
+    def test(self):
+        self.assert_right_after_a_failure("dict(a=levels[0])", "levels[1 - step % 2] += levels[step % 2]")
+
+
+class SwappedWithoutABind(Case):
+    def test(self):
+        self.assert_right_or_refused("""
+            halyard.init(resilient=True)
+            grid = halyard.Grid(2, periodic=True)
+            now, new = np.array([0, 1, 0]), np.zeros(3, int)
+            grid.add_field(now, 1)
+            grid.commit()
+            for step in range(4):
+                grid.exchange()
+                new[1] = now[0] + now[2]
+                now, new = new, now
+            print(now[1])
+            """, "16")
+
+
+class LeapfrogLevelLeftOut(Case):
+    def test(self):
+        self.assert_right_after_a_failure(
+            "dict(even=levels[0])", "field.bind(levels[step % 2]); grid.exchange(); levels[1 - step % 2][1] += field.array[0]",
+            set_up="grid = halyard.Grid(2, periodic=True); field = grid.add_field(levels[0], 1); grid.commit()", interval=6)
+
+
+class CtrlCInMpi(unittest.TestCase):
+    def test(self):
+        """The communicator's Allgather waits for a mutex. Like MPI's, it goes on through a signal."""
+        with start(1, script("""
+            import ctypes, functools, signal, threading, types
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            lock, mutex = ctypes.CDLL(None).pthread_mutex_lock, (ctypes.c_int * 16)()
+            lock.argtypes = ctypes.c_void_p, ctypes.py_object, ctypes.py_object
+            lock(mutex, None, None)
+            def interrupt():
+                while mutex[0] != 2:  # which says that it has a waiter
+                    time.sleep(0.05)
+                os.kill(os.getpid(), signal.SIGINT)
+            threading.Thread(target=interrupt).start()
+            try:
+                halyard.init(types.SimpleNamespace(Get_rank=lambda: 0, Get_size=lambda: 2, Allgather=functools.partial(lock, mutex)))
+            finally:
+                print("cleaned up")
+            """)) as job:
+            job.finish()
+            self.assertEqual(job.lines, ["cleaned up"], "no exception was raised")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,74 @@
+"""A job of three, whose rank 0 makes only the C API's calls, as a program in C does. The others use the package."""
+import os
+import unittest
+
+import numpy as np
+
+import halyard
+from halyard import world
+from halyard._library import ffi, lib, sized
+
+IS_C = os.environ["HALYARD_RANK"] == "0"
+
+
+def c(name, *arguments):
+    status = getattr(lib, f"halyard_{name}")(*(ffi.from_buffer(each) if isinstance(each, np.ndarray) else each for each in arguments))
+    assert status == lib.HALYARD_OK, ffi.string(lib.halyard_last_error().message)
+
+
+def setUpModule():
+    c("init", ffi.NULL) if IS_C else halyard.init()
+
+
+def tearDownModule():
+    c("finalize") if IS_C else halyard.finalize()
+
+
+class Mixed(unittest.TestCase):
+    def test_a_broadcast(self):
+        array = np.full((2, 3), halyard.rank(), "int16")
+        c("broadcast", ffi.NULL, array, array.nbytes, 2) if IS_C else world.broadcast(array, 2)
+        self.assertEqual(array.sum(), 12)
+
+    def test_an_allgather(self):
+        mine, everyones = np.array(halyard.rank()), np.empty(3, int)
+        c("allgather", ffi.NULL, mine, everyones, 8) if IS_C else world.allgather(mine, everyones)
+        self.assertEqual(everyones.tolist(), [0, 1, 2])
+
+    def test_reductions_of_integers_and_of_tables(self):
+        for dtype, c_type in ("int64", lib.HALYARD_INT64), ("float32", lib.HALYARD_FLOAT):
+            array = np.ones((2, 2), dtype)
+            c("allreduce", ffi.NULL, array, array, 4, c_type, lib.HALYARD_SUM) if IS_C else world.allreduce(array, out=array)
+            self.assertEqual(array.sum(), 12)
+
+    def test_edges_with_shapes_and_integers(self):
+        left, right = (halyard.rank() - 1) % 3, (halyard.rank() + 1) % 3
+        if IS_C:
+            halo = ffi.new("halyard_halo*")
+            c("halo_create", ffi.NULL, [(left, 0, 1, 24, 24), (right, 1, 0, 24, 24)], 2, halo)
+            c("halo_destroy", halo[0])
+        else:
+            halyard.Halo([halyard.Edge(left, (2, 3), "int32", 0, 1), halyard.Edge(right, (2, 3), "int32", 1, 0)]).close()
+
+    def test_a_field_of_unsigned_integers(self):
+        grid = halyard.Grid(3, periodic=True)
+        cells = np.full(3, halyard.rank(), "uint16")
+        if IS_C:
+            c("grid_add_field", grid._handle,
+              sized("halyard_field", type=lib.HALYARD_FIELD_INT16, ghost=[(1, 1)], data=ffi.from_buffer(cells)), ffi.NULL)
+        else:
+            grid.add_field(cells, 1)
+        grid.commit()
+        grid.exchange()
+        self.assertEqual(cells.sum(), 3)
+        grid.close()
+
+    def test_the_python_members_own_group_still_compares_dtypes(self):
+        if not IS_C:
+            pair = halyard.Group([1, 2])
+            self.assertRaises(halyard.Mismatch, pair.allgather, (0, 2.5)[pair.member])
+            pair.close()
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,269 @@
+"""A restore gives back exactly the state, however the program holds its arrays."""
+import unittest
+from pathlib import Path
+
+from programs_test import PYTHON, WithFolder, script, start
+
+RANDOM_PROGRAM = Path(__file__).with_name("random_program.py")
+
+
+class Restores(WithFolder):
+    def lines_of(self, ranks, command, restarts=0):
+        with start(ranks, command, restarts) as job:
+            self.assertEqual(job.finish(), 0, job)
+            return job.lines
+
+    def test_a_run_that_follows_an_exception_finishes_the_work(self):
+        for who in "True", "halyard.rank() == 1":
+            self.assertEqual(self.lines_of(3, script(f"""
+                halyard.init(resilient=True)
+                state, faults = dict(count=np.zeros(1, int)), [OSError()]
+                checkpoint = halyard.Checkpoint(state, interval_steps=5)
+                def work(first):
+                    for step in range(first, 20):
+                        checkpoint.step(step)
+                        halyard.world.barrier()
+                        state["count"] += 1
+                        if step == 12 and faults and {who}:
+                            raise faults.pop()
+                try:
+                    checkpoint.run(work)
+                except OSError:
+                    checkpoint.run(work)
+                print(state["count"][0])
+                """)), ["20"] * 3)
+
+    def results_after_a_failure(self, set_up, step, result):
+        return self.lines_of(2, script(f"""
+            import types
+            class Measured(np.ndarray):
+                def __array_finalize__(self, model):
+                    assert self.size, "it may have rules of its own"
+                    self.unit = getattr(model, "unit", None)
+            halyard.init(resilient=True)
+            {set_up}
+            checkpoint = halyard.Checkpoint(state, interval_steps=2)
+            def work(first):
+                for step in range(first, 4):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 3):
+                        os._exit(9)
+                    {step}
+            checkpoint.run(work)
+            print({result})
+            """), restarts=1)
+
+    def test_an_entry_that_is_replaced_keeps_its_class(self):
+        self.assertEqual(self.results_after_a_failure(
+            "state = dict(m=np.matrix([[1, 1], [0, 1]]), u=np.zeros(1).view(Measured)); state['u'].unit = 'Pa'",
+            "state.update(m=state['m'] * state['m'], u=state['u'] + 1)",
+            "state['m'][0, 1], state['u'][0], getattr(state['u'], 'unit', None)"), ["16 4.0 Pa"] * 2)
+
+    def test_a_state_that_changes_in_place_may_be_a_read_only_mapping(self):
+        self.assertEqual(self.results_after_a_failure("state = types.MappingProxyType(dict(u=np.zeros(1, int)))",
+                                                      "state['u'][0] += 1", "state['u'][0]"), ["4"] * 2)
+
+    def test_the_files_of_one_package_are_refused_to_another(self):
+        text = script("""
+            halyard.init(resilient=True)
+            checkpoint = halyard.Checkpoint(dict(u=np.ones(1)), directory="files", interval_steps=5)
+            print(checkpoint.run(lambda first: [checkpoint.step(step) for step in range(first, 7)] and first))
+            """)[-1]
+        for package in "one", "other":
+            (self.folder / package).mkdir()
+            (self.folder / package / "__main__.py").write_text(text)
+        python = ["env", "-C", self.folder, PYTHON]
+        self.assertEqual([self.lines_of(1, [*python, *name]) for name in (["-m", "one"], ["one/"])], [["0"], ["5"]])
+        for name in ["-m", "other"], ["other/__main__.py"]:
+            with start(1, [*python, *name]) as job:
+                self.assertNotEqual(job.finish(), 0, job)
+                self.assertIn("Mismatch", "".join(job.errors))
+
+    def symmetric_swap(self, spare, crash):
+        """Two symmetric levels, of which each rank reads its peer's. A rank prints its result, or that a get was refused."""
+        return self.lines_of(2, script(f"""
+            halyard.init(resilient=True)
+            state = dict(u=halyard.zeros(1))
+            spare = {spare}
+            spare["v"] = halyard.zeros(1)
+            checkpoint = halyard.Checkpoint(state, interval_steps=4)
+            def work(first):
+                for step in range(first, 12):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                        os._exit(9)
+                    halyard.world.barrier()
+                    try:
+                        spare["v"][:] = halyard.get(state["u"], 1 - halyard.rank()) + 1
+                    except halyard.InvalidArgument:
+                        refused.append(step)
+                    state["u"], spare["v"] = spare["v"], state["u"]
+                halyard.world.barrier()
+            refused = []
+            checkpoint.run(work)
+            print("refused" if refused else state["u"][0])
+            """), restarts=1)
+
+    def test_symmetric_levels_that_swap_get_the_same_places_at_every_rank(self):
+        for crash in 9, 10:
+            self.assertEqual(self.symmetric_swap("state", crash), ["12.0"] * 2)
+
+    def test_an_entry_that_swaps_with_a_symmetric_spare_stays_symmetric(self):
+        self.assertEqual(self.symmetric_swap("{}", 10), ["12.0"] * 2)
+
+    def test_such_an_entry_is_refused_by_a_get_if_the_spare_has_its_array(self):
+        self.assertIn("refused", self.symmetric_swap("{}", 9))
+
+    def test_a_halo_objects_strips_can_be_read_after_the_job(self):
+        self.assertEqual(self.lines_of(2, script("""
+            halyard.init()
+            halo = halyard.Halo([halyard.Edge(1 - halyard.rank(), 4)])
+            outbox = halo.outbox(0)
+            outbox[:] = 7
+            halo.start()
+            halo.wait()
+            inbox = halo.inbox(0)
+            halyard.finalize()
+            print(inbox.sum(), outbox.sum())
+            """)), ["28.0 28.0"] * 2)
+
+
+class SwapsWithNoSurvivor(WithFolder):
+    """The levels swap through variables. Step 15 is the last that is saved, and the first processes end in step 17."""
+
+    def run_job(self, choose, end, restarts=0, arguments=(), last="18", **options):
+        with start(2, (*script(f"""
+            halyard.init(resilient=True)
+            grid = halyard.Grid(20, periodic=True)
+            levels = [np.ones(12), np.zeros(12)]
+            field = grid.add_field(levels[0], 1)
+            grid.commit()
+            checkpoint = halyard.Checkpoint(dict(a=levels[0], b=levels[1]), interval_steps=5, **{options})
+            def work(first):
+                for step in range(first, 19):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (first, step) == (0, 17):
+                        {end}
+                    now = levels[{choose} % 2]
+                    field.bind(now)
+                    grid.exchange()
+                    levels[1 - {choose} % 2][:] = now + 1
+                    if step == {last}:
+                        return
+            checkpoint.run(work)
+            """), *arguments), restarts) as job:
+            status, said = job.finish(), "".join(job.errors)
+            return ("error" if status else "warning") if "another time level" in said else said if status else None
+
+    def resume(self, choose):
+        directory = str(self.folder / "saved")
+        self.assertIsNone(self.run_job(choose, "return", directory=directory))
+        return self.run_job(choose, "return", directory=directory)
+
+    def replace_all(self, choose, **options):
+        """A process that ends by an exception resigns, and so hands its checkpoint over."""
+        return self.run_job(choose, "raise RuntimeError", 2, **options)
+
+    def test_a_group_of_replacements_that_has_them_the_wrong_way_round_gets_an_error(self):
+        for options in {}, {"directory": str(self.folder)}:
+            self.assertEqual(self.replace_all("(step - first)", **options), "error")
+
+    def test_a_new_job_gets_a_warning(self):
+        self.assertEqual(self.resume("(step - first)"), "warning")
+
+    def test_a_job_with_other_arguments_may_choose_other_levels(self):
+        for arguments in [], ["backwards"]:
+            self.assertIsNone(self.run_job("(step + len(sys.argv))", "return", 0, arguments, directory=str(self.folder)))
+
+    def test_so_may_one_that_makes_a_step_where_the_last_ended_with_other_exchanges(self):
+        for choose, end in ("step", 15), ("(step + 1)", 17):
+            (self.folder / "plan").write_text(f"{choose},{end}")
+            plan = f"eval(open({str(self.folder / 'plan')!a}).read())"
+            self.assertIsNone(self.run_job(f"{plan}[0]", "pass", directory=str(self.folder / "saved"), last=f"{plan}[1]"))
+
+    def test_levels_that_the_steps_number_chooses_do_not(self):
+        self.assertIsNone(self.resume("step"))
+        self.assertIsNone(self.replace_all("step"))
+        self.assertLessEqual(len(list(self.folder.glob("*/*.0/*.levels"))), 2)
+
+
+class Mistakes(unittest.TestCase):
+    def outcome(self, step, *, set_up="", at_start="pass", crash=None):
+        """Runs 20 steps on three ranks. Returns what they wrote to the standard error, or None if the job ended well."""
+        with start(3, script(f"""
+            halyard.init(resilient=True)
+            grid, dice = halyard.Grid(30, periodic=True), np.random.default_rng()
+            state, other = dict(a=dice.random(12), b=dice.random(12)), dice.random(12)
+            field = grid.add_field(state["a"], 1)
+            grid.commit()
+            checkpoint = halyard.Checkpoint(state, interval_steps=5)
+            def exchanged(array):
+                field.bind(array)
+                grid.exchange()
+                return array + dice.random(12)
+            {set_up}
+            def work(first):
+                {at_start}
+                for step in range(first, 20):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                        os._exit(9)
+                    {step}
+            checkpoint.run(work)
+            """), restarts=int(crash is not None)) as job:
+            return "".join(job.errors) if job.finish() else None
+
+    def test_variables_that_swap_in_place_of_the_entries_are_an_error(self):
+        self.assertIn("another time level", self.outcome("b[:] = exchanged(a); a, b = b, a", crash=17,
+                                                         at_start="a, b = state.values()"))
+
+    def test_so_they_are_when_only_the_replacement_has_them_the_wrong_way_round(self):
+        # The messages that make a group follow rank 1's record of step 15, so the others have that before it dies.
+        self.assertIn("rank 1 exchanged another time level", self.outcome(
+            "step == 16 and halyard.Group(range(3), 7).close(); levels[1][:] = exchanged(levels[0]); levels.reverse()",
+            set_up="levels = list(state.values())", crash=17))
+
+    def test_a_time_level_that_is_not_in_the_state_is_an_error(self):
+        self.assertIn("every time level", self.outcome("levels[1 - step % 2][:] = exchanged(levels[step % 2])",
+                                                       set_up="levels = state['a'], other", crash=17))
+
+    def test_one_that_is_derived_from_the_state_again_is_not(self):
+        self.assertIsNone(self.outcome("exchanged(other if step % 2 else state['a']); state['a'] += 1; other[:] = 2 * state['a']",
+                                       at_start="other[:] = 2 * state['a']", crash=17))
+
+    def test_an_array_that_only_its_field_holds_may_be_asked_for_at_any_time(self):
+        self.assertIsNone(self.outcome("grid.exchange(); step == 19 and field.array",
+                                       at_start="exchanged(np.zeros(12))"))
+
+    def test_a_new_array_that_was_never_bound_is_an_error(self):
+        self.assertIn("field.bind", self.outcome("grid.exchange(); state['a'] = state['a'] + 1"))
+
+    def test_programs_that_are_right_pass_though_their_values_are_random(self):
+        for step in ("state['b'][:] = exchanged(state['a']); state.update(a=state['b'], b=state['a'])",
+                     "state['ab'[1 - step % 2]][:] = exchanged(state['ab'[step % 2]])",
+                     "other[:] = state['a'] + 1; state['a'][:] = exchanged(other if step % 2 else state['a'])",
+                     "state['a'][:] = exchanged(other if step % 2 else state['a'])",
+                     "other[:] = state['a']; state['a'][:] = other[:] = exchanged(other if step % 2 else state['a'])",
+                     "exchanged(state['b']) if first else None; exchanged(state['a'])",
+                     "field.bind(np.zeros(12)); grid.exchange(); grid.exchange()"):
+            with self.subTest(step):
+                self.assertIsNone(self.outcome(step, crash=17))
+
+
+class RandomPrograms(unittest.TestCase):
+    def test_each_ends_as_its_serial_run_does(self):
+        for seed in range(6):
+            with self.subTest(seed), start(3, [PYTHON, RANDOM_PROGRAM, seed], restarts=3, OMP_NUM_THREADS="1") as job:
+                self.assertEqual((job.finish(), job.lines), (0, ["right"] * 3), job)
+
+
+if __name__ == "__main__":
+    unittest.main()
