@@ -38,6 +38,7 @@ class Shot {
     for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint_, &status, &step);) {
       try {
         agreement_.check();
+        if (has_lost_its_files()) return refuse_to_start_again();
         announce(step);
         status = step_from(step);
         if (status == HALYARD_OK) publish();
@@ -110,8 +111,19 @@ class Shot {
       say(fmt::format("recovered, and back at the checkpoint of step {}", step));
     else if (!is_new_job || info.failures > 0)
       say("recovered with no whole checkpoint, and starting again");
-    else if (info.origin == HALYARD_ORIGIN_LOST)
-      say("found no whole checkpoint in the directory, and starting again");
+  }
+
+  // The rest of the files may be on a machine that is away, so whether to give them up is the operator's choice.
+  bool has_lost_its_files() const {
+    return !has_started_ && self_.incarnation == 0 && checkpoint_info().origin == HALYARD_ORIGIN_LOST;
+  }
+  int refuse_to_start_again() const {
+    if (team_.member == 0)
+      fmt::print(stderr,
+                 "halyard-seismic: too many files of shot {}'s checkpoints in {} are missing or damaged; start the job "
+                 "with the machines that ran last, or give an empty directory to start again\n",
+                 team_.shot + 1, survey_.checkpoint_directory);
+    return 2;
   }
 
   void report_speed() const {
@@ -141,15 +153,30 @@ class Shot {
     uint64_t checksum = solver_.wave().checksum(survey_.steps);
     must(halyard_allreduce(team_.group, &checksum, &checksum, 1, HALYARD_UINT64, HALYARD_SUM));
 
-    write(survey_.image_file, encode_picture, recording);
-    write(survey_.traces_file, encode_traces, recording);
+    // The others know whether the writer's predecessor had come this far.
+    const int32_t was_here = std::exchange(has_come_to_write_, true);
+    int32_t anyone_was_here = 0;
+    must(halyard_allreduce(team_.group, &was_here, &anyone_was_here, 1, HALYARD_INT32, HALYARD_MAX));
+    predecessor_may_have_written_ |= anyone_was_here && !was_here && self_.incarnation > 0;
+    if (team_.member == 0 && !has_written_) {
+      write(survey_.image_file, encode_picture, recording);
+      write(survey_.traces_file, encode_traces, recording);
+      has_written_ = true;  // a later failure brings the same results, and a pipe must get them only once
+    }
     say(fmt::format("checksum {:016x}", checksum));
   }
 
   void write(const std::string& name, auto encode, const Recording& recording) const {
-    if (team_.member != 0 || name.empty()) return;
+    if (name.empty()) return;
     const std::filesystem::path file = survey_.output(name, team_.shot);
-    write_output(file, encode(survey_, team_.shot, recording), survey_.overwrite);
+    if (predecessor_may_have_written_ && std::filesystem::is_fifo(file)) {
+      print(stderr,
+            fmt::format("halyard-seismic: the writer of the pipe {} has failed, so its reader may have only a part",
+                        file.string()));
+      halyard_abort(1);
+      std::exit(1);
+    }
+    write_output(file, encode(survey_, team_.shot, recording), survey_.overwrite, self_.incarnation > 0);
     say("wrote " + file.string());
   }
 
@@ -167,6 +194,9 @@ class Shot {
   Solver solver_;
   halyard_checkpoint checkpoint_;
   bool has_started_ = false;
+  bool has_come_to_write_ = false;
+  bool has_written_ = false;
+  bool predecessor_may_have_written_ = false;
   Stopwatch stopwatch_{survey_};
 };
 

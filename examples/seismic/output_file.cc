@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 
+#include <chrono>
 #include <cstring>
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "descriptor.h"
 #include "errors.h"
@@ -13,6 +15,10 @@ namespace seismic {
 namespace {
 
 namespace fs = std::filesystem;
+using Clock = std::chrono::steady_clock;
+
+constexpr std::chrono::seconds kWaitForReader{30};
+constexpr std::chrono::milliseconds kLookForReaderEvery{10};
 
 constexpr std::string_view kMakerInEbcdic = "\xc8\xc1\xd3\xe8\xc1\xd9\xc4\x60\xe2\xc5\xc9\xe2\xd4\xc9\xc3";
 constexpr size_t kBytesThatNameTheMaker = 80;
@@ -45,6 +51,15 @@ bool write_all(const Descriptor& file, std::string_view bytes) {
   return true;
 }
 
+// Opening a pipe waits for its reader. This gives up at the deadline, with ENXIO.
+int open_stream(const fs::path& path, Clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(kLookForReaderEvery)) {
+    const int stream = open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK);
+    if (stream >= 0) fcntl(stream, F_SETFL, 0);
+    if (stream >= 0 || errno != ENXIO || !fs::is_fifo(path) || Clock::now() > deadline) return stream;
+  }
+}
+
 }  // namespace
 
 void check_output(const fs::path& path, bool overwrite) {
@@ -58,10 +73,12 @@ void check_output(const fs::path& path, bool overwrite) {
   if (access(target_of(path).parent_path().c_str(), W_OK) != 0) cannot_write(path, errno);
 }
 
-void write_output(const fs::path& path, std::string_view bytes, bool overwrite) {
+void write_output(const fs::path& path, std::string_view bytes, bool overwrite, bool reader_may_have_left) {
   check_output(path, overwrite);
   if (is_stream(path)) {
-    const Descriptor stream(open(path.c_str(), O_WRONLY | O_CLOEXEC));
+    const Descriptor stream(
+        open_stream(path, reader_may_have_left ? Clock::now() + kWaitForReader : Clock::time_point::max()));
+    if (!stream && errno == ENXIO) fail("cannot write {}: nobody is reading it", path.string());
     if (!stream || !write_all(stream, bytes)) cannot_write(path, errno);
     return;
   }

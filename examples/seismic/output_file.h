@@ -14,6 +14,7 @@ constexpr std::string_view kMaker = "HALYARD-SEISMIC";
 
 // Throws if write_output would refuse. With `overwrite`, any regular file may be replaced.
 void check_output(const std::filesystem::path& path, bool overwrite);
-void write_output(const std::filesystem::path& path, std::string_view bytes, bool overwrite);
+// It waits for a pipe's reader, but not for ever if `reader_may_have_left`.
+void write_output(const std::filesystem::path& path, std::string_view bytes, bool overwrite, bool reader_may_have_left);
 
 }  // namespace seismic

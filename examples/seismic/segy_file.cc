@@ -2,7 +2,9 @@
 
 #include <endian.h>
 
+#include <cctype>
 #include <cstring>
+#include <fstream>
 
 #include "errors.h"
 
@@ -29,6 +31,16 @@ std::vector<float> SegyFile::trace(int index) const {
   expect(segy_readtrace(file_.get(), index, values.data(), first_, 4 * samples_) == SEGY_OK, "a trace cannot be read");
   segy_to_native(format_, samples_, values.data());
   return values;
+}
+
+// segyio takes it for EBCDIC. In a file that has ASCII, it gives nonsense, so both readings are returned.
+std::string SegyFile::text() const {
+  std::string converted(SEGY_TEXT_HEADER_SIZE + 1, '\0'), plain(SEGY_TEXT_HEADER_SIZE, '\0');
+  expect(segy_read_textheader(file_.get(), converted.data()) == SEGY_OK, "its textual header cannot be read");
+  std::ifstream(path_, std::ios::binary).read(plain.data(), std::ssize(plain));
+  std::string both = converted + plain;
+  for (char& letter : both) letter = static_cast<char>(std::toupper(static_cast<unsigned char>(letter)));
+  return both;
 }
 
 int SegyFile::binary_field(int byte) const {

@@ -17,6 +17,8 @@ class SegyFile {
   int traces() const { return traces_; }
   int samples() const { return samples_; }
   std::vector<float> trace(int index) const;
+  // The textual header in capitals, from EBCDIC or ASCII.
+  std::string text() const;
 
   // Header fields, by the number of their first byte in the standard: 3201 to 3600 for the binary header, and 1 to 240
   // for a trace's.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numeric>
+#include <set>
 
 #include "errors.h"
 
@@ -33,11 +34,39 @@ int to_indices(Numbers& numbers, const SegyFile& file, std::string_view kind) {
   return lines.size();
 }
 
-// For a field that the file leaves blank: numbers the traces of each of the other field's lines in the file's order.
-Numbers count_within(const Numbers& lines) {
-  std::map<int32_t, int32_t> seen;
-  Numbers numbers;
-  for (const int32_t line : lines) numbers.push_back(seen[line]++);
+// Whether each line's traces are together, or the lines take turns in one order, as they do in a sorted file.
+bool is_sorted_either_way(const Numbers& lines) {
+  const size_t count = std::set(lines.begin(), lines.end()).size();
+  size_t runs = 1;
+  bool take_turns = true;
+  for (size_t trace = 1; trace < lines.size(); ++trace) {
+    runs += lines[trace] != lines[trace - 1];
+    take_turns &= lines[trace] == lines[trace % count];
+  }
+  return runs == count || take_turns;
+}
+
+// For a field that the file leaves blank: numbers the traces of each of the other field's lines by their CDP numbers.
+// If those do not vary either, only the file's order is left.
+Numbers count_within(const Numbers& lines, const SegyFile& file) {
+  const Numbers cdps = read_field(file, SEGY_TR_ENSEMBLE);
+  std::map<int32_t, std::vector<int>> traces_by_line;
+  for (int trace = 0; trace < file.traces(); ++trace) traces_by_line[lines[trace]].push_back(trace);
+  Numbers numbers(lines.size());
+  bool uses_file_order = false;
+  for (const auto& [line, traces] : traces_by_line) {
+    Numbers places;
+    for (const int trace : traces) places.push_back(cdps[trace]);
+    if (is_constant(places)) {
+      std::iota(places.begin(), places.end(), 0);
+      uses_file_order |= places.size() > 1;
+    } else if (to_indices(places, file, "CDP") != std::ssize(places)) {
+      file.refuse(fmt::format("two traces of line {} have the same CDP number; {}", line, kChooseBytes));
+    }
+    for (size_t index = 0; index < traces.size(); ++index) numbers[traces[index]] = places[index];
+  }
+  if (uses_file_order && !is_sorted_either_way(lines))
+    file.refuse(fmt::format("its traces are not sorted, and have no numbers along their lines; {}", kChooseBytes));
   return numbers;
 }
 
@@ -75,10 +104,12 @@ TraceLayout find_layout(const SegyFile& file, const ModelOptions& options) {
   Numbers ys = read_field(file, options.inline_byte.value_or(SEGY_TR_INLINE));
   Numbers xs = read_field(file, options.crossline_byte.value_or(SEGY_TR_CROSSLINE));
   const bool has_line_numbers = ys[0] != 0 || xs[0] != 0 || !is_constant(ys) || !is_constant(xs);
-  if (is_constant(xs))
-    xs = count_within(ys);
-  else if (is_constant(ys) && ys[0] == 0)
-    ys = count_within(xs);
+  const bool has_one_x = is_constant(xs), has_one_y = is_constant(ys);
+  if (has_one_x && has_one_y) check_is_section(file, has_line_numbers);
+  if (has_one_x)
+    xs = count_within(ys, file);
+  else if (has_one_y && ys[0] == 0)
+    ys = count_within(xs, file);
 
   TraceLayout layout{to_indices(xs, file, "crossline"), to_indices(ys, file, "inline")};
   if (int64_t{layout.length} * layout.width != file.traces())
@@ -93,7 +124,7 @@ TraceLayout find_layout(const SegyFile& file, const ModelOptions& options) {
   }
 
   if (layout.length == 1) std::swap(layout.length, layout.width);
-  if (layout.width == 1) check_is_section(file, has_line_numbers);
+  if (layout.width == 1 && !(has_one_x && has_one_y)) check_is_section(file, has_line_numbers);
   return layout;
 }
 

@@ -1,5 +1,6 @@
 // Where each trace of a SEG-Y model lies. Crossline numbers rise along x, and inline numbers along y, whatever the
-// order of the traces in the file. A single line of either kind is a 2-D section along x.
+// order of the traces in the file. CDP numbers stand in for a kind that is blank. A single line of either kind is a 2-D
+// section along x.
 #pragma once
 
 #include <vector>

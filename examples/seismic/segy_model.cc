@@ -1,5 +1,6 @@
 // A model in SEG-Y: each trace is a column of speeds, and the headers give the spacing and the unit of length.
 #include <cmath>
+#include <regex>
 
 #include "errors.h"
 #include "segy_layout.h"
@@ -13,6 +14,49 @@ constexpr int kFeet = 2;  // the binary header's measurement system
 // has microseconds. Between these two bounds either could be meant.
 constexpr int kLargestWholeInterval = 100, kSmallestIntervalInThousandths = 1000;
 
+// The trace identification codes for depth, of SEG-Y's revision 2 and of Seismic Unix.
+constexpr std::array kDepthTraces{25, 130};
+
+// Every survey's text gives some of these depths, whatever its samples are.
+bool speaks_of_depth(const std::string& text) {
+  const std::regex of_a_thing(
+      R"(\b(WATER|SOURCE|SHOT|(AIR)?GUN|CABLE|STREAMER|HOLE|CHARGE|RECEIVER|NODE|TOW)[ _-]{1,9}DEPTH(?![ -]MIGR| DOMAIN))");
+  return std::regex_search(std::regex_replace(text, of_a_thing, ""), std::regex("DEPTH|PSDM|TVD"));
+}
+
+// As in "SAMPLED AT 12 MS".
+bool gives_milliseconds(const std::string& text, int interval) {
+  return interval >= kSmallestIntervalInThousandths &&
+         std::regex_search(text, std::regex(fmt::format(R"((^|[^0-9.]){:g}(\.0*)? *(MS|MSECS?|MILLISECONDS?)\b)",
+                                                        interval / 1000.0)));
+}
+
+// The binary headers of a model in time can be those of one in depth. So any sign of time must be answered, by the file
+// or by the user. The usual intervals of time are one such sign.
+void check_is_in_depth(const SegyFile& file, int interval) {
+  constexpr const char* kCure = "convert it to depth, or give --depth-spacing if it is in depth";
+  if (std::ranges::count(kDepthTraces, file.int16_field(0, SEGY_TR_TRACE_ID))) return;
+  const std::string text = file.text();
+  const auto first_of = [&](std::initializer_list<const char*> phrases) {
+    const auto* found = std::ranges::find_if(phrases, [&](const char* words) { return text.find(words) != text.npos; });
+    return found == phrases.end() ? nullptr : *found;
+  };
+  // A model in depth is often made from one in time, and the reverse, so the text may name both.
+  const char* in_time = first_of({" TO TIME", " TO TWT", " TO TWO", "-TO-TIME", "DOMAIN: TIME"});
+  const bool is_converted =
+      first_of({"CONVERTED TO DEPTH", "CONVERTED FROM TWT TO DEPTH", "CONVERTED FROM TIME TO DEPTH"}) &&
+      !first_of({"BE CONVERTED", "BEING CONVERTED", "NOT ", "N'T ", "NEVER", "YET"});
+  if (!in_time && (is_converted || first_of({"DOMAIN: DEPTH"}))) return;
+  if (!in_time) in_time = first_of({"TWT", "TWO-WAY", "TWO WAY", "TIME DOMAIN", " IN TIME", "PSTM", "RMS VEL"});
+  if (in_time) file.refuse(fmt::format("its text says '{}', so it may be in time; {}", in_time, kCure));
+  const bool hints_at_time =
+      std::ranges::count(std::array{1000, 2000, 4000, 8000}, interval) || gives_milliseconds(text, interval) ||
+      first_of({"TIME MIGRAT", "TIME-MIGRAT", "STACKING VEL", "NMO VEL", "VRMS", "ONE-WAY TIME", "ONE WAY TIME"});
+  if (hints_at_time && !speaks_of_depth(text))
+    file.refuse(fmt::format("its sample interval may be {:g} ms, and its text does not speak of depth; {}",
+                            interval / 1000.0, kCure));
+}
+
 // In the file's unit of length, or 0 if it gives none.
 double depth_interval(const SegyFile& file) {
   const int of_file = file.binary_field(SEGY_BIN_INTERVAL) & 0xffff;
@@ -21,6 +65,7 @@ double depth_interval(const SegyFile& file) {
     file.refuse(
         fmt::format("its headers give two sample intervals, {} and {}; give --depth-spacing", of_file, of_trace));
   const int interval = std::max(of_file, of_trace);
+  check_is_in_depth(file, interval);
   if (interval <= kLargestWholeInterval) return interval;
   if (interval >= kSmallestIntervalInThousandths) return interval / 1000.0;
   file.refuse(fmt::format("the unit of its sample interval, {}, is in doubt; give --depth-spacing", interval));

@@ -27,6 +27,7 @@ void written(int result) {
 
 void check_traces_fit(const Survey& survey) {
   if (survey.steps > kMostIn16Bits) fail("a SEG-Y trace holds at most {} steps", kMostIn16Bits);
+  if (survey.peak_ticks() > kMostIn16Bits) fail("SEG-Y cannot state the delay of a wavelet of so low a --frequency");
   const double microseconds = survey.time_step * 1e6;
   if (microseconds > kMostIn16Bits || std::abs(microseconds - std::round(microseconds)) > 1e-3)
     fail("SEG-Y needs a --dt that is a whole number of microseconds, up to {}", kMostIn16Bits);
@@ -41,7 +42,7 @@ std::string encode_traces(const Survey& survey, int shot, const Recording& recor
   const auto centimetres = [&](Point cell, int axis) {
     return std::lround(cell[axis] * survey.model.spacing[axis] * 100);
   };
-  const int receivers = survey.receivers.size(), samples = survey.steps;
+  const int receivers = survey.receivers.size(), samples = survey.steps, ticks = survey.ticks_per_millisecond();
   const long interval = std::lround(survey.time_step * 1e6);
   const Point source = survey.sources[shot];
 
@@ -79,7 +80,8 @@ std::string encode_traces(const Survey& survey, int shot, const Recording& recor
                                              {SEGY_TR_SOURCE_Y, centimetres(source, 1)},
                                              {SEGY_TR_GROUP_X, centimetres(receiver, 0)},
                                              {SEGY_TR_GROUP_Y, centimetres(receiver, 1)},
-                                             {SEGY_TR_DELAY_REC_TIME, -std::lround(survey.peak_time() * 1e3)},
+                                             {SEGY_TR_DELAY_REC_TIME, -std::lround(survey.peak_ticks())},
+                                             {SEGY_TR_SCALAR_TRACE_HEADER, ticks == 1 ? 1 : -ticks},
                                              {SEGY_TR_SAMPLE_COUNT, samples},
                                              {SEGY_TR_SAMPLE_INTER, interval}})
       segy_set_field(header, field, value);

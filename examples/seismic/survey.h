@@ -1,6 +1,7 @@
 // What to simulate, as the command line gives it.
 #pragma once
 
+#include <cmath>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -12,6 +13,8 @@ namespace seismic {
 
 constexpr int kReach = 4;    // cells that the stencil reads on each side: 8th order
 constexpr int kSponge = 24;  // absorbing cells beyond each side of the model
+
+constexpr double kDelayInPeriods = 1.2;  // from a wavelet's start to its peak, at least
 
 struct Crash {
   int rank;
@@ -47,7 +50,15 @@ struct Survey {
   Box grid() const { return Box{{}, model.size}.grown(kSponge); }
 
   int ghost_width() const { return kReach * exchange_every; }
-  double peak_time() const { return 1.2 / frequency; }
+  // The wavelet's delay is rounded up to what a SEG-Y header can state: whole milliseconds, or for a shorter delay,
+  // whole tenths of them, and so on.
+  int ticks_per_millisecond() const {
+    int ticks = 1;
+    while (ticks < 10000 && kDelayInPeriods * 1e3 * ticks < frequency) ticks *= 10;
+    return ticks;
+  }
+  double peak_ticks() const { return std::ceil(kDelayInPeriods * 1e3 * ticks_per_millisecond() / frequency); }
+  double peak_time() const { return peak_ticks() / ticks_per_millisecond() / 1e3; }
   int snapshot_step() const { return steps * 3 / 8; }
 
   // `name` is image_file or traces_file. With several shots, each has its own number before the extension.

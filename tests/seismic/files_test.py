@@ -21,17 +21,18 @@ def speed(x, y, z):
 
 
 def write_segy(path, *, inline=189, crossline=193, order="inline", scale=1, interval=0, feet=False, step=None, width=Y,
-               speed=speed):
+               speed=speed, text=b"", trace_kind=0):
     """`step` is the distance between traces along x and y, in the file's unit. Its grid is rotated."""
-    header = bytearray(3600)
+    header = bytearray(text.ljust(3600, b"\0"))
     struct.pack_into(">H2xh2xh", header, 3216, interval, Z, 5)
     struct.pack_into(">h", header, 3254, 2 if feet else 0)
     places = sorted(itertools.product(range(X), range(width)), key={
         "inline": lambda place: place[::-1], "crossline": lambda place: place,
-        "descending": lambda place: (-place[1], -place[0])}[order])
+        "descending": lambda place: (-place[1], -place[0]), "shuffled": lambda place: (7 * place[0] + 5 * place[1]) ** 3 % 41}[order])
     traces = []
     for x, y in places:
         trace = bytearray(240)
+        struct.pack_into(">h", trace, 28, trace_kind)
         for byte, number in (inline, 100 + 2 * y), (crossline, 500 + x):
             if byte:
                 struct.pack_into(">i", trace, byte - 1, number)
@@ -91,6 +92,46 @@ class Models(WithModel):
             self.assertEqual(self.outcome(*size, *self.segy(width=1, **how), *options), wanted, how)
         self.assertEqual(self.outcome(*size, "--model", write_raw(self.folder / "line.f32", width=1)), wanted)
 
+    def test_cdp_numbers_place_the_traces_of_a_line(self):
+        for width, inline in (1, None), (1, 189), (Y, 189):
+            wanted = self.outcome("--size", "9x3x7", *self.segy(width=width))
+            for order in "descending", "shuffled":
+                model = self.segy(width=width, inline=inline, crossline=21, order=order)
+                self.assertEqual(self.outcome("--size", "9x3x7", *model), wanted, (width, inline, order))
+
+    def test_traces_that_cannot_be_placed_are_refused(self):
+        option, path = self.segy(width=1, inline=None, crossline=21)
+        whole, trace = path.read_bytes(), 240 + 4 * Z
+        path.write_bytes(whole[:3600 + 3 * trace] + whole[3600 + 5 * trace:])
+        self.assert_refused("CDP numbers are not evenly spaced", option, path)
+        path.write_bytes(whole + whole[-trace:])
+        self.assert_refused("the same CDP number", option, path)
+        self.assert_refused("not sorted", *self.segy(crossline=None, order="shuffled"))
+
+    def test_a_model_that_may_be_in_time_is_refused(self):
+        for encoding in "ascii", "cp037":
+            self.assert_refused("may be in time", *self.segy(interval=5000, text="C 1 Two-way time".encode(encoding)))
+            self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, text="C 1 Depth".encode(encoding)))[0])
+        self.assert_refused("may be 4 ms", *self.segy(interval=4000))
+        self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000), "--depth-spacing", 4)[0])
+
+    def test_a_lesser_sign_of_time_is_answered_only_by_the_depth_of_the_samples(self):
+        for text in b"Sampled at 12 ms", b"Interval 12.0MSEC", b"Stacking velocities", b"For time migration":
+            self.assert_refused("may be 12 ms", *self.segy(interval=12000, text=b"C 1 " + text + b". Water depth 80 m"))
+            self.assertIn("10x10x12 m", self.outcome(*self.segy(interval=12000, text=b"C 1 " + text + b". In depth"))[0])
+        self.assert_refused("may be 4 ms", *self.segy(interval=4000, text=b"C 1 Source depth: 6 m  Cable  depth: 8 m"))
+        for text in b"C 1 Common shot depth migration", b"C 1 Whole depth range":
+            self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, text=text))[0])
+        self.assertIn("10x10x12 m", self.outcome(*self.segy(interval=12000, text=b"C 1 Sweep of 112 ms"))[0])
+
+    def test_a_model_that_says_it_is_in_depth_needs_no_option(self):
+        for signs in (dict(text=b"C 1 Converted from TWT to depth"), dict(text=b"C 1 From PSTM. Domain: depth"),
+                      dict(text=b"C 1 PSDM velocities"), dict(trace_kind=25), dict(trace_kind=130, text=b"C 1 RMS velocities")):
+            self.assertIn("10x10x4 m", self.outcome(*self.segy(interval=4000, **signs))[0])
+        for text in (b"Tied to depth markers, and converted to TWT", b"In TWT, for time-to-depth conversion",
+                     b"In two-way time, prior to depth conversion", b"In TWT, to be converted to depth"):
+            self.assert_refused("may be in time", *self.segy(interval=5000, text=b"C 1 " + text))
+
     def test_a_volume_is_never_taken_for_a_section(self):
         for crossline, order in itertools.product((None, 21), ("inline", "crossline")):
             self.assert_refused("byte 9 suggest a 3-D volume", *self.segy(inline=9, crossline=crossline, order=order))
@@ -124,6 +165,14 @@ class Models(WithModel):
                 self.assertEqual(sum("too coarse" in line for line in job.errors), warnings, job)
 
 
+class SilentModelInTime(WithModel):
+    """A known bug. Its samples are 3 ms apart."""
+
+    def test(self):
+        with start(1, *STEPS, *self.segy(interval=3000)) as job:
+            self.assertNotEqual(job.finish(), 0, "it was taken for a model in depth")
+
+
 class Positions(WithModel):
     def test_arrivals_in_flat_cells_are_the_analytic_ones_along_every_axis(self):
         source, receivers = (60, 60, 60), [(180, 60, 60), (60, 180, 60), (60, 60, 180), (120, 144, 150)]
@@ -137,6 +186,17 @@ class Positions(WithModel):
             distance, peak = math.dist(source, place), max(samples)
             self.assertAlmostEqual(first + samples.index(peak) * interval, distance / 2000, delta=1.5 * interval)
             self.assertAlmostEqual(peak * 4 * math.pi * distance, 1, delta=0.1, msg=place)
+
+    def test_time_zero_is_the_wavelets_peak_at_any_frequency(self):
+        for frequency, scale in (800, 1), (4000, 5):
+            (self.folder / "receivers").write_text(f"{5 / scale} {2 / scale} {2 / scale}")
+            checksum(2, "--uniform", 2000, "--size", "30x20x20", "--spacing", 0.2 / scale, "--dt", 0.025 / scale, "--steps", 200,
+                     "--frequency", frequency, "--source", f"{1 / scale},{2 / scale},{2 / scale}",
+                     "--receivers", self.folder / "receivers", "--traces", self.folder / "out.sgy")
+            interval, [(_, first, samples)] = read_traces(self.folder / "out.sgy")
+            (scalar,) = struct.unpack_from(">h", (self.folder / "out.sgy").read_bytes(), 3600 + 214)
+            arrival = first / max(1, -scalar) + samples.index(max(samples)) * interval
+            self.assertAlmostEqual(arrival, 4 / scale / 2000, delta=1.5 * interval)
 
     def test_a_position_outside_the_model_is_refused(self):
         self.assert_refused("depth runs from 0 to 70 m", "--size", "8x4x8", "--source", "0,0,80")
@@ -172,6 +232,22 @@ class Outputs(WithModel):
         reader.join()
         self.assertEqual(len(received[0]), 3600 + X * (240 + 4 * 60))
         self.assertTrue(stat.S_ISFIFO(pipe.stat().st_mode))
+
+    def test_a_pipe_gets_the_traces_once_or_the_job_fails(self):
+        """They are more than the pipe holds, so rank 0 is still writing when the first byte has been read."""
+        os.mkfifo(pipe := self.folder / "pipe")
+        for victim in 1, 0:
+            with Job(["run"], ["-n", 2, "--restarts", 1, "--", program("halyard-seismic"), "--size", "200x4x4", "--steps", 60,
+                               "--traces", pipe]) as job:
+                with open(pipe, "rb", buffering=0) as reader:
+                    received = reader.read(1)
+                    job.kill(victim)
+                    received += reader.read()
+                if victim == 1:
+                    self.assertEqual((job.finish(), len(received)), (0, 3600 + 200 * (240 + 4 * 60)), job)
+                else:
+                    self.assertEqual(job.finish(), 1, job)
+                    self.assertIn("only a part", "".join(job.errors))
 
     def test_a_failed_write_leaves_what_was_there(self):
         if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8k", "tmpfs", self.folder], capture_output=True).returncode:

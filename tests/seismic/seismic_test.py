@@ -53,6 +53,21 @@ def long_run(seconds=6):
     return "--size", "16x4x8", "--steps", steps, "--dt", 150 / steps
 
 
+def cut_to(seconds, work, ranks, *arguments, **more):
+    """`work`, with no more steps than such a job makes in this time on this machine, as busy as it is now."""
+    steps = 50
+    while True:
+        with start(ranks, *work[:2], "--steps", steps, *arguments, **more) as job:
+            job.wait_for(A_TENTH_DONE)
+            began = time.monotonic()
+            checksum_of(job)
+        if (took := time.monotonic() - began) >= 1 or steps >= work[3]:
+            break
+        steps *= 2
+    steps = min(work[3], max(400, round(steps * seconds / took)))
+    return *work[:2], "--steps", steps, "--dt", 150 / steps
+
+
 def write_model(path, lines):
     """`lines` holds, for each inline, its columns of speeds."""
     header = bytearray(3600)
@@ -268,6 +283,16 @@ class Resuming(WithFolder):
             self.assertEqual(checksum_of(job), undisturbed(*long_run()))
             self.assertGreater(int(re.search(r"^resumed at step (\d+)$", job.output(), re.M)[1]), long_run()[3] // 4)
 
+    def test_it_does_not_start_again_over_files_that_it_cannot_use(self):
+        checksum(2, *SMALL, "--checkpoint-dir", self.folder)
+        for path in self.folder.glob("shot-1.1/*.ckpt"):
+            path.unlink()
+        before = set(self.folder.glob("*/*.ckpt"))
+        with start(2, *SMALL, "--checkpoint-dir", self.folder) as job:
+            self.assertEqual((job.finish(), job.count("checksum")), (2, 0), job)
+            self.assertIn("are missing or damaged", "".join(job.errors))
+        self.assertEqual(set(self.folder.glob("*/*.ckpt")), before)
+
     def test_the_checkpoints_of_another_model_or_size_are_refused(self):
         checksum(4, *SMALL, "--checkpoint-dir", self.folder)
         for words, ranks, more in ("this run is of", 4, ["--frequency", 17]), ("group of 4 ranks", 2, []):
@@ -281,9 +306,9 @@ class Resuming(WithFolder):
 class KillsDuringCheckpoints(unittest.TestCase):
     def test_they_do_no_harm(self):
         # With a checkpoint at every step, that is where most of the time goes, and a shorter run lasts as long.
-        work = long_run(seconds=1.5)
         dice = random.Random(7)
         for paths in "shm", "tcp":
+            work = cut_to(40, long_run(seconds=1.5), 4, "--checkpoint-every", 1, HALYARD_PATHS=paths)
             with start(4, *work, "--checkpoint-every", 1, restarts=24, HALYARD_PATHS=paths) as job:
                 job.wait_for(A_TENTH_DONE)
                 for kill in range(24):
