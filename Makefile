@@ -29,7 +29,9 @@ test-programs:
 	@cmake --build $(BUILD) -j $(JOBS)
 
 test: test-programs
+	@rm -rf $(BUILD)/known-bugs
 	@ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+	@cat $(BUILD)/known-bugs/* 2>/dev/null || true
 
 # grep chooses the tests, because CTest's own regular expressions may have only nine pairs of parentheses.
 test-quick: test-programs

@@ -43,6 +43,17 @@ function(halyard_python_tests name file)
   endforeach()
 endfunction()
 
+# The test known_bug.NAME shows an open bug: COMMAND must fail, with output that matches the regular expression SHOWS. When it
+# passes, the test fails, to say that the bug is fixed. SOMETIMES is for a race, and lets it pass. `make test` lists them all.
+function(halyard_known_bug name)
+  cmake_parse_arguments(PARSE_ARGV 1 bug "SOMETIMES" "SHOWS" "ENV;COMMAND")
+  add_test(NAME known_bug.${name}
+           COMMAND python3 -B ${PROJECT_SOURCE_DIR}/tests/harness/known_bug.py --outcome ${PROJECT_BINARY_DIR}/known-bugs/${name}
+                   --shows=${bug_SHOWS} $<$<BOOL:${bug_SOMETIMES}>:--sometimes> -- ${bug_COMMAND} COMMAND_EXPAND_LISTS)
+  set_tests_properties(known_bug.${name} PROPERTIES PROCESSORS 4 TIMEOUT 600 SKIP_RETURN_CODE 77 LABELS unsanitized ENVIRONMENT
+                       "BINARIES=${PROJECT_BINARY_DIR}/bin;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests;${bug_ENV}")
+endfunction()
+
 file(GLOB suites CONFIGURE_DEPENDS */CMakeLists.txt)
 foreach(suite ${suites})
   cmake_path(GET suite PARENT_PATH folder)

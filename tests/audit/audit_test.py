@@ -75,7 +75,7 @@ class ShortRun(unittest.TestCase):
         for last, replaced_after, violations in ("passive", 2.9, 0), ("passive", 3.1, 1), ("phase", 2.9, 1):
             judge = Judge(self.processes, self.faults)
             victim.events = before + [{"event": last, "at": fault["at"] + 0.1}] * (last == "passive")
-            successor.started = fault["at"] + replaced_after
+            successor.started = fault["until"] + replaced_after
             judge.answer(fault, victim)
             self.assertEqual(len(judge.violations), violations, (last, replaced_after))
 

@@ -74,6 +74,17 @@ PARTS = {
     "overload": "overload.py {folder} --hosts 8 --ranks-per-host 3 --teams 1",
     "set-up": "set_up.py {folder}",
     "mismatches": "mismatches.py {folder}",
+    "cuts": "run_ring.py cuts {folder} --trials 60 --at-once 12",
+    "lives": "run_ring.py lives {folder} --trials 40 --at-once 12",
+    "short jobs": "run_ring.py short-jobs {folder} --trials 1000 --at-once 16",
+    "calls": "run_ring.py calls {folder} --trials 30 --at-once 3",
+    "stops": "run_ring.py stops {folder} --trials 40 --at-once 8",
+    "storms": "run_ring.py storms {folder} --trials 300 --at-once 24 --fickle",
+    "weather": "run_ring.py weather {folder} --trials 12 --at-once 6",
+    "early drains": "run_ring.py early-drains {folder} --trials 100 --at-once 8",
+    "lives in Python": f"run_ring.py lives {{folder}} --trials 8 --at-once 4 "
+                       f"--client '/usr/bin/python3 {HERE}/ring_client/client.py'",
+    "lives in Fortran": "run_ring.py lives {folder} --trials 12 --at-once 12 --client {clients}/audit_ring_client_fortran",
 }
 # For many machines: whether the job has spares, and its options.
 SERIES = {

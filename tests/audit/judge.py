@@ -13,7 +13,7 @@ ANSWER = 3.0
 NEXT_CALL = 0.5  # for a process that was not in a call when the answer came
 GRACE = 0.1  # what a quiet that fails gives the living
 PEER_FAILED = 1
-NO_MAJORITY, RECOVERING = 5, 7
+NO_MAJORITY, RECOVERING, UNCONFIRMED = 5, 7, 8
 
 
 class Judge(Findings):
@@ -26,8 +26,9 @@ class Judge(Findings):
         self.full_links = [fault for fault in faults if fault["kind"] == "full link"]
         self.teams = {tuple(process.joined["ranks"]) for process in self.members}
         self.named = {}
-        for told in (event for process in processes for event in process.all("told")):
-            if told["cause"] not in (NO_MAJORITY, RECOVERING):
+        for process, told in self.each("told"):
+            went_out = any(0 <= out["at"] - told["at"] <= ANSWER for out in process.all("out"))
+            if told["cause"] not in (NO_MAJORITY, RECOVERING) and not (told["cause"] == UNCONFIRMED and went_out):
                 who = told["rank"], told["incarnation"]
                 self.named[who] = min(told["at"], self.named.get(who, math.inf))
         self.ends = {process: self.end_of(process) for process in processes}
@@ -97,11 +98,9 @@ class Judge(Findings):
         earlier = self.hitting([process.rank], process.started, start)
         if process.events[-1]["at"] < start and any("kill" in other["kind"] for other in earlier):
             return  # It had been killed, and nobody had said so yet.
-        # One that is itself cut off meanwhile has 3 s from its first such cut. A cut from one host keeps no verdict out.
-        start = max(start, min((other["at"] for other in own if other["fails"] != "some"), default=start))
         error = process.first("told", fault["at"] - self.skew) or {"at": math.inf, "since": 0}
         told = error["at"]
-        if told == math.inf and own and self.replaced_while_passive(process, start + ANSWER):
+        if told == math.inf and own and self.replaced_while_passive(process, max(each["until"] for each in own) + ANSWER):
             return
         busy = [(spell["began"], spell["at"]) for spell in process.all("computed", "was_passive", "forked")]
         if self.hitting(process.joined["ranks"], start, start, self.full_links):
@@ -113,7 +112,8 @@ class Judge(Findings):
                 self.in_time(name, fault, process, start, wait["at"], [])
 
     def replaced_while_passive(self, process, deadline):
-        """It was making no call, and its launcher had ended it and started another by the deadline."""
+        """It made no call again, and another had started by the deadline. That counts from the cut's end, since nobody may
+        replace a rank from the small side of a cut. A process that outlives its passive spell records that, and is timed."""
         return process.events[-1]["event"] == "passive" and any(
             other.rank == process.rank and process.started < other.started <= deadline for other in self.processes)
 
@@ -294,6 +294,7 @@ class Judge(Findings):
 def report(folders, skew=0.0):
     """Prints the verdict, and returns an exit status."""
     verdict = Judge(*records.load(folders), skew).verdict()
+    verdict["violations"] += records.crashes(folders)
     print(*verdict["violations"][:40], json.dumps(verdict | {"violations": len(verdict["violations"])}), sep="\n")
     return 1 if verdict["violations"] else 0
 

@@ -16,7 +16,7 @@ from judge import Judge
 from scripted.case import EXITED, Case
 
 CASES = ("early_exit-3-wait", "failure_in_finalize-kill-waiting", "replacement_in_finalize-kill-late", "second_job-3",
-          "what_a_neighbour_sees-tcp-1", "secret_is_never_sent")
+          "what_a_neighbour_sees-tcp-1", "secret_is_never_sent", "drill-*-1", "not_started-1")
 
 
 def broken(processes, faults):

@@ -2,6 +2,8 @@
 import gzip
 import json
 import pathlib
+import re
+import threading
 
 TICK = 0.0002  # records round their times
 STATES = ("joined", "running", "told", "recovering", "recovered", "out", "gave up", "finished")
@@ -49,6 +51,13 @@ def load(folders):
     return processes, sorted((fault for lines in read(folders, ".faults") for fault in lines), key=lambda f: f["at"])
 
 
+def crashes(folders):
+    """As violations: what the launchers said of ranks that died of signals which no fault sends."""
+    lines = (line for folder in folders for path in pathlib.Path(folder).rglob("*.log")
+             for line in path.read_text(errors="replace").splitlines())
+    return [f"No crash: {line}" for line in lines if re.search(r"killed by SIG(SEGV|ABRT|BUS|ILL|FPE)", line)]
+
+
 def note_fault(folder, fault):
     """`fault` has a `kind`, the times `at` and `until`, the `ranks` that it hit, and which of them it `fails`: all,
     some, any (they may fail, and need not) or none. If `cut` is set, they are awake, and must be told too."""
@@ -61,16 +70,18 @@ class Tail:
 
     def __init__(self, folder):
         self.folder, self.offsets, self.events = pathlib.Path(folder), {}, {}
+        self._lock = threading.Lock()
 
     def newest(self, joined=True):
         """Each rank's latest process."""
-        for path in self.folder.glob("*.record"):
-            with open(path, "rb") as file:
-                file.seek(self.offsets.get(path, 0))
-                data = file.read()
-            self.offsets[path] = self.offsets.get(path, 0) + data.rfind(b"\n") + 1
-            self.events.setdefault(path, []).extend(parse(data))
-        processes = [Process(events) for events in self.events.values() if events]
+        with self._lock:
+            for path in self.folder.glob("*.record"):
+                with open(path, "rb") as file:
+                    file.seek(self.offsets.get(path, 0))
+                    data = file.read()
+                self.offsets[path] = self.offsets.get(path, 0) + data.rfind(b"\n") + 1
+                self.events.setdefault(path, []).extend(parse(data))
+            processes = [Process(events) for events in self.events.values() if events]
         if joined:
             return {p.rank: p for p in sorted((p for p in processes if p.joined), key=lambda p: p.joined["at"])}
         return {p.rank: p for p in sorted(processes, key=lambda p: p.started)}

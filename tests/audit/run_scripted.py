@@ -8,10 +8,12 @@ import json
 import resource
 import signal
 import sys
+import traceback
 
 import run
 from harness import TimedOut, enter_private_namespaces
-from scripted import exits, finishing, embedding, security, timeouts  # noqa: F401 (they register their scripted cases)
+from scripted import (beginnings, bindings, drills, embedding, exits, finishing, intruders,  # noqa: F401 (they register cases)
+                      launcher, programs, security, timeouts, traces)
 from scripted.case import CASES, Case
 
 
@@ -20,8 +22,11 @@ def run_case(options, name):
     case = Case(options, name)
     try:
         function(case, **arguments)
+        case.nothing_was_wrong()
     except TimedOut as what:
         case.violations.append(str(what))
+    except Exception:
+        case.violations.append(traceback.format_exc())
     finally:
         case.close()
     print(f"{name}: {case.checks} checks", *case.violations, sep="\n  VIOLATION: ", flush=True)

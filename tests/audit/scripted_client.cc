@@ -1,7 +1,8 @@
 // A program that makes the calls that its script names, whatever they return, and records each. case.py directs it.
 //
 // The script is FOLDER/RANK.script. A word of it is a verb, perhaps with numbers, as in send=1,64. What follows a #
-// only tells words apart. Signals that can be caught do nothing but end a `hold`.
+// only tells words apart. The verbs are those below, and the drills of drills/. Signals that can be caught do nothing
+// but end a `hold`.
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,10 +11,12 @@
 #include <cstdlib>
 #include <ctime>
 #include <fstream>
+#include <iostream>
 #include <numeric>
 
 #include "client/calls.h"
 #include "client/message_plan.h"
+#include "drills/drill.h"
 
 namespace audit {
 namespace {
@@ -27,7 +30,7 @@ struct Board {
 
 class ScriptedClient {
  public:
-  ScriptedClient() {
+  explicit ScriptedClient(int rank) : rank_(rank) {
     sigemptyset(&cues_);
     for (const int number : {SIGUSR1, SIGUSR2, SIGINT, SIGTERM, SIGHUP, SIGQUIT}) sigaddset(&cues_, number);
     sigprocmask(SIG_BLOCK, &cues_, nullptr);
@@ -40,7 +43,9 @@ class ScriptedClient {
     value_ = 0;
     recorder.note("calling", R"("word":"%s")", word.c_str());
     const double began = now();
-    const halyard_status status = set_up(word.substr(0, end), first, second);
+    const std::string verb = word.substr(0, end);
+    const halyard_status status =
+        drills().contains(verb) ? run_drill(recorder, verb, first) : set_up(verb, first, second);
     recorder.note("called", R"("word":"%s","began":%.4f,"status":%d,"named":%d,"cause":%d,"value":%s)", word.c_str(),
                   began, status, halyard_last_error()->rank, halyard_last_error()->cause,
                   std::to_string(value_).c_str());
@@ -48,6 +53,17 @@ class ScriptedClient {
   }
 
  private:
+  halyard_status run_drill(const Recorder& recorder, const std::string& name, double number) {
+    Drill drill(recorder, rank_, static_cast<uint64_t>(number));
+    try {
+      drills()[name](drill);
+    } catch (const CallFailed&) {
+      return halyard_last_error()->status;
+    }
+    value_ = drill.value;
+    return HALYARD_OK;
+  }
+
   // Each of these three passes on the verbs that it does not know.
   halyard_status set_up(const std::string& verb, double first, double second) {
     const int number = static_cast<int>(first);
@@ -95,6 +111,15 @@ class ScriptedClient {
     } else if (verb == "read") {  // how often it was sent this many MiB, or 0 if a byte is wrong
       const Bytes image = noise(0, static_cast<size_t>(number * kMiB));
       value_ = std::equal(image.begin(), image.end(), board_->bytes) ? board_->signal : 0;
+    } else if (verb == "print") {  // lines of its own letter, from 1 byte to this many
+      for (double bytes = 1; bytes <= number; bytes *= 2)
+        std::puts(std::string(static_cast<size_t>(bytes), static_cast<char>('A' + rank_)).c_str());
+    } else if (verb == "input") {  // the number that comes next there
+      std::cin >> value_;
+    } else if (verb == "host_of") {
+      int host = -1;
+      halyard_current_host_of(static_cast<int>(number), &host);
+      value_ = host;
     } else if (verb == "sleep") {
       sleep_for(number);
     } else if (verb == "die") {
@@ -127,10 +152,9 @@ class ScriptedClient {
   }
 
   halyard_status ring() {
-    int rank = 0, size = 1;
-    halyard_rank(&rank);
+    int size = 1;
     halyard_size(&size);
-    const halyard_edge edges[]{{(rank + 1) % size, 0, 1, 4096, 4096}, {(rank + size - 1) % size, 1, 0, 4096, 4096}};
+    const halyard_edge edges[]{{(rank_ + 1) % size, 0, 1, 4096, 4096}, {(rank_ + size - 1) % size, 1, 0, 4096, 4096}};
     return halyard_halo_create(HALYARD_WORLD, edges, 2, &halo_);
   }
 
@@ -145,6 +169,7 @@ class ScriptedClient {
     return status;
   }
 
+  const int rank_;
   sigset_t cues_{};
   uint64_t value_ = 0;
   Board* board_ = nullptr;
@@ -159,7 +184,7 @@ class ScriptedClient {
 int main(int count, char** arguments) {
   const char* rank = std::getenv("HALYARD_RANK");
   if (count < 2 || rank == nullptr) return 2;
-  audit::ScriptedClient client;
+  audit::ScriptedClient client(std::atoi(rank));
   std::ifstream script(std::string(arguments[1]) + "/" + rank + ".script");
   const audit::Recorder recorder(arguments[1], std::atoi(rank));
   for (std::string word; script >> word;) client.perform(recorder, word);

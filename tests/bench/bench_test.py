@@ -107,8 +107,7 @@ class Failures(unittest.TestCase):
             job.wait_for("Halo exchange")
             faults = []
             for harm, rank in (job.kill, 3), (job.pause, 4), (job.kill, 0):
-                faults.append((rank, time.time()))
-                harm(rank)
+                faults.append((rank, harm(rank)))
                 job.wait_for("stepping again", len(faults))
             result = result_of(job)
         self.assertEqual(result["steps"], 600)

@@ -1,6 +1,6 @@
 halyard_unit_tests(check)
 target_link_libraries(check_test PRIVATE halyard_check)
-halyard_python_tests(check command_test.py Command Limits)
+halyard_python_tests(check command_test.py Command Hang Limits)
 
 add_library(planted_bugs MODULE planted_bugs.c)
 target_link_libraries(planted_bugs PRIVATE halyard ${CMAKE_DL_LIBS})

@@ -1,9 +1,11 @@
 """The command line of halyard check. tests/faults runs it in earnest."""
 import json
+import signal
 import subprocess
 import unittest
 from pathlib import Path
 
+from harness import send_signal
 from launch.launching import HALYARD, LaunchTest, until
 
 
@@ -31,6 +33,19 @@ class Command(LaunchTest):
 
     def test_it_fills_no_disk_of_an_ordinary_size(self):
         self.expect(self.check("-n 4 --load stencil --faults full-disk --checkpoint-dir /"), 1, "at most 1 GiB")
+
+
+class Hang(LaunchTest):
+    def test_a_job_that_hangs_is_ended_on_every_host_and_not_moved(self):
+        arguments = f"check -n 3 --hosts 3 --rendezvous 127.0.0.1:{self.port} --seconds 10 --faults none".split()
+        hosts = [self.start([HALYARD, *arguments, "--host-index", host, "--records", self.folder / str(host)],
+                            SECRET=self.secret, FAILURE_TIMEOUT="off", STARTUP_TIMEOUT="20s") for host in range(3)]
+        until(lambda: any(file.stat().st_size for file in self.folder.glob("2/*.traffic")), "traffic")
+        send_signal(hosts[2].pids_of(2), signal.SIGSTOP)
+        until(lambda: any("the job hangs" in host.err for host in hosts), "the hang to be noticed")
+        self.expect(hosts, 1)
+        for host in hosts:
+            self.assertNotIn("draining", host.err)
 
 
 class Limits(LaunchTest):

@@ -117,16 +117,19 @@ TEST_F(JudgeAnswers, AHostThatIsCutOffIsToldToo) {
   EXPECT_THAT(findings(), IsEmpty());
 }
 
-TEST_F(JudgeAnswers, AHostCutOffMeanwhileHasThreeSecondsFromItsOwnCut) {
+TEST_F(JudgeFailures, FindsAHealthyRankNamedByOneThatWentOut) {
+  add(1, told(12.5, {0, 0, 0}));
+  add(1, ended(12.6, Event::Ending::kOut));
+  EXPECT_THAT(findings(), ElementsAre("false failure"));
+}
+
+TEST_F(JudgeAnswers, AHostCutOffMeanwhileGainsNoTime) {
   records.faults.push_back({.kind = Fault::Kind::kCut, .at = 11, .until = 20, .hosts = {2}});
   records.logs[2].events.resize(3);
-  add(2, told(13.99, kVictim, "no majority"));
+  add(2, told(12.99, kVictim, "no majority"));
   add(2, ended(14.1, Event::Ending::kOut));
   EXPECT_THAT(findings(), IsEmpty());
-  event(2, Kind::kTold).time = 14.01;
-  EXPECT_THAT(findings(), ElementsAre("Answer"));
-  event(2, Kind::kTold).time = 13.99;
-  delay_answer(0, 0.9);  // nobody else gains any time
+  event(2, Kind::kTold).time = 13.01;
   EXPECT_THAT(findings(), ElementsAre("Answer"));
 }
 

@@ -98,7 +98,7 @@ class Pages(unittest.TestCase):
         self.assertEqual(rows.findall((ROOT / "docs/settings.md").read_text()), rows.findall(made.stdout))
 
     def test_every_link_leads_somewhere(self):
-        for page in [*PAGES, *ROOT.glob("journal/*.md")]:
+        for page in [*PAGES, *ROOT.glob("journal/**/*.md")]:
             for name, anchor in re.findall(r"\]\((?!\w+://)([^)#\s]*)#?([^)\s]*)\)", CODE.sub("", page.read_text())):
                 with self.subTest(page=page.name, name=name, anchor=anchor):
                     target = page.parent / name if name else page
@@ -115,6 +115,17 @@ class Pages(unittest.TestCase):
         entries = [entry.name for entry in ROOT.glob("journal/*.md") if entry != index]
         self.assertEqual([name for name in entries if f"({name})" not in index.read_text()], [])
 
+    def test_each_promise_keeps_its_id_and_has_a_result(self):
+        listed, tested = (re.findall(r"(?m)^\| P(\d+) ", (ROOT / "docs" / page).read_text())
+                          for page in ("promise-list.md", "promises.md"))
+        self.assertEqual(listed, [str(number) for number in range(1, max(len(listed), 169) + 1)])
+        self.assertEqual(tested, listed)
+
+    def test_the_index_of_bugs_leads_to_every_page(self):
+        index = ROOT / "journal/bugs/README.md"
+        pages = [page.name for page in index.parent.glob("*.md") if page != index]
+        self.assertEqual([name for name in pages if f"({name})" not in index.read_text()], [])
+
     def test_the_api_page_names_every_call_and_no_other(self):
         headers = "".join(header.read_text() for header in ROOT.glob("include/halyard/*.h"))
         declared = set(re.findall(r"^HALYARD_API [^(]*?(halyard_\w+)\(", headers, re.M))
@@ -129,7 +140,7 @@ class Pages(unittest.TestCase):
         for name, arguments in re.findall(r"(?:subroutine|function) (halyard_\w+)\((.*?)\)", source):
             if name in rows:
                 with self.subTest(name):
-                    self.assertEqual(*(set(re.findall(r"\w+", text)) - {"stat"} for text in (rows[name], arguments)))
+                    self.assertEqual(*(set(re.findall(r"\w+", text)) - {"stat", "by_name"} for text in (rows[name], arguments)))
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 # A small share of campaign.py. These hold real processes to the 3 s, so each claims more cores than its load needs.
 find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
 
-foreach(program first_contact ping_pong shots)
+foreach(program first_contact new_partners ping_pong shots sides)
   add_executable(faults_${program} ${program}.c)
   target_link_libraries(faults_${program} PRIVATE halyard)
 endforeach()
@@ -28,11 +28,29 @@ halyard_fault_test(even_split even-split --hosts 4 --ranks 8)
 halyard_fault_test(full_link_cut cut-pair --cut all)
 halyard_fault_test(full_link_data_cut cut-pair --cut data)
 halyard_fault_test(large_packets_cut cut-pair --cut large --full 0)
+halyard_fault_test(large_packets_behind_a_long_queue large-packets-behind-a-long-queue --answers 10)
+halyard_fault_test(large_packets_behind_a_lossy_queue large-packets-behind-a-full-link --seconds 20)
+halyard_fault_test(queue_with_no_room_for_large_packets queue-with-no-room-for-large-packets)
 halyard_fault_test(full_link_first_contact first-contact)
+halyard_fault_test(set_up_across_a_cut first-contact-across-a-cut --stage group)
+halyard_fault_test(save_across_a_cut first-contact-across-a-cut --stage save)
+halyard_fault_test(recovery_across_a_cut recovery-across-a-cut)
+halyard_fault_test(connect_across_a_cut first-contact-across-a-cut --stage connect)
+halyard_fault_test(finalize_across_a_cut recovery-across-a-cut --stage finalize)
+halyard_fault_test(large_set_up_across_a_cut first-contact-across-a-cut --hosts 33 --partner 20)
+halyard_fault_test(large_recovery_across_a_cut recovery-across-a-cut --hosts 33)
+halyard_fault_test(slow_route first-contact-on-a-slow-route)
+set_tests_properties(faults.large_set_up_across_a_cut faults.large_recovery_across_a_cut PROPERTIES LABELS unsanitized) # 66 processes
+halyard_fault_test(cut_between_saves cut-between-saves)
 halyard_fault_test(lost_arp lost-arp)
+halyard_fault_test(cut_in_stages cut-in-stages)
+halyard_fault_test(host_loses_data host-loses-data)
+halyard_fault_test(host_loses_large_packets host-loses-data --cut large)
 halyard_fault_test(unheard_verdict unheard-verdict)
 halyard_fault_test(apart apart)
 halyard_fault_test(apart_across_the_world_tree apart --one 0 --other 7)
+halyard_fault_test(apart_after_recovering_the_world apart --one 0 --other 7 --variant recover-world)
+halyard_fault_test(apart_beside_a_halo_on_the_world apart --one 0 --other 7 --variant world-halo)
 halyard_fault_test(group_stays_cut group-stays-cut)
 halyard_fault_test(group_stays_cut_one_way group-stays-cut --way up)
 halyard_fault_test(group_cut_heals group-cut-heals)
@@ -46,5 +64,15 @@ halyard_fault_test(strips_of_full_packets strips-of-full-packets)
 halyard_fault_test(halved_strips halved-strips)
 halyard_fault_test(two_interfaces two-interfaces)
 halyard_fault_test(lossy lossy --percent 5 --seconds 5 --hosts 4 --ranks 8)
+halyard_fault_test(own_namespaces own-namespaces)
+set_tests_properties(faults.own_namespaces PROPERTIES LABELS unsanitized) # a sanitizer reads /proc by its pid
 halyard_fault_test(stranger stranger)
 set_tests_properties(faults.rate_limited PROPERTIES LABELS unsanitized) # a peer slowed by a sanitizer is rightly probed
+
+halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*after connect"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> first-contact-across-a-cut
+                          --stage connect --hosts 12 --partner 3 --lose all)
+halyard_known_bug(every_pair_behind_a_long_queue SOMETIMES SHOWS "in vain for 'told|as if the queue explained"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-long-queue)
+halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-full-link)

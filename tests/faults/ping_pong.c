@@ -40,6 +40,7 @@ int main(int count, char** arguments) {
       status = halyard_put_signal(NULL, strokes + 1, strokes + 1, kStripBytes, strokes, 1, HALYARD_SIGNAL_ADD, partner);
   }
   say(status == HALYARD_PEER_FAILED ? "told" : "broke", rank);
+  fprintf(stderr, "rank %d: %s\n", rank, halyard_last_error()->message);
   sleep(1); /* an exit would be an answer for those who are still waiting for theirs */
   return 1;
 }

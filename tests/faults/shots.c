@@ -1,10 +1,11 @@
-/* usage: shots GROUPS STOP_FILE
+/* usage: shots GROUPS STOP_FILE [recover-world | world-halo]
  * Divides the job into equal groups of consecutive ranks, as a survey does for its shots. Each group steps, and
  * recovers from its own failures, until the file exists. A rank prints a line at its first step after each start or
- * recovery. */
+ * recovery. It can first recover the world, or make a halo object with no edges on it. */
 #include <halyard.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 static int rank;
@@ -26,14 +27,18 @@ int main(int count, char** arguments) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
   int size, out = 0, members[64];
-  if (count != 3 || halyard_init(&options) || halyard_rank(&rank) || halyard_size(&size) ||
+  if (count < 3 || halyard_init(&options) || halyard_rank(&rank) || halyard_size(&size) ||
       halyard_incarnation(&incarnation))
     return 1;
   const int group_size = size / atoi(arguments[1]);
   if (group_size > 64) return 1;
   for (int member = 0; member < group_size; ++member) members[member] = rank / group_size * group_size + member;
+  const char* variant = count > 3 ? arguments[3] : "";
   halyard_group group;
   if (halyard_group_create(members, group_size, 0, &group)) return 1;
+  if (strcmp(variant, "recover-world") == 0 && incarnation == 0 && halyard_recover(HALYARD_WORLD)) return 1;
+  halyard_halo halo;
+  if (strcmp(variant, "world-halo") == 0 && halyard_halo_create(HALYARD_WORLD, NULL, 0, &halo)) return 1;
 
   halyard_status status = incarnation == 0 ? step_until_stopped(group, arguments[2]) : HALYARD_PEER_FAILED;
   while (status == HALYARD_PEER_FAILED && halyard_is_out(&out) == HALYARD_OK && !out) {

@@ -112,13 +112,17 @@ class Job:
         return first[0]
 
     def kill(self, *ranks):
-        """Stops them all first, so that none outlives another."""
+        """Stops them all first, so that none outlives another. Returns the time just before the fault, as `pause` does."""
         pids = [self.pid_of(rank) for rank in ranks]
+        began = time.time()
         send_signal(pids, signal.SIGSTOP)
         send_signal(pids, signal.SIGKILL)
+        return began
 
     def pause(self, rank):
-        os.kill(self.pid_of(rank), signal.SIGSTOP)
+        pid, began = self.pid_of(rank), time.time()
+        os.kill(pid, signal.SIGSTOP)
+        return began
 
     def await_exit(self, seconds, success=True):
         """Every launcher must exit within the time, all with status 0 or all with another."""

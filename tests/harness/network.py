@@ -209,5 +209,6 @@ class Network(list):
         self.drop(f"ip saddr {near} ip daddr {far} tcp sport {near_port} tcp dport {far_port}",
                   f"ip saddr {far} ip daddr {near} tcp sport {far_port} tcp dport {near_port}")
 
-    def heal(self):
-        self._nftables.run("flush chain bridge faults forward")
+    def heal(self, *but):
+        """Any expressions become the only packets that are dropped, in the same instant."""
+        self._nftables.run("\n".join(["flush chain bridge faults forward", *(f"add rule bridge faults forward {match} drop" for match in but)]))

@@ -5,6 +5,7 @@ import re
 import secrets
 import signal
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -42,8 +43,10 @@ class Started:
         mark = secrets.token_hex()
         self._mark = f"TEST_MARK={mark}"
         streams = {"stdin": subprocess.DEVNULL} | self._files | ({"stderr": subprocess.STDOUT} if log else {})
+        # The kernel hangs up a stopped process if its group loses its last parent outside it, as any test's exit may cause.
+        group = {} if popen_arguments.get("start_new_session") or sys.version_info < (3, 11) else {"process_group": 0}
         self.process = subprocess.Popen(list(map(str, command)), env=environment | {"TEST_MARK": mark},
-                                        **streams | popen_arguments)
+                                        **streams | group | popen_arguments)
 
     def _text(self, name):
         if self._files[name].closed:

@@ -21,6 +21,8 @@ std::string_view name_of(halyard_cause cause) {
       return "left";
     case HALYARD_CAUSE_RECOVERING:
       return kRecoveringCause;
+    case HALYARD_CAUSE_UNCONFIRMED:
+      return "unconfirmed";
     case HALYARD_CAUSE_NONE:
       break;
   }

@@ -19,7 +19,9 @@ constexpr double kBriefPhase = 0.0002;
 
 void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
 
-void end_job() { kill(getpid(), SIGTERM); }  // this process is the launcher
+// This process is the launcher. On several hosts it takes SIGTERM for a notice, and hands its ranks on.
+void leave_job() { kill(getpid(), SIGTERM); }
+void end_job() { kill(getpid(), SIGINT); }
 
 }  // namespace
 
@@ -54,7 +56,7 @@ LaunchHooks Injector::hooks() {
               },
           .on_exit =
               [this](Rank rank, pid_t pid, int wait_status) {
-                if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kWorkerCannotStart) end_job();
+                if (WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kWorkerCannotStart) leave_job();
                 const std::lock_guard lock(mutex_);
                 if (children_[rank] == pid) children_.erase(rank);
               }};

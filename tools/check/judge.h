@@ -20,7 +20,7 @@ struct Answer {
   Fault fault;
   std::string_view phase;            // see phase.h
   int answered = 0;                  // processes that had to be told, and were
-  double slowest = 0;                // leaving out those that were computing, paused or cut off themselves
+  double slowest = 0;                // leaving out those that were computing or paused themselves
   std::map<std::string, int> calls;  // which calls told them
   std::optional<double> replaced;    // when the last replacement had joined
   std::optional<double> running_again;

@@ -47,10 +47,6 @@ class AnswerJudge {
   bool victim_was_restarted_in_time() const;
   const Event* find_answer(const ProcessLog& log) const;
   Deadline deadline_of(const ProcessLog& log) const;
-  // No verdict can reach those that such a cut hits. They have 3 s from its start, to find that they are out.
-  bool cut_off_since(const Fault& other) const {
-    return other.kind == Fault::Kind::kCut && other.at > fault_.at && fails_all(other);
-  }
   bool was_away(const ProcessLog& log, UnixTime told) const;
   bool was_restoring(const ProcessLog& log) const;
   void violate(std::string promise, const ProcessLog& log, std::string_view what) {
@@ -139,14 +135,10 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
       deadline.time = std::max(deadline.time, event.time + kReturnSeconds);
   }
   for (const Fault& other : records_.faults) {
+    if (other.kind == Fault::Kind::kCut) continue;  // its victims can still make calls
     if (other.at > deadline.time || other.until < start_ || !hits(other, log)) continue;
-    if (other.kind == Fault::Kind::kCut) {
-      if (cut_off_since(other)) deadline.time = std::max(deadline.time, other.at + kAnswerSeconds);
-    } else if (must_fail(other) || other.kind == Fault::Kind::kDrain) {
-      return {other.at, true};
-    } else {
-      deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
-    }
+    if (must_fail(other) || other.kind == Fault::Kind::kDrain) return {other.at, true};
+    deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
   }
   return deadline;
 }
@@ -178,12 +170,11 @@ void AnswerJudge::judge_member(const ProcessLog& log) {
   time_recovery(log, answer->time);
 }
 
-// Whether it computed, was paused or was cut off at some time between the fault and its answer.
+// Whether it computed or was paused at some time between the fault and its answer.
 bool AnswerJudge::was_away(const ProcessLog& log, UnixTime told) const {
   const Event* computed = log.first(Kind::kComputed, fault_.at);
   return (computed && computed->time <= told) || std::ranges::any_of(records_.faults, [&](const Fault& other) {
-           const bool absence = other.kind == Fault::Kind::kPause || cut_off_since(other);
-           return absence && other.at < told && other.until > fault_.at && hits(other, log);
+           return other.kind == Fault::Kind::kPause && other.at < told && other.until > fault_.at && hits(other, log);
          });
 }
 

@@ -106,7 +106,8 @@ bool FailureJudge::group_was_hurt(const Range& group, UnixTime from, UnixTime to
   });
 }
 
-// An evicted process may name any rank, since to it the others went silent. That counts as a report of its own failure.
+// An error for lack of a majority is a report of the caller's own failure, though it names a rank that is out of reach.
+// So is an unconfirmed one, if the caller then goes out.
 void FailureJudge::judge_reports(const ProcessLog& log) {
   const Event* joined = log.first(Kind::kJoined);
   const Event* ended = log.first(Kind::kEnded);
@@ -116,12 +117,13 @@ void FailureJudge::judge_reports(const ProcessLog& log) {
     if (event->kind != Kind::kTold) continue;
     const bool is_last =
         std::none_of(event + 1, log.events.end(), [](const Event& e) { return e.kind == Kind::kTold; });
-    const bool out = event->cause == "no majority" || event->process.rank == log.process.rank ||
-                     (is_last && ended && ended->ending == Ending::kOut);
+    const bool went_out = is_last && ended && ended->ending == Ending::kOut;
+    const bool is_own = event->cause == "no majority" || event->process.rank == log.process.rank ||
+                        (event->cause == "unconfirmed" && went_out);
     const std::string source = fmt::format("{} was told in {}: {}", describe(log.process), event->call, event->message);
-    if (out) {
-      claim(log.process, event->time, source);
-    } else if (event->cause == kRecoveringCause) {
+    if (is_own || went_out) claim(log.process, event->time, source);
+    if (is_own) continue;
+    if (event->cause == kRecoveringCause) {
       const bool has_a_cause =
           spans_job(*event) || group_was_hurt(joined->group, epoch_start - options_.skew, event->time + kAnswerSeconds);
       if (!has_a_cause) judgement_.false_failures.push_back(fmt::format("at {:.3f} {}", event->time, source));

@@ -111,9 +111,8 @@ int run(Options options) {
   if (status != 0) fmt::print(stderr, "halyard: the job ended with status {}\n", status);
   options.judging.may_be_empty = options.job.hosts > 1;
   const Outcome outcome = judge_and_report(options, {workload.records});
-  // The injector ends a job that hangs with SIGTERM.
-  const bool right =
-      outcome.right && (outcome.ran_out_of_restarts ? status != 0 && status != 128 + SIGTERM : status == 0);
+  const bool was_ended = status == 128 + SIGINT || status == 128 + SIGTERM;  // as the injector does, if it hangs
+  const bool right = outcome.right && (outcome.ran_out_of_restarts ? status != 0 && !was_ended : status == 0);
   if (keep || !right || !options.judging.faults_known)
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
   else

@@ -85,8 +85,8 @@ void Team::signal(int member, uint64_t& word, uint64_t value, halyard_signal_op 
 
 bool Team::direct() const {
   return std::ranges::any_of(ranks, [&](int rank) {
-    void* pointer = nullptr;
-    return rank != ranks[me] && halyard_pointer_to(areas, rank, &pointer) == HALYARD_OK && pointer != nullptr;
+    int can = 0;
+    return rank != ranks[me] && halyard_can_point_to(areas, rank, &can) == HALYARD_OK && can;
   });
 }
 

@@ -6,15 +6,16 @@ import pathlib
 import random
 import re
 import signal
+import subprocess
 import threading
 import time
 
 import records
-from audit_job import AuditJob
+from audit_job import WAIT_SECONDS, AuditJob
 from harness import send_signal, until
 from judge import ANSWER, NEXT_CALL
 
-OK, PEER_FAILED, TIMED_OUT, MISMATCH, BAD_SETTING, NOT_STARTED = 0, 1, 2, 6, 7, 8
+OK, PEER_FAILED, TIMED_OUT, INVALID_ARGUMENT, MISMATCH, BAD_SETTING, NOT_STARTED = 0, 1, 2, 3, 6, 7, 8
 NOT_OK = range(1, 256)
 EXITED = 1
 FAULTS = "kill", "stop", "cut"
@@ -45,6 +46,10 @@ class ScriptedJob(AuditJob):
     def launch(self, host):
         threading.Thread(target=self.watch, args=[super().launch(host).process], daemon=True).start()
 
+    def launch_spare(self):
+        launcher = super().launch_spare("spare", self.spare, "run", "--restarts", self.restarts, program=self.program)
+        threading.Thread(target=self.watch, args=[launcher.process], daemon=True).start()
+
     def watch(self, launcher):
         launcher.wait()
         self.ended[launcher] = time.time()
@@ -60,11 +65,18 @@ class Case:
         self.options.records, self.options.loss = pathlib.Path(options.records) / name, 0
         self.job, self.faults, self.violations, self.checks, self.slowest = None, collections.Counter(), [], 0, 0
 
-    def open(self, script, parts=None, hosts=3, each=2, restarts=0, wrapper=(), absent=(), **settings):
-        """Each rank follows `script`, unless it has one of its own in `parts`. A setting's name omits HALYARD_."""
+    def open(self, script, parts=None, hosts=3, each=2, restarts=0, wrapper=(), absent=(), environment=None,
+             client=None, program=None, **settings):
+        """Each rank follows `script`, unless it has one of its own in `parts`. A setting's name omits HALYARD_.
+
+        `client` names another program that follows scripts, beside the usual one. `program` is any other command."""
+        if client:
+            self.options.client = pathlib.Path(self.options.client).with_name(client) if isinstance(client, str) else client
         self.options.hosts, self.options.ranks_per_host = hosts, each
         self.job = ScriptedJob(self.options, restarts, wrapper)
         self.job.environment |= {f"HALYARD_{name.upper()}": value for name, value in settings.items()}
+        self.job.environment |= environment or {}
+        self.job.program = program or self.job.program
         if hosts == 1:
             del self.job.environment["HALYARD_SECRET"]
         for rank in self.but():
@@ -72,10 +84,22 @@ class Case:
         for host in set(range(hosts)) - set(absent):
             self.job.launch(host)
 
+    def tool(self, *words, host=0, prefix=(), **arguments):
+        """Runs `halyard WORDS...` on one of the job's machines."""
+        command = [*self.job.machines[host].enter, *prefix, self.job.halyard, *map(str, words)]
+        return subprocess.run(command, capture_output=True, text=True, timeout=WAIT_SECONDS, **arguments)
+
     def close(self):
         self.job.close()
         for machine in *self.job.machines, self.job.spare:
             machine.remove()
+
+    def disk(self, size):
+        """A folder that holds so many bytes."""
+        folder = self.options.records.with_name(f"{self.options.records.name}.disk")
+        folder.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "none", folder], check=True)
+        return folder.resolve()
 
     def set_script(self, rank, script):
         """The script of the rank's next process."""
@@ -144,6 +168,17 @@ class Case:
             timely = within is None or after - records.TICK <= seconds <= within
             self.require(right and timely, f"rank {rank} had {call} after {seconds:.2f} s, and not the status {status} "
                                            f"with {fields} after {after} to {within} s")
+
+    def passes(self, word, ranks=None):
+        """Each rank must come to the end of a drill, whose value is how many checks it made."""
+        ranks = self.but() if ranks is None else ranks
+        self.returns(ranks, word, OK)
+        self.checks += sum(self.event("called", rank, word)["value"] for rank in ranks)
+
+    def nothing_was_wrong(self):
+        for process in records.load([self.job.folder])[0]:
+            self.violations += [f"rank {process.rank} saw {wrong}" for wrong in process.all("wrong")[:3]]
+        self.violations += records.crashes([self.job.folder])
 
     def answered(self, ranks, word, since, **fields):
         self.returns(ranks, word, PEER_FAILED, since, within=ANSWER, **fields)

@@ -78,41 +78,41 @@ def bad_setting(case, flaw):
     case.returns([0], "init", BAD_SETTING if flaw == "malformed" else OK)  # a misspelling only draws a warning
 
 
-def strangers_to_each_other(case, call, **settings):
-    """Rank 5 is about to make `call`, its first contact with rank 3, to which TCP does not pass."""
+def strangers_to_each_other(case, call, only="ip protocol tcp", **settings):
+    """Rank 5 is about to make `call`, its first contact with rank 3, to which TCP does not pass, or nothing does."""
     case.open("init alloc wait finalize", {5: f"init alloc hold {call} hold#2"}, hosts=8, each=1, **settings)
     case.reach("wait", case.but(5))
     case.reach("hold", [5])
-    case.faults["cut of TCP"] += 1
-    case.job.machines[3].filter(f"ip saddr {case.job.machines[5].address} ip protocol tcp drop")
+    case.faults["cut of TCP" if only else "route that is not open"] += 1
+    case.job.machines[3].filter(f"ip saddr {case.job.machines[5].address} {only} drop")
     return case.release([5])
 
 
 @scripted_case("Connect", call=["connect=3", "get=3"])
 def slow_first_contact(case, call):
-    """It may take longer than the 3 s if it is halyard_connect that makes it, or if the setting allows."""
-    strangers_to_each_other(case, call, **({"first_contact_timeout": "20s"} if call == "get=3" else {}))
+    """It may take longer than the 3 s if halyard_connect makes it on a route that is not open, or if the setting allows."""
+    strangers_to_each_other(case, call, **({"first_contact_timeout": "20s"} if call == "get=3" else {"only": ""}))
     time.sleep(5)
     case.returns([5], call, OK, case.heal("cut", 3), within=6)
     time.sleep(ANSWER)
     case.require(not any(case.event("called", rank, "wait") for rank in case.but()), "a rank was given up")
 
 
-@scripted_case("Connect")
-def plain_first_contact(case):
-    case.answered([5], "get=3", strangers_to_each_other(case, "get=3"))
+@scripted_case("Connect", call=["connect=3", "get=3"])
+def plain_first_contact(case, call):
+    case.answered([5], call, strangers_to_each_other(case, call))
 
 
 @scripted_case("Connect", how=["kill", "stop"])
 def connect_is_interrupted(case, how):
-    strangers_to_each_other(case, "connect=3")
+    strangers_to_each_other(case, "connect=3", only="")
     time.sleep(1)
     case.answered([5], "connect=3", case.inject(how, 3)[0], named=3)
 
 
 @scripted_case("Connect")
 def connect_meets_its_deadline(case):
-    at = strangers_to_each_other(case, "connect=3", startup_timeout=f"{DEADLINE}s")
+    at = strangers_to_each_other(case, "connect=3", only="", startup_timeout=f"{DEADLINE}s")
     case.returns([5], "connect=3", [PEER_FAILED, TIMED_OUT], at, DEADLINE, DEADLINE + ANSWER)
 
 

@@ -324,7 +324,8 @@ class Part:
             if self.first:
                 self.me.empty_disk()
             self.me.job += 1
-            self.me.start(None if index is None else shuffled[index])
+            self.me.usual_index = None if index is None else shuffled[index]
+            self.me.start(self.me.usual_index)
 
     @lasts(12)
     def restart_job(self):

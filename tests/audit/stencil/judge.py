@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 
+import records
 from findings import Findings
 from stencil.history import LINGER, History
 
@@ -152,7 +153,6 @@ class Judge(Findings):
         moved = told == math.inf and self.history.was_a_guest(process) and process.events[-1]["at"] < start
         if not at_work or moved or not all(other.get("cut") for other in own):
             return
-        start = max([start] + [other["at"] for other in own])
         self.measure("answer when cut off" if own else "answer", told - start)
         self.require(told <= start + ANSWER + self.history.skew, "Answer",
                      f"{process} was told {told - start:.2f} s after {fault}")
@@ -210,5 +210,6 @@ class Judge(Findings):
 def report(folders, spares, skew=0.0):
     """Prints the verdict, and returns an exit status."""
     verdict = Judge(History.load(folders, skew), spares).verdict()
+    verdict["violations"] += records.crashes(folders)
     print(*verdict["violations"][:40], json.dumps(verdict | {"violations": len(verdict["violations"])}), sep="\n")
     return 1 if verdict["violations"] else 0

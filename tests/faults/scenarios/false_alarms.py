@@ -6,9 +6,9 @@ import subprocess
 import time
 
 import host_faults
-from check_job import CheckJob
+from check_job import CheckJob, NetworkJob
 from harness import Network, expect, send_signal
-from scenarios.common import FULL_QUEUE, busiest_path, repeat, saturated, scenario, start_first_contact
+from scenarios.common import FULL_QUEUE, START_SECONDS, busiest_path, repeat, saturated, scenario, start_first_contact
 
 
 def _spin_on_each(cores, each):
@@ -83,4 +83,23 @@ def lost_arp(setting, hosts=4):
     time.sleep(8)
     network.heal()
     finish()
+    return {}
+
+
+@scenario()
+def own_namespaces(setting):
+    """Each rank has pids of its own, or a clock of its own, as in a container. That must cost no healthy rank."""
+    network = Network(1)
+    programs = setting.halyard.parents[1] / "tests/bin"
+    with NetworkJob(setting, network, 1, 2) as job:
+        script = f"[ $HALYARD_RANK = 0 ] || seq 50 | xargs -n 1 true; {programs}/faults_shots 1 /; exit"
+        job.start(0, None, ["run", "-n", 2, "--", "unshare", "--pid", "--fork", "--kill-child", "sh", "-c", script])
+        job.await_exit(START_SECONDS)
+    with NetworkJob(setting, network, 1, 12) as job:
+        script = f"exec unshare --time --fork --kill-child --monotonic $((HALYARD_RANK * 3600)) {programs}/faults_sides"
+        job.start(0, None, ["run", "-n", 12, "--restarts", 12, "--", "sh", "-c", script])
+        job.await_matches(r"incarnation 0 began", job.ranks, START_SECONDS)
+        send_signal(job.launchers[0].pids_of(5), signal.SIGSTOP)
+        job.await_matches(r"rank 5 incarnation 1 began", 1)
+        expect("last acted" not in job.output(), f"a healthy rank was lost:\n{job.output()}")
     return {}

@@ -57,12 +57,12 @@ def groups_apart(setting, harm="lost", kills=2):
 
 
 @scenario()
-def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4):
+def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4, variant=""):
     """Two hosts stay cut from each other. A group elsewhere loses a rank and must step again, and all must finish."""
     network = Network(hosts)
     job = NetworkJob(setting, network, hosts, ranks)
     client = setting.halyard.parents[1] / "tests/bin/faults_shots"
-    job.launch_all("run", "--restarts", 20, program=[client, groups, job.folder / "stop"])
+    job.launch_all("run", "--restarts", 20, program=[client, groups, job.folder / "stop", variant])
     pids = dict(job.await_matches(r"rank (\d+) incarnation 0 steps as (\d+)", ranks, START_SECONDS))
     network.drop(network.between([network[one]], [network[other]]), network.between([network[other]], [network[one]]))
     time.sleep(4)  # past the verdicts that the cut could bring

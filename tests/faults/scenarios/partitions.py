@@ -2,11 +2,14 @@
 
 import contextlib
 import re
+import subprocess
+import sys
 import time
 
 import host_faults
 from check_job import CheckJob, NetworkJob
 from harness import Network, expect, until
+from harness.network import feed
 from scenarios.common import FULL_QUEUE, PACED, START_SECONDS, saturated, scenario
 
 
@@ -61,6 +64,61 @@ def cut_pair(setting, cut="all", full=1, rounds=1):
 
 
 @scenario()
+def large_packets_behind_a_full_link(setting, seconds=3):
+    """As cut-pair with `--cut large`, but the answers have `seconds`. That 3 are not always enough is an open bug."""
+    network = Network(8)
+    with saturated(network, 0, **FULL_QUEUE):
+        job, await_all = _start_ping_pong(setting, network, 0, 2)
+        await_all("started")
+        time.sleep(2)
+        network.drop(*(f"{network.between([network[one]], [network[2 - one]])} ip length > 1400" for one in (0, 2)))
+        at = time.time()
+        until(lambda: job.output().count("told ") == job.ranks, "them: the answers are late", seconds)
+    return {"slowest_s": round(max(await_all("told")) - at, 2)}
+
+
+def _flood(machine, target, size, buffer):
+    """Sends UDP packets of that size for ever. The socket blocks once `buffer` bytes of them are queued."""
+    script = ("import socket\ns = socket.socket(type=socket.SOCK_DGRAM)\n"
+              f"s.setsockopt(socket.SOL_SOCKET, 32, {buffer})\n"  # SO_SNDBUFFORCE
+              f"import time\nwhile True: s.sendto(bytes({size}), ('{target.address}', 9)); time.sleep(0.0002)")
+    return subprocess.Popen([*machine.enter, sys.executable, "-c", script])
+
+
+@scenario()
+def large_packets_behind_a_long_queue(setting, answers=16):
+    """Host 0's queue is about 0.4 s long, and loses nothing. Then its large packets to host 2 are dropped.
+    Of the 16 ranks, ten have their `answers` once one of the four pairs has found the cut. That all do is an open bug."""
+    network = Network(4, whole_packets=True)
+    job, await_all = _start_ping_pong(setting, network, 0, 2)
+    await_all("started")
+    network[0].output(*"tc qdisc add dev eth0 root tbf rate 12mbit burst 16kb latency 2s".split())
+    flood = _flood(network[0], network[1], 1400, 400_000)
+    time.sleep(4)
+    expect("told " not in job.output(), f"the queue alone cost a rank:\n{job.output()}")
+    at = time.time()
+    network.drop(f"{network.between([network[0]], [network[2]])} ip length > 1000")
+    slowest = max(map(float, job.await_matches(r"told \d+ ([\d.]+)", answers, START_SECONDS))) - at
+    flood.kill()
+    expect(slowest < 20, f"the answers took {slowest:.1f} s, as if the queue explained the losses")
+    return {"slowest_s": round(slowest, 2)}
+
+
+@scenario()
+def queue_with_no_room_for_large_packets(setting, size=700, seconds=8):
+    """Host 2's queue is limited in bytes, and kept so full that hardly a large packet gets in. That evicts nobody."""
+    network = Network(4, whole_packets=True)
+    job, await_all = _start_ping_pong(setting, network, 0, 2)
+    await_all("started")
+    feed("tc -batch -", f"qdisc add dev {network[2].port} root tbf rate 1mbit burst 4kb limit 36000")
+    flood = _flood(network[1], network[2], size, 1_000_000)
+    time.sleep(seconds)
+    flood.kill()
+    expect("told " not in job.output(), f"the queue cost a rank:\n{job.output()}")
+    return {}
+
+
+@scenario()
 def unheard_verdict(setting):
     """A host evicts another just after it has gone mute, so the job never hears. That must not count after the heal."""
     accuser, accused = 1, 4
@@ -100,3 +158,21 @@ def deaf_after_a_fault(setting, gap=1.0, hosts=6, ranks=12):
     seconds = time.monotonic() - began
     expect(seconds < 3, f"the deaf host was answered {seconds:.2f} s after the first fault")
     return {"answer_seconds": seconds}
+
+
+@scenario()
+def host_loses_data(setting, cut="data"):
+    """Host 0 can pass no `data`, or no `large` packets, to any other. It must go whole, and its partner must stay."""
+    match = {"data": "ip protocol tcp", "large": "ip length > 1400"}[cut]
+    network = Network(4)
+    job = NetworkJob(setting, network, 4, 8)
+    job.launch_all("run", "--restarts", 1,
+                   program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 2, 0, 1])
+    job.await_matches(r"started \d+", job.ranks, START_SECONDS)
+    time.sleep(1)  # until the start's barrier has been acknowledged, and only the two partners have data in flight
+    network.drop(*(f"{network.between(*ends)} {match}" for ends in (([network[0]], None), (None, [network[0]]))))
+    evicted = set(job.await_matches(r"so rank (\d+) is evicted", 1))
+    job.await_matches(r"told ([23]) ", 2)
+    expect(evicted <= {"0", "1"}, f"a healthy rank was evicted:\n{job.output()}")
+    job.close()
+    return {}

@@ -68,8 +68,9 @@ def loss_comes_and_goes(setting, hosts=3):
         job.launch(host, "bench", "halo", "--grid", f"{hosts}x1x1", "--rate", 100, "--seconds", 200)
 
     def paths():
-        lines = network[0].output("ss", "-tniHO", "state", "established").splitlines()
-        return [line for line in lines if f":{RENDEZVOUS_PORT} " not in line and "bytes_sent" in line]
+        """The rank's sockets. Those of the launcher keep the machine's default, which may be BBR."""
+        lines = network[0].output("ss", "-tnipHO", "state", "established").splitlines()
+        return [line for line in lines if "bytes_sent" in line and f"pid={job.launchers[0].process.pid}," not in line]
 
     def carrying_strips():
         return any(int(re.search(r"bytes_sent:(\d+)", line)[1]) > 10_000_000 for line in paths())

@@ -1,0 +1,88 @@
+"""A cut between two hosts that a set-up call or a checkpoint brings together for the first time."""
+
+import signal
+import time
+
+from check_job import NetworkJob
+from harness import Network, expect, send_signal, until
+from harness.job import RENDEZVOUS_PORT
+from scenarios.common import START_SECONDS, scenario
+
+
+def start(setting, *stages, hosts=4, restarts=0, partner=2):
+    network = Network(hosts)
+    job = NetworkJob(setting, network, hosts, hosts, {"HALYARD_STARTUP_TIMEOUT": "600s", "PARTNER": str(partner)})
+    job.launch_all("run", "--restarts", restarts, program=[setting.halyard.parents[1] / "tests/bin/faults_new_partners", *stages])
+    job.await_matches(rf"(\d+) before {stages[0]}", job.ranks, START_SECONDS)
+    return network, job
+
+
+def release(job, stage):
+    send_signal(map(int, job.await_matches(rf"(\d+) before {stage}", job.ranks, START_SECONDS)), signal.SIGUSR1)
+
+
+def answers(job, stage, partner=2):
+    """Returns what rank 1 and its partner were told."""
+    return job.await_matches(rf"rank (?:1|{partner}) after {stage}: (.*)\n", 2, 20)
+
+
+def play(job, stage, partner=2):
+    release(job, stage)
+    return answers(job, stage, partner)
+
+
+def both_ways(network, only="", pair=(1, 2)):
+    return [network.between([network[one]], [network[other]]) + only for one, other in (pair, pair[::-1])]
+
+
+def cut(network, only="", pair=(1, 2)):
+    network.drop(*both_ways(network, only, pair))
+
+
+@scenario()
+def first_contact_across_a_cut(setting, stage="group", hosts=4, partner=2, lose="tcp"):
+    """The two lose `tcp` packets between them, or `all`. Both are answered, and not by the start-up timeout."""
+    network, job = start(setting, stage, hosts=hosts, partner=partner)
+    cut(network, {"tcp": " meta l4proto tcp", "all": ""}[lose], (1, partner))
+    began = time.monotonic()
+    expect(play(job, stage, partner) == ["peer failed"] * 2, job.output())
+    return {"answer_seconds": round(time.monotonic() - began, 2)}
+
+
+@scenario()
+def first_contact_on_a_slow_route(setting, stage="connect", hosts=12, partner=3):
+    """Two hosts do not observe each other. Nothing passes between them for 4 s, and then only datagrams for 3 s. Nobody may fail."""
+    network, job = start(setting, stage, hosts=hosts, partner=partner)
+    cut(network, pair=(1, partner))
+    release(job, stage)
+    time.sleep(4)
+    network.heal(*both_ways(network, " meta l4proto tcp", (1, partner)))
+    time.sleep(3)
+    network.heal()
+    expect(answers(job, stage, partner) == ["ok"] * 2, job.output())
+    return {}
+
+
+@scenario()
+def cut_between_saves(setting):
+    """The two hold each other's shards, and are cut apart for a while long after the save. Nobody may fail."""
+    network, job = start(setting, "save", "barrier")
+    expect(play(job, "save") == ["ok"] * 2, job.output())
+    time.sleep(10)  # a peer is monitored for 6.5 s after its last data
+    cut(network)
+    time.sleep(4)
+    network.heal()
+    expect(play(job, "barrier") == ["ok"] * 2, job.output())
+    return {}
+
+
+@scenario()
+def recovery_across_a_cut(setting, hosts=4, stage="recover"):
+    """TCP does not pass between a replacement and its parent in the world's tree, when they `recover` or `finalize`."""
+    network, job = start(setting, stage, hosts=hosts, restarts=1)
+    cut(network, f" tcp dport != {RENDEZVOUS_PORT} tcp sport != {RENDEZVOUS_PORT}", (0, 1))
+    release(job, stage)
+    began = time.monotonic()
+    until(lambda: f"rank 0 after {stage}" in job.output(), f"an answer to halyard_{stage}", 20)
+    expect(stage != "finalize" or ("rank 0 after finalize: ok" in job.output() and "evicted" not in job.output()), job.output())
+    return {"answer_seconds": round(time.monotonic() - began, 2)}
