@@ -3,6 +3,8 @@
 One file for each decision: the problem, the options with their numbers, the choice, and the wrong guesses. Each was true when it was
 written. What the code does now is in [docs/](../docs), starting with [the architecture](../docs/architecture.md).
 
+[bugs/](bugs/README.md) has a page for each bug, fixed or open, and [cost-of-the-fixes](cost-of-the-fixes.md) what the fixes cost together.
+
 | Moving data | |
 |---|---|
 | [receiver-applied-signal](receiver-applied-signal.md) | What keeps a signal behind its data? |
@@ -53,6 +55,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [machine-pause](machine-pause.md) | And when a whole machine pauses behind it? |
 | [overload](overload.md) | Who overfills such a link, and how are they stopped? |
 | [failed-quiet](failed-quiet.md) | How does a quiet that fails give its buffers back, beside a slow rank? |
+| [waits](waits.md) | Where does the library wait, and what ends each wait? |
 | [recovery-rounds](recovery-rounds.md) | How do members end up in the same attempt to recover? |
 | [failure-in-set-up](failure-in-set-up.md) | How does a job outlive a failure during set-up? |
 | [finalize](finalize.md) | How does a job end after failures? |
@@ -87,6 +90,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [checkpoint-pacing](checkpoint-pacing.md) | What does saving in the background hide, and how is the interval chosen? |
 | [useful-steps](useful-steps.md) | Where does the time go when a host is lost every minute? |
 | [checkpoint-directory](checkpoint-directory.md) | How do files survive a power loss, local disks and a process that wakes? |
+| [files](files.md) | Whose is a checkpoint file, who may remove it, and how is it found on another machine? |
 | [seismic-checkpoints](seismic-checkpoints.md) | How did the example survive before the library had checkpoints? |
 
 | Launching and looking | |
@@ -94,6 +98,7 @@ written. What the code does now is in [docs/](../docs), starting with [the archi
 | [spawning](spawning.md) | How are 4,096 processes started, and none left behind? |
 | [rendezvous](rendezvous.md) | How do hosts meet, with none of them special? |
 | [launchers-at-scale](launchers-at-scale.md) | What did the launchers cost on 1,000 hosts, and what would have failed there? |
+| [launcher-waits](launcher-waits.md) | Where does the launcher wait, and what ends each wait? |
 | [spares](spares.md) | How do the launchers agree on which spare takes a lost host's index? |
 | [exits-and-restarts](exits-and-restarts.md) | Which exits are failures, and which use a restart? |
 | [abort](abort.md) | How does an abort stay ahead of its caller's exit? |

@@ -18,7 +18,7 @@ Only the last was built.
 
 Each launcher answers an `End` with `Heard`, and the hub says so when all that have a seat have done so. The caller waits 0.5 s at most,
 which is half of the time that its launcher leaves it. Without `--restarts` it does not wait. A launcher that is stopped or cut off
-for longer than that can still start a replacement.
+for longer than that can still start a replacement. Since then, [the caller tells some launchers itself](bugs/late-abort.md) if its own is slow.
 
 ## Measured
 

@@ -26,6 +26,8 @@ the strip is still in the cache; I did not confirm it. A default would also conf
 
 ## A home core, without pinning
 
+*This was later removed, since it [could undo a change of affinity](bugs/move-undoes-affinity.md).*
+
 Free ranks still lost about 6% with 27 ranks on 27 cores, and their p99 was 100 µs against 72. So a waiting rank was made to move itself to a core of
 its own and at once unpin itself. Twelve runs each of commit `f21dedb` on an idle machine, in turn:
 

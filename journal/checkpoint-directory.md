@@ -2,6 +2,8 @@
 
 They must survive SIGKILL and a power loss, on a file system that the hosts may or may not share, and a fenced process that wakes must not spoil them.
 
+This is the first design. [The second](files.md) replaces its mark of a whole checkpoint, and its rules for a process that wakes.
+
 ## No commit record
 
 The usual design has one process write a manifest after a barrier. With local disks that manifest is on one machine, which may be the lost one. So a

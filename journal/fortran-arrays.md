@@ -13,7 +13,7 @@ Fortran 2018 hands C a descriptor with the element size and every stride. The C 
 outbox, turn a remote section into one strided put, and check sizes, which the C API cannot. The cost is that they must be built
 against the Fortran compiler's own header.
 
-Only `halyard_alloc` is a generic, since a pointer cannot be of assumed type. The non-blocking calls are left out: a packed copy of a section
+Only `halyard_alloc` and `halyard_checkpoint_add_pointer` are generics, since a pointer cannot be of assumed type. The non-blocking calls are left out: a packed copy of a section
 would have to outlive the call. The halo object gives the overlap that they would be wanted for.
 
 ## Types

@@ -44,11 +44,8 @@ the next layer lands on top of itself.
 ## A pointer that is asked for once
 
 A program that asked for its outbox once, as MPI's persistent requests invite, sent `1 0 3 0 5 0` for 1 to 6, because the buffers alternate. Refusing the second start would have been simple, but by then the
-program has overwritten a strip that the network may still be reading. Copying every strip would tax the programs that keep the rule. So the first request gets a private buffer that is copied at each
-step, and only requests at eight steps in a row earn the real ones. The same goes for the inbox, where the mistake cannot be detected at all.
-
-Our first version switched at the second request. A reader showed that one exchange of warm-up then left a program with an alternating inbox, and wrong data. Eight moves that limit and does not remove it: only
-copying every strip would.
+program has overwritten a strip that the network may still be reading. For the inbox the mistake cannot be detected at all. So the program gets private buffers, which are copied
+at each step. [Two cheaper cures](bugs/kept-halo-pointers.md) only moved the limit.
 
 ## A neighbour that has left
 

@@ -39,6 +39,8 @@ fall in the later periods. Such hosts no longer report, and that was not measure
 | A committee of five | Cheapest | One rack can hold three |
 | **32 voters, spread over the indices, and chosen afresh for each version** | Constant cost. Jobs of up to 32 hosts are unchanged. | A random third of the hosts holds half of the voters once in 27 times. Nothing is then taken over, but nothing is wrong either. |
 
+Every holder now votes [when half of the voters are lost](bugs/half-of-the-voters.md).
+
 The voters are a function of the version that they vote to change, so Paxos needs nothing new. In the simulator, 40 of 1,000 hosts lost at once now take 1,787 messages, where they took 12,578.
 
 ## Slow hosts, when hundreds are slow

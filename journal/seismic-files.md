@@ -16,8 +16,8 @@ section, feet were taken for metres, and hosts with different copies of the mode
 A file that reads as a single line is searched for any header word that repeats evenly, as a volume's line numbers do. A real 2-D line can have such a word, and then needs `--section`.
 The traces are placed by their line numbers through a table, so no sort order needs detecting.
 
-A depth file's sample interval has no agreed unit. Up to 100 is taken as whole metres or feet, and from 1,000 as thousandths. A model in two-way time has the same headers as one in depth,
-and **cannot be detected**. The first line of output shows the spacing that was understood.
+A depth file's sample interval has no agreed unit. Up to 100 is taken as whole metres or feet, and from 1,000 as thousandths. A model in two-way time has the same binary headers as one in depth,
+so it is [refused on weaker signs](bugs/seismic-model-in-time.md). The first line of output shows the spacing that was understood.
 
 ## Comparing the hosts' copies
 

@@ -39,3 +39,4 @@ limit, but it is a silent wrong answer. Now the annex is `MADV_DONTFORK`, so suc
 Lifting that advice just for the length of a `fork` would be kinder to other libraries' handlers, but another thread could use the gap. `vfork`, `posix_spawn`
 and `system` borrow the parent's memory anyway, and are not affected. The price is that whatever runs in a child before our handler must not touch the program's variables.
 The address sanitizer's checks did, in the handler itself, and a test caught that. A handler of a library that was loaded before ours could too.
+[Later fixes](bugs/shmem-forks.md) removed most of these cases.

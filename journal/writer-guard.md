@@ -23,6 +23,7 @@ The writer enters its [gate](../src/memory/writer_guard.h), and then looks wheth
 anyone is inside. One that stays there for 10 ms is killed, and only then is the caller told. A large process takes long to be gone, so
 after 20 ms a `membarrier` stands in for that: each of its threads must meet the signal before it runs user code again.
 
+Since then the owner first tries to [cut the writer off with a userfaultfd](bugs/writer-stopped-inside-a-put.md), which kills nobody.
 Moving the heap is the last resort. An owner that is out does that, since it may kill nobody. So does one whose kill is refused, and it
 cannot go on afterwards.
 

@@ -1,0 +1,198 @@
+# Bugs
+
+One page for each bug, or for a few with one cause: how it showed, the cause, the fix, its test and its cost. A name such as `split-brain` is that of the script that first showed the bug
+at 1ca4a8b, a K number is a row of the list of defects that were known then, and a P number is [a promise](../../docs/promise-list.md).
+
+## Open, in whole or in part
+
+- [An array that was left out of the checkpoint](array-left-out.md)
+- [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
+- [A destroyed group leaves a record behind](destroyed-groups-leave-records.md)
+- [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
+- [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
+- [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
+- [A forgotten bind exchanged the wrong array](forgotten-bind.md)
+- [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
+- [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
+- [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
+- [A host that was lost in the start-up, just before its hub, was not replaced](host-and-hub-lost-in-start-up.md)
+- [A host that is lost just as the job begins was not replaced](host-lost-as-the-job-begins.md)
+- [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
+- [A replacement can start after an abort](late-abort.md)
+- [A call that two faults hold up in turn is answered late](late-answer-after-a-cut-in-a-pause.md)
+- [A host that falls silent before it has been heard is noticed late](late-answer-in-init.md)
+- [A second cut is answered late on a congested network](late-answers-behind-a-full-link.md)
+- [A member that never makes a collective call stays one call behind](left-out-collective.md)
+- [Replacements that skipped a checkpoint object got its state in the next one like it](like-objects-change-places.md)
+- [A rank that has no descriptor for a second leaves the job](no-descriptor-for-a-path.md)
+- [A job ends if a host is lost while no rank is left to notice](no-rank-left.md)
+- [Without userfaultfd, a stopped writer costs itself or its target](no-userfaultfd.md)
+- [A process whose clock stood still acts after its lease has run out](pause-that-stops-the-clock.md)
+- [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
+- [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
+- [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
+- [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
+- [A group that one member refused to make was taken for its next](refused-creation.md)
+- [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
+- [A replacement joined the wrong job](replacement-in-a-later-job.md)
+- [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
+- [Forks that crashed once the static variables had moved](shmem-forks.md)
+- [A library that gets no processor time is waited for](starved-library.md)
+- [Time levels that swap were restored into the wrong roles](swapped-levels.md)
+- [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
+- [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
+- [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
+- [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
+
+## Fixed
+
+- [An admission with no address crashed its readers](admission-with-no-address.md)
+- [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
+- [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
+- [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)
+- [`halyard check` drained a job that hung, and did not end it](check-drains-a-hung-job.md)
+- [A checkpoint object that was destroyed in a broken group kept its addresses](checkpoint-keeps-addresses.md)
+- [A child group became usable again without a recovery](child-group-unbreaks.md)
+- [A forked child kept a dropped handshake open](child-holds-a-handshake-open.md)
+- [A context that was destroyed twice was freed twice](context-destroyed-twice.md)
+- [A job that was suspended lost a rank when it ran again](ctrl-z-twice.md)
+- [`halyard why` called a deadlock certain that another thread could break](deadlock-that-a-thread-breaks.md)
+- [Members that waited for each other in different calls hung](deadlocks-between-calls.md)
+- [A destroyed group's message reached the next group, and a broken group's memory never came back](destroyed-group-messages.md)
+- [A process that woke after its verdict could still get, and quiet](direct-calls-after-the-lease.md)
+- [A drain's unfinished save hid the checkpoint before it](drain-save-hides-checkpoint.md)
+- [Root's `halyard drain` wrote to a file that another user chose](drain-writes-any-file.md)
+- [A drain repeated the steps of a slower group](drains-repeat-steps.md)
+- [Drains were promised the same room, or moved ranks that cannot be replaced](drains-share-room.md)
+- [One launcher reports the echo of a signal](echo-of-a-signal.md)
+- [The secret could silently be empty](empty-secret.md)
+- [An error named a rank that lived on](error-names-a-healthy-rank.md)
+- [A cut that spread cost healthy hosts, and with them the checkpoint](evicted-process-loses-its-shards.md)
+- [A failed local peer cost memory, addresses and seconds](failed-peers-memory.md)
+- [One death at the end of a loop ended the job](failure-between-loops.md)
+- [A failure while ranks were on their way counted together with the move](failure-in-drain.md)
+- [A wrapper held up a job whose rank had failed](faults-inside-wrappers.md)
+- [A direct signal passed a fence](fence-between-routes.md)
+- [Ranks got each other's blocks, and arrays were exchanged](files-of-other-layouts.md)
+- [One run restored or removed another's files](files-of-other-runs.md)
+- [A job resumed from an old step, though its newest files were whole on its own machines](files-on-other-machines.md)
+- [Two jobs, groups or loops shared files, and a replaced process could change them](files-shared-unawares.md)
+- [A file that was away, or one failed read, cost the good files](files-taken-for-absent.md)
+- [A first contact across a cut took 60 s, and idle shard holders were evicted](first-contact-in-set-up-and-saves.md)
+- [`NewGroup.ThatTimesOutGivesItsAddressesBack` failed now and then](flaky-addresses-back.md)
+- [`bench.Failures` counted the harness's own delay as a late answer](flaky-bench-failures.md)
+- [`Unreplaced.NoReplacementComes` failed now and then](flaky-no-replacement-comes.md)
+- [The audit failed a rank that was making no call when its host was cut off](flaky-passive-rank.md)
+- [Two tests of returning hosts failed now and then](flaky-returning-hosts.md)
+- [Tests that stop a child failed when the shell that started them exited](flaky-stopped-children.md)
+- [Another user's status page could crash root's tools or a launcher, and write to the terminal](forged-status-pages.md)
+- [Fortran kept the address of a temporary](fortran-component-sections.md)
+- [Fortran arguments that meant something else](fortran-misread-arguments.md)
+- [A machine that had just booted made the whole job take the network to be congested](freshly-booted-machine.md)
+- [An evicted member's collective call succeeded](grace-after-eviction.md)
+- [A pause of half of a small job's ranks lost the checkpoint](half-of-the-ranks-pause.md)
+- [No spare took over when half of the voters were lost](half-of-the-voters.md)
+- [Heap blocks kept their memory after halyard_finalize](heap-kept-after-finalize.md)
+- [A host that was lost during start-up ended the job](host-lost-during-start-up.md)
+- [A host that was cut off as the job began never started its ranks](host-misses-the-beginning.md)
+- [A host that lost TCP had its healthy partner evicted](host-that-passes-no-data.md)
+- [A host was lost before its ranks had been heard](hub-lost-before-its-first-heartbeat.md)
+- [A rank in no group had a working group's member evicted](idle-cut-from-a-rank-in-no-group.md)
+- [A creation waited for a member that had finalized](creation-waits-for-finalize.md)
+- [A recovery paired halo objects that did not belong together](halo-objects-paired-wrongly.md)
+- [A recovery by another thread changed the cells that a grid was unpacking](recovery-during-unpacking.md)
+- [An interrupted creation lost its addresses](interrupted-creation.md)
+- [The job ended while a spare was free](job-ends-with-a-spare-free.md)
+- [Replacements never found the last members of a large job](joiners-never-find-the-job.md)
+- [A kept inbox pointer went stale](kept-halo-pointers.md)
+- [`seismic.KillsDuringCheckpoints` came near its time limit](kills-during-checkpoints.md)
+- [The Kubernetes recipe put the secret on a command line](kubernetes-secret-in-argv.md)
+- [A crash during a drain ended a small job, and lost its checkpoint](last-rank-dies-in-a-move.md)
+- [A large operation starved behind small ones](large-operation-starves.md)
+- [A process that only waited was answered late after a second fault](late-answer-to-a-second-fault.md)
+- [A second cut started a waiter's 3 s again](late-answer-to-a-waiter.md)
+- [A job that had finished failed, after a cut that had long healed](late-join-displaces-a-host.md)
+- [Launchers ended with different statuses](launchers-disagree-at-the-end.md)
+- [Frames that had waited through a pause renewed the lease](lease-from-old-frames.md)
+- [A process was replaced while it still acted, on the word of a probe that never reached it](lease-proved-by-a-late-probe.md)
+- [What was left of a job kept the next from starting](leftovers-of-an-earlier-job.md)
+- [The reported level left no majority](level-needs-a-majority.md)
+- [A library and a launcher of different versions waited for each other](library-of-another-version.md)
+- [Waits that listed their neighbours hung a recovery](listed-waits-hang-recovery.md)
+- [A lone guest was given more shards than it had room for](lone-guest-holds-too-much.md)
+- [A long core dump failed the recovery](long-core-dump.md)
+- [A long cut fails a job whose failure timeout is longer still](long-cut-fails-a-patient-job.md)
+- [Deadlocks of three calls, through a wait for a word, or among several threads hung](longer-deadlocks.md)
+- [A host that was lost at the end counted as done](lost-host-counted-as-done.md)
+- [Ranks on the majority's side of a cut put themselves out](majority-rank-gives-up.md)
+- [A rank's move to its own core could undo a change of affinity](move-undoes-affinity.md)
+- [Moves lost checkpoints](moves-lose-checkpoints.md)
+- [A drain never returned, and a group could stand still for ever](moves-that-never-end.md)
+- [No coordinator acted, though most hosts lived](no-coordinator-acts.md)
+- [A lack of memory recovered for ever](no-memory-loop.md)
+- [An object was made though there was no handle for it](object-without-a-handle.md)
+- [A group on one host was moved away from its only checkpoint](one-host-group-moved.md)
+- [Both sides of a cut ran on](one-side.md)
+- [One busy socket could hold back the rest](one-socket-holds-back-the-rest.md)
+- [Running out of memory gave wrong bytes, hangs and aborts](out-of-memory.md)
+- [A job resumed from another user's file](planted-checkpoint.md)
+- [Another user's link led a job to the checkpoints of its user's other run](planted-link-to-a-directory.md)
+- [A pointer's holder that was not killed could still store after the error](pointer-holder-that-is-not-killed.md)
+- [Stores through a pointer landed after the error](pointer-stores-after-the-error.md)
+- [Ctrl-C did not end a blocked call under asyncio](python-ctrl-c-under-asyncio.md)
+- [Python members read each other's bytes as other values](python-reinterpreted-values.md)
+- [A Python restore gave back a plain array for a subclass](python-restore-drops-the-class.md)
+- [A Python restore wrote into the wrong arrays](python-restore-aliases.md)
+- [Python took unfinished work, or another program's, for its own](python-run-and-program-name.md)
+- [Reading a halo's strip after finalize crashed Python](python-strips-after-finalize.md)
+- [Symmetric levels that swap were restored into other places at different ranks](python-symmetric-levels.md)
+- [Python's wait_all forgot what it had seen](python-wait-all.md)
+- [Python members could no longer share a group with members in C](python-with-c.md)
+- [A quiet succeeded over a get that was never filled](quiet-over-a-lost-reply.md)
+- [Healthy ranks in namespaces of their own were declared failed](ranks-in-containers.md)
+- [A recovery accepted heaps that differed, and a free did not wait](recovery-heap-layout.md)
+- [Messages of abandoned recoveries stayed in the mailbox](recovery-messages-leak.md)
+- [A call that one member refused, or that named no group, put it one call behind](refused-collective.md)
+- [Another user could stand between two ranks, at an address that both hosts have](relay-at-a-shared-address.md)
+- [A stranger could relay the rendezvous, and then read and change puts](rendezvous-relay.md)
+- [A link that reorders packets was taken for one that loses them](reordering-taken-for-loss.md)
+- [A replaced host's launcher reports its old failure, though the job ends well](replaced-host-keeps-its-failure.md)
+- [A replacement numbered a group differently](replacement-other-group-id.md)
+- [Rank 0's replacement read an empty input, or another](replacement-reads-another-input.md)
+- [One death during a write filled the disk for good](room-for-three.md)
+- [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
+- [The seismic example ignored CDP numbers](seismic-cdp-order.md)
+- [The seismic example opened its pipe again after a recovery](seismic-pipe-written-twice.md)
+- [The seismic example shifted its traces](seismic-time-zero.md)
+- [A failure during set-up, or `halyard_connect` in a replacement, ended the job](set-up-after-a-failure.md)
+- [A destroyed team or context was a dangling pointer](shmem-destroyed-handles.md)
+- [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
+- [shmem_global_exit lost buffered files](shmem-global-exit.md)
+- [Two hangs in OpenSHMEM's locks](shmem-locks.md)
+- [SHOMS did not end on TCP](shoms-on-tcp.md)
+- [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)
+- [The grace for a slow route never ended](slow-first-contact.md)
+- [When every rank was replaced, the first could take half a minute to admit itself, or never did](slow-restart-of-every-rank.md)
+- [Slower steps stopped the checkpoints, and a member that ended early hung the job](slower-steps.md)
+- [Launchers and spares that never ended](spares-that-never-end.md)
+- [Replacements were told that nothing had been saved](start-for-lost.md)
+- [Strangers took all of a launcher's descriptors, and it could not replace a rank](strangers-at-several-hubs.md)
+- [Any user of the host could hang a rank, or keep jobs from starting](strangers-on-unix-sockets.md)
+- [A few connections ended a job that was short of descriptors](strangers-take-last-descriptors.md)
+- [A thread that was stuck inside a call held up its peers for 60 s](stuck-library.md)
+- [A sync passed for a barrier](sync-passes-for-barrier.md)
+- [A spare's admission cost the survivors their majority](takeover-evicts-survivors.md)
+- [Finalizing at exit freed the library under another thread](threads-in-calls-at-exit.md)
+- [Threads could lose or mix a trace's entries](threads-lose-trace-entries.md)
+- [Every rank ran twice](two-jobs-in-place-of-one.md)
+- [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)
+- [A host that did not list its files was taken to have none](unanswered-listing.md)
+- [A relay could make a hub buffer 256 MiB](unproved-length.md)
+- [A spare's bad disk ended a job whose checkpoint was whole in memory](unusable-directory.md)
+- [A process that woke called a peer silent without asking it](verdict-on-waking.md)
+- [A replacement waited for ever after the others had left](waits-after-the-job-has-left.md)
+- [Waits for a rank in `halyard_finalize` never ended](waits-on-finalized-ranks.md)
+- [After a recovery of the world, a cut between two groups evicted a member of one](world-recovery-ties-groups-together.md)
+- [A process that woke after its verdict applied a dead incarnation's signals](write-after-replacement.md)
+- [A writer that was stopped inside a put cost itself, or its target](writer-stopped-inside-a-put.md)
+- [Status 0 from a job that never ran, failed, or lost its output](zero-from-launchers-that-did-not-know.md)

@@ -1,0 +1,24 @@
+# A forgotten bind exchanged the wrong array
+
+**Open.** A program that swaps two arrays and does not bind the field still gets a wrong result in silence (`known-forgotten-bind`), and no check for that can be sound. In Python, one that makes a new
+array at each step gets an error (`known-forgotten-bind-python`), also if it binds or gathers the field at the end.
+
+**Fix, in Python.** An exchange is noted if nothing but the fields refers to any of its arrays, the program held each at an earlier exchange, and it has made another array of that shape since the last one.
+If it never asks the field for that array, and such exchanges were the grid's last or outnumber those after them, closing the grid or finalizing raises.
+
+**Cost.** A reference count for each field at each exchange, and a search of the program's variables at the first 20 exchanges of an array that it has let go of.
+
+**Tried.** Raising at the exchange itself. That failed a correct program, which lets go of its array after set-up and asks the field for it later. Raising with no search failed a benchmark,
+which exchanges an array that nobody reads.
+
+**Why a swap cannot be caught.** Take two programs with one field, which is bound to `a` for good, and a second array `b`.
+
+| | Even steps | Odd steps |
+|---|---|---|
+| Wrong | Exchange. `b = stencil(a)`. | Exchange. `a = stencil(b)`, meaning the neighbours' cells to be in `b`'s ghosts. |
+| Right | Exchange. `b = stencil(a)`. | Exchange. `a = stencil(b)`, meaning `b`'s ghosts to be zero, as a block-Jacobi smoother does. |
+
+The second exchanges all its fields at each step, as many programs do. The two make the same calls and hold the same bytes at every moment. Whatever fails the first fails the second.
+So it is with more levels, or a new array at each step, for as long as the program keeps the bound one. If C or Fortran frees that, the exchange uses freed memory, which the library cannot tell from any other.
+
+**Tests.** `python.Mistakes` and `python.ForgottenBinds`. `known_bug.python.SwappedWithoutABind` shows what is open.

@@ -1,0 +1,22 @@
+# A section of a pointer to a component sent the wrong elements
+
+**Open.** Only where gfortran 12 gives every procedure a wrong address or a temporary.
+
+After `v => cells%v`, or inside `associate (v => cells%v)`, a broadcast of `v(2:3)` sent `cells(2:3)%p`, with no error. So did every other call. It came with
+[the cure for temporaries](fortran-component-sections.md), and was found by trying 107 kinds of argument against the module from before that.
+
+**Cause.** gfortran 12 finds a section's first element with the size of `v`'s type, and not that of a cell. It avoids that by copying the section, but never for a `bind(c)` procedure, not even for a `contiguous` dummy.
+
+**Fix.** The calls that keep no address are Fortran procedures again, so they are given that copy.
+
+**What remains, and why.** C gets an address and a stride that would be right for another component, so it cannot tell.
+
+| Case | |
+|---|---|
+| Such a section as a grid's field | A field's address is kept, and the other form of dummy gets a temporary, which cannot be told from an array either. A pointer dummy gets the wrong address too. `cells(2:)%v` and a whole `v` are right. |
+| A section of such a pointer that was set in another procedure, and a section of an array of strings of deferred length | Every procedure gets the wrong address, the program's own too. |
+
+**Cost.** As before that cure, a call that sends or receives copies a section such as `cells%p`, refuses one as the remote side of a put or a get, and does not compile with the array `z%re` or `z%im`: gfortran 12 stops with an internal error. A form for each rank would take
+those, but a put cannot have [forms that overlap](fortran-allocatable-component.md). All of them still work as fields. A put also refuses a string that is a constant or an expression again, since gfortran misdescribes it.
+
+**Tests.** `fortran.sent_types`, and `fortran.random.1` and `.2`, which now rename half of their arguments. `known_bug.fortran.FieldOfAPointer` shows what is open, and `.ComplexPart` the cost.

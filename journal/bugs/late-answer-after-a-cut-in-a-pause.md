@@ -1,0 +1,16 @@
+# A call that two faults hold up in turn is answered late
+
+**Open.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
+
+**Fixed** where the same peer stays silent throughout: [the call is answered without a verdict](late-answer-to-a-second-fault.md).
+
+That answer was withheld for 10 s after any sign of congestion, and a cut that heals gives one. So a job that had just come through one cut was answered late in the next. It is now withheld only if such a sign came
+within 1.5 s of the silence's start, as a stall's verdict is. `EarlyAnswer.ComesInTimeAFewSecondsAfterAnEarlierCutHasHealed` shows it.
+
+**Why the rest stays.** A silence that begins within 1.5 s of such a sign [may be a full link and a short pause](late-answers-behind-a-full-link.md). Before the last fix, 3 of 191 random trials of
+`tests/audit/run_ring.py cuts` were late, at 3.2 to 3.9 s. In two of them an earlier cut had healed under 1 s before, which that fix does not help.
+
+Or say that a barrier waits for rank X, which is cut off for 1.5 s, and that rank Y is cut off just before X returns. At 3 s, X is back and Y has been silent for 1.5 s. Each is then just like a pause that must
+evict nobody, and the barrier may yet complete. So no answer at 3 s can be right. A process that neither waits for a silent peer itself nor has lost its own observers likewise waits for the verdict.
+
+`known_bug.late_answer_after_a_cut_in_a_pause` shows it.

@@ -1,0 +1,11 @@
+# A long core dump failed the recovery
+
+**How it showed.** K43: a rank whose dump took longer than the start-up timeout was given up.
+
+**Cause.** The replacement started only when its predecessor had gone.
+
+**Fix.** After a quarter of that timeout the dumping process is set aside, and its replacement starts. The launcher still waits for the dump before it exits.
+
+**Test.** `debugging.CoreDumps`: `test_a_dump_that_outlasts_the_start_up_timeout_does_not_fail_the_recovery`.
+
+**Cost.** The host needs memory, and ports, for both processes until the dump ends.

@@ -1,0 +1,21 @@
+# Behind a full link, pings show a cut late, or show one that is not there
+
+**Open.** Three rows of Known defects come from one rule: on a congested network, a cut of data is 160 or 320 pings lost in a row, with nothing heard from that machine.
+
+| | Why the rule stays |
+|---|---|
+| A sender that is too starved to send that many in time answers late (K78) | With fewer, a full link alone evicts. `Pings.OfAStarvedProcessAreTooFewToMakeAStall` has the same lost pings for the first 6 s, and demands that nobody goes. |
+| A cut in one direction is not seen while the peer's own data comes (K79) | A queue that is full in one direction looks the same, and it is the common case, since a link fills in one direction. Pinging regardless would send 400 pings a second into each such queue. The peer's next fragment meets the cut too, and starts its 3 s. |
+| A link that loses that many in a row acts as a cut | For 2 s it has passed nothing that a cut would not. One of the two promises has to give, and the answer is in time. |
+
+On cores with many busy ranks the answer can also be late after the verdict, since [the caller's threads wait for a core](../late-answers.md#tracing-the-last-half-second). That has no test.
+The audit's `full link`, with 12 ranks on three cores, answered within 2.36 s in two runs, and within 3.56 s in one that shared those cores with other tests.
+At 59637e2 it was run ten times, with seeds 3001 to 3010, two at a time on four cores. All 130 faults passed. Each run's slowest answer took 2.35 to 2.48 s, so the slowest of all was **2.48 s**.
+
+Both late answers were tried. With six lost pings enough, the starved sender was in time, and so was a false verdict in `Pings.OfAStarvedProcessAreTooFewToMakeAStall`. With the peer's packets ignored under congestion, the cut in one direction
+was in time, and a link that still passed some of TCP's packets became a cut, in `Pings.BehindAFullLinkMakeNoStallWhileThePeersMachineIsHeard`. On real processes the second also made a stall of 1.3 to 1.6 s
+out of `faults.queue_with_no_room_for_large_packets`, in six runs of six, where 2.1 s evict. Neither was kept.
+
+The pings cannot be made more, since they fill the link themselves: see [overload](../overload.md).
+
+**Tests.** `known_bug.starved_pings`, `known_bug.one_way_cut_behind_a_full_link` and `known_bug.full_link_acts_as_a_cut`.

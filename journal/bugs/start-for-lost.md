@@ -1,0 +1,12 @@
+# Replacements were told that nothing had been saved
+
+**How it showed.** Found by reading, and then reproduced: every member dies, and the replacements call `halyard_recover` before they make the checkpoint object. The origin was `HALYARD_ORIGIN_START`, and the loop ran from step 0.
+
+**Cause.** An object that was made in a usable group was taken to be new to the job.
+
+**Fix.** A replacement's objects know no past until it has outlived another failure or finished a loop.
+
+**Cost.** A group whose members were all replaced at once, before its first object was made, is now told `HALYARD_ORIGIN_LOST` too. It cannot know better.
+
+**Test.** `checkpoint.Loops`.
+Its case there fails against the library and launcher of `1ca4a8b`.

@@ -1,0 +1,47 @@
+# What the fixes cost together
+
+Each page of [bugs/](bugs/README.md) has its own fix's cost. This one compares 1ca4a8b with 4156702.
+
+## Speed
+
+The two were timed in turn, five times each, on one virtual machine of 32 cores. The figures are medians, with their ranges.
+
+| With 8 ranks | 1ca4a8b | 4156702 | |
+|---|--:|--:|---|
+| `bench halo`, shared memory, steps a second | 13,152 (12,321-13,633) | 11,109 (10,407-11,643) | **16% fewer** |
+| `bench halo`, TCP, steps a second | 3,640 (2,984-3,724) | 3,298 (3,093-3,407) | 9% fewer, though the ranges overlap |
+| The seismic example, 3,000 steps, no checkpoints, s | 4.7 (3.1-7.1) | 3.5 (3.0-6.3) | within the noise |
+| The same, saving every 5 steps, s | 8.6 (7.7-10.8) | 7.5 (7.1-8.3) | within the noise |
+| The same, with files on tmpfs every 25 steps, s | 5.3 (4.5-7.2) | 4.8 (4.3-6.1) | within the noise |
+| The same, saving every 100 steps, s | 3.7 (3.4-5.2) | 4.2 (3.1-4.6) | within the noise |
+| The same, with a crash and its recovery, s | 3.9 (3.4-5.3) | 4.3 (3.3-5.4) | within the noise |
+
+The machine was noisy, so the seismic rows would hide a change of a third. Earlier series, at a9ecde3 and 4fb2717, gave 19 and 14% fewer steps in the first row, and 7 and 6% in the second. The halo object now
+[copies each strip twice more](bugs/kept-halo-pointers.md), which is the likely cause. The grid object, which the seismic example uses, does not.
+
+Not timed: anything between real machines, and one unbound rank on every core. There [ranks no longer move to cores of their own](bugs/move-undoes-affinity.md), which was worth about a tenth; `--bind` wins it back.
+
+    halyard bench halo -n 8 --seconds 3 --json          # and with HALYARD_PATHS=tcp
+    halyard run -n 8 --restarts 2 -- halyard-seismic --steps 3000 --checkpoint-every 100 --crash 3@1500
+
+## Availability
+
+- A lost host's replacements [start after about 3.3 s](bugs/one-side.md), where they started after 2.6 s. Hosts that are lost within that time count as lost together.
+- The reported level is [one that leaves a majority](bugs/level-needs-a-majority.md): no host of two, and one of three or four.
+- A drain [is refused](bugs/moves-lose-checkpoints.md) if it would lose a checkpoint.
+- A process that [runs out of memory](bugs/out-of-memory.md) half-way through a call leaves the job.
+- In [a program's second job](bugs/replacement-in-a-later-job.md), a rank is replaced only if a name or its place in the code tells that job from the first.
+- A group whose members [refuse collective calls unevenly](bugs/refused-collective.md) must recover before it can go on.
+- A drained launcher [stays until the replacements have saved](bugs/failure-in-drain.md).
+- A verdict is [told up to 0.3 s later](bugs/error-names-a-healthy-rank.md), or as unconfirmed.
+- In a resilient program, `halyard drain` [returns only when the replacements have said what they need](bugs/drain-in-set-up.md), with no time limit.
+- A job that resumes with an empty local disk [waits 10 s for its spares](bugs/files-on-absent-machines.md).
+- A job that moved to spares, and is resumed with the same secret while they are silent, [waits 15 minutes](bugs/two-jobs-behind-a-cut.md).
+- If every first host returns together, [those that are never needed exit with 1](bugs/second-job-shares-the-status.md).
+- `halyard_connect` [no longer outlasts blocked TCP](bugs/recovery-across-a-cut.md) while datagrams pass.
+- A group that loses every member [can lose checkpoints that look alike](bugs/like-objects-change-places.md), with an error.
+
+## Formats and protocols
+
+The handshake, the launchers' messages, the membership datagrams and the checkpoint files all changed. No process of this version works with one of 1ca4a8b, and that version's
+checkpoint files are refused by name and left alone. [The changelog](../CHANGELOG.md) has the changes of behaviour.
