@@ -6,7 +6,11 @@ option(HALYARD_EXAMPLES "Build halyard-seismic, which needs libpng and segyio" O
 option(HALYARD_WITH_LIBURING "Send a step's strips in one system call, if liburing is found" ON)
 option(HALYARD_WITH_PMIX "Start under Open MPI's mpirun and srun --mpi=pmix, if PMIx is found" ON)
 option(HALYARD_UNITY_BUILD "Compile the files of each folder in batches" ON)
+# Keeps warnings out of the code; that gain was not measured. Off because a newer compiler's new warning would stop a
+# user's build. Turn it on before you send a change, as CI does. No journal entry covers it.
 option(HALYARD_WERROR "Treat warnings as errors" OFF)
+# Finds races, bad addresses and undefined behaviour; that gain was not measured. Off because the library is then much
+# slower, and is not optimised as a whole. Turn it on to test a change, as CI does. See journal/thread-sanitizer.md.
 set(HALYARD_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 include(CheckLanguage)

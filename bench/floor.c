@@ -281,6 +281,9 @@ static void parse_shape(const char* text, int shape[3]) {
     errx(2, "%s is not a shape such as 4x4x2", text);
 }
 
+// Two switches are off by default, and neither's gain was measured alone. --tcp shows the floor of loopback TCP, and is
+// off because memory is one host's floor: turn it on beside HALYARD_PATHS=tcp. --spin saves the wake-ups, and is off
+// because it burns a core: turn it on when each rank has one. journal/performance-record.md has the runs.
 static void parse_options(int argc, char** argv) {
   static const struct option options[] = {{"grid", 1, 0, 'g'},       {"block", 1, 0, 'b'},
                                           {"hosts", 1, 0, 'H'},      {"host", 1, 0, 'h'},

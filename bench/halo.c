@@ -329,8 +329,14 @@ static void parse_options(int argc, char** argv) {
       {"warmup", required_argument, NULL, 'w'},
       {"rate", required_argument, NULL, 'r'},
       {"bytes", required_argument, NULL, 'b'},
+      // Leaves out nearly all the filling and checking; this program's gain was not measured. Off because a torn strip
+      // would be missed. Turn it on to time the library alone. See journal/benchmark-strips.md.
       {"stamp", no_argument, NULL, 's'},
+      // Lets a waiting rank give up its core; that gain was not measured. Off so that the library's own wait is timed.
+      // Turn it on when a library spins and ranks outnumber cores, as journal/performance-record.md does for MPICH.
       {"yield", no_argument, NULL, 'y'},
+      // These two keep to OpenSHMEM's letter, as the top of this file says; what each costs was not measured alone. Off
+      // because they add a wait or a copy. Turn one on to compare libraries, as journal/performance-record.md does.
       {"quiet", no_argument, NULL, 'q'},
       {"blocking", no_argument, NULL, 'B'},
       {0},

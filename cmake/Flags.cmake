@@ -16,6 +16,9 @@ set(CMAKE_INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR};$ORIGIN")
 
 # Line tables are enough for a stack trace. Full debug information takes a fifth of the build's time: use a Debug build.
 add_compile_options($<$<CONFIG:RelWithDebInfo>:-g1>)
+# HALYARD_CHECK_INVARIANTS stops at a broken invariant that is slow to check; neither gain nor cost was measured. Off in
+# `make all`, to keep those checks out of a user's steps. Build the tests to turn it on, when you suspect the library.
+# No journal entry covers it.
 if(HALYARD_TESTS)
   add_compile_definitions(HALYARD_CHECK_INVARIANTS)
 endif()

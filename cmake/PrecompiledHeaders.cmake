@@ -1,6 +1,8 @@
 # Parsing the standard headers is about half of the time that a typical file takes to compile, so each target parses
 # them once. A compiler cache cannot store files that are compiled that way, and saves more, so it turns this off.
 if(CMAKE_CXX_COMPILER_LAUNCHER)
+  # With two other changes they took a fresh build from 526 CPU-seconds to 360, and were not measured alone. Turn them
+  # on here if the launcher is no cache. See journal/build-time.md.
   option(HALYARD_PRECOMPILED_HEADERS "Parse the common headers once for each target" OFF)
 else()
   option(HALYARD_PRECOMPILED_HEADERS "Parse the common headers once for each target" ON)

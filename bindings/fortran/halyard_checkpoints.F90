@@ -134,6 +134,7 @@ contains
     if (present(seconds_between_failures)) options%seconds_between_failures = seconds_between_failures
     if (present(redundancy)) options%redundancy = redundancy
     if (present(hosts_lost)) options%hosts_lost = hosts_lost
+    ! Off by default: halyard/checkpoint.h says why, and when to turn it on.
     if (present(start_again_if_lost)) options%start_again_if_lost = merge(1, 0, start_again_if_lost)
     if (options%interval_steps < 0) then
       call refuse(HALYARD_INVALID_ARGUMENT, 'interval_steps must not be negative', stat)

@@ -20,6 +20,7 @@ contains
     type(init_options) :: options
     integer :: status
     options%size = c_sizeof(options)
+    ! Off by default: halyard/job.h says what it gains and costs, from journal/failure-in-set-up.md.
     if (present(set_up_despite_failure)) options%set_up_despite_failure = merge(1, 0, set_up_despite_failure)
     if (present(heap_bytes)) options%heap_bytes = heap_bytes
     status = HALYARD_OK

@@ -130,6 +130,9 @@ void add_model_options(CLI::App& app, Arguments& given) {
       ->check(CLI::Range(1, 237));
   add("--crossline-byte", file.crossline_byte, "BYTE=193", "Where a trace header has its crossline number")
       ->check(CLI::Range(1, 237));
+  // Reads a 2-D line whose headers look like a volume's, in the file's order; that gain has no figure. Off because a
+  // volume that is read as a line gives a wrong answer in silence. Turn it on when a file that you know to be one line
+  // is refused. See journal/seismic-files.md.
   app.add_flag("--section", file.section, "The traces are one 2-D line, whatever their headers say")->needs(model);
 }
 
@@ -137,6 +140,8 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
   const auto some = CLI::Range(1, 1'000'000'000).description("");
   app.add_option("--image", survey.image_file, "Draw the wavefield and the shot gather in this PNG file");
   app.add_option("--traces", survey.traces_file, "Write the shot gather to this SEG-Y file");
+  // Saves removing old files by hand; that gain has no figure. Off because a mistyped name would destroy a file. Turn
+  // it on when the outputs' paths hold nothing of value. See journal/seismic-files.md.
   app.add_flag("--overwrite", survey.overwrite, "Replace output files even if this program did not write them");
   app.add_option("--source", given.sources, "A shot's position, in metres; once for each shot")->option_text("X,Y,Z");
   app.add_option("--receivers", given.receivers_file,
@@ -155,6 +160,8 @@ void add_run_options(CLI::App& app, Arguments& given, Survey& survey) {
   app.add_option("--checkpoint-copies", survey.checkpoint_copies,
                  "Keep this many copies of a checkpoint, in place of an erasure code")
       ->check(CLI::Range(1, 4));
+  // Saves what checkpoints cost: 1.5% to 3.7% of the time, at the interval for a loss each ten minutes. Off because a
+  // failure then costs the whole shot. Turn it on to time the exchange alone. See journal/useful-steps.md.
   app.add_flag("--no-checkpoints", survey.no_checkpoints,
                "Save no checkpoints, so that a failure starts the shot again");
   app.option_defaults()->always_capture_default(false);

@@ -58,7 +58,10 @@ typedef struct halyard_checkpoint_options {
   /* How many hosts may be lost at once, from 1 to 4. 0 means 2. A group on too few hosts tolerates fewer. */
   int hosts_lost;
   /* If this is not 0 and a checkpoint is lost beyond repair, the loop goes back to the initial state instead of ending
-   * with HALYARD_NO_CHECKPOINT. The library then keeps a copy of that state, apart from pages of zeros. */
+   * with HALYARD_NO_CHECKPOINT. The library then keeps a copy of that state, apart from pages of zeros.
+   * The job then finishes with nobody's help; that gain was not measured. It is off by default because of that copy,
+   * and because all the work is repeated. Turn it on for a short job that nobody watches. No journal entry covers
+   * the option; journal/checkpoint-protocol.md describes the copy. */
   int start_again_if_lost;
 } halyard_checkpoint_options;
 

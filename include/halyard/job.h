@@ -30,13 +30,19 @@ typedef struct halyard_init_options {
    * other ranks, as they do in a replacement, and the next call on the broken group reports the failure. So they do not
    * act as barriers: pass a barrier between allocating memory and any rank's use of it, and again before freeing it.
    * Make none of them while another thread is in halyard_recover. If only some ranks ask for it, halyard_init returns
-   * HALYARD_MISMATCH. */
+   * HALYARD_MISMATCH.
+   * With it all 39 trials of a failure during set-up came back, against 2. It is off by default because other
+   * programs rely on those barriers. Turn it on if ranks can be replaced. See journal/failure-in-set-up.md. */
   int set_up_despite_failure;
   /* If it is not 0, the symmetric heap and the halo objects' strips stay mapped after halyard_finalize, with their
-   * last contents. This is for bindings to languages whose arrays may outlive the job. */
+   * last contents. This is for bindings to languages whose arrays may outlive the job.
+   * Turn it on in such a binding, where a late read would crash; that gain has no figure. It is off by default
+   * because the pages are held until the process exits. See journal/python.md. */
   uint64_t keep_memory;
   /* The Python package sets it. Its ranks compare their arrays' types in calls of their own, which they must leave out
-   * in a group with a rank that has not set it. */
+   * in a group with a rank that has not set it.
+   * That turns mismatched types into an error, a gain with no figure. It is off by default because no other program
+   * makes those calls, so leave it off. See journal/bugs/python-with-c.md. */
   uint64_t compares_types;
   /* For the bindings of interpreted languages, whose calls all come from one place: where the interpreted program is
    * (see halyard_finalize). Digests of its main file, of the calls there that have led here, of the other files that

@@ -109,6 +109,9 @@ constexpr SettingInfo kTable[] = {
      "takes 4",
      parse_ip_version},
     {"HALYARD_PORTS", "any", "the ports that ranks may listen on, TCP and UDP, such as 9000-9999", parse_ports},
+    // Shows on one machine how a program bears a bad network; that gain has no figure. Off because it harms on purpose:
+    // drop=0.001,dup=0.001,jitter=2ms,reset=0.0001 took 64 KiB puts from 11,100 a second to 4,420, on a busy machine.
+    // Turn it on only in tests. See journal/receiver-applied-signal.md.
     {"HALYARD_IMPAIR", "",
      "inject faults into the frames on every path: drop=0.001,dup=0.001,delay=200us,jitter=2ms,reset=0.0001,seed=7; "
      "history=0.01 damages compression histories",
@@ -122,10 +125,16 @@ constexpr SettingInfo kTable[] = {
      "the size of the memory that groups, halo objects and checkpoints share; auto is 16GiB, or less under those "
      "limits",
      [](Settings& s, Text text) { s.arena_bytes = text == "auto" ? 0 : parse_size(text); }},
+    // Lets a debugger read the symmetric heap in a core file; that gain was not measured. Off because the kernel fills
+    // in every hole up to the last allocation, in each rank's core: with 1 MiB allocated, one grew from 22 MB to 23.
+    // Turn it on to debug a crash that depends on symmetric data. See journal/resource-limits.md.
     {"HALYARD_DUMP_HEAP", "off", "put what has been allocated from the symmetric heap into core files",
      [](Settings& s, Text text) { s.dump_heap = parse_switch(text); }},
     {"HALYARD_FAILURE_TIMEOUT", "2s", "how long a process may be silent before it has failed; off for a debugger",
      [](Settings& s, Text text) { s.failure_timeout = text == "off" ? Duration::zero() : parse_duration(text); }},
+    // Keeps a healthy rank whose first packet is slow; how many it keeps was not measured. Off because a slow route
+    // looks like a cut, which is then answered later than 3 s. Turn it on where a first packet can take over 2 s, as
+    // seen only on more than 256 machines. See journal/bugs/first-contact-in-set-up-and-saves.md.
     {"HALYARD_FIRST_CONTACT_TIMEOUT", "0",
      "if longer than the failure timeout, how long a peer may take to answer at first, whatever holds it up",
      [](Settings& s, Text text) { s.first_contact_timeout = parse_duration(text); }},
@@ -146,9 +155,15 @@ constexpr SettingInfo kTable[] = {
               kShortestSecret);
        s.secret = text;
      }},
+    // Lets ranks be moved in a program's later jobs, and replaced in those that one loop starts; that gain has no
+    // figure. Off because a name is the program's word that its replacements skip the jobs that have ended, and a sum
+    // mixes two jobs if they do not. Set it before each halyard_init of a program that does skip them. See
+    // journal/bugs/replacement-in-a-later-job.md.
     {"HALYARD_JOB_NAME", "",
      "names each of the jobs that one program runs in turn, and says that its replacements skip those that have ended",
      [](Settings& s, Text text) { s.job_name = text; }},
+    // Shows what the ranks did just before a failure, the one that crashed too; neither gain nor cost was measured. Off
+    // because a job promises to leave nothing behind. Turn it on to study a failure. See journal/status-page.md.
     {"HALYARD_TRACE", "", "a file in which the launcher writes its ranks' recent operations at the first failure",
      [](Settings& s, Text text) { s.trace_file = text; }},
     {"HALYARD_STATUS_PORT", "", "set by the launcher: the port on which it shows its ranks to halyard top and why",

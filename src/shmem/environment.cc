@@ -32,6 +32,9 @@ std::optional<size_t> parse_symmetric_size(std::string_view text) {
 }
 
 void print_requested_information() {
+  // SHMEM_VERSION and SHMEM_INFO show which library a program runs on, and its variables; that gain has no figure. Off,
+  // as OpenSHMEM specifies, so that the output is the program's own. Set them to check an installation. No journal
+  // entry covers them.
   if (variable("VERSION") || variable("INFO")) {
     std::printf("%s %s, OpenSHMEM %d.%d\n", SHMEM_VENDOR_STRING, halyard_version(), SHMEM_MAJOR_VERSION,
                 SHMEM_MINOR_VERSION);

@@ -83,6 +83,8 @@ bool start(Pe& pe) {
   handle_exit();
   flush_output_by_lines();
   if (pe.rank == 0) print_requested_information();
+  // SHMEM_DEBUG gives each PE's process id, and an abort at an error; that gain has no figure. Off because every PE
+  // prints, and an error may dump core. Set it to attach a debugger. No journal entry covers it.
   if (variable("DEBUG")) {
     std::fprintf(stderr, "halyard: PE %d of %d is process %d, incarnation %d\n", pe.rank, pe.size, getpid(),
                  pe.incarnation);

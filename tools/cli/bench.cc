@@ -25,8 +25,12 @@ std::pair<CLI::App*, Options*> add_benchmark(CLI::App& bench, Invocation invocat
   const auto options = std::make_shared<Options>();
   CLI::App* command = bench.add_subcommand(name, help);
   add_job_options(*command, common->job);
+  // Gives a script fields to read; that gain has no figure. Off because people read the text. Turn it on in scripts. No
+  // journal entry covers it.
   command->add_flag("--json", common->json, "Print the result as a last line of JSON");
   command->add_option("--launched-at", common->launched_unix)->group("");
+  // Not for users: the launcher passes it to the ranks when its own output is a terminal, which they cannot see. It has
+  // no gain to measure, and no journal entry.
   command->add_flag("--terminal", common->terminal)->group("");
   command->option_defaults()->always_capture_default()->group("The benchmark");
   command->callback([=] {
@@ -108,9 +112,17 @@ void add_halo(CLI::App& bench, Invocation invocation) {
              "Random bytes, or floats like a wavefield's, which compress")
       ->type_name("random|wave")
       ->default_str("random");
+  // Leaves out nearly all the filling and checking: 27 ranks made 30,855 steps a second over shared memory, against
+  // 5,183. Off because real programs touch every byte, and a torn strip would be missed. Turn it on to compare with
+  // programs that stamp. See journal/benchmark-strips.md, and journal/performance-record.md for the figures.
   command->add_flag("--stamp", options->stamp, "Write and check only one word in each 4 KiB");
+  // These two show whether a speed depends on a regular job: together they undid the 13% that pinning had gained.
+  // Neither was measured alone. Off because the job that the benchmark stands for is regular. Turn them on to try a
+  // tuning. See journal/binding.md.
   command->add_flag("--shuffle", options->shuffle, "Place the ranks at random");
   command->add_flag("--uneven", options->uneven, "Random compute (200us on average, if not given), and odd sizes");
+  // Shows what a quiet in each step would cost, which the journal has no figure for. Off because the exchange is safe
+  // without one. Turn it on to compare with programs that need it. See journal/benchmark-strips.md.
   command->add_flag("--quiet", options->quiet, "End each step with a quiet");
   add_count(*command, "--seed", options->seed, 0, "For --shuffle and --uneven");
   command->footer("Example:\n  HALYARD_PATHS=tcp halyard bench halo -n 27 --rate 200 --compute 3ms --seconds 10");

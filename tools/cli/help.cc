@@ -108,6 +108,7 @@ void add_help_commands(CLI::App& app) {
   CLI::App* completion = app.add_subcommand("completion", "Print the lines that make a shell complete this command");
   const auto shell = std::make_shared<std::string>("bash");
   completion->add_option("SHELL", *shell, "Which shell")->check(CLI::IsMember({"bash", "zsh"}));
+  // Not for users: the shell passes it when it wants completions. It has no gain to measure, and no journal entry.
   const CLI::Option* answer = completion->add_flag("--answer")->group("");
   completion->footer("Example, for ~/.bashrc:\n  eval \"$(halyard completion bash)\"");
   completion->callback([&app, shell, answer] {

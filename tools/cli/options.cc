@@ -12,11 +12,20 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   command.add_option("-n,--ranks,--np", options.ranks, "How many ranks the whole job has; -np works too")
       ->type_name("N")
       ->required(options.ranks == 0);
+  // Lets a job outlive its failures, and with checkpoints keep its work: journal/useful-steps.md has 66% to 89% of the
+  // steps kept while hosts were lost. Off because a replacement is of use only to a program that recovers. Turn it on
+  // for such a program. See journal/exits-and-restarts.md.
   command
       .add_option("--restarts", options.restarts,
                   "Replace failed ranks, up to K times on each host; in a job of several groups, K times for each rank")
       ->type_name("K");
+  // Gains up to 13% on a crowded machine over shared memory, but nothing once ranks are shuffled and uneven. Off
+  // because the paced exchange over TCP took 29% more CPU, and because it confines a rank's threads and puts two jobs
+  // on the same cores. Turn it on for an even job that has its machine to itself. See journal/binding.md.
   command.add_flag("--bind", options.bind, "Give each rank its own share of this host's cores");
+  // Tells a script when failures and recoveries came, and whether the job succeeded; neither gain nor cost was
+  // measured. Off because a job leaves no file unasked. Turn it on to time recoveries, or in a batch script. See
+  // journal/bugs/zero-from-launchers-that-did-not-know.md.
   command
       .add_option("--event-log", options.event_log, "Append the times of failures, takeovers and recoveries to a file")
       ->type_name("FILE");
@@ -26,6 +35,9 @@ void add_job_options(CLI::App& command, JobOptions& options) {
   hosts->type_name("H")->group(kManyHosts);
   CLI::Option* index = command.add_option("--host-index", options.host_index, "Which host this is, from 0");
   index->type_name("I")->group(kManyHosts)->needs(hosts);
+  // A lost host is then replaced with nobody's help; the gain over starting one by hand was not measured. Off because
+  // this machine does no work until then. Turn it on for each machine beyond --hosts, with --restarts. See
+  // journal/spares.md.
   CLI::Option* spare =
       command.add_flag("--spare", options.spare, "Stand by, and take the ranks of a host that is lost");
   spare->group(kManyHosts)->needs(hosts)->excludes(index);

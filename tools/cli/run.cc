@@ -11,7 +11,12 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
   const auto options = std::make_shared<JobOptions>();
   CLI::App* run = app.add_subcommand("run", "Run a program as a job");
   add_job_options(*run, *options);
+  // Shows which rank said what; that gain was not measured. Off because it changes the program's output, which a script
+  // may read. Turn it on to debug. No journal entry covers it.
   run->add_flag("--tag-output", options->tag_output, "Start each line of output with its rank, as in [3]");
+  // Lets one job be made of different commands; that gain has no figure. Off because hosts that were given different
+  // commands by mistake once formed one job in silence. Turn it on when they differ on purpose. See
+  // journal/rendezvous.md.
   const CLI::Option* mixed =
       run->add_flag("--mixed")->description("Let the hosts run different programs or arguments")->group(kManyHosts);
   CLI::Option* program = run->add_option("PROGRAM", "The program and its arguments");

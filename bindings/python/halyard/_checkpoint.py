@@ -63,6 +63,7 @@ class Checkpoint:
                  interval_steps: int = 0, seconds_between_failures: float = 0, hosts_lost: int = 0,
                  redundancy: Literal["default", "copies", "erasure_code"] = "default",
                  start_again_if_lost: bool = False) -> None:
+        # `start_again_if_lost` is off by default: halyard/checkpoint.h says why, and when to turn it on.
         self._group, self._state = group, State(vars(state) if isinstance(state, SimpleNamespace) else state)
         texts = {"directory": directory and os.fspath(directory), "name": name, "description": description,
                  "program": _program()}

@@ -50,6 +50,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         heap_bytes: Overrides ``HALYARD_HEAP_SIZE``.
     """
     global _joined_pid
+    # `resilient` is off by default: halyard/job.h says what it gains and costs, from journal/failure-in-set-up.md.
     options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True,
                     compares_types=True, call_path=_call_path())
     failures: list[BaseException] = []
