@@ -4,6 +4,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 written. What the code does now is in [docs/](../docs), starting with [the architecture](../docs/architecture.md).
 
 [bugs/](bugs/README.md) has a page for each bug, fixed or open, and [cost-of-the-fixes](cost-of-the-fixes.md) what the fixes cost together.
+Those fixes were gathered into a few commits after 1ca4a8b, so a later commit that a page names may not be in the history.
 
 | Moving data | |
 |---|---|

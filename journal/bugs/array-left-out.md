@@ -1,5 +1,7 @@
 # An array that was left out of the checkpoint
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** An array that no grid exchanges can still be left out in silence (K21). A field's time level that is left out now draws a warning in Python, and often an error
 (`known-array-left-out`). `halyard_checkpoint_add_grid` always makes it an error in C and Fortran.
 

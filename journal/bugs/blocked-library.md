@@ -1,5 +1,7 @@
 # A thread that blocked with the agent's lock cost the wrong rank
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 The thread waited for a page of a mapped file. When another rank crashed, the detector waited for the lock too, sent no heartbeats, and its rank was lost (`detector-waits-for-lock`, K93).
 A peer's get from such a rank waited 60 s, and then the peer was evicted (`stuck-library-answered-after-60s`, K81).
 

@@ -1,5 +1,7 @@
 # `halyard check` drained a job that hung, and did not end it
 
+**Found by** the outside check of the promises.
+
 **How it showed.** `tests/audit/run_scripted.py FOLDER --cases 'self*check'` damages packets, so that the job hangs. The command said so after 95 s, but had not exited after 120 s.
 
 **Cause.** It ended a hung job by sending its own launcher `SIGTERM`. On several hosts that is a notice. Each launcher offered its ranks to the others, and stayed for 25 s in case their replacements needed it.

@@ -1,5 +1,7 @@
 # A checkpoint object that was destroyed in a broken group kept its addresses
 
+**Found by:** not recorded.
+
 **How it showed.** Each such object lost the arena addresses of the shards that it held. A program that did this at every recovery ended with `HALYARD_NO_RESOURCES`. It was what remained of [the leak of destroyed groups](destroyed-group-messages.md).
 
 **Cause.** A member that was sent a buffer's address might still write to it, and nothing said when it had stopped.

@@ -1,5 +1,7 @@
 # A child group became usable again without a recovery
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `child-group-unbreaks-with-stale-data`: after its parent was destroyed and made again, a sum on the child took a number from before the failure.
 
 **Cause.** The child was broken only while its parent was, or had another round. A new group with the parent's id is whole, in the same round.

@@ -1,5 +1,7 @@
 # A context that was destroyed twice was freed twice
 
+**Found by** a review of the code.
+
 **How it showed.** By reading. The second `halyard_context_destroy` used freed memory, or destroyed a later context that had the same address.
 
 **Cause.** A context's handle was its address, where those of groups, halo objects and grids go through the handle table.

@@ -1,5 +1,7 @@
 # A creation waited for a member that had finalized
 
+**Found by:** not recorded.
+
 **How it showed.** `halyard_group_create` waited for `HALYARD_STARTUP_TIMEOUT` for a member that was in `halyard_finalize`. A program that called again, as `group.h` invites it to, hung for ever.
 
 **Cause.** Such a member was taken for a late one.

@@ -1,5 +1,7 @@
 # A job that was suspended lost a rank when it ran again
 
+**Found by** the project's own tests.
+
 After Ctrl-Z and `fg`, a rank of a job over TCP said that it "was paused for too long". `debugging.Suspending` failed that way once. With a second Ctrl-Z within milliseconds of the first `fg`, on busy cores, one suspension in 60 did.
 
 **Cause.** A process excludes itself if a peer reminds it of an acknowledgement while [its library has been blocked](blocked-library.md) for 1.6 s. The detector had seen the lock's holder asleep for an instant, just before the stop.

@@ -1,5 +1,7 @@
 # `halyard why` called a deadlock certain that another thread could break
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** K47, by reading: it said "deadlock", and exited with 3.
 
 **Cause.** A rank counted as waiting if any of its threads was.

@@ -1,5 +1,7 @@
 # Members that waited for each other in different calls hung
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `waits-in-different-groups-hang` (K67) and `exchange-against-barrier-hangs`.
 
 **Cause.** Members compared their calls only within one group's tree.

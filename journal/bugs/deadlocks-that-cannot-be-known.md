@@ -1,5 +1,7 @@
 # Deadlocks that a correct program could be in still hang
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** These are what remains of K67 after [standstills](longer-deadlocks.md). In each, a correct program looks the same for as long as it likes, so no check can be certain. `halyard why` shows who waits for whom.
 
 | Some rank | A correct program that looks the same |

@@ -1,5 +1,7 @@
 # A destroyed group's message reached the next group, and a broken group's memory never came back
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `destroyed-group-feeds-next-group`: a sum of 1 and 2 was 1000001. `arena-runs-out-after-recoveries` and `shmem-recoveries-fill-the-arena` (K15): groups that were destroyed
 while broken filled the arena.
 

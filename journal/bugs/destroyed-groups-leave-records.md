@@ -1,5 +1,7 @@
 # A destroyed group leaves a record behind
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** A process keeps a few hundred bytes, and the list of ranks, for each distinct list and tag that it has made a group with. It is what remains of K49 after [the mailbox's leak](recovery-messages-leak.md).
 Making the same group again costs nothing more.
 

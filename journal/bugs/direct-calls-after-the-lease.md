@@ -1,5 +1,7 @@
 # A process that woke after its verdict could still get, and quiet
 
+**Found by:** not recorded.
+
 Until its failure detector had run, its gets, atomics and puts on itself, or on a local peer that had been paused with it, returned OK. So did a quiet, and a test that found nothing.
 The data could be older than a recovery that the rest of the job had already made.
 

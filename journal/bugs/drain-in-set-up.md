@@ -1,5 +1,7 @@
 # A drain during a long set-up left an earlier job's files behind
 
+**Found by:** not recorded.
+
 **Open.** In part: a notice, and a replacement that recovers before it names its directory. Neither has a fix.
 
 **How it showed.** A job resumes, and a group runs on one host whose own disk has its files. That host is drained more than 3 s after its ranks started, and before their first restore. The group got `HALYARD_NO_CHECKPOINT`

@@ -1,5 +1,7 @@
 # A drain's unfinished save hid the checkpoint before it
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `drain-save-hides-earlier-checkpoint` (K66) two of three hosts' ranks died during a drain's save. The survivor had a whole copy of the reported checkpoint, and every rank got `HALYARD_NO_CHECKPOINT`.
 
 **Cause.** The survivor had done its part of the new save, so the restore chose that and dropped the earlier one. A drain's save can survive fewer losses.

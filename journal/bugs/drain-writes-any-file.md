@@ -1,5 +1,7 @@
 # Root's `halyard drain` wrote to a file that another user chose
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `drain-writes-any-file`: a user posed as a launcher, and named as its pipe an `O_PATH` descriptor of root's file. The command overwrote four bytes of it.
 
 **Cause.** It opened `/proc/PID/fd/N` for writing on that user's word. It also mapped a mailbox that could shrink, and read its size twice.

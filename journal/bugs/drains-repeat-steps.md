@@ -1,5 +1,7 @@
 # A drain repeated the steps of a slower group
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** K40: a group that saved more than 10 s after another on its host went back to its latest checkpoint, and so did an object of another thread.
 
 **Cause.** A process was ready as soon as one of its objects stood still, and the launcher then gave the others 10 s.

@@ -1,5 +1,7 @@
 # Drains were promised the same room, or moved ranks that cannot be replaced
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `two-drains-one-spare` both drains got the one spare, and in `drains-end-the-job-with-0` each host was promised room on the others. In `drain-moves-mpi-rank`
 a rank that uses MPI was killed. Every command exited with 0, and the job was gone.
 

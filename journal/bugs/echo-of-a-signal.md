@@ -1,5 +1,7 @@
 # One launcher reported the echo of a signal
 
+**Found by** the outside check of the promises.
+
 A job of several hosts and no restarts was starting, and one launcher got `SIGTERM`. All should exit with 143 and name that host (P95, P96). Now and then one exited with 1,
 and said that a rank of that host "exited early".
 

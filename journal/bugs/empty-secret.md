@@ -1,5 +1,7 @@
 # The secret could silently be empty
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `empty-secret-without-proc`: with no `/proc`, another user proved the empty secret and was handed the heap. A wrapper that dropped `HALYARD_SECRET` had the same effect.
 
 **Cause.** Every rank, rank 0 too, read the new secret through `/proc`, and a failed read gave an empty string. A rank under `halyard run` never looked at its own.

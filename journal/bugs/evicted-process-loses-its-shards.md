@@ -1,5 +1,7 @@
 # A cut that spread cost healthy hosts, and with them the checkpoint
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 Under a third of 64 hosts were cut off over 4 s. The healthy hosts that met the cut first were evicted too, which was more than the checkpoint survived (`spreading-cut-loses-the-checkpoint`, K87).
 
 **Cause.** No choice of the loser is right here. When the answer is due, an early healthy host has lost a third of the job, and so has each faulty one. But an evicted process still has its shards, and they died with it.

@@ -1,5 +1,7 @@
 # A failed local peer cost memory, addresses and seconds
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.**
 
 - Under `ulimit -d` one crash left the survivors unable to allocate, and a healthy job aborted as its ranks left: `data-limit-after-failure`,

@@ -1,5 +1,7 @@
 # A failed quiet copies gigabytes before it answers
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** In `failed-barrier-copies-gigabytes` (K82) a put of 3 GiB is under way to a living rank when another rank fails. The barrier answers after 4.6 s.
 
 **Cause.** Three promises meet: the call gives its buffers back, the put still lands, and the answer comes in 3 s. The first two need a copy, at 0.5 to 1 s for each GiB.

@@ -1,5 +1,7 @@
 # One death at the end of a loop ended the job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `failure-between-two-loops`: all ended with `HALYARD_MISMATCH`. So did finished work, if the only refusal came from a replacement that had skipped the loop. K39.
 
 **Cause.** The failure let some members through the loop's last barrier and held others back, and they then restored different objects.

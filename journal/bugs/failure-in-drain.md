@@ -1,5 +1,7 @@
 # A failure while ranks were on their way counted together with the move
 
+**Found by:** not recorded.
+
 **How it showed.** A group of two ranks on two hosts had no directory. One was drained, and the other crashed before the replacement had restored. The checkpoint was lost, though it was to survive
 one crash. In general a move used up one of the losses that the level names. With local directories, the leaver's files went out of reach in the same way.
 

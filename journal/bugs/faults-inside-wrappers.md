@@ -1,5 +1,7 @@
 # A wrapper held up a job whose rank had failed
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** With no `--restarts`, a rank died inside a wrapper that then ran on, and nothing ended the job until the wrapper exited (P97, P98). And K33: a replacement that was stopped inside a wrapper,
 before it had joined, held the job until the start-up deadline.
 

@@ -1,5 +1,7 @@
 # A direct signal passed a fence
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `fence-lost-between-routes` a long put to registered memory went through a socket, and the signal after the fence was a direct store.
 While another thread met a third rank's failure, the signal came first.
 

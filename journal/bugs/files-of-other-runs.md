@@ -1,5 +1,7 @@
 # One run restored or removed another's files
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** An earlier run's state won, even in the middle of a job, and the right files were then removed: `old-disk-beats-newer-checkpoint`, `spare-brings-another-runs-state`,
 `spare-deletes-another-jobs-files`.
 

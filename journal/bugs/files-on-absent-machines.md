@@ -1,5 +1,7 @@
 # A job that has only machines which had crashed resumes from an old step
 
+**Found by:** not recorded.
+
 **Open.** In part, with no fix. Each host of a group with local directories crashes in turn, and spares take over. The job is then started on the old machines alone. It resumes from the last step
 that those disks have, with a warning. The newer files are not harmed, and a later job that has the spares takes whichever checkpoint is further on.
 

@@ -1,5 +1,7 @@
 # A job resumed from an old step, though its newest files were whole on its own machines
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** After spares had taken over, or with groups on each other's machines, the same commands resumed from an old step or from 0, with no error: `files-stranded-on-spares`,
 `resume-with-files-on-spares`, `groups-on-other-machines`, `resume-under-other-indices`, `start-again-deletes-good-files`, and the audit's `groups on local disks`. K65.
 

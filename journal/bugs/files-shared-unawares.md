@@ -1,5 +1,7 @@
 # Two jobs, groups or loops shared files, and a replaced process could change them
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** They removed or resumed from each other's checkpoints, with status 0: `two-jobs-on-one-directory`, `groups-share-a-name`, `next-loop-resumes-last-loops-files`. K3. In
 `split-brain-by-spreading-cut`, processes that had been replaced removed their replacements' files.
 

@@ -1,5 +1,7 @@
 # A file that was away, or one failed read, cost the good files
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** The job started from an earlier step or from 0, and its first save removed the rest: `only-checkpoint-missing-file`, `read-error-deletes-checkpoint`,
 `read-error-drops-newest-checkpoint`, `start-again-deletes-good-files`. By reading, a directory that could not be listed counted as empty.
 

@@ -1,5 +1,7 @@
 # A first contact across a cut took 60 s, and idle shard holders were evicted
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.**
 
 - Two hosts that had never exchanged data were cut apart. `halyard_group_create` then blocked for 60 s (`set-up-across-cut-answered-after-60s`, K76). So did a checkpoint's first

@@ -1,5 +1,7 @@
 # `NewGroup.ThatTimesOutGivesItsAddressesBack` failed now and then
 
+**Found by** the project's own tests.
+
 **How it showed.** Once, under the address sanitizer: two addresses differed by 64 KiB.
 
 **Cause.** The test took a halo object's inbox for the arena's lowest free address. Since [inboxes stay at one address](kept-halo-pointers.md), that is a private mapping, wherever the kernel puts it.

@@ -1,5 +1,7 @@
 # `bench.Failures` counted the harness's own delay as a late answer
 
+**Found by** the project's own tests.
+
 **How it showed.** It failed twice on a loaded machine.
 
 **Cause.** It started the 3 s, then searched `/proc` for the rank, and only then sent the signal.

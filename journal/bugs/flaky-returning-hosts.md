@@ -1,5 +1,7 @@
 # Two tests of returning hosts failed now and then
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** `spares.Returning` failed on a loaded machine (K45). With 50 ms between two of its kills it failed 6 times of 8.
 
 **Cause.** Both faults were the tests'. One killed a cut-off host's two ranks in turn, so the second could see the first go and change what its launcher did. The other took for granted that

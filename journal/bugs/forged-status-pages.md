@@ -1,5 +1,7 @@
 # Another user's status page could crash root's tools or a launcher, and write to the terminal
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `forged-page-corrupts-top` made `top` index its table with a rank of the forger's choice. `forged-page-kills-launcher` truncated a page that a launcher had mapped.
 `top-prints-escapes` put an escape sequence in a process's name.
 

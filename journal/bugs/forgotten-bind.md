@@ -1,5 +1,7 @@
 # A forgotten bind exchanged the wrong array
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** A program that swaps two arrays and does not bind the field still gets a wrong result in silence (`known-forgotten-bind`), and no check for that can be sound. In Python, one that makes a new
 array at each step gets an error (`known-forgotten-bind-python`), also if it binds or gathers the field at the end.
 

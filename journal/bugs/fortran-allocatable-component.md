@@ -1,5 +1,7 @@
 # A checkpoint saved the address of an allocatable component
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** Only for a scalar *pointer* component, and for an allocatable scalar that is sent inside an array, or by a put or a get. gfortran 12 tells a procedure nothing that would show those.
 
 A variable whose type had an allocatable array was added to a checkpoint. The survivor was not restored, and the replacement crashed on its

@@ -1,5 +1,7 @@
 # Fortran kept the address of a temporary
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 `halyard_grid_add_field(grid, cells%p)` succeeded, filled no ghost cell, and wrote into freed memory (`fortran-component-field`). A checkpoint saved
 and restored freed memory in the same way (`fortran-component-checkpoint`).
 

@@ -1,5 +1,7 @@
 # Fortran arguments that meant something else
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 | Script | How it showed | Cause | Fix |
 |---|---|---|---|
 | `fortran-signed-wait` | A wait for `>= 0` returned on -1 | `halyard_wait` in C is unsigned | It waits on a signed condition |

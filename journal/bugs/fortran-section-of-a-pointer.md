@@ -1,5 +1,7 @@
 # A section of a pointer to a component sent the wrong elements
 
+**Found by** a review of the code.
+
 **Open.** Only where gfortran 12 gives every procedure a wrong address or a temporary.
 
 After `v => cells%v`, or inside `associate (v => cells%v)`, a broadcast of `v(2:3)` sent `cells(2:3)%p`, with no error. So did every other call. It came with

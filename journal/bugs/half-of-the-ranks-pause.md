@@ -1,5 +1,7 @@
 # A pause of half of a small job's ranks lost the checkpoint
 
+**Found by** the outside check of the promises.
+
 **How it showed.** A job of two ranks, with no directory, was told that its checkpoint could lose one. One was paused for over 2 s, the other had no majority, and both replacements were told that the checkpoint was lost.
 The audit saw it in 3 of 5,383 short jobs, as with `tests/audit/run_ring.py short-jobs FOLDER --seed 900187`.
 

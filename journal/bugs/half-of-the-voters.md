@@ -1,5 +1,7 @@
 # No spare took over when half of the voters were lost
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** K95, and `two-fifths-hold-half-the-voters` with `FEWEST=1`. A job of over 32 hosts has 32 voters. With 16 of them lost at once the placement could not change, though most hosts lived, and the job failed.
 
 **Cause.** Only the voters could choose a change. It had been argued that nothing less than half of the hosts can do that, if any majority is to carry on, since a majority must learn of every change that was chosen.

@@ -1,5 +1,7 @@
 # A recovery paired halo objects that did not belong together
 
+**Found by:** not recorded.
+
 **How it showed.** Members had two like halo objects, and destroyed different ones. After that `HALYARD_MISMATCH`, `halyard_recover` succeeded and joined one member's first object to another's second. Each then
 received the other object's strips with `HALYARD_OK`.
 

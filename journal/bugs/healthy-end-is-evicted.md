@@ -1,5 +1,7 @@
 # A cut in stages can cost the healthy end, and with it the majority
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open,** in part. A pair that exchanges data and has been cut for 2.4 s must lose an end. If the rest of the cut comes after that, nothing has yet shown which end is being cut off (K87).
 If the healthy end goes and the majority was bare, the job used to end, and sometimes still does. There are never two sides.
 

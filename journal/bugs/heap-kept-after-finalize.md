@@ -1,5 +1,7 @@
 # Heap blocks kept their memory after halyard_finalize
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** By reading (K50), in a program whose variables are shared, as in OpenSHMEM.
 
 **Cause.** The variables stay mapped from the segment's file, and so does every page of that file, those of the heap too.

@@ -1,5 +1,7 @@
 # A host that was lost in the start-up, just before its hub, was not replaced
 
+**Found by** the outside check of the promises.
+
 **Open.** In part: in a job of over 32 hosts. The job ends with status 1, and nothing wrong is computed.
 
 **How it showed.** The audit ended a host whose rank had given its endpoint, and then reset all the connections of the only hub. The other ranks waited to hear that rank until the start-up timeout, with two spares free.

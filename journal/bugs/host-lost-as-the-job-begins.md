@@ -1,5 +1,7 @@
 # A host that is lost just as the job begins was not replaced
 
+**Found by:** not recorded.
+
 **Open.** In part: only for the host that serves the only rendezvous, if nothing serves that address again. This is what was left of [a loss during start-up](host-lost-during-start-up.md).
 
 **How it showed.** When every host has come, the launchers exchange their addresses, which takes one round trip. If a host was lost within it, the job ended with status 1 and a spare free.

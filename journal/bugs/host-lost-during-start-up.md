@@ -1,5 +1,7 @@
 # A host that was lost during start-up ended the job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `host-lost-before-init`, `host-lost-in-init` (K96): with restarts and a spare, `halyard_init_resilient` failed at the healthy ranks, at once or after the start-up timeout.
 
 **Cause.** A takeover needed the ranks' verdicts, and there are none on a rank that no observer has heard yet.

@@ -1,5 +1,7 @@
 # A host that lost TCP had its healthy partner evicted
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 Then it went too, with the last copy of a checkpoint (`tcp-cut-loses-the-checkpoint`). With only large packets lost, the partner was blamed on each spare in turn (`large-packets-burn-the-spares`).
 
 **Cause.** The only broken pair was the one that exchanged data, and the witnesses were probed over UDP. So the higher index lost.

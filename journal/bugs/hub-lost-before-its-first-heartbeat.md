@@ -1,5 +1,7 @@
 # A host was lost before its ranks had been heard
 
+**Found by:** not recorded.
+
 **How it showed.** In 2 of 2,800 short jobs, host 0 fell silent about 10 ms after its ranks had started. The others waited in `halyard_init` until the start-up deadline, and the job ended with a spare free.
 
 **Cause.** Three gaps. A rank that has heard its observers has joined, though they may never have heard it, and the hubs then stopped watching its host.

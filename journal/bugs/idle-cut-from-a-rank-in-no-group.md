@@ -1,5 +1,7 @@
 # A rank in no group had a working group's member evicted
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 Their hosts were cut from each other, and no data passed between them (`coordinator-cut-breaks-worker-group`, K85).
 
 **Cause.** The member had released its connection in the world's tree, but the other end did not know, and still counted on it.

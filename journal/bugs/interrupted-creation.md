@@ -1,5 +1,7 @@
 # An interrupted creation lost its addresses
 
+**Found by:** not recorded.
+
 **How it showed.** When a failure or a parent's recovery interrupted `halyard_group_create` or `halyard_halo_create`, the object's memory could stay out of use for good. After 300 interruptions, one rank had
 lost nearly all of a 32 MiB arena.
 

@@ -1,5 +1,7 @@
 # The job ended while a spare was free
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `one-host-cannot-exec`: one host could no longer start the program, and aborted the job everywhere. `spare-keeps-first-jobs-table`: a guest came home after a second `halyard_init`, and was given
 the first job's table.
 

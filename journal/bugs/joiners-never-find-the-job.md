@@ -1,5 +1,7 @@
 # Replacements never found the last members of a large job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 On 64 hosts all ranks but two crashed, and some replacements were never let in (`replacements-never-find-the-job`).
 
 **Cause.** A joiner asked its dead observers, and one random host a second.

@@ -1,5 +1,7 @@
 # A kept inbox pointer went stale
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A program that asked for its inbox at eight steps in a row, and then kept the pointer, read the strip of another step at every second step, with no
 error (`known-old-inbox-pointer`, K5). One that went on asking for its outbox but wrote through an older pointer sent a stale strip in the same way.
 

@@ -1,5 +1,7 @@
 # The Kubernetes recipe put the secret on a command line
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `kubernetes-secret-in-argv` found it among the arguments of `sed`.
 
 **Cause and fix.** The recipe expanded the secret into the script of `sed`. That script now comes through a pipe.

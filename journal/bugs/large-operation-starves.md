@@ -1,5 +1,7 @@
 # A large operation starved behind small ones
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `large-put-starves` a get of 64 KiB was not answered for as long as its target streamed puts of 4 KiB over a link of 200 Mbit/s.
 
 **Cause.** Bulk could enter the send window only while that was under three quarters full, and small puts kept it full. More generally, room is freed a little at a

@@ -1,5 +1,7 @@
 # A crash during a drain ended a small job, and lost its checkpoint
 
+**Found by** the outside check of the promises.
+
 **How it showed.** A job of two ranks drained one host. The other rank was killed before the first's replacement had joined. Neither replacement was ever let in, and the job ended at the start-up timeout, though its
 checkpoint could lose a rank. `tests/audit/run_ring.py lives FOLDER --seed 771030` met it.
 

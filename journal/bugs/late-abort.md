@@ -1,5 +1,7 @@
 # A replacement can start after an abort
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** In part. This is what is left of K41.
 
 **How it showed.** The launcher of the rank that called `halyard_abort` was stopped or starved. The other hosts took that rank's exit for a failure, and replaced the ranks that failed because of it.

@@ -1,5 +1,7 @@
 # A call that two faults hold up in turn is answered late
 
+**Found by** the outside check of the promises.
+
 **Open.** A partition heals before its verdicts and gives way to another, or a pause to a partition. A call that both hold up is answered up to 3 s after the second began, and so up to 6 s after the first. No link is full, and no data is wrong.
 
 **Fixed** where the same peer stays silent throughout: [the call is answered without a verdict](late-answer-to-a-second-fault.md).

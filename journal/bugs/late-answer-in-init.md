@@ -1,5 +1,7 @@
 # A host that falls silent before it has been heard is noticed late
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** In part (K33).
 
 **How it showed.** With no `--restarts`, the other ranks waited in `halyard_init` until the start-up deadline, or until the hub had heard nothing for 30 s.

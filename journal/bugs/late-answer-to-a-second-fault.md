@@ -1,5 +1,7 @@
 # A process that only waited was answered late after a second fault
 
+**Found by:** not recorded.
+
 A host was lost or cut off, and within 2 s the job was partitioned, or another host paused. Calls were answered 3.1 to 4.7 s after the first fault.
 
 **Cause.** Every answer waited for a verdict or for the loss of the majority, and the second fault started both clocks again. A verdict needs a majority that has been heard 1.4 s into the silence. And a host that joins the side

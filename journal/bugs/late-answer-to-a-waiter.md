@@ -1,5 +1,7 @@
 # A second cut started a waiter's 3 s again
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A process only waited. Its peer was cut from it, and 1.2 s later from everyone. The answer took 3.5 s (`late-answer-to-a-waiter`, K71).
 
 **Cause.** An eviction needed the peer to be alive under fast probes, and a verdict of silence needed 2.3 s in which nobody heard it.

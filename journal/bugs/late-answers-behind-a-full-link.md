@@ -1,5 +1,7 @@
 # A second cut is answered late on a congested network
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** A host stops hearing one peer and then goes mute, within 10 s of a full link: 4.2 s (`late-answer-after-a-full-link`, K71).
 
 **Fixed in part.** Congestion is remembered for 10 s, and all that time a stall evicted only if the peer was heard throughout. But a link that loses most pings keeps giving signs of congestion until it loses them all.

@@ -1,5 +1,7 @@
 # Launchers ended with different statuses
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `finalize-behind-a-cut`: one host's ranks finalized behind a cut of 1.4 s, and the rest waited for their replacements until the job failed. `launchers-disagree-after-late-crash` (K13): one launcher
 tried to replace a rank for a minute, after the others had exited with 0. `spare-misses-the-jobs-failure` (K16): a spare's only hub never heard of the failure. K41: with the rendezvous gone and no `--restarts`,
 Ctrl-C stayed on its own host.

@@ -1,5 +1,7 @@
 # Frames that had waited through a pause renewed the lease
 
+**Found by** a review of the code.
+
 A process paused for under 2 s and was cut off meanwhile. On waking it read the frames in its sockets, took them to show that it was in touch now, and so got a new lease. If it paused once more, it could act
 after its replacement had been admitted. Found by reading, and shown in the simulator.
 

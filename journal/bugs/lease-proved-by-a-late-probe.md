@@ -1,5 +1,7 @@
 # A process was replaced while it still acted, on the word of a probe that never reached it
 
+**Found by** the membership simulator.
+
 In seed `splits 100016248` of the simulator a replacement acted for 0.9 s after its own replacement had been admitted. Its remote observers were behind the first stage of a cut, and had never heard it.
 They began to probe it indirectly just after the second stage had cut off its whole host.
 

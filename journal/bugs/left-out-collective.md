@@ -1,5 +1,7 @@
 # A member that never makes a collective call stays one call behind
 
+**Found by:** not recorded.
+
 **Open.** If a member's own code skips a collective call, its next one is a mismatch at every member, unless the two are alike. If the program goes on after that error, the member's later broadcasts
 return `HALYARD_OK` with the data of the one before. Calls that reach the library and return early [are counted, and shift nothing](refused-collective.md).
 

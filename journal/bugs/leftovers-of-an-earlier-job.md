@@ -1,5 +1,7 @@
 # What was left of a job kept the next from starting
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `old-host-captures-next-job`: a host that had been cut off called the next job's hub, which took the old job to be running. `leftover-spare-blocks-next-job`: a spare that served the hub judged the new
 hosts by the old job's placement.
 

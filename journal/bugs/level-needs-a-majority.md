@@ -1,5 +1,7 @@
 # The reported level left no majority
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `level-needs-a-majority` (K1) a job of four hosts was told that its checkpoint survived two. When two were lost, the rest put themselves out, and it went with them.
 
 **Cause.** `hosts_lost` was worked out from the shards alone.

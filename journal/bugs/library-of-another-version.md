@@ -1,5 +1,7 @@
 # A library and a launcher of different versions waited for each other
 
+**Found by:** not recorded.
+
 **How it showed.** After the whole start-up timeout, each rank said only that the launcher did not answer.
 
 **Cause.** The launcher took a report of the wrong size for the end of the socket.

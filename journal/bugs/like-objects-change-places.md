@@ -1,5 +1,7 @@
 # Replacements that skipped a checkpoint object got its state in the next one like it
 
+**Found by:** not recorded.
+
 **Open.** In part: objects that are made one after another, with nothing to tell them apart. What is left is at the end.
 
 **How it showed.** A group with no directory had two *twins*: objects with equal names, descriptions, options and memory. Every member was put out, as when half of the ranks pause. The replacements

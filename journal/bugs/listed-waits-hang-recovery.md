@@ -1,5 +1,7 @@
 # Waits that listed their neighbours hung a recovery
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `neighbour-wait-hangs-recovery`: in a ring, one rank crashed and its neighbours entered `halyard_recover`. The ranks two hops away waited for ever.
 
 **Cause.** A wait with a list looked only for verdicts on those ranks. Nothing told it that one of them was waiting for it.

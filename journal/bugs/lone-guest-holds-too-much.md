@@ -1,5 +1,7 @@
 # A lone guest was given more shards than it had room for
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `lone-guest-holds-too-much` a group recovered with guests on machines of their own, and then ended with `HALYARD_NO_RESOURCES`.
 
 **Cause.** Every machine held about the same share of the shards, however few members it had.

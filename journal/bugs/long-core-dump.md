@@ -1,5 +1,7 @@
 # A long core dump failed the recovery
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** K43: a rank whose dump took longer than the start-up timeout was given up.
 
 **Cause.** The replacement started only when its predecessor had gone.

@@ -1,5 +1,7 @@
 # A long cut failed a job whose failure timeout was longer still
 
+**Found by** the outside check of the promises.
+
 With `HALYARD_FAILURE_TIMEOUT` at `60s` or `off`, a host was cut off for 35 s, and the job ended just after the cut had healed. Every rank finalized well. But every launcher exited with 1,
 and said that it had lost a host before its ranks were known to have ended well (P46, P95).
 

@@ -1,5 +1,7 @@
 # Deadlocks of three calls, through a wait for a word, or among several threads hung
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** Three ranks that each wait in a barrier with the next, in three groups, waited for ever. So did a rank that waits for the signal of one that is in a barrier with it, two ranks in different
 halo objects, and any deadlock in a process with a second thread, even an idle one. They are what remained of K67 after [deadlocks of two calls](deadlocks-between-calls.md).
 

@@ -1,5 +1,7 @@
 # A host that was lost at the end counted as done
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `lost-host-at-the-end`, `lost-host-no-finalize`: a host was lost before it had written its result, and the other launchers exited with 0 in silence.
 
 **Cause.** The hub said "done" once every host was done or lost, and a launcher with no hub left took that for success too. Nobody waited for an index with no holder.

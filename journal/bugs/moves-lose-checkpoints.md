@@ -1,5 +1,7 @@
 # Moves lost checkpoints
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** With no failure at all, a saved checkpoint was gone after the launchers had moved some ranks.
 
 | Scripts | |

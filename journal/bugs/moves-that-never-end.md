@@ -1,5 +1,7 @@
 # A drain never returned, and a group could stand still for ever
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `drain-never-ends-with-manual-saves` the launcher waited for a program that only calls `halyard_checkpoint_save`. By reading, a move that was called off, after the save (K19) or just
 before it, left the group standing still.
 

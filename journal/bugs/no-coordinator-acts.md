@@ -1,5 +1,7 @@
 # No coordinator acted, though most hosts lived
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `coordinators-without-ranks-see-no-loss`: both coordinators ran no ranks, and so heard no verdict. `twelve-coordinators-lost`: nobody looked beyond the first twelve voters.
 `two-fifths-hold-half-the-voters`: at 125 hosts, a run of two fifths held half of the voters.
 

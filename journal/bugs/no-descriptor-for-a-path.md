@@ -1,5 +1,7 @@
 # A rank that has no descriptor for a second leaves the job
 
+**Found by:** not recorded.
+
 **Fixed in part.** If the program has used up `ulimit -n`, and the library has no path to close in exchange, it cannot reach a new peer. After a second the rank leaves the job, and its calls return
 `HALYARD_NO_RESOURCES` with the cure in the message.
 

@@ -1,5 +1,7 @@
 # A lack of memory recovered for ever
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `no-memory-loops-for-ever`: a program ignored `HALYARD_NO_RESOURCES`, as it may for a full disk, and repeated the same steps without end.
 
 **Cause.** No memory for a snapshot has that status too, but breaks the group. The loop took that for a failure that it could cure.

@@ -1,5 +1,7 @@
 # A job ends if a host is lost while no rank is left to notice
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** The last part of K96. Every rank of the other hosts crashes, within about 3 s of a host's loss. Their replacements are never admitted, no spare takes the host, and the job ends with status 1. Nothing wrong is computed,
 and no checkpoint in memory could have outlived that anyway.
 

@@ -1,5 +1,7 @@
 # A group on one host was moved away from its only checkpoint
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `drain-loses-one-host-group` the drain exited with 0 and the group ended with `HALYARD_NO_CHECKPOINT`. In `slow-host-move-loses-checkpoint` (K2) the launchers did the same unasked.
 
 **Cause.** Any directory was taken for a shared one. The members' marker cannot tell, since members on one machine all see it.

@@ -1,5 +1,7 @@
 # Both sides of a cut ran on
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A minority that was cut off in two stages became a majority, ran on beside its replacements, and deleted their checkpoints (`split-brain-by-spreading-cut`).
 Two crashes and a cut did the same (`split-brain`).
 

@@ -1,5 +1,7 @@
 # Running out of memory gave wrong bytes, hangs and aborts
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `out-of-memory-put` a strip was signalled with 181,631 wrong bytes. In `out-of-memory-aborts` the failure detector's thread ended the process.
 Failing each allocation in turn showed more: a peer that waited for ever in a collective call or a restore, heaps that differed after `halyard_alloc`, and aborts in destructors.
 

@@ -1,5 +1,7 @@
 # A process whose clock stood still acts after its lease has run out
 
+**Found by:** not recorded.
+
 **Open.** Fixed wherever anything shows the pause; open for a hypervisor that stops every clock, until the first datagram comes. The lease is timed by `CLOCK_MONOTONIC`, which counts neither, so a process woke with up to 2 s of lease left, though it had been replaced.
 
 **Fix.** A sleep moves the calendar ahead of that clock. Each look at the lease now compares the two. After a jump of 50 ms no wait succeeds, and no frame is applied, until a majority has been in touch again.

@@ -1,5 +1,7 @@
 # Behind a full link, pings show a cut late, or show one that is not there
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** Three rows of Known defects come from one rule: on a congested network, a cut of data is 160 or 320 pings lost in a row, with nothing heard from that machine.
 
 | | Why the rule stays |

@@ -1,5 +1,7 @@
 # A job resumed from another user's file
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `planted-checkpoint`: another user made the folder first. A state that was a byte short aborted the job, and anyone could read a checkpoint.
 
 **Cause.** Checksums have no key, nobody looked at owners, and the state's size was only asserted.

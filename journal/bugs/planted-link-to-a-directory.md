@@ -1,5 +1,7 @@
 # Another user's link led a job to the checkpoints of its user's other run
 
+**Found by:** not recorded.
+
 **How it showed.** A job was given a new directory in a scratch folder that all can write to. Another user had put a link there first, to the directory of an earlier run.
 The job resumed from that run's state, and removed one of its checkpoints. A link could also make root's job create its folders anywhere.
 

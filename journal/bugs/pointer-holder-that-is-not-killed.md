@@ -1,5 +1,7 @@
 # A pointer's holder that was not killed could still store after the error
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 This was what was left of K8 (`pointer-stores-pass-the-fence`), after [the first fix](pointer-stores-after-the-error.md). A failed process that had a pointer from `halyard_pointer_to` went on storing
 through it if the heap's owner could not kill it, as from another pid namespace, or if the owner was the one that had been evicted.
 

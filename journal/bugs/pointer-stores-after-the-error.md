@@ -1,5 +1,7 @@
 # Stores through a pointer landed after the error
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `pointer-stores-pass-the-fence` (K8) a paused process woke after its target had been told that it had failed, and stored through `halyard_pointer_to`.
 
 **Cause.** Such a store enters no writer guard, and one process cannot unmap another's memory.

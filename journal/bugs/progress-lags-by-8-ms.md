@@ -1,5 +1,7 @@
 # What arrives over TCP can wait for 8 ms
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** For up to 8 ms after a call, the library leaves what arrives in the kernel, for the caller's next wait (K97). A timer then hands it to the background thread,
 so Progress holds: every write lands with no further call. The delay shrinks to 1 ms once a peer has had to wait for it, and to nothing for a program that polls its memory.
 

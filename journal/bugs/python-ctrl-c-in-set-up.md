@@ -1,5 +1,7 @@
 # Ctrl-C in `init` or `finalize` ended the process without an exception
 
+**Found by:** not recorded.
+
 **Open.** Only while `init(comm)` waits inside MPI's own `Allgather`.
 
 **How it showed.** While a rank waited in one of these calls for a peer, Ctrl-C ended it with status 130. No `finally` or exit handler ran, and buffered files were lost.

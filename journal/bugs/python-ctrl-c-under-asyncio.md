@@ -1,5 +1,7 @@
 # Ctrl-C did not end a blocked call under asyncio
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 In a program that used `asyncio` or `signal.set_wakeup_fd`, Ctrl-C did nothing to a collective call or an exchange (K42).
 
 **Cause.** The binding hears signals through Python's one wake-up descriptor, which those take. And `asyncio.run` has a handler of its own, which only cancels a task.

@@ -1,5 +1,7 @@
 # Python members read each other's bytes as other values
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 An allgather of 0 and 2.5 gave 4612811918334230528 (`python-collective-dtypes`). Fields of `>i4` and `<i4`, or of float16 and int16, were exchanged with each
 other (`python-field-dtypes`), and so were a halo's strips. A sum of two 2\*\*62 was negative, and an int32 of 0 was at least 3,000,000,000 (`python-integer-overflow`).
 

@@ -1,5 +1,7 @@
 # A Python restore wrote into the wrong arrays
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 | Script | How it showed |
 |---|---|
 | `python-restore-overwrites-input` | A replacement restored into the array that an entry had started from, which the program still read as its input |

@@ -1,5 +1,7 @@
 # A Python restore gave back a plain array for a subclass
 
+**Found by** a review of the code.
+
 After a restore, an `np.matrix` in the state was an `ndarray`, so `*` multiplied element by element, and the result was wrong with status 0. A record array, or an array with a unit, lost its attributes.
 
 **Cause.** Since [the cure for aliases](python-restore-aliases.md), an entry that the program has replaced gets a new array, which was always a plain one.

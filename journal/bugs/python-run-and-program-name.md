@@ -1,5 +1,7 @@
 # Python took unfinished work, or another program's, for its own
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **A second `run` skipped the work** (`python-run-again-skips-work`). An exception of the program's own left the library's loop in its body, and the next call reported that body as
 a success. The binding now first tells the loop that the body failed. Every member then goes back to the latest checkpoint, also if only one had the exception.
 

@@ -1,5 +1,7 @@
 # Reading a halo's strip after finalize crashed Python
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 The array from `halo.inbox` pointed into memory that `halyard_finalize` had unmapped (`python-inbox-after-finalize`).
 
 **Fix.** The option `keep_memory`, which the binding sets, now keeps the strips mapped as it does the heap. Their pages are held until the process exits.

@@ -1,5 +1,7 @@
 # Symmetric levels that swap were restored into other places at different ranks
 
+**Found by** a review of the code.
+
 **How it showed.** In review: two symmetric arrays swapped at each step, and each rank read its peer's. After a crash at an odd step the result was 10 for 12, with status 0.
 With one level left out of the state, it stayed so if only some ranks made puts or gets.
 

@@ -1,5 +1,7 @@
 # Python members could no longer share a group with members in C
 
+**Found by:** not recorded.
+
 **How it showed.** A broadcast, an allgather, or a reduction of integers or of a table gave `Mismatch` in a group of Python and C ranks. So did an edge with a shape, and a field of unsigned integers.
 
 **Cause.** [Python's comparison of dtypes](python-reinterpreted-values.md) makes a reduction of its own, and changes tags and names. A member in C does neither.

@@ -1,5 +1,7 @@
 # A quiet succeeded over a get that was never filled
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** In `quiet-forgets-lost-get` a rank died before it answered an `_nbi` get, another thread recovered, and the first thread's quiet
 returned `HALYARD_OK`. In `quiet-vouches-for-lost-reply` (K6) one thread's failed quiet cancelled the reply to a second thread's get, and a third thread's
 quiet returned `HALYARD_OK`.

@@ -1,5 +1,7 @@
 # A patient first contact waits for 60 s across a cut
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Fixed for a cut of TCP, and open for a cut of everything.** This is what was left of K76, after [the fix for set-up calls and saves](first-contact-in-set-up-and-saves.md).
 
 **How it showed.** TCP was cut between two hosts whose ranks had never exchanged data, while heartbeats passed. `halyard_connect` waited for `HALYARD_STARTUP_TIMEOUT`, and so did `halyard_finalize` after a

@@ -1,5 +1,7 @@
 # A recovery accepted heaps that differed, and a free did not wait
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `recover-accepts-swapped-blocks`: two blocks of equal size had changed places at the survivors, and a put to one landed in the replacement's other. Two more were found by reading. A recovery took the
 layout while another thread's allocation could still end at some ranks only. And `halyard_free`, in a replacement that had recovered only a smaller group, wiped a block that puts were still being read from.
 

@@ -1,5 +1,7 @@
 # Messages of abandoned recoveries stayed in the mailbox
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** K49, by reading: about 150 bytes for each child and failure, until at 64 MiB no message was taken.
 
 **Cause.** A parent never learnt the tag of an attempt that only its child had made.

@@ -1,5 +1,7 @@
 # A call that one member refused, or that named no group, put it one call behind
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `refused-collective-shifts-the-rest`: after one `HALYARD_INVALID_ARGUMENT`, each of that member's broadcasts returned `HALYARD_OK` with the data of the one before.
 So they did after a bad handle, `halyard_free(NULL)` where the others freed a block, a second commit of a grid, and a call that was refused because another thread was in one.
 

@@ -1,5 +1,7 @@
 # A group that one member refused to make was taken for its next
 
+**Found by:** not recorded.
+
 **Open.** In part: what no design can fix, and one case after a recovery. One member's `halyard_group_create` was refused, and it went on. Its next group of that list and tag met the others' first, and a broadcast on it returned
 `HALYARD_OK` with the data of the turn before.
 

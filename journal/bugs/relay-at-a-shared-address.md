@@ -1,5 +1,7 @@
 # Another user could stand between two ranks, at an address that both hosts have
 
+**Found by:** not recorded.
+
 **How it showed.** Under `mpirun` or `srun` a rank lists all its interfaces, and Docker gives every machine the address 172.17.0.1. A call to a peer at that address stayed on
 the caller's machine. Any user there could listen at the peer's port and pass the call on. The handshake then succeeded, and the job's frames went through that user, who could change them.
 

@@ -1,5 +1,7 @@
 # A stranger could relay the rendezvous, and then read and change puts
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `rendezvous-relay`: a stranger listened at the second of two rendezvous addresses, passed the handshake on to the first, and rewrote the
 table of endpoints. The job's puts then went through it, and the job exited with 0. The status query had the same gap.
 

@@ -1,5 +1,7 @@
 # A link that reorders packets was taken for one that loses them
 
+**Found by:** not recorded.
+
 **How it showed.** `faults.rate_limited` failed in one run of six on an idle machine, and one of three on a busy one, with thousands of probes. It does so at 1ca4a8b too.
 
 **Cause.** A throttled link reorders packets when its queue is served on several cores. TCP then retransmits, and the kernel counted 80 reports of duplicates for 83 retransmissions.

@@ -1,5 +1,7 @@
 # A replaced host's launcher reported its old failure, though the job ended well
 
+**Found by** the outside check of the promises.
+
 A host was cut off, and a spare took its ranks. The cut healed, and the job ended well 2 or 3 s later. The launcher of the host that was replaced then exited with 1,
 and named the failure of one of its old ranks. The others exited with 0, and every result was right. All should have the job's status (P96).
 

@@ -1,5 +1,7 @@
 # A replacement joined the wrong job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** In part: a job that nothing tells from an earlier one replaces no rank, and a first job with no name takes any replacement. No design can do either, as shown below.
 
 **How it showed.** `replacement-joins-wrong-job`: a rank crashed in a program's second job. Its replacement's first `halyard_init` joined that job, and a sum mixed the two phases.

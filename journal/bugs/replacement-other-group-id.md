@@ -1,5 +1,7 @@
 # A replacement numbered a group differently
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `replacement-other-group-id`: members had destroyed an earlier group of the same list and tag at different times, and the recovery of the later one never ended.
 
 **Cause.** Members take the highest of their free ordinals. A replacement makes the group alone, and took its own.

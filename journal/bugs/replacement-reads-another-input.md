@@ -1,5 +1,7 @@
 # Rank 0's replacement read an empty input, or another
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `replacement-reads-empty-input` (K7): the replacement found the pipe empty, used its defaults, and the job exited with 0.
 
 **Cause.** A pipe was handed over as it was. On another machine, an input that had not been copied was replaced by that launcher's own.

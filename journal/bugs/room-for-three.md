@@ -1,5 +1,7 @@
 # One death during a write filled the disk for good
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `room-for-three-is-not-enough`: with the documented room, this job and all later ones ended with a full disk.
 
 **Cause.** An interrupted save's files were removed only after the next save, which had no room.

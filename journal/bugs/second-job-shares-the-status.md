@@ -1,5 +1,7 @@
 # A second job's launcher shared the first job's status
 
+**Found by** the outside check of the promises.
+
 **How it showed.** A job had lost host 2, and ran on. The same job was started again. Its launchers 0 and 1 ran nothing and exited with 1, but its launcher 2 exited with 0.
 If the first job had lost every one of its first hosts, they all did.
 

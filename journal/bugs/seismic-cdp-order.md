@@ -1,5 +1,7 @@
 # The seismic example ignored CDP numbers
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A 2-D line that was reversed, shuffled or had a gap ran as another model, with status 0 (`seismic-cdp-order`).
 
 **Cause.** Where a kind of line number was blank, the traces were numbered in the file's order. CDP numbers only had to exist.

@@ -1,5 +1,7 @@
 # The seismic example took a model in time for one in depth
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** Only for a file that shows no sign of time, which no reader could refuse.
 
 A model in two-way time with samples of 4 ms ran as one with cells of 4 m (K23).

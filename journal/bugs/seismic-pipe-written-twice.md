@@ -1,5 +1,7 @@
 # The seismic example opened its pipe again after a recovery
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A rank was killed while the traces were going to a pipe. The loop ran its body again, and waited for ever for a second reader (`seismic-pipe-written-twice`).
 
 **Fix.** A process writes its results once. If the writer itself has failed, the other members tell its replacement that it had come to the writing. What the reader has

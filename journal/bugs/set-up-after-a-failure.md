@@ -1,5 +1,7 @@
 # A failure during set-up, or `halyard_connect` in a replacement, ended the job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `crash-in-set-up-ends-job` (K96): after a crash between two allocations, every recovery was a mismatch. `connect-fails-in-replacement`: each replacement was told of an earlier failure, and exited.
 
 **Cause.** Without `halyard_init_resilient` a survivor could never make the calls that the replacement had made alone. `halyard_connect` was not counted among the set-up calls.

@@ -1,5 +1,7 @@
 # OpenSHMEM calls in exit handlers
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **A wait overwrote the program's memory** (`wait-set-after-free`). Its conditions were in a `thread_local` vector, which `exit` frees before it runs the handlers. The vector is
 now local, which costs an allocation in each call on several words.
 

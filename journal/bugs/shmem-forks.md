@@ -1,5 +1,7 @@
 # Forks that crashed once the static variables had moved
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** Only for a child that is made by a system call which no imported name shows. These are fixed:
 
 | How it showed | Cause | Fix |

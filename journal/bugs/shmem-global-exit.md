@@ -1,5 +1,7 @@
 # shmem_global_exit lost buffered files
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 PEs whose calls went on succeeding, or that made none, were killed after a second with their streams unflushed, and the job's status was 0 (`global-exit-loses-output`).
 
 **Cause.** A PE looked for the notice only when a call failed.

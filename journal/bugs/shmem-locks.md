@@ -1,5 +1,7 @@
 # Two hangs in OpenSHMEM's locks
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Polling a dead PE's lock never told of the failure** (`test-lock-misses-failure`). `shmem_test_lock` involved only the PE that holds the lock's tail. An attempt that fails
 now also tests on every PE, which is a local call.
 

@@ -1,5 +1,7 @@
 # SHOMS did not end on TCP
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 It had been stopped after 250 s at 8 ranks, and nobody knew whether it was slow or stuck (K46). It is slow, and no fix is needed.
 
 It has about 128 tests, each at 22 sizes up to 16 MiB, and many move a buffer one element at a time. With 8 ranks on three busy cores, `shmem_short_p` took

@@ -1,5 +1,7 @@
 # A fenced writer could strand a sleeper
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **How it showed.** By reading (K18). A writer marks a sleeper as woken and then makes the system call. If it dies in between, the verdict on it wakes everyone.
 But one that has had its verdict already, and runs on, gets no second.
 

@@ -1,5 +1,7 @@
 # When every rank was replaced, the first could take half a minute to admit itself, or never did
 
+**Found by** the membership simulator.
+
 Seed `41087926` of the simulator, 36 ranks on 3 hosts with 10% loss, took 28 s. Larger jobs were worse, with no loss at all: none of eight with 128 ranks on 8 hosts had started again after 25 s.
 
 **Cause.** The lowest joiner admits itself only when every joiner on another machine has asked it within 0.4 s, since [one that has stopped asking may be a member behind a cut](one-side.md). It asked only eight of them itself.

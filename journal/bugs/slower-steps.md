@@ -1,5 +1,7 @@
 # Slower steps stopped the checkpoints, and a member that ended early hung the job
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** After quick first steps nothing was saved, and a notice went unheard: `slower-steps-stop-checkpoints`. A member that made fewer steps waited for ever if the others waited for its signal or its part of a
 save: `early-end-hangs`, `early-member-hangs-signal-waits`. K9.
 

@@ -1,5 +1,7 @@
 # Launchers and spares that never ended
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `notice-in-finalize-hangs-all`: a spare took an index just as the job finalized, and it and the hosts waited for each other. `spares-hang-after-preemption`: spares held every index, and asked each
 other for a table that none had. `spare-waits-for-ever`: the job went while a spare held an index with no ranks. `sigterm-with-stalled-reader`: the launcher waited for its reader. `orphaned-rank`: a rank that
 `timeout` had put in another process group outlived its launcher.

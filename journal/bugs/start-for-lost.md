@@ -1,5 +1,7 @@
 # Replacements were told that nothing had been saved
 
+**Found by** a review of the code.
+
 **How it showed.** Found by reading, and then reproduced: every member dies, and the replacements call `halyard_recover` before they make the checkpoint object. The origin was `HALYARD_ORIGIN_START`, and the loop ran from step 0.
 
 **Cause.** An object that was made in a usable group was taken to be new to the job.

@@ -1,5 +1,7 @@
 # A library that gets no processor time is waited for
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open,** in part. This is what is left of K81 and K93, after [a blocked](blocked-library.md) and [a stuck](stuck-library.md) thread. If a rank's failure detector runs and its other threads are runnable but never run,
 a peer's call waits for `HALYARD_STARTUP_TIMEOUT`.
 

@@ -1,5 +1,7 @@
 # Strangers took all of a launcher's descriptors, and it could not replace a rank
 
+**Found by:** not recorded.
+
 **How it showed.** A launcher with `ulimit -Hn 1024` served two entries of `--rendezvous` and a backup hub. Silent connections to all three left it no descriptor, and a crashed rank used up its restarts on "Too many open files".
 
 **Cause.** Each hub allowed strangers half of the launcher's spare descriptors.

@@ -1,5 +1,7 @@
 # Any user of the host could hang a rank, or keep jobs from starting
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `lingering-descriptor-hangs-rank` sent a rank a TCP socket with `SO_LINGER`. Reading the message closed it, and blocked with the agent's lock held.
 `doorbell-squat` bound a rank's doorbell name before the rank did.
 

@@ -1,5 +1,7 @@
 # A few connections ended a job that was short of descriptors
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `strangers-take-last-descriptors`: with 900 of 1,024 descriptors in use, 200 connections of one byte each made a rank close its real paths.
 
 **Cause.** Unproven calls could hold an eighth of the limit, however little was left, and a shortage was always met by closing a path.

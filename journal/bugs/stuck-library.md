@@ -1,5 +1,7 @@
 # A thread that was stuck inside a call held up its peers for 60 s
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 By reading: two more cases of K81, after [a blocked holder of the lock](blocked-library.md). Heartbeats passed, so a peer's get or quiet waited for the start-up timeout, and then the peer could be the one evicted.
 
 - A waiting thread leads the event loop, and no other thread ran it meanwhile. If a signal handler held that thread up, nothing landed, which broke Progress too.

@@ -1,5 +1,7 @@
 # Time levels that swap were restored into the wrong roles
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **Open.** It is now an error where a grid exchanges the levels (`known-swapped-pointers`, `known-python-swapped-variables`). It is still silent where none does
 (`swapped-pointers`), and only a warning in a new job that resumes from files (K4).
 

@@ -1,5 +1,7 @@
 # Finalizing at exit freed the library under another thread
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 A Python daemon thread in `halyard.wait` crashed its rank at exit (`python-daemon-thread-at-exit`). An OpenSHMEM thread in `shmem_wait_until` made a job that ended
 well exit with 1 (`exit-with-waiting-thread`).
 

@@ -1,5 +1,7 @@
 # Hosts that return behind a cut start a second job
 
+**Found by:** not recorded.
+
 **Open.** In part: if they have lost their disks, the cut outlasts `HALYARD_REJOIN_TIMEOUT`, or the spares that they knew seem to have ended. No design can do more.
 
 **How it showed.** It is what was left of [two jobs in place of one](two-jobs-in-place-of-one.md). A job had moved to spares, and a launcher was started for every index, with the same command, secret and rendezvous,

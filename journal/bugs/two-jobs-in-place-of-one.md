@@ -1,5 +1,7 @@
 # Every rank ran twice
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `second-job-at-the-rendezvous`: a job had moved to spares, its first hosts came back together, and they met before it had called the new hub.
 `sbatch-runs-the-job-twice`: with two nodes and one spare the script gave `--hosts 1`, which makes each task a job.
 

@@ -1,5 +1,7 @@
 # Two short pauses in turn cost healthy ranks
 
+**Found by** the outside check of the promises.
+
 **Open.** No fix has been tried.
 
 **How it showed.** Some hosts are stopped for 1.5 s, and all the others are stopped for 1.5 s just before those wake. No rank has failed (P40), but the two sides do not meet for nearly 3 s.

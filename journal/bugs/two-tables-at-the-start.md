@@ -1,5 +1,7 @@
 # A takeover during start-up gave the launchers two tables, and the job hung
 
+**Found by:** not recorded.
+
 **How it showed.** `launch.StartUp` failed once under ASan, and then in 2 to 12 runs of 100 on starved cores. A host was lost while its rank waited in `halyard_init`, and a spare took over before the last rank came.
 The spare's rank never left `halyard_init`, and the others waited for it in `halyard_recover`, until the start-up timeout.
 

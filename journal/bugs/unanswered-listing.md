@@ -1,5 +1,7 @@
 # A host that did not list its files was taken to have none
 
+**Found by** a review of the code.
+
 **How it showed.** By reading, and then with a stopped launcher. A new job's group whose files were on that host got a warning after 10 s, and started from nothing or from an older step.
 
 **Cause.** An error would have let one group's lost host keep the others from starting, so there was none.

@@ -1,5 +1,7 @@
 # Under a launcher that leaves no sign, each process is a job of one
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** In part (K22): under a launcher other than `halyard run`, or across a change of user. No design can do more there.
 
 **How it showed.** `halyard run -n 2 -- env -i ./program` ran rank 0 of 1 twice, and exited with 0. So did a wrapper that closes the descriptors too, as `sudo` and Python's `subprocess` do.

@@ -1,5 +1,7 @@
 # A replacement waited for ever after the others had left
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `replacement-hangs-after-job-left` and `replacement-hangs-in-finalize`, and about 1 in 1,000 short jobs with a kill.
 
 **Cause.** The first verdict that a rank has left ends membership, so no other follows. A recovery looked for it only among its group's members, and the wait for acknowledgements did not look at all.

@@ -1,5 +1,7 @@
 # Waits for a rank in `halyard_finalize` never ended
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `recover-waits-for-finalized-replacement`: a replacement finalized before it had made the group. `python-exit-1-hangs` (K10): a rank waited for the signal of one that had finalized.
 `finalize-deadlocks-after-lost-rank`: a survivor and a replacement waited for each other on different lists of ranks. `waits-in-different-groups-hang`, with a barrier against `halyard_finalize`.
 

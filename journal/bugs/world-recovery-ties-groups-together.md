@@ -1,5 +1,7 @@
 # After a recovery of the world, a cut between two groups evicted a member of one
 
+**Found by:** not recorded.
+
 **How it showed.** Ranks that had made smaller groups recovered `HALYARD_WORLD`, or made a halo object on it. A cut between two neighbours in the world's tree then evicted one, though they shared no group and no data passed. Apart forbids that.
 
 **Cause.** A process released its partners in that tree [when it made its first smaller group](../apart.md#who-needs-whom). Those calls connected them again, for good.

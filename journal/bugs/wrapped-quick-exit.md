@@ -1,5 +1,7 @@
 # A wrapped rank that called `_exit(0)` counted as dead
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 **Open.** Only before Linux 6.15.
 
 **How it showed.** K44: the job failed with "died without finalizing".

@@ -1,5 +1,7 @@
 # A process that woke after its verdict applied a dead incarnation's signals
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 Its wait returned OK, 2 s after the sender had been replaced (`write-after-replacement`). The small side of a cut did the same with no pause.
 
 **Cause.** Only the detector's thread knew that the process was out, and it could be the last to run. And a replacement waited for no process that had a verdict.

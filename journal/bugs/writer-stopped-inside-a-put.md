@@ -1,5 +1,7 @@
 # A writer that was stopped inside a put cost itself, or its target
 
+**Found by** the developers, who had listed it by `1ca4a8b`.
+
 A process that was paused for over 2 s inside a put on its own host was killed by its target, and got no error (K37). If it could not be killed, the target made
 its heap private and returned `HALYARD_NO_RESOURCES` from then on (K36).
 

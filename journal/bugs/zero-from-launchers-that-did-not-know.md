@@ -1,5 +1,7 @@
 # Status 0 from a job that never ran, failed, or lost its output
 
+**Found by** the review of `1ca4a8b`, which wrote the script.
+
 **How it showed.** `second-launch-exits-0`: a second job's launchers became spares of the first, and shared its 0. `idle-spare-exits-0`: the only launcher that could name a
 lost rank had gone, and an idle spare exited with 0. `drained-host-loses-output`: nobody said that a drained host's output was lost. `sbatch-counts-drained-launchers` (K12): the batch
 script took drained launchers for a majority that had ended well.
