@@ -12,12 +12,18 @@ namespace halyard {
 
 // Where a checkpoint object stood among its process's. See checkpoint/twins.h.
 struct BirthOrder {
+  enum class HasTwins : uint32_t { kNo, kPerhaps, kYes };
+  static constexpr uint32_t kAny = UINT32_MAX;
   auto operator<=>(const BirthOrder&) const = default;
 
   uint32_t position = 0;  // among those with the same group and options, in the order in which they were made
   // A digest of how many had been made and destroyed, and of its twins' places, when the last was first restored.
   uint32_t history = 0;
-  uint32_t of_its_kind = 0;  // how many of them had been restored with the same memory
+  // The same, with the places of its possible twins, when the first was restored. It is 0 if a twin was made after
+  // that.
+  uint32_t opening = 0;
+  uint32_t first = kAny;  // the position of that first, unless all those have proved to be twins
+  HasTwins has_twins = HasTwins::kNo;
 };
 
 struct LeftPart {

@@ -149,12 +149,14 @@ Restore::Proposals Restore::propose_left_parts() {
     uint64_t sequence;
     uint64_t twin;
     uint64_t is_unknown;
-  } words{{}, store_.history.sequence, 0, 0};
+    uint64_t free_twin;  // a number that no other twin's part has: the launcher would drop that part as superseded
+  } words{{}, store_.history.sequence, 0, 0, store_.history.twin};
   agreement_.attempt([&] {
     for (const auto& [part, launcher] : left_parts()) {
       if (part.incarnation + 1 != group_.agent().self().incarnation) continue;
       const Twins::Match match = store_.twins.matches(part.birth_order);
       words.is_unknown |= match == Twins::Match::kUnknown;
+      if (match == Twins::Match::kNo) words.free_twin = std::max<uint64_t>(words.free_twin, part.twin + 1);
       if (match != Twins::Match::kYes) continue;
       if (words.proposals.newest_stable == kNoGeneration) words.proposals.newest_stable = part.generation;
       words.proposals.complement_of_oldest = ~part.generation;
@@ -166,7 +168,7 @@ Restore::Proposals Restore::propose_left_parts() {
   store_.history.sequence = words.sequence;
   store_.is_unknown_twin = words.is_unknown;
   if (words.is_unknown) return {};
-  if (words.proposals.newest_stable != kNoGeneration) store_.history.twin = words.twin;
+  store_.history.twin = words.proposals.newest_stable != kNoGeneration ? words.twin : words.free_twin;
   return words.proposals;
 }
 

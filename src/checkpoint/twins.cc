@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 
@@ -16,21 +17,38 @@ struct Census {
     std::optional<KeptMemory::Outline> outline;
     uint64_t kind = 0;  // from its first restore
   };
+  using Objects = std::map<uint32_t, std::shared_ptr<Object>>;  // by position
   struct Family {
     uint32_t made = 0;
     uint32_t destroyed = 0;
-    std::map<uint32_t, Object> living;  // by position
+    Objects living;
+    bool had_unused = false;  // some object was destroyed before any restore had shown its kind
 
-    // With the places of the twins, since one may have changed places with an object that is none.
-    uint32_t history(FunctionRef<bool(const Object&)> is_twin) const {
+    Objects select(FunctionRef<bool(const Object&)> is_wanted) const {
+      Objects wanted = living;
+      std::erase_if(wanted, [&](const auto& each) { return !is_wanted(*each.second); });
+      return wanted;
+    }
+    // With the places of the twins, since one may have changed places with an object that is none. It is never 0.
+    uint32_t history(const Objects& twins) const {
       uint64_t sum = mix(made, destroyed);
-      for (const auto& [position, object] : living)
-        if (is_twin(object)) sum = mix(sum, position);
-      return static_cast<uint32_t>(sum);
+      for (const auto& [position, object] : twins) sum = mix(sum, position);
+      return static_cast<uint32_t>(sum) | 1;
+    }
+  };
+  // As things stood when the first of a kind was restored.
+  struct Opening {
+    Objects possible_twins;  // that first included
+    uint32_t history = 0;
+    uint32_t first = 0;
+    bool had_unused = false;
+
+    uint32_t count(uint64_t kind) const {
+      return std::ranges::count(possible_twins, kind, [](const auto& each) { return each.second->kind; });
     }
   };
   struct Kind {
-    uint32_t history_at_first = 0;
+    Opening opening;
     uint32_t history_at_last = 0;  // of the family, when the latest of this kind was first restored
     uint32_t restored = 0;
     uint32_t next_number = 0;
@@ -52,7 +70,7 @@ Census& census() {
 Twins::Twins(uint64_t family) : family_(family) {
   const std::lock_guard lock(census().mutex);
   Census::Family& all = census().families[family];
-  all.living.try_emplace(all.made);
+  all.living.try_emplace(all.made, std::make_shared<Census::Object>());
   position_ = all.made++;
 }
 
@@ -60,12 +78,13 @@ Twins::~Twins() {
   const std::lock_guard lock(census().mutex);
   Census::Family& all = census().families.at(family_);
   ++all.destroyed;
+  all.had_unused |= kind_ == 0;
   all.living.erase(position_);
 }
 
 void Twins::note_memory(const KeptMemory& memory) const {
   const std::lock_guard lock(census().mutex);
-  census().families.at(family_).living.at(position_).outline = memory.outline();
+  census().families.at(family_).living.at(position_)->outline = memory.outline();
 }
 
 void Twins::set_kind(uint64_t kind, const KeptMemory& memory) {
@@ -73,15 +92,19 @@ void Twins::set_kind(uint64_t kind, const KeptMemory& memory) {
   const std::lock_guard lock(census().mutex);
   Census::Family& family = census().families.at(family_);
   Census::Kind& all = census().kinds[kind];
-  family.living.at(position_).kind = kind;
-  if (all.restored == 0)
-    all.history_at_first =
-        family.history([&](const Census::Object& each) { return !each.outline || memory.begins_as(*each.outline); });
-  kind_ = kind;
+  Census::Object& self = *family.living.at(position_);
+  const auto is_twin = [&](const Census::Object& each) { return &each == &self || each.kind == kind; };
+  if (all.restored == 0) {
+    Census::Objects possible_twins = family.select([&](const Census::Object& each) {
+      return is_twin(each) || (each.kind == 0 && (!each.outline || memory.begins_as(*each.outline)));
+    });
+    const uint32_t history = family.history(possible_twins);
+    all.opening = {std::move(possible_twins), history, position_, family.had_unused};
+  }
+  all.history_at_last = family.history(family.select(is_twin));  // the last step that can run out of memory
+  self.kind = kind_ = kind;
   proposed_number_ = all.next_number++;
-  is_first_of_kind_ = all.restored++ == 0;
-  history_at_first_ = all.history_at_first;
-  all.history_at_last = family.history([&](const Census::Object& each) { return each.kind == kind; });
+  ++all.restored;
 }
 
 void Twins::keep_number(uint32_t number) const {
@@ -93,15 +116,33 @@ void Twins::keep_number(uint32_t number) const {
 BirthOrder Twins::birth_order() const {
   const std::lock_guard lock(census().mutex);
   const Census::Kind& all = census().kinds.at(kind_);
-  return {position_, all.history_at_last, all.restored};
+  const Census::Opening& opening = all.opening;
+  const uint32_t proved = opening.count(kind_);
+  using enum BirthOrder::HasTwins;
+  const bool may_have_twins = opening.had_unused || opening.count(0) > 0;
+  return {.position = position_,
+          .history = all.history_at_last,
+          .opening = proved == all.restored ? opening.history : 0,
+          .first = proved == opening.possible_twins.size() ? BirthOrder::kAny : opening.first,
+          .has_twins = all.restored > 1 ? kYes
+                       : may_have_twins ? kPerhaps
+                                        : kNo};
 }
 
-// Objects that are made after the first twin's restore prove nothing. A replacement that has skipped some work comes to
-// the same count later, with an object for other work.
+// Only this process's opening counts. Objects that are made later prove nothing, since a replacement that has skipped
+// some work comes to the same count with an object for other work.
 Twins::Match Twins::matches(const BirthOrder& order) const {
-  if (order.of_its_kind == 1) return is_first_of_kind_ ? Match::kYes : Match::kNo;
-  if (order.history != history_at_first_) return Match::kUnknown;
-  return order.position == position_ ? Match::kYes : Match::kNo;
+  const std::lock_guard lock(census().mutex);
+  const Census::Opening& opening = census().kinds.at(kind_).opening;
+  const auto if_at = [&](uint32_t position) { return position == position_ ? Match::kYes : Match::kNo; };
+  if (order.has_twins == BirthOrder::HasTwins::kNo) return if_at(opening.first);
+  const bool is_same_opening = order.opening == opening.history;
+  // If some possible twins were none, another first may mean that the twins have changed places with those.
+  const bool is_same_first = order.first == BirthOrder::kAny || order.first == opening.first;
+  const bool are_positions_same = order.has_twins == BirthOrder::HasTwins::kPerhaps
+                                      ? is_same_opening || order.position == opening.first
+                                      : order.history == opening.history || (is_same_opening && is_same_first);
+  return are_positions_same ? if_at(order.position) : Match::kUnknown;
 }
 
 }  // namespace halyard::checkpoint

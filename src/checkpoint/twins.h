@@ -2,7 +2,8 @@
 //
 // While any member survives, its calls say which one a replacement is restoring. If none does, only the order in which
 // the objects were made can say so, and only if the replacement has left none out. A twin that might be another gets no
-// checkpoint, since a loss that is reported is better than a wrong state.
+// checkpoint, since a loss that is reported is better than a wrong state. Until an object is restored, more memory may
+// be added to it, so it is a *possible twin* of any whose memory begins as its own does.
 #pragma once
 
 #include "bootstrap/left_part.h"
@@ -38,8 +39,6 @@ class Twins {
   uint32_t position_ = 0;
   uint64_t kind_ = 0;
   uint32_t proposed_number_ = 0;
-  bool is_first_of_kind_ = false;
-  uint32_t history_at_first_ = 0;  // of the family, when the first of this kind was restored
 };
 
 }  // namespace halyard::checkpoint

@@ -23,7 +23,7 @@ function(python_program_tests file)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
 python_program_tests(state_test.py Restores RandomPrograms Mistakes SwapsWithNoSurvivor)
-python_program_tests(twins_test.py Twins)
+python_program_tests(twins_test.py Twins TwinsAmongOthers)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
 python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
 
@@ -31,9 +31,9 @@ foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind Leapfr
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
 endforeach()
-halyard_known_bug(python.SkippedOnlyObject SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py SkippedOnlyObject)
-halyard_known_bug(python.ObjectBetweenTwins SOMETIMES SHOWS "the checkpoints are lost" ENV PYTHON=${HALYARD_PYTHON}
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ObjectBetweenTwins)
+foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherInAClosedTwinsPlace)
+  halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
+                    COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
+endforeach()
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)

@@ -95,15 +95,46 @@ class Twins(Case):
                                        "a, b = make(0), make(1); restore(0, a); restore(1, b)"), ["1", "2"])
 
 
+class TwinsAmongOthers(Case):
+    OTHER = "halyard.Checkpoint(dict(v=arrays[2]))"
+
+    def repeated(self, work):
+        return self.outcomes(work.format("save"), work.format("restore"))
+
+    def test_an_object_may_be_made_between_their_restores(self):
+        self.assertEqual(self.repeated(f"a, b = make(0), make(1); {{0}}(0, a); x = {self.OTHER}; {{0}}(1, b)"), ["1", "2"])
+
+    def test_one_that_has_no_memory_yet_may_stand_beside_them(self):
+        self.assertEqual(self.repeated(f"x, a, b = {self.OTHER}, make(0), make(1); {{0}}(0, a); {{0}}(1, b); {{0}}(2, x)"), ["1", "2", "3"])
+
+    def test_one_that_was_finished_and_closed_need_not_be_restored(self):
+        self.assertEqual(self.outcomes("a, b = make(0), make(1); save(0, a).close(); save(1, b)", "a, b = make(0), make(1); restore(1, b)"),
+                         ["2"])
+
+    def test_one_that_was_never_restored_does_not_get_the_state_of_the_other(self):
+        self.assertEqual(self.outcomes("a, b = make(0), make(1); save(0, a)", "a, b = make(0), make(1); restore(1, b); restore(0, a)"),
+                         ["none", "1"])
+
+    def test_one_that_had_not_saved_does_not_supersede_the_other(self):
+        outcomes = self.outcomes("a, b = make(0), make(1); save(0, a); restore(1, b)", "a, b = make(0), make(1); restore(1, b); restore(0, a)")
+        self.assertEqual(outcomes[-2:], ["none", "1"])
+
+
 class SkippedOnlyObject(Case):
     def test(self):
         self.assertNotEqual(self.outcomes("save(0, make(0))", "restore(1, make(1))"), ["1"], "a wrong result in silence")
 
 
-class ObjectBetweenTwins(Case):
+class TwinsInAnotherOrder(Case):
     def test(self):
-        work = "a, b = make(0), make(1); {0}(0, a); x = halyard.Checkpoint(dict(v=arrays[2])); {0}(1, b)"
-        self.assertEqual(self.outcomes(work.format("save"), work.format("restore")), ["1", "2"], "the checkpoints are lost")
+        self.assertNotEqual(self.outcomes(Twins.TOGETHER, "b, a = make(1), make(0); restore(0, a)"), ["2"], "a wrong result in silence")
+
+
+class OtherInAClosedTwinsPlace(Case):
+    def test(self):
+        other = TwinsAmongOthers.OTHER
+        self.assertNotEqual(self.outcomes(f"x, a, b = {other}, make(0), make(1); x.close(); save(0, a); save(1, b)",
+                                          f"a, b, x = make(0), make(1), {other}; a.close(); restore(1, b)"), ["1"], "a wrong result in silence")
 
 
 if __name__ == "__main__":
