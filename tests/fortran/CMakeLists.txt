@@ -49,9 +49,10 @@ if(TARGET halyard_fortran)
                     ENV FC=${CMAKE_Fortran_COMPILER} MODULES=${PROJECT_BINARY_DIR}/modules
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/compiling_test.py ComplexPart)
 
-  foreach(seed 1 2)
+  foreach(seed 1 2 3)
     add_custom_command(OUTPUT random_${seed}.f90 DEPENDS random_program.py
-                       COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/random_program.py ${seed} random_${seed}.f90)
+                       COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/random_program.py ${seed} random_${seed}.f90
+                               $<$<EQUAL:${seed},3>:parts>)
     add_executable(fortran_random_${seed} ${CMAKE_CURRENT_BINARY_DIR}/random_${seed}.f90)
     target_compile_options(fortran_random_${seed} PRIVATE -O0 -w -ffree-line-length-none)
     target_link_libraries(fortran_random_${seed} PRIVATE halyard_fortran)

@@ -1,10 +1,13 @@
 """Writes a Fortran program that holds the module against plain array syntax, on random types and sections.
 
-    random_program.py SEED FILE
+    random_program.py SEED FILE [parts]
 
 The program runs on three ranks, inside a checkpoint loop in which two of them are killed. Each step gives one call a
 random section, and does the same to a twin of the array by assignment. It also advances some fields, on random grids and
 in random containers, which must end as a serial run on the whole grid does.
+
+With `parts`, every call is given the real or the imaginary parts of a complex array. gfortran 12 compiles that only if
+they have been renamed.
 """
 import math
 import random
@@ -56,11 +59,13 @@ def random_section(shape):
 class Call:
     """One call on a section of `got`. The same section of `want` is assigned what it should come to hold."""
 
-    def __init__(self, number):
+    def __init__(self, number, takes_part):
         self.number, self.kind = number, random.choice(["broadcast", "allgather", "allreduce", "put", "get", "halo"])
         self.element = random.choice(WIDE_TYPES if self.kind in ("allreduce", "put", "get") else TYPES)
-        self.container = Container(f"call{number}", self.element, ("plain", "component"))
-        self.is_renamed = random.random() < 0.5
+        if takes_part:
+            self.element = random.choice(["real(4)", "real(8)"])
+        self.container = Container(f"call{number}", self.element, ("part",) if takes_part else ("plain", "component"))
+        self.is_renamed = random.random() < 0.5 or takes_part
         self.shape = [random.randint(1, 7) for _ in range(random.randint(1, 3))]
         self.subscripts, self.selected = random_section(self.shape)
         self.count = math.prod(self.selected)
@@ -189,8 +194,8 @@ class Field:
             call expect(all({self.owned()} == {self.part_of(whole)}), 'field', {self.number})"""
 
 
-def program():
-    calls, fields = [Call(step + 1) for step in range(STEPS)], [Field(index + 1) for index in range(FIELDS)]
+def program(parts):
+    calls, fields = [Call(step + 1, parts) for step in range(STEPS)], [Field(index + 1) for index in range(FIELDS)]
     lines = "\n".join
     # The first rank to be killed is replaced after a save at an odd step.
     return f"""
@@ -244,4 +249,4 @@ def program():
 
 if __name__ == "__main__":
     random.seed(int(sys.argv[1]))
-    Path(sys.argv[2]).write_text("".join(line.strip() + "\n" for line in program().splitlines() if line.strip()))
+    Path(sys.argv[2]).write_text("".join(line.strip() + "\n" for line in program("parts" in sys.argv[3:]).splitlines() if line.strip()))
