@@ -96,6 +96,22 @@ TEST_F(JudgeAnswers, AMemberThatComputesIsToldByItsNextCall) {
   EXPECT_THAT(findings(), ElementsAre("Answer"));
 }
 
+TEST_F(JudgeAnswers, AMemberThatWaitsForTheDiskOfItsRecordsIsToldByItsNextCall) {
+  delay_answer(2, 3);
+  records.logs[2].disk_waits = {{11, 15.19}};
+  EXPECT_THAT(findings(), IsEmpty());
+  EXPECT_NEAR(judge(records, terms).answers[0].slowest, 2.2, 1e-9);
+}
+
+TEST_F(JudgeAnswers, AWaitForTheDiskExcusesNoOtherTimeAndNoOtherProcess) {
+  delay_answer(2, 3);
+  records.logs[0].disk_waits = {{11, 15.19}};
+  for (const DiskWait wait : {DiskWait{11, 14.6}, DiskWait{13.01, 15.19}, DiskWait{5, 12}}) {
+    records.logs[2].disk_waits = {wait};
+    EXPECT_THAT(findings(), ElementsAre("Answer")) << wait.began;
+  }
+}
+
 TEST_F(JudgeAnswers, FindsAVictimThatCarriedOn) {
   add(1, ended(30, Event::Ending::kFinished));
   EXPECT_THAT(findings(), ElementsAre("Fencing"));
@@ -138,6 +154,11 @@ TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
     for (Entry& entry : traffic(log))
       if (entry.time > 10 && entry.time < 12.2) entry.time = 12.2;
   EXPECT_THAT(findings(), ElementsAre("Apart"));
+  records.logs[0].disk_waits = {{10, 12.2}};
+  records.logs[3].disk_waits = {{9, 10.4}};
+  EXPECT_THAT(findings(), ElementsAre("Apart"));
+  records.logs[3].disk_waits = {{10, 12.2}};
+  EXPECT_THAT(findings(), IsEmpty());
 }
 
 TEST_F(JudgeFailures, FindsAnotherGroupTold) {

@@ -5,6 +5,13 @@
 namespace halyard::check {
 namespace {
 
+// A verdict usually comes more than this before its answer is due, so a shorter wait for the disk needs no excuse.
+constexpr double kLongWaitSeconds = 0.5;
+
+std::filesystem::path path_of(const Workload& workload, int rank, UnixTime began, std::string_view extension) {
+  return workload.records / fmt::format("{}-{:.0f}.{}", rank, began * 1e6, extension);
+}
+
 std::string_view name_of(halyard_cause cause) {
   switch (cause) {
     case HALYARD_CAUSE_EXITED:
@@ -31,23 +38,49 @@ std::string_view name_of(halyard_cause cause) {
 
 }  // namespace
 
-CallRecorder::CallRecorder(const std::filesystem::path& records, int rank)
-    : CallRecorder(records / fmt::format("{}-{:.0f}", rank, unix_now() * 1e6), WorkerPage::path_of(records, rank)) {}
+CallRecorder::CallRecorder(const Workload& workload, int rank) : CallRecorder(workload, rank, unix_now()) {}
 
-CallRecorder::CallRecorder(const std::filesystem::path& stem, const std::filesystem::path& page)
-    : events_(stem.string() + ".events"), traffic_(stem.string() + ".traffic"), page_(page) {
+CallRecorder::CallRecorder(const Workload& workload, int rank, UnixTime began)
+    : stop_file_(workload.stop_file()),
+      events_(path_of(workload, rank, began, "events")),
+      traffic_(path_of(workload, rank, began, "traffic")),
+      waits_(path_of(workload, rank, began, "waits")),
+      page_(workload.pages, rank) {
   page_->pid = 0;
   page_->order = Order::kNone;
+  note_if_long(began);
 }
 
 void CallRecorder::note(Event event) {
   if (event.time == 0) event.time = unix_now();
-  events_.append(event);
+  use_disk([&] { events_.append(event); });
 }
 
 void CallRecorder::note(Entry entry) {
   entry.time = unix_now();
-  traffic_.append(entry);
+  use_disk([&] { traffic_.append(entry); });
+}
+
+bool CallRecorder::finds_stop_file() {
+  bool found = false;
+  use_disk([&] { found = std::filesystem::exists(stop_file_); });
+  return found;
+}
+
+void CallRecorder::use_disk(FunctionRef<void()> use) {
+  page_->on_disk = true;
+  const UnixTime began = unix_now();
+  if (const std::optional<DiskWait> earlier = std::exchange(unrecorded_wait_, std::nullopt)) waits_.append(*earlier);
+  use();
+  note_if_long(began);
+  page_->on_disk = false;
+}
+
+void CallRecorder::note_if_long(UnixTime began) {
+  const UnixTime ended = unix_now();
+  if (ended - began <= kLongWaitSeconds) return;
+  waits_.append(DiskWait{began, ended});
+  if (const UnixTime later = unix_now(); later - ended > kLongWaitSeconds) unrecorded_wait_ = {ended, later};
 }
 
 void CallRecorder::report(ApiCall call) {

@@ -1,8 +1,10 @@
 // Writes a worker's records. Every library call is made through it, so that every reported failure is recorded.
 #pragma once
 
+#include "base/function_ref.h"
 #include "check/record.h"
 #include "check/worker_page.h"
+#include "check/workload.h"
 #include "halyard.h"
 
 namespace halyard::check {
@@ -15,10 +17,11 @@ struct PeerFailed {
 
 class CallRecorder {
  public:
-  CallRecorder(const std::filesystem::path& records, int rank);
+  CallRecorder(const Workload& workload, int rank);
 
   void note(Event event);
   void note(Entry entry);
+  bool finds_stop_file();
   const WorkerPage& page() const { return page_; }
 
   // Runs `body`, which makes one library call. Throws PeerFailed, or std::runtime_error for any other failure.
@@ -31,12 +34,18 @@ class CallRecorder {
   }
 
  private:
-  CallRecorder(const std::filesystem::path& stem, const std::filesystem::path& page);
+  CallRecorder(const Workload& workload, int rank, UnixTime began);
 
   [[noreturn]] void report(ApiCall call);
+  // Records a long wait in `use`, so that the judge does not charge it to the library.
+  void use_disk(FunctionRef<void()> use);
+  void note_if_long(UnixTime began);
 
+  const std::filesystem::path stop_file_;
   RecordFile events_;
   RecordFile traffic_;
+  RecordFile waits_;
+  std::optional<DiskWait> unrecorded_wait_;  // that of recording the one before
   WorkerPage page_;
 };
 

@@ -16,6 +16,8 @@ namespace {
 
 // Seconds between looks for a save or a restore, either of which can be over in a few milliseconds.
 constexpr double kBriefPhase = 0.0002;
+// Steps that are later than this many seconds are left out, or they would all come at once.
+constexpr double kMostLateness = 1;
 
 void send_signal(const Fd& process, int signal) { syscall(SYS_pidfd_send_signal, process.get(), signal, nullptr, 0); }
 
@@ -37,8 +39,7 @@ Injector::Injector(const Workload& workload, const JobOptions& job, std::vector<
       faults_(fault_file(workload.records, workload.host)) {
   const auto ranks = job.block_of(job.host_index);
   std::erase_if(schedule_, [&](const Step& step) { return !ranks.holds(step.rank); });
-  for (Rank rank = ranks.first; rank < ranks.end(); ++rank)
-    pages_.emplace(rank, WorkerPage::path_of(workload.records, rank));
+  for (Rank rank = ranks.first; rank < ranks.end(); ++rank) pages_.try_emplace(rank, workload.pages, rank);
   thread_ = start_thread("injector", [this] { run(); });
 }
 
@@ -65,13 +66,16 @@ LaunchHooks Injector::hooks() {
 void Injector::run() {
   const std::optional<UnixTime> origin = await_origin();
   if (!origin) return;
-  const UnixTime began = unix_now();
+  back_at_ = unix_now();  // long after the origin, if this host is a replacement
   for (const Step& step : schedule_) {
-    if (*origin + step.at < began - 1) continue;  // this host is a replacement
+    const auto is_missed = [&] { return *origin + step.at < back_at_ - kMostLateness; };
+    if (is_missed()) continue;
     if (out_of_restarts_ || !sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
+    await_disk(step.rank, *origin + workload_.seconds);
+    if (is_missed()) continue;
     carry_out(step);
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }
@@ -122,6 +126,25 @@ void Injector::await_restore(int rank) {
   await([&] { return std::ranges::none_of(pages_, outside); }, kBriefPhase);
 }
 
+// SIGSTOP does not stop a process whose first thread waits for a disk, and one that is killed cannot record its wait.
+void Injector::await_disk(int rank, UnixTime limit) {
+  const auto page = pages_.find(rank);
+  const UnixTime began = unix_now();
+  while (page != pages_.end() && page->second->on_disk && unix_now() < limit && sleep_until(unix_now() + kBriefPhase)) {
+  }
+  note_absence(began);
+}
+
+void Injector::record(const Fault& fault) {
+  const UnixTime began = unix_now();
+  faults_.append(fault);
+  note_absence(began);
+}
+
+void Injector::note_absence(UnixTime began) {
+  if (unix_now() - began > kMostLateness) back_at_ = unix_now();
+}
+
 void Injector::await(FunctionRef<bool()> done, double interval) {
   constexpr double kLongestWait = 2;
   for (const UnixTime end = unix_now() + kLongestWait; unix_now() < end && sleep_until(unix_now() + interval);)
@@ -132,7 +155,7 @@ void Injector::await(FunctionRef<bool()> done, double interval) {
 void Injector::carry_out(const Step& step) {
   if (step.action == Step::Action::kFillDisk) return fill_disk(step);
   const WorkerPage& page = pages_.at(step.rank);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   const auto child = children_.find(step.rank);
   if (child == children_.end() || child->second != page->pid) return;
   if (step.action == Step::Action::kOrder) {
@@ -152,15 +175,16 @@ void Injector::carry_out(const Step& step) {
   fault.out_of_restarts = must_fail(fault) && ++restarts_used_[workload_.groups > 1 ? step.rank : 0] > restarts_;
   out_of_restarts_ |= fault.out_of_restarts;
   send_signal(process, fault.kind == Fault::Kind::kKill ? SIGKILL : SIGSTOP);
+  lock.unlock();  // the launcher takes it at each exit, and must not wait for a disk
   if (fault.kind == Fault::Kind::kKill)
-    faults_.append(fault);
+    record(fault);
   else
     paused_.emplace(at + step.seconds, Paused{std::move(process), std::move(fault)});
 }
 
 void Injector::fill_disk(const Step& step) {
   const UnixTime at = unix_now();
-  faults_.append(Fault{.kind = Fault::Kind::kFullDisk, .name = "full-disk", .at = at, .until = at + step.seconds});
+  record(Fault{.kind = Fault::Kind::kFullDisk, .name = "full-disk", .at = at, .until = at + step.seconds});
   disk_filler_.emplace(workload_.checkpoint_directory, at + step.seconds);
 }
 
@@ -169,7 +193,7 @@ void Injector::wake_first() {
   Paused& paused = first.mapped();
   send_signal(paused.process, SIGCONT);
   paused.fault.until = unix_now();
-  faults_.append(paused.fault);
+  record(paused.fault);
 }
 
 void Injector::end_hung_job() {

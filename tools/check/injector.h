@@ -37,8 +37,11 @@ class Injector {
   void await_order_taken(int rank);
   void await_recovery(int rank);
   void await_restore(int rank);
+  void await_disk(int rank, UnixTime limit);
   void await(FunctionRef<bool()> done, double interval = 0.01);  // gives up after a while
   void carry_out(const Step& step);
+  void record(const Fault& fault);
+  void note_absence(UnixTime began);
   void fill_disk(const Step& step);
   void wake_first();
   void end_hung_job();
@@ -49,6 +52,7 @@ class Injector {
   std::map<int, int64_t> restarts_used_;  // by the faults so far: by rank, or all under 0 if the job is one group
   bool out_of_restarts_ = false;
   std::vector<Step> schedule_;
+  UnixTime back_at_ = 0;  // when it began, or a disk last let it go on after a long wait
   std::map<int, WorkerPage> pages_;
   RecordFile faults_;
   std::multimap<UnixTime, Paused> paused_;

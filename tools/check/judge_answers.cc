@@ -25,6 +25,13 @@ bool is_one_sided(const Event& told) {
 
 bool enters_recovery(const Event& event) { return event.kind == Kind::kRecovering || event.kind == Kind::kRestoring; }
 
+// A process that is waiting for the disk of its records at the deadline, or was just before, must first get back.
+UnixTime after_disk_waits(const ProcessLog& log, UnixTime deadline) {
+  for (const DiskWait& wait : log.disk_waits)
+    if (wait.began < deadline) deadline = std::max(deadline, wait.ended + kReturnSeconds);
+  return deadline;
+}
+
 class AnswerJudge {
  public:
   AnswerJudge(const Records& records, const JudgeOptions& options, const Fault& fault, Judgement& judgement)
@@ -82,7 +89,7 @@ void AnswerJudge::judge_victim(const ProcessLog& log) {
   const bool worked_on = log.traffic && !log.traffic->empty() && log.traffic->back().time > limit;
   if (worked_on || log.first(Kind::kResumed, limit) || (ended && ended->ending == Event::Ending::kFinished))
     violate("Fencing", log, "should have failed, and carried on");
-  else if (told && told->time > limit && !log.first(Kind::kComputed, fault_.at))
+  else if (told && told->time > after_disk_waits(log, limit) && !log.first(Kind::kComputed, fault_.at))
     violate("Answer", log, fmt::format("was told only {:.3f} s after the fault had ended", told->time - fault_.until));
 }
 
@@ -134,11 +141,12 @@ AnswerJudge::Deadline AnswerJudge::deadline_of(const ProcessLog& log) const {
     if (event.kind == Kind::kComputed && event.began < deadline.time && event.time > fault_.at)
       deadline.time = std::max(deadline.time, event.time + kReturnSeconds);
   }
+  deadline.time = after_disk_waits(log, deadline.time);
   for (const Fault& other : records_.faults) {
     if (other.kind == Fault::Kind::kCut) continue;  // its victims can still make calls
     if (other.at > deadline.time || other.until < start_ || !hits(other, log)) continue;
     if (must_fail(other) || other.kind == Fault::Kind::kDrain) return {other.at, true};
-    deadline.time = std::max(deadline.time, other.until + kReturnSeconds);
+    deadline.time = after_disk_waits(log, std::max(deadline.time, other.until + kReturnSeconds));
   }
   return deadline;
 }
@@ -170,8 +178,9 @@ void AnswerJudge::judge_member(const ProcessLog& log) {
   time_recovery(log, answer->time);
 }
 
-// Whether it computed or was paused at some time between the fault and its answer.
+// Whether it computed, waited for its disk or was paused at some time between the fault and its answer.
 bool AnswerJudge::was_away(const ProcessLog& log, UnixTime told) const {
+  if (log.waited_for_disk(fault_.at, told)) return true;
   const Event* computed = log.first(Kind::kComputed, fault_.at);
   return (computed && computed->time <= told) || std::ranges::any_of(records_.faults, [&](const Fault& other) {
            return other.kind == Fault::Kind::kPause && other.at < told && other.until > fault_.at && hits(other, log);

@@ -74,12 +74,12 @@ bool ApartJudge::is_healthy(UnixTime from, UnixTime to, const Fault* apart_from)
   const auto excuses = [&](const Fault& fault) {
     return &fault != apart_from && fault.at < to && fault.until + kAnswerSeconds > from && harms_group(fault);
   };
-  const auto computed = [&](const ProcessLog* log) {
-    return std::ranges::any_of(log->events, [&](const Event& event) {
-      return event.kind == Kind::kComputed && event.began < to && event.time > from;
-    });
+  const auto was_away = [&](const ProcessLog* log) {
+    return log->waited_for_disk(from, to) || std::ranges::any_of(log->events, [&](const Event& event) {
+             return event.kind == Kind::kComputed && event.began < to && event.time > from;
+           });
   };
-  return std::ranges::none_of(records_.faults, excuses) && std::ranges::none_of(group_, computed) &&
+  return std::ranges::none_of(records_.faults, excuses) && std::ranges::none_of(group_, was_away) &&
          has_majority(from, to);
 }
 

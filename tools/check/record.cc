@@ -42,6 +42,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Fault::Kind, {{Fault::Kind::kKill, "kill"},
                                            {Fault::Kind::kDrain, "drain"},
                                            {Fault::Kind::kFullDisk, "full-disk"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Process, rank, incarnation, host)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskWait, began, ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Range, first, last)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, rank, host, incarnation, launcher_id, step, history)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Level, hosts, ranks, in_directory)
@@ -50,7 +51,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Event, kind, time, began, proces
                                                 cause, message, passed, changed, ending, counters)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Workload, load, strip_bytes, state_bytes, checkpoint_every, checkpoint_directory,
                                    machine, launcher_id, seed, seconds, groups, rate, round, batch_bytes, recover,
-                                   may_run_out_of_restarts, share_faults, records, host)
+                                   may_run_out_of_restarts, share_faults, records, pages, host)
 
 namespace {
 
@@ -102,7 +103,7 @@ void for_each_line(const fs::path& path, Parse parse) {
     try {
       if (!line.empty()) parse(line);
     } catch (const std::exception& error) {
-      if (file.eof() && path.extension() == ".events") return;
+      if (file.eof() && path.extension() != ".faults") return;
       fail(HALYARD_INVALID_ARGUMENT, "{}, line {}: {}", path.string(), number, error.what());
     }
   }
@@ -123,6 +124,8 @@ ProcessLog load_log(fs::path path) {
     if (event.kind == Event::Kind::kStarted || event.kind == Event::Kind::kJoined) log.process = event.process;
   });
   if (fs::exists(path.replace_extension(".traffic"))) log.traffic = load_traffic(path);
+  if (fs::exists(path.replace_extension(".waits")))
+    for_each_line(path, [&](const std::string& line) { log.disk_waits.push_back(json::parse(line).get<DiskWait>()); });
   return log;
 }
 
@@ -148,6 +151,10 @@ std::vector<Process> processes_hit(const Fault& fault, const std::vector<Process
 const Event* ProcessLog::first(Event::Kind kind, UnixTime from) const {
   const auto found = std::ranges::find_if(events, [&](const Event& e) { return e.kind == kind && e.time >= from; });
   return found == events.end() ? nullptr : &*found;
+}
+
+bool ProcessLog::waited_for_disk(UnixTime from, UnixTime to) const {
+  return std::ranges::any_of(disk_waits, [&](const DiskWait& wait) { return wait.began < to && wait.ended > from; });
 }
 
 Records load_records(const std::vector<fs::path>& places) {
@@ -191,6 +198,11 @@ void RecordFile::append(const Event& event) {
 
 void RecordFile::append(const Fault& fault) {
   const std::string line = line_of(fault);
+  write(std::as_bytes(std::span(line)));
+}
+
+void RecordFile::append(const DiskWait& wait) {
+  const std::string line = json(wait).dump() + '\n';
   write(std::as_bytes(std::span(line)));
 }
 

@@ -1,8 +1,9 @@
 // What a checked run leaves on disk. The workers and the injector write it, and the judge reads nothing else.
 //
-// Each process appends to two files with one write() for each item, so being killed loses nothing:
+// Each process appends to three files with one write() for each item, so being killed loses nothing:
 //   RANK-START.events    a few JSON lines: its start and end, and every failure that it was told of
 //   RANK-START.traffic   fixed-size entries: what it issued and what it saw
+//   RANK-START.waits     JSON lines, and usually none: when the disk of these files held it up
 // Faults are JSON lines in any file named *.faults.
 #pragma once
 
@@ -156,13 +157,21 @@ struct Fault {
   bool others_may_fail = true;        // false if `hosts` alone are to blame
 };
 
+// A time in which a process made no call, because it was waiting for the disk of its records.
+struct DiskWait {
+  UnixTime began = 0;
+  UnixTime ended = 0;
+};
+
 // Everything that one process recorded.
 struct ProcessLog {
   Process process;
   std::vector<Event> events;
   std::optional<std::vector<Entry>> traffic;  // unless that file was not gathered
+  std::vector<DiskWait> disk_waits;
 
   const Event* first(Event::Kind kind, UnixTime from = 0) const;
+  bool waited_for_disk(UnixTime from, UnixTime to) const;
 };
 
 struct Records {
@@ -181,6 +190,7 @@ class RecordFile {
   void append(const Entry& entry);
   void append(const Event& event);
   void append(const Fault& fault);
+  void append(const DiskWait& wait);
 
  private:
   void write(ByteView item);

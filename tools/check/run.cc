@@ -101,6 +101,8 @@ int run(Options options) {
   workload.records = prepare_folder(workload.records);
   int status = 0;
   try {
+    const WorkerPages pages(options.job.ranks);
+    workload.pages = pages.path();
     Injector injector(workload, options.job, std::move(schedule));
     status = launch(options.job, {fs::read_symlink("/proc/self/exe"), "check", "--worker", to_text(workload)},
                     injector.hooks());

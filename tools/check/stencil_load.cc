@@ -265,7 +265,7 @@ void StencilLoad::take_order() {
 }
 
 bool StencilLoad::vote_to_stop() {
-  int32_t stop = unix_now() >= worker_.deadline() || std::filesystem::exists(workload_.stop_file());
+  int32_t stop = unix_now() >= worker_.deadline() || recorder_.finds_stop_file();
   recorder_.call(ApiCall::allreduce,
                  [&] { return halyard_allreduce(group_, &stop, &stop, 1, HALYARD_INT32, HALYARD_MAX); });
   return stop != 0;

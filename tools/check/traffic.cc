@@ -40,7 +40,7 @@ void Traffic::run(UnixTime deadline) {
     open_.assign(receivers_.size(), true);
     send_until(std::min(unix_now() + epoch_.workload.round, deadline));
     close_channels();
-    if (end_round(unix_now() >= deadline || std::filesystem::exists(epoch_.workload.stop_file()))) return;
+    if (end_round(unix_now() >= deadline || recorder_.finds_stop_file())) return;
   }
 }
 

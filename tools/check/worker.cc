@@ -117,7 +117,7 @@ void Worker::share_faults() {
 }
 
 int run_worker(const Workload& workload, int rank) {
-  CallRecorder recorder(workload.records, rank);
+  CallRecorder recorder(workload, rank);
   Event ended{.kind = Event::Kind::kEnded};
   std::optional<Worker> worker;
   std::unique_ptr<Load> load;  // outlives the calls that may still use its buffers
@@ -138,6 +138,7 @@ int run_worker(const Workload& workload, int rank) {
     ended.ending = is_unreplaced ? Event::Ending::kNoReplacement : Event::Ending::kError;
     ended.message = error.what();
   }
+  recorder.page()->pid = 0;  // a launcher that is held up would leave it there to be hit
   const bool cannot_start = halyard_last_error()->status == HALYARD_NO_RESOURCES && recorder.page()->origin == 0;
   ended.counters = read_counters();
   recorder.note(ended);

@@ -1,7 +1,6 @@
 #include "check/worker_page.h"
 
 #include <fcntl.h>
-#include <unistd.h>
 
 #include "base/error.h"
 
@@ -14,14 +13,16 @@ std::string_view name_of(ApiCall call) {
   return kNames[static_cast<size_t>(call)];
 }
 
-std::filesystem::path WorkerPage::path_of(const std::filesystem::path& records, int rank) {
-  return records / fmt::format("{}.status", rank);
-}
+WorkerPage::WorkerPage(const std::string& pages, int rank)
+    : mapping_(Fd::checked(open(pages.c_str(), O_RDWR | O_CLOEXEC), "open the workers' pages"),
+               Mapping::Access::kReadWrite),
+      rank_(rank) {}
 
-WorkerPage::WorkerPage(const std::filesystem::path& path) {
-  const Fd file = Fd::checked(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open a worker's page");
-  if (ftruncate(file.get(), sizeof(Fields)) != 0) fail_errno("size a worker's page");
-  mapping_ = Mapping(file, Mapping::Access::kReadWrite);
+WorkerPages::WorkerPages(int ranks) : file_(make_memory_file("check-pages", ranks * sizeof(WorkerPage::Fields))) {}
+
+// In a namespace of its own, this process may have another number in /proc than getpid gives.
+std::string WorkerPages::path() const {
+  return fmt::format("/proc/{}/fd/{}", std::filesystem::read_symlink("/proc/self").native(), file_.get());
 }
 
 }  // namespace halyard::check

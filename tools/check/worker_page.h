@@ -3,7 +3,7 @@
 #pragma once
 
 #include <atomic>
-#include <filesystem>
+#include <string>
 #include <string_view>
 
 #include "base/handles.h"
@@ -34,26 +34,40 @@ enum class Order {
 
 class WorkerPage {
  public:
-  struct Fields {
+  struct alignas(64) Fields {
     // Written by the worker. `pid` is zero while it is not at work in the job, and is stored after `incarnation`.
     std::atomic<int> pid;
     std::atomic<uint32_t> incarnation;
     std::atomic<UnixTime> origin;  // when the job began to run
     std::atomic<ApiCall> call;
-    std::atomic<bool> saving;  // a checkpoint has begun, and has not been reported saved
+    std::atomic<bool> saving;   // a checkpoint has begun, and has not been reported saved
+    std::atomic<bool> on_disk;  // it is using the disk of the records
     // Written by the injector, `order` last.
     std::atomic<UnixTime> order_until;
     std::atomic<Order> order;
   };
 
   // Each incarnation of a rank takes over its predecessor's page.
-  static std::filesystem::path path_of(const std::filesystem::path& records, int rank);
-  explicit WorkerPage(const std::filesystem::path& path);
+  WorkerPage(const std::string& pages, int rank);
 
-  Fields* operator->() const { return reinterpret_cast<Fields*>(mapping_.data()); }
+  Fields* operator->() const { return reinterpret_cast<Fields*>(mapping_.data()) + rank_; }
 
  private:
   Mapping mapping_;
+  int rank_;
+};
+
+// The launcher's, with a page for every rank that may come to its host. They are in memory, since a store to a mapped
+// file can wait for its disk.
+class WorkerPages {
+ public:
+  explicit WorkerPages(int ranks);
+
+  // By which this process and its children open them.
+  std::string path() const;
+
+ private:
+  Fd file_;
 };
 
 }  // namespace halyard::check

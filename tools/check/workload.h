@@ -30,7 +30,8 @@ struct Workload {
   bool share_faults = false;  // at the end, tell every host what the others' injectors did
   // Each host's own.
   std::filesystem::path records;
-  int host = 0;  // -1 on a spare
+  std::string pages;  // as WorkerPages::path gives it
+  int host = 0;       // -1 on a spare
   std::string machine;
   uint64_t launcher_id = 0;  // random
 
