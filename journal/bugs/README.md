@@ -35,6 +35,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
 - [A replacement joined the wrong job](replacement-in-a-later-job.md)
+- [A call that is waiting for its own disk is answered when the disk answers](restore-on-a-stalled-disk.md)
 - [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
 - [Forks that crashed once the static variables had moved](shmem-forks.md)
 - [A library that gets no processor time is waited for](starved-library.md)
@@ -51,6 +52,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)
 - [`halyard check` drained a job that hung, and did not end it](check-drains-a-hung-job.md)
+- [`halyard check` took a wait for its own disk for a late answer](check-waits-for-its-disk.md)
 - [A checkpoint object that was destroyed in a broken group kept its addresses](checkpoint-keeps-addresses.md)
 - [A child group became usable again without a recovery](child-group-unbreaks.md)
 - [A forked child kept a dropped handshake open](child-holds-a-handshake-open.md)
