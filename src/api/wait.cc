@@ -71,12 +71,12 @@ class Request {
     };
     try {
       const Waits::Met met = wait_with_checks(wait_until, check, limit);
-      if (has_news()) Retries(conditions.front()).note_satisfied();
+      if (has_news()) Retries(conditions.front(), listed()).note_satisfied();
       return met;
     } catch (const Error& timeout) {
       if (timeout.status() != HALYARD_TIMED_OUT || !has_news()) throw;
       std::optional<Error> error;
-      Retries(conditions.front()).note_unsatisfied(Duration(options_.timeout_ns), [&] {
+      Retries(conditions.front(), listed()).note_unsatisfied(Duration(options_.timeout_ns), [&] {
         require_none_recovering(process_.groups(), listed());
         error = abandoned(HALYARD_TIMED_OUT);
       });
@@ -90,7 +90,7 @@ class Request {
   std::optional<Waits::Met> test(std::span<const halyard_condition> conditions) const {
     const auto met = process_.agent().waits().test_any(conditions, abort_check(), reason(Activity::kPoll));
     if (!options_.ranks || conditions.empty() || !has_news()) return met;
-    Retries retries(conditions.front());
+    const Retries retries(conditions.front(), listed());
     if (met)
       retries.note_satisfied();
     else

@@ -69,6 +69,32 @@ TEST(Listed, AWaitForAMemberThatIsNotRecoveringGoesOn) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Rank 0 polls many words that rank 1 might write, and the last of them again with only the recovering rank listed.
+TEST(Listed, PollsOfManyWordsLearnOfARecovery) {
+  constexpr int kWords = 500, kIdle = 1, kRecovering = 2;
+  join();
+  auto* words = allocate<uint64_t>(kWords);
+  halyard_sync(HALYARD_WORLD);
+  const auto poll = [&](int word, int writer) {
+    const halyard_wait_options options{sizeof options, &writer, 1};
+    int met = 0;
+    return halyard_test(&words[word], HALYARD_EQ, 1, &options, &met, nullptr);
+  };
+  if (my_rank() == 0) {
+    halyard_status status = HALYARD_OK;
+    for (const auto end = std::chrono::steady_clock::now() + 20s; !status && std::chrono::steady_clock::now() < end;) {
+      for (int word = 0; word < kWords && !status; ++word) status = poll(word, kIdle);
+      if (!status) status = poll(kWords - 1, kRecovering);
+    }
+    EXPECT_STATUS(status, HALYARD_PEER_FAILED);
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_RECOVERING);
+  }
+  if (my_rank() == 0) signal_to(kIdle, words);
+  while (my_rank() == kIdle && std::atomic_ref(*words).load() == 0) std::this_thread::sleep_for(1ms);
+  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
 // Rank 1 recovers on a second thread, and its first goes on answering. No poll is unsatisfied for long.
 TEST(Listed, PollsThatAreAnsweredGoOnBesideARecovery) {
   join();
