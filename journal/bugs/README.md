@@ -198,3 +198,5 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A process that woke after its verdict applied a dead incarnation's signals](write-after-replacement.md)
 - [A writer that was stopped inside a put cost itself, or its target](writer-stopped-inside-a-put.md)
 - [Status 0 from a job that never ran, failed, or lost its output](zero-from-launchers-that-did-not-know.md)
+- [A healthy group's quiets failed for ever, for a rank of another group](quiet-fails-for-an-outsider.md)
+- [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)

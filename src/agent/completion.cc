@@ -75,10 +75,17 @@ void Completion::destroy_context(Context& context, AbortCheck abort_check) {
   slot_of(context.stream()).reset();
 }
 
-void Completion::quiet(Context& context, AbortCheck abort_check) {
+void Completion::quiet(Context& context, AbortCheck abort_check, Asker asker) {
   working_set_.end_round();
   const auto check_used_ranks = [&] {
-    view_.check([&](Rank rank) { return context.touched(rank) || context.lost(rank); });
+    try {
+      view_.check([&](Rank rank) {
+        return context.touched(rank) || context.lost(rank) || context.unsettled_.concerns_this_thread(rank);
+      });
+    } catch (const Error& error) {
+      if (asker == Asker::kProgram) context.unsettled_.note_told(error.verdict().process.rank);
+      throw;
+    }
   };
   const auto anyone = [](Rank) { return true; };
   reporting_lost_replies(context, anyone, [&] {
@@ -105,6 +112,7 @@ void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abo
     std::atomic_thread_fence(std::memory_order_seq_cst);
     check_chosen();
   });
+  context.untouch_if(chosen);
 }
 
 // Runs a quiet of the chosen ranks, and fails it if this thread has yet to be told that one of their replies is lost.
@@ -164,11 +172,28 @@ void Completion::forget_failure(Progress::Locked& /*locked*/, Rank rank) {
   const auto forget = [&](Context& context) {
     context.untouch(rank);
     context.forget_lost(rank);
+    context.unsettled_.forget(rank);
     context.lost_replies_.note_told([&](Rank lost) { return lost == rank; });
   };
-  forget(default_context_);
+  for_each_context(forget);
+}
+
+void Completion::settle_reported_failures() {
+  const Progress::Guard guard(progress_);
+  for_each_context([](Context& context) {
+    context.unsettled_.settle([&](Rank rank) {
+      const bool was_used = context.touched(rank) || context.lost(rank);
+      context.untouch(rank);
+      context.forget_lost(rank);
+      return was_used;
+    });
+  });
+}
+
+void Completion::for_each_context(FunctionRef<void(Context&)> visit) {
+  visit(default_context_);
   for (const auto& context : contexts_)
-    if (context) forget(*context);
+    if (context) visit(*context);
 }
 
 // Notes how far the chosen streams have got, and asks their peers to acknowledge at once. Operations that other threads

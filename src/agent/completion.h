@@ -15,6 +15,7 @@ namespace halyard {
 class Completion {
  public:
   using RankFilter = FunctionRef<bool(Rank)>;
+  enum class Asker { kLibrary, kProgram };  // the library may keep a quiet's error from the program
 
   Completion(Rank ranks, const MembershipView& view, Progress& progress, WorkingSet& working_set);
 
@@ -25,7 +26,7 @@ class Completion {
 
   // Waits for all of the context's operations. It throws if a rank that the context has used has failed, or if
   // `abort_check` throws. The caller's buffers are then free, but operations with live ranks may still be under way.
-  void quiet(Context& context, AbortCheck abort_check = kNoAbortCheck);
+  void quiet(Context& context, AbortCheck abort_check = kNoAbortCheck, Asker asker = Asker::kLibrary);
   // The same for the chosen ranks only. It throws if any of them has failed, whether the context has used it or not.
   void quiet_ranks(Context& context, RankFilter chosen, AbortCheck abort_check = kNoAbortCheck);
   // Frees the context's buffers as a quiet does, but never throws. If `abort_check` throws and replies have to be
@@ -46,6 +47,8 @@ class Completion {
   // The calling thread has acknowledged the rank's failure, so quiets stop reporting it. Other threads are still told
   // of the replies that it cost.
   void forget_failure(Progress::Locked& locked, Rank rank);
+  // The calling thread has recovered a group, so its quiets stop reporting what they last told it, of any rank.
+  void settle_reported_failures();
 
  private:
   // A stream on one link has been flushed when its operations before `end` are complete.
@@ -61,6 +64,7 @@ class Completion {
     Time began_after_failure = kNever;
   };
 
+  void for_each_context(FunctionRef<void(Context&)> visit);
   PendingFlush start_flush(FunctionRef<bool(StreamId, Rank)> chosen);
   void wait(PendingFlush& flush, AbortCheck abort_check = kNoAbortCheck, Time deadline = kNever);
   std::optional<Identity> flush_or_detach(Context& context, RankFilter chosen, AbortCheck abort_check);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <atomic>
+#include <bit>
 #include <vector>
 
 #include "agent/lost_replies.h"
+#include "agent/unsettled_ranks.h"
 #include "base/ids.h"
 #include "link/operation.h"
 
@@ -24,12 +26,17 @@ class Context {
   bool has_sent_frames() const { return sent_frames_.load(std::memory_order_relaxed); }
   void note_frames() { sent_frames_.store(true, std::memory_order_relaxed); }
 
-  // The set of ranks used since the last quiet, whose failures the next quiet reports.
+  // The set of ranks with operations that no call has yet completed, whose failures the next quiet reports.
   void touch(Rank rank) {
     if (!touched(rank)) touched_[rank / 64].fetch_or(bit(rank), std::memory_order_relaxed);
   }
   bool touched(Rank rank) const { return touched_[rank / 64].load(std::memory_order_relaxed) & bit(rank); }
   void untouch(Rank rank) { touched_[rank / 64].fetch_and(~bit(rank), std::memory_order_relaxed); }
+  void untouch_if(FunctionRef<bool(Rank)> chosen) {
+    for (size_t word = 0; word < touched_.size(); ++word)
+      for (uint64_t left = touched_[word].load(std::memory_order_relaxed); left != 0; left &= left - 1)
+        if (const auto rank = static_cast<Rank>(64 * word + std::countr_zero(left)); chosen(rank)) untouch(rank);
+  }
   // Returns whether any rank had been used.
   bool untouch_all() {
     uint64_t any = 0;
@@ -56,6 +63,7 @@ class Context {
   std::atomic<bool> sent_frames_{false};
   std::vector<std::atomic<uint64_t>> touched_;
   std::vector<std::atomic<uint64_t>> lost_;
+  UnsettledRanks unsettled_;
 
   // Completion uses these two, with the lock of Progress held.
   LostReplies lost_replies_;

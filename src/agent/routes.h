@@ -95,7 +95,6 @@ class Routes {
 
 inline LocalPeer* Routes::route(Context& context, Rank rank, Address target, const Address* signal) {
   const auto is_in = [&](const auto& memory) { return memory.holds(target) && (!signal || memory.holds(*signal)); };
-  context.touch(rank);
   const Route& route = routes_[rank];
   LocalPeer* peer = route.mapped.load(std::memory_order_acquire);  // pairs with the store in `map`
   const bool direct = route.direct.load(std::memory_order_relaxed) && is_in(core_.segment);

@@ -141,6 +141,7 @@ void Transfers::after_direct_put(LocalPeer& peer, const Signal* signal, size_t b
 
 void Transfers::put(Context& context, Rank rank, Address target, ByteView source, const Signal* signal, Buffer buffer) {
   core_.recorder.note_put(rank, target, source.size(), word_of(signal));
+  context.touch(rank);
   LocalPeer* peer = routes_.route(context, rank, target, word_of(signal));
   if (!peer) return put_as_frames(context, rank, target, source, signal, buffer);
   std::byte* to = locate_for_writing(*peer, target, source.size());
@@ -208,6 +209,7 @@ void Transfers::put_strided(Context& context, Rank rank, Address target, const s
     return put(context, rank, {}, {}, signal, Buffer::kReleased);
   const size_t bytes = strides.block_bytes * strides.count[0] * strides.count[1];
   core_.recorder.note_put(rank, target, bytes, word_of(signal));
+  context.touch(rank);
   LocalPeer* peer = routes_.route(context, rank, target, word_of(signal));
   if (!peer) return put_strided_as_frames(context, rank, target, source, strides, signal);
 
@@ -254,8 +256,10 @@ void Transfers::put_strided_as_frames(Context& context, Rank rank, Address targe
     sender_.send(context, rank, {.header = write_header({}, signal), .ordered = true}, Until::kAdmitted, began);
 }
 
-void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) {
+// A call that waits for its reply leaves nothing for a quiet to report, unless it fails.
+void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destination, Buffer buffer) try {
   core_.recorder.note_get(rank, target, destination.size());
+  if (buffer == Buffer::kBorrowed) context.touch(rank);
   if (LocalPeer* peer = routes_.route(context, rank, target)) {
     const ByteView from(locate_in(*peer, target, destination.size()), destination.size());
     return inside_guard(*peer, [&] { copy_in_slices(*peer, destination.data(), from); });
@@ -274,16 +278,23 @@ void Transfers::get(Context& context, Rank rank, Address target, ByteSpan destin
                  one_blocking_request ? Until::kAnswered : Until::kQueued);
   }
   if (blocking && !one_blocking_request) await_replies(context, rank, began);
+} catch (...) {
+  context.touch(rank);
+  throw;
 }
 
-void Transfers::await_replies(Context& context, Rank rank, uint64_t began) {
+void Transfers::await_replies(Context& context, Rank rank, uint64_t began) try {
   if (context.has_sent_frames()) completion_.flush(context, rank);
   progress_.confirm_membership();
   view_.check_rank(rank);
   view_.check_since(began, [&](Rank failed) { return failed == rank; });
+} catch (...) {
+  context.touch(rank);
+  throw;
 }
 
-void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) {
+void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* fetched, Buffer buffer) try {
+  if (!fetched || buffer != Buffer::kReleased) context.touch(rank);
   core_.recorder.note_atomic(rank, atomic.word, atomic.width, atomic.op != HALYARD_ATOMIC_READ);
   if (atomic.op == HALYARD_ATOMIC_READ && rank == core_.self.rank) progress_.assist();
   if (LocalPeer* peer = routes_.route(context, rank, atomic.word)) {
@@ -306,6 +317,9 @@ void Transfers::atomic(Context& context, Rank rank, const Atomic& atomic, void* 
   if (fetched) operation.destination = {static_cast<std::byte*>(fetched), atomic.width};
   if (fetched && buffer == Buffer::kBorrowed) operation.owner_thread = this_owner_thread();
   sender_.send(context, rank, operation, fetched && buffer == Buffer::kReleased ? Until::kAnswered : Until::kQueued);
+} catch (...) {
+  context.touch(rank);
+  throw;
 }
 
 }  // namespace halyard

@@ -201,7 +201,7 @@ halyard_status halyard_fence(halyard_context context) {
 halyard_status halyard_quiet(halyard_context context) {
   return guarded([&] {
     Agent& agent = process().agent();
-    agent.completion().quiet(context_of(agent, context));
+    agent.completion().quiet(context_of(agent, context), kNoAbortCheck, Completion::Asker::kProgram);
   });
 }
 

@@ -118,6 +118,7 @@ void Recovery::run() {
   groups_.wait_until_idle();
   for (const Identity replacement : incarnations_.replacements())
     if (replacement != agent_.self()) agent_.fencing().acknowledge_failure(replacement);
+  agent_.completion().settle_reported_failures();
   group_.attachments().retired.clear();
   group_.attachments().destroys_differed = false;
   groups_.refused_creations().note_recovery(&group_ == &groups_.world() && incarnations_.replacements().empty());
