@@ -86,6 +86,10 @@ HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint che
  * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. The
  * loop fails if a step exchanges other levels after a restore than it did before. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
+/* For a binding that restores into copies of the program's arrays. A restore calls `function` on the caller's thread,
+ * when it has written this member's state and before it returns at any member, and so before any member's next put.
+ * A restore that a failure interrupts may call it too. It must make no call that needs another member. */
+HALYARD_API halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)(void));
 
 /* The condition of a loop whose body is the program's work. Collective. Returns 1 if the body is to run from `*step`,
  * and has then set `*status` to HALYARD_OK. The body leaves in `*status` the first error that it meets.

@@ -124,6 +124,10 @@ halyard_status halyard_checkpoint_add_grid(halyard_checkpoint handle, halyard_gr
       [&] { add_grid(object(handle).checkpoint, [grid]() -> const Grid& { return object_of<Grid>(grid); }); });
 }
 
+halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)()) {
+  return guarded([&] { object(checkpoint).checkpoint.set_restore_observer(function); });
+}
+
 int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_status* status, uint64_t* step) {
   std::optional<uint64_t> from;
   const halyard_status own = guarded([&] {

@@ -91,8 +91,11 @@ std::optional<uint64_t> Checkpoint::restore() {
   }
   if (lasting_error_) earlier_error = std::exchange(lasting_error_, std::nullopt);
   bool is_restored = false;
-  const Restored restored = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
-                                                [&](halyard_origin found) { is_restored = apply(found); });
+  const Restored restored =
+      checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error, [&](halyard_origin found) {
+        is_restored = apply(found);
+        if (is_restored && restore_observer_) restore_observer_();
+      });
   schedule_.start(restored.timings, now());
   info_.origin = restored.origin;
   progress_at_restore_.reset();

@@ -40,6 +40,8 @@ class Checkpoint {
   // `observer` runs at each `step`, before any snapshot, with the steps made since the latest restore.
   using StepObserver = std::function<void(uint64_t step, uint64_t steps_since_restore)>;
   void add_step_observer(StepObserver observer) { step_observers_.push_back(std::move(observer)); }
+  // As in halyard_checkpoint_on_restore.
+  void set_restore_observer(void (*observer)()) { restore_observer_ = observer; }
 
   // Copies the memory as it stands. From then on, a restore that finds that nothing has been saved goes back to it.
   // `earlier_loops` is as in Store.
@@ -121,6 +123,7 @@ class Checkpoint {
   uint64_t recovery_round_;  // the group's round of recovery at the latest restore
   std::vector<std::function<void(const KeptMemory&)>> checks_;
   std::vector<StepObserver> step_observers_;
+  void (*restore_observer_)() = nullptr;
   ReplayCheck replay_;
   GenerationId watched_after_ = kNoGeneration;  // the checkpoint from whose state the watched step began
   std::optional<InitialState> initial_;

@@ -1,6 +1,7 @@
 """A job of three, whose rank 0 makes only the C API's calls, as a program in C does. The others use the package."""
 import os
 import unittest
+from unittest import mock
 
 import numpy as np
 
@@ -62,6 +63,27 @@ class Mixed(unittest.TestCase):
         grid.exchange()
         self.assertEqual(cells.sum(), 3)
         grid.close()
+
+    def test_a_restore_does_not_wipe_a_put_that_follows_it(self):
+        """The Python members go on only when the put has landed."""
+        cells = np.zeros(4)
+        if IS_C:
+            blocks, handle = ffi.new("void*[2]"), ffi.new("halyard_checkpoint*")
+            c("alloc", cells.nbytes, 0, blocks)
+            c("alloc", 8, 0, blocks + 1)
+            c("checkpoint_create", ffi.NULL, sized("halyard_checkpoint_options"), handle)
+            c("checkpoint_add", handle[0], b"cells", blocks[0], cells.nbytes)
+            status, step = ffi.new("halyard_status*"), ffi.new("uint64_t*")
+            while lib.halyard_checkpoint_loop(handle[0], status, step):
+                for rank in 1, 2:
+                    c("put_signal", ffi.NULL, blocks[0], cells + 42, cells.nbytes, blocks[1], 1, lib.HALYARD_SIGNAL_SET, rank)
+            return c("checkpoint_destroy", handle[0])
+        cells, landed = halyard.zeros(4), halyard.signals()
+        checkpoint, loop = halyard.Checkpoint({"cells": cells}), lib.halyard_checkpoint_loop
+        with mock.patch.object(lib, "halyard_checkpoint_loop", lambda *given: (loop(*given), halyard.wait(landed, "==", 1))[0]):
+            seen = checkpoint.run(lambda _: cells.tolist())
+        checkpoint.close()
+        self.assertEqual(seen, [42] * 4)
 
     def test_the_python_members_own_group_still_compares_dtypes(self):
         if not IS_C:

@@ -73,6 +73,9 @@ class Checkpoint:
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
         _checkpoints.add(self)
+        self._restore_error: BaseException | None = None
+        self._on_restore = ffi.callback("void(void)", self._state.restore_symmetric_arrays, onerror=self._keep_restore_error)
+        check(lib.halyard_checkpoint_on_restore(self._handle, self._on_restore))
         self._added = self._has_looped = self._is_in_work = False
 
     def close(self) -> None:
@@ -99,7 +102,9 @@ class Checkpoint:
         while True:
             self._state.prepare_restore(as_copies=not self._has_looped)  # the first call reads the initial state
             self._has_looped = self._is_in_work = True
-            if not lib.halyard_checkpoint_loop(self._handle, status, first):
+            has_work = lib.halyard_checkpoint_loop(self._handle, status, first)
+            self._raise_restore_error()
+            if not has_work:
                 break
             self._state.finish_restore()
             try:
@@ -141,7 +146,10 @@ class Checkpoint:
         """
         self._add_state()
         self._state.prepare_restore(as_copies=False)
-        step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        try:
+            step = int(result_of("uint64_t", lib.halyard_checkpoint_restore, self._handle))
+        finally:
+            self._raise_restore_error()
         self._state.finish_restore()
         self._state.turns.share(self._group)
         return step
@@ -154,6 +162,15 @@ class Checkpoint:
         values = {field.name: getattr(info, field.name) for field in dataclasses.fields(CheckpointInfo)}
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
+
+    def _keep_restore_error(self, _type: object, error: BaseException, _traceback: object) -> None:
+        self._restore_error = error
+
+    def _raise_restore_error(self) -> None:
+        """An exception, such as KeyboardInterrupt, cannot pass through the library."""
+        error, self._restore_error = self._restore_error, None
+        if error:
+            raise error
 
     def _add_state(self) -> None:
         """The arrays are added at the first use, when the program has made its grids. Their names hold their types and

@@ -105,10 +105,15 @@ class State:
         for field, level in self._levels.items():
             level.on_restore(field)
 
-    def finish_restore(self) -> None:
-        """Gives the program what the library has restored."""
-        count, (*parts, table) = len(self._layouts), self._pointed_at
-        values, masks = parts[:count], iter(parts[count:])
+    def restore_symmetric_arrays(self) -> None:
+        """Runs inside the library's restore, since a peer may put into them as soon as that has ended."""
+        for array, place, is_kept, value in zip(*self._plan_restore(), self._pointed_at):
+            if is_kept and place != NOWHERE:
+                np.asarray(array)[...] = value
+
+    def _plan_restore(self) -> tuple[list[Any], list[int], list[bool]]:
+        """For each entry: an array that the state holds now, its place, and whether the entry is restored into it."""
+        count, table = len(self._layouts), self._pointed_at[-1]
         # A step may have been interrupted anywhere, so the entries can be anything, or missing.
         present: list[Any] = [self._entries.get(key) for key in self._layouts]
         spans = [_memory(array) if _fits(array, layout) else (0, _NONE) for array, layout in zip(present, self._layouts.values())]
@@ -125,6 +130,14 @@ class State:
             in_place[index] |= is_alone and wanted[index] == places[index] != NOWHERE
         blocks = [int(block) for block in table[:count, 1]]
         in_place = [all(kept for kept, other in zip(in_place, blocks) if other == block) for block in blocks]
+        return present, places, in_place
+
+    def finish_restore(self) -> None:
+        """Gives the program the rest of what the library has restored."""
+        count, (*parts, table) = len(self._layouts), self._pointed_at
+        values, masks = parts[:count], iter(parts[count:])
+        present, places, in_place = self._plan_restore()
+        wanted = table[:count, 3].tolist()
         _rejoin(values, table[:count, 1:3].tolist())
         for then, now, value, is_kept in zip(wanted, places, values, in_place):
             if not is_kept:
@@ -133,7 +146,8 @@ class State:
         for index, (key, (*_, is_masked)) in enumerate(self._layouts.items()):
             array = present[index] if in_place[index] else values[index]
             if in_place[index]:
-                np.asarray(array)[...] = values[index]
+                if places[index] == NOWHERE:
+                    np.asarray(array)[...] = values[index]
             elif is_masked:
                 old = present[index] if _fits(present[index], self._layouts[key]) else _ma.array(array)
                 array = _ma.MaskedArray(array, fill_value=old.fill_value, hard_mask=old.hardmask)
