@@ -258,6 +258,61 @@ class Mistakes(unittest.TestCase):
                 self.assertIsNone(self.outcome(step, crash=17))
 
 
+class GridsLeftOpen(WithFolder):
+    """Each shot makes a grid and leaves it open. A rank is killed in the second, and whoever comes next skips the first."""
+
+    def shots(self, in_jobs, restarts, directory=None):
+        with start(3, script(f"""
+            os.chdir({str(self.folder)!r})
+            def shot(number):
+                grid = halyard.Grid(30 if number or not {in_jobs} else 60)
+                state = dict(now=grid.zeros(1), next=grid.zeros(1))
+                field = grid.add_field(state["now"], 1)
+                grid.commit()
+                state["now"][1:-1] = halyard.rank()
+                checkpoint = halyard.Checkpoint(state, name=str(number), interval_steps=3, directory={directory!r})
+                def work(first):
+                    for step in range(first, 9):
+                        checkpoint.step(step)
+                        checkpoint.wait()
+                        if (number, step, halyard.rank()) == (1, 4, 1) and not os.path.exists("killed"):
+                            open("killed", "w")
+                            os.kill(os.getpid(), 9)
+                        grid.exchange()
+                        state["next"][1:-1] = state["now"][2:] + state["now"][:-2]
+                        state["now"], state["next"] = state["next"], state["now"]
+                        field.bind(state["now"])
+                    return first, halyard.world.allreduce(state["now"][1:-1].sum())
+                result = checkpoint.run(work)
+                if halyard.rank() == 0:
+                    print(*result)
+                checkpoint.close()
+            for number in (todo := [1] if os.path.exists("killed") else [0, 1]):
+                if {in_jobs} or number == todo[0]:
+                    os.environ["HALYARD_JOB_NAME"] = f"shot{{number}}"
+                    halyard.init(resilient=True)
+                shot(number)
+                if {in_jobs} or number == 1:
+                    halyard.finalize()
+            """), restarts) as job:
+            return job.finish(), job
+
+    def whole_shot(self):
+        cells = [0] + [rank for rank in range(3) for _ in range(10)] + [0]
+        for _ in range(9):
+            cells[1:-1] = [left + right for left, right in zip(cells, cells[2:])]
+        return float(sum(cells))
+
+    def test_one_of_an_earlier_job_is_forgotten(self):
+        status, job = self.shots(in_jobs=True, restarts=1)
+        self.assertEqual((status, job.lines[1:]), (0, [f"3 {self.whole_shot()}"]), job)
+
+    def test_one_of_work_that_has_ended_does_not_cost_the_files(self):
+        self.assertNotEqual(self.shots(in_jobs=False, restarts=0, directory="files")[0], 0)
+        status, job = self.shots(in_jobs=False, restarts=0, directory="files")
+        self.assertEqual((status, job.lines), (0, [f"3 {self.whole_shot()}"]), job)
+
+
 class RandomPrograms(unittest.TestCase):
     def test_each_ends_as_its_serial_run_does(self):
         for seed in range(6):

@@ -173,15 +173,13 @@ class Checkpoint:
             raise error
 
     def _add_state(self) -> None:
-        """The arrays are added at the first use, when the program has made its grids. Their names hold their types and
-        this rank's blocks, so that a new job in which it has another block, as on other hosts, is refused the files."""
+        """The arrays are added at the first use, when the program has made its grids. Their names hold their types."""
         if self._added:
             return
         parts = list(self._state.begin([field for grid in _grids for field in grid._fields]))
         self._added = True
-        blocks = "".join(sorted(f" of the block {grid.block.shape} at {grid.block.first}" for grid in _grids))
         for name, pointer, size in parts:
-            check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(name + blocks), pointer, size))
+            check(lib.halyard_checkpoint_add_pointer(self._handle, c_string(name), pointer, size))
 
 
 def _program() -> str:

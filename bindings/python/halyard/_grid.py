@@ -233,7 +233,7 @@ def _field_type(dtype: np.dtype[Any]) -> int:
     return int(getattr(lib, f"HALYARD_FIELD_INT{8 * dtype.itemsize}"))
 
 
-_grids: list[Grid] = []  # the library holds pointers to their arrays until they are closed
+_grids: list[Grid] = _job.open_grids
 
 
 def _check_open_grids() -> None:

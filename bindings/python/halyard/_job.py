@@ -17,6 +17,7 @@ from ._library import c_string, ffi, lib, sized
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
 failing = False  # the program is known to be exiting with an error
 final_checks: list[Callable[[], None]] = []  # which may raise once the job has been left
+open_grids: list[Any] = []  # the library holds pointers to their arrays until they are closed, or their job ends
 foreign_ranks: set[int] = set()  # those in another language, which make none of this package's own collective calls
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
 
@@ -72,6 +73,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
     check(status)
     _joined_pid = os.getpid()
     _places.begin_job()
+    open_grids.clear()
     foreign_ranks.clear()
     foreign_ranks.update(other for other in range(size()) if not result_of("int", lib.halyard_compares_types, other))
 

@@ -10,18 +10,22 @@ that was bound to an entry at the save is bound to it again.
 from __future__ import annotations
 
 import numbers
+import zlib
+from collections import Counter
 from typing import Any, Iterator, MutableMapping, cast
 
 import numpy as np
 
 from . import _places
 from ._arrays import Array, checked
+from ._errors import mismatch
 from ._grid import Field
 from ._library import ffi
 from ._mistakes import LeftOutLevel
 from ._places import NOWHERE, place_of
 
 _NONE = -1
+_FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
 
 
@@ -35,6 +39,7 @@ class State:
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
+        self._keys: list[int] = []  # by which the table names them
         self._levels: dict[Field, LeftOutLevel] = {}
         self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
         self._require_distinct(self._present())
@@ -49,7 +54,10 @@ class State:
         for field in fields:
             field._observers.append(self._on_exchange)
         # An entry's row: whether it is in a cycle, its block and offset, and its place in symmetric memory.
-        self._table = np.zeros((len(arrays) + len(fields), 4), np.int64)
+        # A row for each field that is bound to an entry: its key, the entry, and its offset there.
+        self._keys = _keys_of(fields)
+        bound = len(self._bound_fields([_memory(array) for array in arrays]))
+        self._table = np.zeros((len(arrays) + _FIELD_ROWS * (1 + 2 * bound // _FIELD_ROWS), 4), np.int64)
         names = [f"{key}: {dtype}{list(shape)}{'' if order == 'C' else ' F'}"
                  for key, (shape, order, dtype, _) in self._layouts.items()]
         names += [f"the mask of {key}" for key, (*_, is_masked) in self._layouts.items() if is_masked]
@@ -70,11 +78,19 @@ class State:
             self._table[:len(arrays), 3] = [place_of(array) for array in arrays]
             self._table[:len(arrays), 1:3] = np.reshape(_overlaps(self._spans), (-1, 2))
         if has_changed or bindings != self._bindings:
+            bound, rows = self._bound_fields(self._spans), self._table[len(arrays):, :3]
+            if len(bound) > len(rows):
+                raise ValueError("too many fields have been bound to the state since the checkpoint's first use; bind them before it")
+            rows[:, 1] = _NONE
+            rows[:len(bound)] = np.reshape(bound, (-1, 3))
             self._bindings = bindings
-            self._table[len(arrays):, 1:3] = np.reshape([_place(field._array, self._spans) for field in self._fields], (-1, 2))
         masks = [np.ascontiguousarray(_ma.getmaskarray(array)) for array in arrays if isinstance(array, np.ma.MaskedArray)]
         if has_changed or masks:
             self._point_at([*arrays, *masks, self._table])
+
+    def _bound_fields(self, spans: list[tuple[int, int]]) -> list[tuple[int, int, int]]:
+        places = (_place(field._array, spans) for field in self._fields)
+        return [(key, *place) for key, place in zip(self._keys, places) if place[0] != _NONE]
 
     def begin_step(self, step: int) -> None:
         self.follow()
@@ -159,9 +175,13 @@ class State:
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
-        for field, (_, index, offset, _) in zip(self._fields, table[count:].tolist()):
-            if index != _NONE:
-                field._move(self._entries[list(self._layouts)[index]], offset)
+        fields = dict(zip(self._keys, self._fields))
+        for field_key, index, offset, _ in table[count:][table[count:, 1] != _NONE].tolist():
+            key = list(self._layouts)[index]
+            if field_key not in fields:
+                raise mismatch(f"at the save, {key!r} was the array of a field that this process has not made; make the same "
+                               "grids in every process, and close each when its work ends")
+            fields[field_key]._move(self._entries[key], offset)
         self.release()
 
     def release(self) -> None:
@@ -206,6 +226,17 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
     if not checked(array, f"the state's {key!r}", writable=True).flags.forc:
         raise ValueError(f"the state's {key!r} must be contiguous; give the whole array, with its ghost cells")
     return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
+
+
+def _keys_of(fields: list[Field]) -> list[int]:
+    """Like fields are counted from the newest, since a replacement or a new job may skip work that has ended."""
+    keys, newer = [], Counter[int]()
+    for field in reversed(fields):
+        shape, _, dtype = field._layout
+        kind = zlib.crc32(f"{[*map(int, field._grid.shape)]} {field._index} {shape} {dtype}".encode())
+        keys.append(kind << 31 | newer[kind])
+        newer[kind] += 1
+    return keys[::-1]
 
 
 def _fits(array: Any, layout: tuple[Any, ...]) -> bool:

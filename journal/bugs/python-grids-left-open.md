@@ -1,0 +1,15 @@
+# A Python checkpoint depended on every grid that had not been closed
+
+**Found by** a tester of the clients.
+
+**How it showed.** Each shot of a program made a grid and a checkpoint object, and left the grid open. A replacement that skipped the first shot's job, or a new job that skipped the first shot, got `Mismatch`, and the checkpoint was of no use.
+
+**Cause.** The package kept every such grid, even after its job had ended. It put all their blocks into each array's name, and gave its table a row for each of their fields.
+
+**Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state, like ones counted from the newest.
+
+**Test.** `python.GridsLeftOpen`.
+
+**Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it.
+
+**What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field was bound to this very state, the restore raises `Mismatch`. Both are errors, and `close` cures them.
