@@ -54,6 +54,24 @@ class Endings(unittest.TestCase):
             self.assertIn("lost 1", job.lines)
             self.assertIn("rank 1", job.errors[-1])
 
+    def test_so_it_is_while_another_thread_of_that_rank_waits(self):
+        for begin in "threading.Thread(target=listen).start()", "pool.submit(listen)":
+            with self.subTest(begin), start(2, script(f"""
+                import concurrent.futures, threading
+                halyard.init()
+                word, pool = halyard.signals(), concurrent.futures.ThreadPoolExecutor()
+                def listen():
+                    halyard.wait(word, "==", 1)
+                if halyard.rank() == 1:
+                    {begin}
+                    raise RuntimeError("my own bug")
+                try:
+                    halyard.world.barrier()
+                except halyard.PeerFailed as error:
+                    print("lost", error.rank)
+                """), HALYARD_GRACE="60s") as job:
+                self.assertEqual((job.finish(), job.lines), (1, ["lost 1"]), job)
+
     def test_a_wait_for_a_rank_that_has_exited_with_an_error_ends_the_job(self):
         with start(2, script("""
             halyard.init()

@@ -2,10 +2,12 @@
 from __future__ import annotations
 
 import atexit
+import functools
 import io
 import os
 import signal
 import sys
+import threading
 import traceback
 import zlib
 from typing import Any, Callable, Iterable
@@ -94,11 +96,27 @@ def finalize() -> None:
         final_check()
 
 
+def _is_ending_with_an_error() -> bool:
+    return failing or (hasattr(sys, "last_value") and not hasattr(sys, "ps1"))
+
+
+def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
+    """Python joins the program's threads before any exit handler runs, and one may be waiting for another rank."""
+    if _joined_pid == os.getpid() and _is_ending_with_an_error():
+        lib.halyard_resign()
+    join_threads()
+
+
+# No public hook comes early enough: a program may replace sys.excepthook, and that never sees SystemExit.
+if hasattr(threading, "_shutdown"):
+    setattr(threading, "_shutdown", functools.partial(_resign_before_joining_threads, threading._shutdown))
+
+
 @atexit.register
 def _finalize_at_exit() -> None:
     if _joined_pid != os.getpid():
         return
-    if failing or (hasattr(sys, "last_value") and not hasattr(sys, "ps1")):
+    if _is_ending_with_an_error():
         lib.halyard_resign()  # so that no write lands in an array that the interpreter is about to free
         return
     try:
