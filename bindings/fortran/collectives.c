@@ -7,21 +7,43 @@
 // Whether the group was made. If not, it has ended the call with an error. It is in Fortran.
 bool halyard_fortran_is_made(const halyard_group* group, int* stat);
 
+typedef enum { BROADCAST, ALLGATHER, ALLREDUCE } Call;
+
+// Whether some members have joined the job from another language than others. All then make just the calls of C.
+static bool is_mixed(halyard_group group) {
+  int members = 0, first = 0;
+  if (halyard_group_size(group, &members)) return false;
+  for (int member = 0, rank, way; member < members; ++member) {
+    if (halyard_group_rank_of(group, member, &rank) || halyard_compares_types(rank, &way)) return false;
+    if (member == 0) first = way;
+    if (way != first) return true;
+  }
+  return false;
+}
+
 // Passes on the result of checking a call's arguments. A refusal is repeated to the library, so that it knows that this
-// member may be a call behind the others. Each of these calls begins with a reduction.
-static int checked(halyard_group group, int status) {
-  if (status) halyard_allreduce(group, NULL, NULL, 1, HALYARD_INT64, HALYARD_MAX);
+// member may be a call behind the others. Each call begins with a reduction, unless the group is mixed. A handle that
+// names no group may have been meant for either sort.
+static int checked(Call call, halyard_group group, int status) {
+  if (!status) return status;
+  int members = 0;
+  const bool exists = !halyard_group_size(group, &members);
+  const bool may_be_mixed = call != ALLREDUCE && is_mixed(exists ? group : HALYARD_WORLD);
+  if (!may_be_mixed || !exists) halyard_allreduce(group, NULL, NULL, 1, HALYARD_INT64, HALYARD_MAX);
+  if (may_be_mixed && call == BROADCAST) halyard_broadcast(group, NULL, 0, -1);
+  if (may_be_mixed && call == ALLGATHER) halyard_allgather(group, NULL, NULL, 1);
   return status;
 }
 
-static bool is_made(const halyard_group* group, int* stat) {
+static bool is_made(Call call, const halyard_group* group, int* stat) {
   static char not_a_group;
-  return !checked((halyard_group)&not_a_group, !halyard_fortran_is_made(group, stat));
+  return !checked(call, (halyard_group)&not_a_group, !halyard_fortran_is_made(group, stat));
 }
 
 // The library compares only sizes in a broadcast or an allgather. This extra round fails at every member if their
 // types differ.
 static int agree_on_type(halyard_group group, const CFI_cdesc_t* array) {
+  if (is_mixed(group)) return HALYARD_OK;
   TypeCode extremes[2] = {type_of(array), -type_of(array)};
   const int status = halyard_allreduce(group, extremes, extremes, 2, HALYARD_INT64, HALYARD_MAX);
   return status ? status : require_type(extremes[0], "be exchanged with another member's", -extremes[1]);
@@ -32,7 +54,7 @@ static int broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
   char* packed = NULL;
   int status = read_layout(data, &array);
   if (!status) status = make_contiguous(&array, &packed);
-  if (!checked(group, status)) status = agree_on_type(group, data);
+  if (!checked(BROADCAST, group, status)) status = agree_on_type(group, data);
   if (!status) status = halyard_broadcast(group, packed, array.bytes, root);
   release_contiguous(&array, packed, true);
   return status;
@@ -49,7 +71,7 @@ static int allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cde
   if (!status) status = require_bytes(&whole, members * part.bytes);
   if (!status) status = make_contiguous(&part, &from);
   if (!status) status = make_contiguous(&whole, &to);
-  if (!checked(group, status)) status = agree_on_type(group, mine);
+  if (!checked(ALLGATHER, group, status)) status = agree_on_type(group, mine);
   if (!status) status = halyard_allgather(group, from, to, part.bytes);
   release_contiguous(&part, from, false);
   release_contiguous(&whole, to, true);
@@ -65,29 +87,30 @@ static int allreduce(halyard_group group, const CFI_cdesc_t* data, int reduction
                    : given == CFI_type_int64_t                                    ? HALYARD_INT64
                                                                                   : -1;
   if (type < 0)
-    return checked(group, refuse(BAD_ARRAY, "a reduction takes integers, reals or complex numbers of kind 4 or 8"));
+    return checked(ALLREDUCE, group,
+                   refuse(BAD_ARRAY, "a reduction takes integers, reals or complex numbers of kind 4 or 8"));
   if (is_complex && reduction != HALYARD_SUM)
-    return checked(group, refuse(BAD_ARRAY, "complex numbers can only be summed"));
+    return checked(ALLREDUCE, group, refuse(BAD_ARRAY, "complex numbers can only be summed"));
 
   Layout array;
   char* packed = NULL;
   int status = read_layout(data, &array);
   if (!status) status = make_contiguous(&array, &packed);
   const size_t count = array.bytes / data->elem_len * (is_complex ? 2 : 1);
-  if (!checked(group, status)) status = halyard_allreduce(group, packed, packed, count, type, reduction);
+  if (!checked(ALLREDUCE, group, status)) status = halyard_allreduce(group, packed, packed, count, type, reduction);
   release_contiguous(&array, packed, true);
   return status;
 }
 
 // The module's type(halyard_group) begins with the handle.
 void halyard_fortran_broadcast(const halyard_group* group, const CFI_cdesc_t* data, int root, int* stat) {
-  if (is_made(group, stat)) halyard_fortran_report(broadcast(*group, data, root), stat);
+  if (is_made(BROADCAST, group, stat)) halyard_fortran_report(broadcast(*group, data, root), stat);
 }
 
 void halyard_fortran_allgather(const halyard_group* group, const CFI_cdesc_t* mine, const CFI_cdesc_t* all, int* stat) {
-  if (is_made(group, stat)) halyard_fortran_report(allgather(*group, mine, all), stat);
+  if (is_made(ALLGATHER, group, stat)) halyard_fortran_report(allgather(*group, mine, all), stat);
 }
 
 void halyard_fortran_allreduce(const halyard_group* group, const CFI_cdesc_t* data, int reduction, int* stat) {
-  if (is_made(group, stat)) halyard_fortran_report(allreduce(*group, data, reduction), stat);
+  if (is_made(ALLREDUCE, group, stat)) halyard_fortran_report(allreduce(*group, data, reduction), stat);
 }

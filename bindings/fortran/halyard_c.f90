@@ -16,6 +16,7 @@ module halyard_c
     type(c_ptr) :: variables = c_null_ptr
     integer(c_size_t) :: variables_bytes = 0
     integer(c_int) :: set_up_despite_failure = 0
+    integer(c_int64_t) :: keep_memory = 0, compares_types = 2
   end type
 
   type, bind(c) :: wait_options

@@ -39,8 +39,8 @@ typedef struct halyard_init_options {
    * Turn it on in such a binding, where a late read would crash; that gain has no figure. It is off by default
    * because the pages are held until the process exits. See journal/python.md. */
   uint64_t keep_memory;
-  /* The Python package sets it. Its ranks compare their arrays' types in calls of their own, which they must leave out
-   * in a group with a rank that has not set it.
+  /* The Python package sets it to 1, and the Fortran module to 2. Their ranks compare their arrays' types in calls of
+   * their own, which they must leave out in a group with a rank that has another value.
    * That turns mismatched types into an error, a gain with no figure. It is off by default because no other program
    * makes those calls, so leave it off. See journal/bugs/python-with-c.md. */
   uint64_t compares_types;
@@ -91,7 +91,7 @@ HALYARD_API halyard_status halyard_host_of(int rank, int* host);
  * host runs the ranks of one that was lost. A group's members agree on it for each other after the group recovers. */
 HALYARD_API halyard_status halyard_current_host_of(int rank, int* host);
 
-/* Whether `rank` has set compares_types in its halyard_init_options. It needs no communication. */
+/* The compares_types of the halyard_init_options of `rank`. It needs no communication. */
 HALYARD_API halyard_status halyard_compares_types(int rank, int* does);
 
 /* Connects to these ranks within HALYARD_STARTUP_TIMEOUT, and from then on monitors them even when no data flows. It is

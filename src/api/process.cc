@@ -187,7 +187,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     if (options.heap_bytes > 0) settings.heap_bytes = options.heap_bytes;
     settings.set_up_despite_failure = options.set_up_despite_failure != 0;
     settings.keep_memory = options.keep_memory != 0;
-    settings.compares_types = options.compares_types != 0;
+    settings.compares_types = static_cast<int>(std::min<uint64_t>(options.compares_types, 3));
     settings.call_path = std::to_array(options.call_path);
     ByteSpan variables = items(static_cast<std::byte*>(options.variables), options.variables_bytes, "variables");
     if (!settings.use_shm || !settings.share_variables) variables = {};

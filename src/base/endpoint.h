@@ -29,9 +29,9 @@ struct Endpoint {
     home_plus_one = new_host == home ? 0 : home + 1;
   }
 
-  // As in halyard_init_options. It is the one bit of the token that is not random.
-  bool compares_types() const { return token & 1; }
-  void set_compares_types(bool does) { token = (token & ~uint64_t{1}) | (does ? 1 : 0); }
+  // As in halyard_init_options. These are the two bits of the token that are not random.
+  int compares_types() const { return static_cast<int>(token & 3); }
+  void set_compares_types(int way) { token = (token & ~uint64_t{3}) | static_cast<uint64_t>(way); }
 
   bool operator==(const Endpoint&) const = default;
 };

@@ -69,7 +69,7 @@ struct Settings {
   uint16_t status_port{};
   bool set_up_despite_failure{};        // only the program can ask for it
   bool keep_memory{};                   // the same
-  bool compares_types{};                // the same
+  int compares_types{};                 // the same
   std::array<uint32_t, 4> call_path{};  // the same
   std::vector<Misspelling> misspellings;
 

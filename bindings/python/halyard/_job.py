@@ -16,6 +16,8 @@ from . import _interrupt, _places
 from ._errors import Error, check, result_of
 from ._library import c_string, ffi, lib, sized
 
+_PYTHON = 1  # as compares_types
+
 _joined_pid: int | None = None  # a forked child inherits it, and must not finalize
 failing = False  # the program is known to be exiting with an error
 final_checks: list[Callable[[], None]] = []  # which may raise once the job has been left
@@ -55,7 +57,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
     global _joined_pid
     # `resilient` is off by default: halyard/job.h says what it gains and costs, from journal/failure-in-set-up.md.
     options = sized("halyard_init_options", heap_bytes=heap_bytes, set_up_despite_failure=resilient, keep_memory=True,
-                    compares_types=True, call_path=_call_path())
+                    compares_types=_PYTHON, call_path=_call_path())
     failures: list[BaseException] = []
     if comm is not None:
         def gather_through_mpi(mine: Any, everyone: Any, size: int, _: Any) -> int:
@@ -77,7 +79,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
     _places.begin_job()
     open_grids.clear()
     foreign_ranks.clear()
-    foreign_ranks.update(other for other in range(size()) if not result_of("int", lib.halyard_compares_types, other))
+    foreign_ranks.update(other for other in range(size()) if result_of("int", lib.halyard_compares_types, other) != _PYTHON)
 
 
 def finalize() -> None:
