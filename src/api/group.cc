@@ -37,13 +37,13 @@ void create(std::optional<halyard_group> within, const int* ranks, size_t count,
   const GroupState* parent = nullptr;
   std::span<const int> list;
   std::optional<NewHandle> reserved;
-  groups.refused_creations().check_arguments(tag, [&] {
+  groups.refused_creations().check_arguments(tag, group, [&] {
     if (within) parent = &process().group(*within).state();
     required(group, "group");
     list = items(ranks, count, "ranks");
     reserved.emplace();
   });
-  *group = reserved->give_to<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent));
+  *group = reserved->give_to<halyard_group>(groups.create({list.begin(), list.end()}, tag, parent, group));
 }
 
 }  // namespace

@@ -17,18 +17,17 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
   std::iota(everyone.begin(), everyone.end(), 0);
   const Members& members = intern(Members(agent, std::move(everyone)));
   world_ =
-      &make(members, members.digest(), agent.self().incarnation == 0 ? std::optional(Incarnations()) : std::nullopt);
+      &make(members, 0, members.digest(), agent.self().incarnation == 0 ? std::optional(Incarnations()) : std::nullopt);
 }
 
-Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent) {
+Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent, const void* variable) {
   const Members& members =
-      intern(refused_creations_.check_arguments(tag, [&] { return Members(agent_, std::move(ranks)); }));
+      intern(refused_creations_.check_arguments(tag, variable, [&] { return Members(agent_, std::move(ranks)); }));
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
   const uint64_t name = mix(members.digest(), tag, parent ? parent->id() : 0);
-  refused_creations_.begin(tag, name);
-  Group& group = make(members, name, incarnations_for(members), parent);
-  refused_creations_.end(name);
+  Group& group = make(members, tag, name, incarnations_for(members), parent);
+  refused_creations_.note_creation(tag, name, variable);
   return group;
 }
 
@@ -114,14 +113,14 @@ std::vector<GroupState*> Groups::states() {
   return all;
 }
 
-Group& Groups::make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
-                    const GroupState* parent) {
+Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
+                    const std::optional<Incarnations>& incarnations, const GroupState* parent) {
   const uint64_t own_ordinal = next_ordinal(name, &Living::own_ordinal);
   uint64_t ordinal = incarnations ? next_ordinal(name, &Living::ordinal) : predecessors_ordinal(name, own_ordinal);
   std::shared_ptr<Group> group;
   const bool may_go_alone = world_ ? may_set_up_alone(*world_) : agent_.settings().set_up_despite_failure;
   const bool opened = incarnations && try_collectively(agent_, may_go_alone, [&] {
-                        group = open(members, name, own_ordinal, ordinal, *incarnations, parent);
+                        group = open(members, tag, name, own_ordinal, ordinal, *incarnations, parent);
                       });
   if (!opened) group = std::make_shared<Group>(*this, arena_, members, !world_);
   GroupState& state = state_of(members, name, ordinal, parent);
@@ -138,8 +137,8 @@ Group& Groups::make(const Members& members, uint64_t name, const std::optional<I
   return *group;
 }
 
-std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint64_t own_ordinal, uint64_t& ordinal,
-                                    const Incarnations& incarnations, const GroupState* parent) {
+std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64_t name, uint64_t own_ordinal,
+                                    uint64_t& ordinal, const Incarnations& incarnations, const GroupState* parent) {
   // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
   CreationBarrier creation_barrier(agent_, name, world_ ? now() + agent_.settings().startup_timeout : kNever);
   const auto abort_check = [&] {
@@ -160,16 +159,18 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t name, uint6
       capture_error([&] { group = std::make_shared<Group>(*this, arena_, members, !world_); });
   try {
     // Members destroy groups at different times, so their lowest free ordinals may differ. They take the highest.
-    const MissedCalls missed = refused_creations_.missed(name);
-    std::array<uint64_t, 5> proposal{ordinal, fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
-                                     uint64_t{missed.least} << 32 | agent_.self().rank, ~uint64_t{missed.most}};
+    const RefusedCreations::Record refusals = refused_creations_.record(tag, members);
+    std::array<uint64_t, 4> proposal{ordinal, fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
+                                     refusals.recent.used};
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[1]) - 1, "halyard_group_create");
-    if (proposal[3] >> 32 > ~proposal[4])
+    if (const auto rank = proposal[3] == 0 ? std::nullopt : find_member_gone_on(control, agent_.self(), refusals)) {
+      refused_creations_.note_mismatch(tag, name);
       fail(HALYARD_MISMATCH,
            "rank {} has gone on after its halyard_group_create was refused, so it is a group away from the others; use "
-           "another tag, or call halyard_recover",
-           static_cast<uint32_t>(proposal[3]));
+           "another tag, or call halyard_recover on a group that has all the members",
+           *rank);
+    }
     ordinal = proposal[0];
     publish_ordinal(control, members, name, own_ordinal, ordinal);
     group->channels().open(control);

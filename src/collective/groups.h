@@ -22,7 +22,9 @@ class Groups {
   RefusedCreations& refused_creations() { return refused_creations_; }
 
   // Collective over `ranks`, except in a replacement that has not yet recovered a group which holds them all.
-  Group& create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent = nullptr);
+  // `variable` is where the program will keep the handle.
+  Group& create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent = nullptr,
+                const void* variable = nullptr);
   // This needs no other member.
   void destroy(Group* group);
 
@@ -64,10 +66,10 @@ class Groups {
   };
 
   // If `incarnations` is empty, the group is made with no communication, and starts broken.
-  Group& make(const Members& members, uint64_t name, const std::optional<Incarnations>& incarnations,
+  Group& make(const Members& members, uint64_t tag, uint64_t name, const std::optional<Incarnations>& incarnations,
               const GroupState* parent = nullptr);
-  std::shared_ptr<Group> open(const Members& members, uint64_t name, uint64_t own_ordinal, uint64_t& ordinal,
-                              const Incarnations& incarnations, const GroupState* parent);
+  std::shared_ptr<Group> open(const Members& members, uint64_t tag, uint64_t name, uint64_t own_ordinal,
+                              uint64_t& ordinal, const Incarnations& incarnations, const GroupState* parent);
   void publish_ordinal(ControlExchange& control, const Members& members, uint64_t name, uint64_t own_ordinal,
                        uint64_t agreed);
   void note_first_subgroup();

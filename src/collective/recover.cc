@@ -121,7 +121,8 @@ void Recovery::run() {
   agent_.completion().settle_reported_failures();
   group_.attachments().retired.clear();
   group_.attachments().destroys_differed = false;
-  groups_.refused_creations().note_recovery(&group_ == &groups_.world() && incarnations_.replacements().empty());
+  groups_.refused_creations().note_recovery(group_.members(), opening_,
+                                            &group_ == &groups_.world() && incarnations_.replacements().empty());
   HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
   if (!group_.is_unjoined()) groups_.note_caught_up();
   state_.restore(incarnations_, round_, opening_);

@@ -104,6 +104,15 @@ fault_test(LeftOut.ARefusedExchangeShiftsNoLaterOne shm 2 0)
 fault_test(LeftOut.ACreationMayBeRepeatedAlone shm 3 0)
 fault_test(LeftOut.ACreationWhoseGroupIsUsedShiftsNoLaterOne tcp 11 0)
 fault_test(LeftOut.ACreationIsNotHiddenByOneBeforeARecovery shm 2 0)
+fault_test(LeftOut.ACreationIsNotHiddenByOneBeforeASmallerGroupsRecovery shm 2 0)
+foreach(test IsNotHiddenByOneOfEveryMembers ThatAllGiveUpChangesNothingThoughOneTriesAgain IsForgivenOnlyByARecoveryOfAllItsMembers
+             IsNotHiddenByAnotherListWithItsTag IsNotHiddenByAnotherListsMismatch ThatWasRepeatedIsNotMissedByALaterBadHandle)
+  fault_test(LeftOut.ACreation${test} shm 3 0)
+endforeach()
+foreach(test ASurvivorsCreationIsNotHiddenByOneBeforeAFailure AReplacementsCreationIsNotHiddenByOneBeforeAFailure
+             AReplacementMayRepeatARefusedCreationAfterItsRecovery)
+  fault_test(LeftOut.${test} shm 3 1)
+endforeach()
 fault_test(LeftOut.ACallBesideAnotherThreadsShiftsNoLaterOne shm 3 0)
 fault_test(LeftOut.ACreationOfEveryMembersChangesNothingThoughOnlySomeRecover shm 3 0)
 fault_test(LeftOut.AFreeMayBeRepeatedAlone shm 3 0)
@@ -152,8 +161,6 @@ halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BI
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACreationWhoseGroupIsSkippedShiftsNoLaterOne)
-halyard_known_bug(hidden_refused_creation SHOWS "expected 'ranks disagree', but got 'ok'" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACreationIsNotHiddenByOneBeforeASmallerGroupsRecovery)
 halyard_known_bug(destroyed_groups_leave_records SHOWS "have left records" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.AGroupLeavesNothingBehind)
 

@@ -293,5 +293,114 @@ TEST(LeftOut, ACreationIsNotHiddenByOneBeforeASmallerGroupsRecovery) {
 }
 TEST(LeftOut, ACreationWhoseGroupIsSkippedShiftsNoLaterOne) { broadcast_in_two_groups(After::kSkipsTheGroup); }
 
+constexpr uint64_t kTag = 7;
+
+// Returns the handle that the program is left with.
+halyard_group be_refused() {
+  halyard_group group = or_bad(HALYARD_WORLD, true);
+  EXPECT_STATUS(halyard_group_create(nullptr, 1, kTag, &group), HALYARD_INVALID_ARGUMENT);
+  return group;
+}
+
+void use(halyard_group refused) { EXPECT_STATUS(halyard_barrier(refused), HALYARD_INVALID_ARGUMENT); }
+
+void expect_gone_on(int rank, const std::vector<int>& ranks = ranks_from(0, job_size())) {
+  halyard_group group = nullptr;
+  EXPECT_STATUS(halyard_group_create(ranks.data(), ranks.size(), kTag, &group), HALYARD_MISMATCH);
+  EXPECT_THAT(last_message(), HasSubstr("rank " + std::to_string(rank) + " has gone on"));
+}
+
+void expect_level() { EXPECT_OK(halyard_barrier(make_group(ranks_from(0, job_size()), kTag))); }
+
+// As in `recover_together`, the slower members get their errors first.
+void recover_everyone(halyard_group group) {
+  ASSERT_OK(halyard_group_destroy(make_group(ranks_from(0, job_size()))));
+  ASSERT_OK(halyard_recover(group));
+}
+
+TEST(LeftOut, ACreationIsNotHiddenByOneOfEveryMembers) {
+  join();
+  be_refused();
+  if (my_rank() == 1) use(be_refused());
+  expect_gone_on(1);
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(LeftOut, ACreationThatAllGiveUpChangesNothingThoughOneTriesAgain) {
+  join();
+  if (my_rank() == 1) be_refused();
+  use(be_refused());
+  expect_level();
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(LeftOut, ACreationIsForgivenOnlyByARecoveryOfAllItsMembers) {
+  join();
+  const halyard_group alone = make_group({my_rank()});
+  const halyard_group everyone = make_group(ranks_from(0, job_size()));
+  for (int rank = 0; rank < job_size(); ++rank) {
+    if (my_rank() == rank) use(be_refused());
+    ASSERT_OK(halyard_recover(alone));
+    expect_gone_on(rank);
+    recover_everyone(everyone);
+  }
+  if (my_rank() == 1) use(be_refused());
+  recover_everyone(everyone);
+  use(be_refused());
+  expect_level();
+  EXPECT_OK(halyard_finalize());
+}
+
+// Rank 1 makes its group with rank 2 before it uses the one with rank 0, or after.
+void miss_one_of_two_lists(bool is_used_first) {
+  join();
+  const halyard_group refused = my_rank() == 1 ? be_refused() : nullptr;
+  if (my_rank() == 1 && is_used_first) use(refused);
+  halyard_group other = nullptr;
+  if (const std::array ranks{1, 2}; my_rank() != 0) {
+    EXPECT_STATUS(halyard_group_create(ranks.data(), ranks.size(), kTag, &other),
+                  is_used_first ? HALYARD_MISMATCH : HALYARD_OK);
+  }
+  if (my_rank() == 1 && !is_used_first) use(refused);
+  if (my_rank() == 1 && is_used_first) make_group({1}, kTag);
+  if (my_rank() != 2) expect_gone_on(1, {0, 1});
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(LeftOut, ACreationIsNotHiddenByAnotherListWithItsTag) { miss_one_of_two_lists(false); }
+TEST(LeftOut, ACreationIsNotHiddenByAnotherListsMismatch) { miss_one_of_two_lists(true); }
+
+TEST(LeftOut, ACreationThatWasRepeatedIsNotMissedByALaterBadHandle) {
+  join();
+  const std::vector<int> ranks = ranks_from(0, job_size());
+  halyard_group group = nullptr;
+  if (my_rank() == 1) {
+    EXPECT_STATUS(halyard_group_create(nullptr, 1, kTag, &group), HALYARD_INVALID_ARGUMENT);
+  }
+  ASSERT_OK(halyard_group_create(ranks.data(), ranks.size(), kTag, &group));
+  use(or_bad(group, true));
+  expect_level();
+  EXPECT_OK(halyard_finalize());
+}
+
+// Every member is refused, and rank 1 is replaced. Its replacement repeats that before the recovery, or after it.
+void miss_after_replacement(bool repeats_first, int missing) {
+  const bool is_replacement = join() > 0;
+  if (!is_replacement || repeats_first) use(be_refused());
+  if (!is_replacement) {
+    halyard_sync(HALYARD_WORLD);
+    lose(1, HALYARD_WORLD);
+  }
+  ASSERT_OK(recover(HALYARD_WORLD));
+  if (is_replacement && !repeats_first) use(be_refused());
+  if (my_rank() == missing) use(be_refused());
+  missing < 0 ? expect_level() : expect_gone_on(missing);
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(LeftOut, ASurvivorsCreationIsNotHiddenByOneBeforeAFailure) { miss_after_replacement(true, 0); }
+TEST(LeftOut, AReplacementsCreationIsNotHiddenByOneBeforeAFailure) { miss_after_replacement(true, 1); }
+TEST(LeftOut, AReplacementMayRepeatARefusedCreationAfterItsRecovery) { miss_after_replacement(false, -1); }
+
 }  // namespace
 }  // namespace halyard::test
