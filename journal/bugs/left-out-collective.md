@@ -11,7 +11,7 @@ Breaking the group at a mismatch would take that promise back, and would still m
 
 The argument does not depend on which calls they are, or on how many mismatches there are in a row. Take any run of a program that skips a call. Another program makes just those calls, with the same bytes, and means each
 member's nth to meet every other's nth. Its mismatches have changed nothing, and its other calls must succeed. The data cannot tell them apart either, as it does [for a refused exchange](refused-exchange.md): after a mismatch,
-members may agree on any new call with any data. What the library can do is done: the others' last call meets that member's `halyard_finalize`, and fails.
+members may agree on any new call with any data. Nor can the places that the calls come from, or their times: the other program can be the very same code, written by someone who means its calls to meet as they do. What the library can do is done: the others' last call meets that member's `halyard_finalize`, and fails.
 
 An exchange that a member skips shifts that object's exchanges in the same way. [One that it refuses](refused-exchange.md) is caught, unless its cells stay the same.
 

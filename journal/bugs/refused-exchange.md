@@ -11,6 +11,9 @@
 the member has missed at least as many steps as the cells have changed, and at most as many as it has had refusals. The bounds go to each neighbour ahead of the strip. If those of an edge's two ends do not overlap, both waits
 fail before a cell is unpacked, and the group is broken until `halyard_recover`.
 
+The first fix compared each edge by itself. A member that may have missed a step or not then agreed both with a neighbour that had and with one that had not, and the shift lasted to the job's end. A developer found that by reading the proof below.
+Now a member keeps what all its neighbours' bounds have in common, and fails if that is nothing. If they have narrowed its own, it passes them on with its next strips, so the error comes even if many such members lie between.
+
 | The refused start | Counts for |
 |---|---|
 | named the object | that object |
@@ -22,10 +25,10 @@ The kernel reads the cells, since an array of a field that was not meant may be 
 
 These work as they always did: a repeat by one member alone, however often it is refused; a step that every member skips; and a doubled start.
 
-**Tests.** `grid.AStartThatIsNotRepeatedShiftsNoLaterOne`, `collective.LeftOut.ARefusedExchangeShiftsNoLaterOne`, and the like in `tests/python/agreement_test.py` and `tests/fortran/types_test.f90`.
+**Tests.** `grid.AStartThatIsNotRepeatedShiftsNoLaterOne`, `grid.ThatIsNotRepeatedIsNotHidden*`, `collective.LeftOut.ARefusedExchangeShiftsNoLaterOne`, and the like in `tests/python/agreement_test.py` and `tests/fortran/types_test.f90`.
 `tests/grid/job/repeated_start_test.cc` has what must still work.
 
-**Cost.** Each exchange reads one more word for each edge, and a bind takes an uncontended lock. A refusal reads the outgoing cells, of every object if its handle was bad. A member that makes a refused start which is
+**Cost.** Each exchange reads one more word for each edge, and a bind takes an uncontended lock. A member that has had a refusal may send a note with a few later exchanges too. A refusal reads the outgoing cells, of every object if its handle was bad. A member that makes a refused start which is
 nobody's step, changes its cells, and then makes the same step as the others, now gets `HALYARD_MISMATCH`. It makes the same calls with the same bytes as one that has skipped a step.
 
 ## What remains, and why no fix is possible
@@ -34,7 +37,8 @@ The member's next start sends the same cells as the refused one would have, as i
 repeats its refused start, and another goes on to its next step. Up to and including that start they make the same calls and hold the same bytes, and the first must succeed. So the second gets the old cells too, and from then on
 it is a program that [has skipped an exchange](left-out-collective.md). Its neighbours' last wait fails, so the job does not end well. `known_bug.refused_exchange` shows it.
 
-Or a neighbour has had a refusal of its own before the same exchange, and repeats it. That neighbour cannot be told from one that skips the step too, with cells that do not change, and a step that all skip must go on working.
-Its refusal counts even if it had a bad handle and was meant for another object. Random refusals found this case, and no other: without it, 16 jobs of 150 rounds, with kills and lossy paths, had no wrong cell and no false error.
+Or every other member has had a refusal of its own before the same exchange, and repeats it. Those cannot be told from members that skip the step too, with cells that do not change, and a step that all skip must go on working.
+If only those near it have, their exchanges succeed until the bounds of one that has not have come, by one edge in each step; a further refusal on the way drops them. Until then each has seen just what it would see if all had skipped the step. It cannot wait for
+more: a wait needs only its neighbours' starts, and a correct program may hold the other members back until it has returned. Such a refusal counts even if it had a bad handle and was meant for another object. Random refusals found this case, and no other: without it, 16 jobs of 150 rounds, with kills and lossy paths, had no wrong cell and no false error.
 
 Likewise a wait after a start that was refused during an exchange completes that earlier exchange, as it must for a program that means it to.

@@ -6,8 +6,8 @@
 
 #include <array>
 
-#include "collective/missed_calls.h"
 #include "halo/edges.h"
+#include "halo/missed_calls.h"
 #include "halo/strip_header.h"
 
 namespace halyard {
@@ -22,8 +22,10 @@ using Selection = std::span<const uint32_t>;
 // What a neighbour writes beside its strips.
 struct EdgeNotes {
   struct Missed {
-    uint64_t exchange = 0;  // the one that they came before, counted from 1
+    uint64_t exchange = 0;  // the one that this note came with, counted from 1
     MissedCalls starts;
+    uint32_t age = 0;        // how many exchanges earlier they were refused
+    Rank gone_on = kNoRank;  // a rank that has missed `starts.least`
   };
 
   uint64_t departure = 0;  // one more than its count of started steps, when it will start no more

@@ -96,6 +96,14 @@ class Halo final : public Attachment {
     PrivatePages program_inbox;
   };
 
+  // What every member must have missed before one exchange, if they are all in the same step.
+  struct Missed {
+    uint64_t exchange = 0;  // the latest that this member had a refusal before, counted from 1
+    MissedCalls starts;
+    Rank gone_on = kNoRank;  // a rank that has missed `starts.least`
+    bool is_news = false;    // the neighbours have yet to be told
+  };
+
   // halo_set_up.cc
   void open_first();
   void agree_on_features(ControlExchange& control);
@@ -109,7 +117,8 @@ class Halo final : public Attachment {
   uint64_t digest_section(FunctionRef<ByteView(size_t edge)> part) const;
   RefusedStarts::Digests digest_sources() const;
   void announce_missed_starts();
-  void require_same_step(const Edge& edge) const;
+  void require_same_step(const Edge& edge);
+  static void narrow(Missed& own, const EdgeNotes::Missed& theirs);
 
   // halo.cc
   void send_strips(Pack pack);
@@ -145,7 +154,7 @@ class Halo final : public Attachment {
   uint64_t step_ = 0;                                                       // the number of completed exchanges
   Phase phase_ = Phase::kIdle;
   RefusedStarts refused_;
-  MissedCalls missed_;  // before the latest start
+  Missed missed_;
 };
 
 }  // namespace halyard

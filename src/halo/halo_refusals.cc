@@ -1,5 +1,7 @@
 // Keeps a start that one member has refused, and does not repeat, from shifting a halo object's later steps. The
 // member's next strips follow a note of what it has missed, and both ends of each edge compare that with their own.
+// A member that may have missed a step or not could agree with each of two neighbours that differ. So it keeps what all
+// their notes have in common, and passes that on with its next strips.
 #include <algorithm>
 
 #include "base/digest.h"
@@ -74,9 +76,11 @@ RefusedStarts::Digests Halo::digest_sources() const {
 
 // The fence makes the notes land before the strips' signals.
 void Halo::announce_missed_starts() {
-  missed_ = refused_.take(selection_, [&] { return digest_sources(); });
-  if (missed_.most == 0) return;
-  const EdgeNotes::Missed note{step_ + 1, missed_};
+  if (const MissedCalls starts = refused_.take(selection_, [&] { return digest_sources(); }); starts.most != 0)
+    missed_ = {step_ + 1, starts, group_.agent().self().rank, true};
+  if (!std::exchange(missed_.is_news, false)) return;
+  const EdgeNotes::Missed note{step_ + 1, missed_.starts, static_cast<uint32_t>(step_ + 1 - missed_.exchange),
+                               missed_.gone_on};
   const size_t offset = offsetof(EdgeNotes, missed) + step_ % 2 * sizeof note;
   for (const size_t index : send_order_) {
     const Edge& edge = edges_[index];
@@ -86,15 +90,26 @@ void Halo::announce_missed_starts() {
   group_.context().fence();
 }
 
-void Halo::require_same_step(const Edge& edge) const {
+void Halo::require_same_step(const Edge& edge) {
+  const uint64_t exchange = step_ + 1;
   const EdgeNotes::Missed& note = edge.buffers.notes().missed[step_ % 2];
-  const MissedCalls theirs = note.exchange == step_ + 1 ? note.starts : MissedCalls();
-  if (!theirs.is_behind(missed_) && !missed_.is_behind(theirs)) return;
-  fail(
-      HALYARD_MISMATCH,
-      "rank {} had a start refused before exchange {}, and has gone on with other cells, so it is a step away from its "
-      "neighbours; repeat a refused start before changing the cells, and call halyard_recover now",
-      theirs.is_behind(missed_) ? edge.rank : group_.agent().self().rank, step_ + 1);
+  const bool has_note = note.exchange == exchange;
+  if (missed_.exchange == exchange) return narrow(missed_, has_note && note.age == 0 ? note : EdgeNotes::Missed());
+  if (!has_note) return;
+  if (Missed none{.exchange = exchange}; note.age == 0) return narrow(none, note);
+  if (exchange - note.age == missed_.exchange) narrow(missed_, note);
+}
+
+void Halo::narrow(Missed& own, const EdgeNotes::Missed& theirs) {
+  own.is_news |= theirs.starts.least > own.starts.least || theirs.starts.most < own.starts.most;
+  if (theirs.starts.least > own.starts.least) own.gone_on = theirs.gone_on;
+  own.starts = {std::max(own.starts.least, theirs.starts.least), std::min(own.starts.most, theirs.starts.most)};
+  if (own.starts.least <= own.starts.most) return;
+  fail(HALYARD_MISMATCH,
+       "rank {} had a start refused before exchange {}, and has gone on with other cells, so it is a step away from "
+       "other "
+       "members; repeat a refused start before changing the cells, and call halyard_recover now",
+       own.gone_on, own.exchange);
 }
 
 }  // namespace halyard

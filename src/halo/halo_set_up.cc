@@ -97,6 +97,7 @@ void Halo::open(ControlExchange& control) {
     edge.received = {};
   }
   refused_.clear();
+  missed_ = {};
   step_ = 0;
   phase_ = Phase::kIdle;
   Agent& agent = group_.agent();

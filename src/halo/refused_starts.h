@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "base/function_ref.h"
-#include "collective/missed_calls.h"
 #include "halo/edge_buffers.h"
+#include "halo/missed_calls.h"
 
 namespace halyard {
 

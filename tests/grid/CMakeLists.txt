@@ -31,6 +31,8 @@ endforeach()
 foreach(path shm compressed)
   grid_fault_test(AStartThatIsNotRepeatedShiftsNoLaterOne ${path} 3 0)
 endforeach()
+grid_fault_test(ThatIsNotRepeatedIsNotHiddenByNeighboursThatRepeatTheirs shm 3 0)
+grid_fault_test(ThatIsNotRepeatedIsNotHiddenByNeighboursThatRepeatTheirs tcp 8 0)
 halyard_known_bug(refused_exchange SHOWS "stale ghost cells" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:grid_fault_test> --gtest_filter=RefusedStart.OfCellsThatDoNotChangeShiftsNoLaterOne)
 grid_fault_test(ByAnotherThreadWaitsForAnExchangeThatIsBeingUnpacked shm 2 0)

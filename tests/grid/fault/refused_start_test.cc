@@ -67,6 +67,31 @@ TEST(RefusedStart, AStartThatIsNotRepeatedShiftsNoLaterOne) {
   EXPECT_OK(halyard_finalize());
 }
 
+// The members are in a row. The first goes on after its refusal, the last has none, and those between repeat theirs.
+// So no two neighbours are known to differ.
+TEST(RefusedStart, ThatIsNotRepeatedIsNotHiddenByNeighboursThatRepeatTheirs) {
+  join();
+  CheckedGrid grid(HALYARD_WORLD, grid_options({job_size()}, false));
+  std::array<float, 3> cells{};
+  halyard_field field = field_of(HALYARD_FIELD_FLOAT, 1, 1);
+  field.data = cells.data();
+  ASSERT_OK(halyard_grid_add_field(grid.handle(), &field, nullptr));
+  ASSERT_OK(halyard_grid_commit(grid.handle()));
+  if (my_rank() != job_size() - 1) {
+    EXPECT_STATUS(halyard_grid_exchange(grid.handle(), nullptr, 1), HALYARD_INVALID_ARGUMENT);
+  }
+  if (my_rank() == 0) ++cells[1];
+  halyard_status status = halyard_grid_exchange(grid.handle(), nullptr, 0);
+  if (job_size() == 3 && my_rank() == 1) {
+    EXPECT_STATUS(status, HALYARD_MISMATCH);
+  }
+  for (int step = 0; step < 2 * job_size() && status == HALYARD_OK; ++step)
+    status = halyard_grid_exchange(grid.handle(), nullptr, 0);
+  expect_refusal_of_the_step(status, 0);
+  for (int step = 0; step < job_size(); ++step) EXPECT_OK(halyard_grid_exchange(grid.handle(), nullptr, 0));
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(RefusedStart, OfCellsThatDoNotChangeShiftsNoLaterOne) {
   join();
   CheckedGrid grid(HALYARD_WORLD, grid_options({job_size()}, true));

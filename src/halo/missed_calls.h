@@ -8,8 +8,6 @@ namespace halyard {
 struct MissedCalls {
   uint32_t least = 0;
   uint32_t most = 0;
-
-  bool is_behind(const MissedCalls& other) const { return least > other.most; }
 };
 
 }  // namespace halyard
