@@ -196,6 +196,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A relay could make a hub buffer 256 MiB](unproved-length.md)
 - [A spare's bad disk ended a job whose checkpoint was whole in memory](unusable-directory.md)
 - [A process that woke called a peer silent without asking it](verdict-on-waking.md)
+- [A wait for any condition passed over an earlier one that held](wait-any-passes-over-a-word.md)
 - [A replacement waited for ever after the others had left](waits-after-the-job-has-left.md)
 - [Waits for a rank in `halyard_finalize` never ended](waits-on-finalized-ranks.md)
 - [After a recovery of the world, a cut between two groups evicted a member of one](world-recovery-ties-groups-together.md)

@@ -7,13 +7,23 @@ namespace {
 
 // The kernel may be reading a put into a word just now, which the caller detects afterwards. The thread sanitizer
 // cannot follow that protocol, so it is shown only that each load acquires.
-inline std::optional<Waits::Met> first_met_unchecked(std::span<const halyard_condition> conditions) {
+inline std::optional<Waits::Met> scan(std::span<const halyard_condition> conditions) {
   for (size_t index = 0; index < conditions.size(); ++index) {
     const uint64_t seen = peek_word(conditions[index].word, conditions[index].type);
     sanitizer::acquire(conditions[index].word);
     if (satisfies(seen, conditions[index])) return Waits::Met{index, seen};
   }
   return std::nullopt;
+}
+
+// A word may be written after it has been passed over, and before a later one. So the earlier ones are read again.
+inline std::optional<Waits::Met> first_met_unchecked(std::span<const halyard_condition> conditions) {
+  std::optional<Waits::Met> first;
+  while (const std::optional<Waits::Met> met = scan(conditions)) {
+    first = met;
+    conditions = conditions.first(met->index);
+  }
+  return first;
 }
 
 }  // namespace

@@ -162,5 +162,33 @@ TEST(Race, AWriterThatDiesHalfWayThroughAWakeUpDoesNotLeaveTheWaiterAsleep) {
   if (writer == 0) GTEST_SKIP() << "seccomp is not to be had, or the waiter was not asleep yet";
 }
 
+// At no moment does the last condition hold without the first. Those between make each pass long.
+TEST(Race, AWaitForAnyNeverPassesOverAWriteThatWasFencedEarlier) {
+  ForkedJob(2, kShm.settings).run([](int rank) {
+    constexpr size_t kWords = 4096;
+    auto* words = allocate<uint64_t>(kWords);
+    std::vector<halyard_condition> conditions(kWords);
+    for (uint64_t round = 1; round <= 2000; ++round) {
+      if (rank == 1) {
+        await(words, round);
+        std::this_thread::sleep_for(round % 10 * 10us);
+        signal_to(0, &words[0]);
+        ASSERT_OK(halyard_fence(kDefault));
+        signal_to(0, &words[kWords - 1]);
+        continue;
+      }
+      for (size_t at = 0; at < kWords; ++at) conditions[at] = {&words[at], round, HALYARD_GE, HALYARD_WORD_U64};
+      signal_to(1, words);
+      size_t index = 0;
+      for (int met = 0; round % 2 && !met;)
+        ASSERT_OK(halyard_test_any(conditions.data(), kWords, nullptr, &met, &index));
+      if (round % 2 == 0) {
+        ASSERT_OK(halyard_wait_any(conditions.data(), kWords, nullptr, &index));
+      }
+      ASSERT_EQ(index, 0) << "in round " << round;
+    }
+  });
+}
+
 }  // namespace
 }  // namespace halyard::test
