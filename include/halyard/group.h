@@ -31,7 +31,8 @@ typedef struct halyard_group_s* halyard_group;
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
 /* As halyard_group_create, but the new group also breaks whenever `parent` does. Recover `parent` first, and then this
  * group. Use it if some members would leave this group's work to recover `parent`, since the other members would
- * otherwise wait for them for ever. */
+ * otherwise wait for them for ever. A parent that has been destroyed needs no recovery. From this group's next one,
+ * it breaks with that parent's own parent, if there is one. */
 HALYARD_API halyard_status halyard_group_create_within(halyard_group parent, const int* ranks, size_t count,
                                                        uint64_t tag, halyard_group* group);
 /* Destroying a group needs no other member, and works after a failure. Destroy the group's halo objects first. */

@@ -56,6 +56,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A checkpoint object that was destroyed in a broken group kept its addresses](checkpoint-keeps-addresses.md)
 - [A child group became usable again without a recovery](child-group-unbreaks.md)
 - [A forked child kept a dropped handshake open](child-holds-a-handshake-open.md)
+- [A group whose parent had been destroyed could never recover](child-of-a-destroyed-parent.md)
 - [A context that was destroyed twice was freed twice](context-destroyed-twice.md)
 - [A job that was suspended lost a rank when it ran again](ctrl-z-twice.md)
 - [`halyard why` called a deadlock certain that another thread could break](deadlock-that-a-thread-breaks.md)

@@ -41,7 +41,7 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint6
   incarnations_ = incarnations;
   opening_ = opening;
   round_ = round;
-  if (parent_) parent_repairs_ = parent_->repairs_;
+  if (const GroupState* const above = parent_) parent_repairs_ = above->repairs_;
   suspended_ = false;
   set_ups_differ_ = false;
   has_mismatch_ = false;
@@ -58,8 +58,9 @@ std::optional<Verdict> GroupState::find_fault() const {
   if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
       broadcast && broadcast->round > round_)
     return Verdict{broadcast->author, HALYARD_CAUSE_RECOVERING};
-  if (const std::optional<Verdict> fault = parent_ ? parent_->fault() : std::nullopt) return fault;
-  if (suspended_ || (parent_ && parent_->repairs_ != parent_repairs_)) return own_recovery;
+  const GroupState* const above = parent_;
+  if (const std::optional<Verdict> fault = above ? above->fault() : std::nullopt) return fault;
+  if (suspended_ || (above && above->repairs_ != parent_repairs_)) return own_recovery;
   verified_at_ = generation;
   return std::nullopt;
 }

@@ -12,13 +12,16 @@ namespace halyard {
 
 class GroupState {
  public:
-  // The group starts broken, and a replacement's stays so until it recovers. It is also broken whenever `parent` is.
-  GroupState(Agent& agent, const Members& members, uint64_t id, const GroupState* parent)
-      : agent_(agent), members_(members), id_(id), parent_(parent) {}
+  // The group starts broken, and a replacement's stays so until it recovers.
+  GroupState(Agent& agent, const Members& members, uint64_t id) : agent_(agent), members_(members), id_(id) {}
 
   const Members& members() const { return members_; }
   // The same at every member. It is also the topic of the epoch broadcasts that request a recovery.
   uint64_t id() const { return id_; }
+
+  // The group is also broken whenever its parent is. That may change only before `restore`.
+  const GroupState* parent() const { return parent_; }
+  void set_parent(const GroupState* parent) { parent_ = parent; }
 
   // Why the group is broken, if it is. It costs two loads while the membership view has not changed.
   std::optional<Verdict> fault() const {
@@ -28,7 +31,7 @@ class GroupState {
     if (const std::optional<Verdict> verdict = fault()) throw_fault(*verdict);
   }
   void check_parent() const {
-    if (parent_) parent_->check();
+    if (const GroupState* const above = parent_) above->check();
   }
   // The check for one wait. It throws even if the group broke and was recovered while the waiting thread slept.
   auto abort_check() const {
@@ -77,7 +80,7 @@ class GroupState {
   Agent& agent_;
   const Members& members_;
   const uint64_t id_;
-  const GroupState* const parent_;
+  std::atomic<const GroupState*> parent_{nullptr};
 
   // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are
   // sequentially consistent: a Group::UseGuard counts itself and then checks, and a recovery suspends and then reads

@@ -59,6 +59,16 @@ void Groups::destroy(Group* group) {
   group->close();
 }
 
+void Groups::skip_destroyed_parents(GroupState& state) const {
+  const auto is_living = [&](const GroupState* parent) {
+    const std::lock_guard lock(mutex_);
+    return std::ranges::any_of(living_, [&](const auto& entry) { return &entry.first->state() == parent; });
+  };
+  for (const GroupState* parent = state.parent(); parent && !is_living(parent) && parent->fault();
+       parent = state.parent())
+    state.set_parent(parent->parent());
+}
+
 void Groups::connect(std::span<const Rank> ranks) {
   const auto has_joined = [](const GroupState* state) { return state->incarnations().has_value(); };
   const bool may_go_alone = may_set_up_alone(*world_) || std::ranges::none_of(states(), has_joined);
@@ -250,7 +260,9 @@ uint64_t Groups::predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const
 GroupState& Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent) {
   const uint64_t id = mix(name, ordinal);
   const std::lock_guard lock(mutex_);
-  return states_.try_emplace(id, agent_, members, id, parent).first->second;
+  GroupState& state = states_.try_emplace(id, agent_, members, id).first->second;
+  state.set_parent(parent);
+  return state;
 }
 
 }  // namespace halyard

@@ -28,6 +28,9 @@ class Groups {
   // This needs no other member.
   void destroy(Group* group);
 
+  // For a recovery. A broken parent that this process has destroyed can never recover, so its own takes its place.
+  void skip_destroyed_parents(GroupState& state) const;
+
   // halyard_connect, which is a set-up call: where those go ahead alone, it leaves out the ranks that are missing.
   void connect(std::span<const Rank> ranks);
 

@@ -188,6 +188,29 @@ TEST(Child, IsMadeAfreshWithinAParentThatWasMadeAgain) {
   EXPECT_OK(halyard_finalize());
 }
 
+// The parent lies between the world and a pair, of which only one loses a member.
+TEST(Child, RecoversThoughItsParentHasBeenDestroyed) {
+  const uint32_t incarnation = join();
+  const std::vector<int> all = ranks_from(0, 4);
+  halyard_group parent = nullptr;
+  halyard_group child = nullptr;
+  ASSERT_OK(halyard_group_create_within(HALYARD_WORLD, all.data(), all.size(), 0, &parent));
+  ASSERT_OK(halyard_group_create_within(parent, &all[my_rank() & ~1], 2, 0, &child));
+  ASSERT_OK(halyard_group_destroy(parent));
+  if (incarnation == 0) {
+    halyard_sync(HALYARD_WORLD);
+    lose(3, HALYARD_WORLD);
+  }
+  for (int turn = 0; turn < 2; ++turn) {
+    ASSERT_OK(recover(HALYARD_WORLD));
+    EXPECT_STATUS(halyard_barrier(child), HALYARD_PEER_FAILED);
+    ASSERT_OK(halyard_recover(child));
+    EXPECT_OK(halyard_barrier(child));
+    ASSERT_OK(halyard_group_destroy(make_group(all)));  // a barrier that the next recovery cannot break
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(Barrier, IsNotMetByASync) {
   join();
   EXPECT_STATUS(my_rank() == 1 ? halyard_sync(HALYARD_WORLD) : halyard_barrier(HALYARD_WORLD), HALYARD_MISMATCH);
