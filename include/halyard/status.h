@@ -49,7 +49,7 @@ typedef enum halyard_cause {
 typedef struct halyard_error {
   halyard_status status;
   halyard_cause cause;
-  int rank;             /* the rank at fault, or -1 */
+  int rank;             /* the rank at fault, or -1; with NO_MAJORITY or UNCONFIRMED it may be healthy */
   uint32_t incarnation; /* of the process at fault; see halyard_incarnation */
   const char* message;  /* one sentence; never NULL */
 } halyard_error;

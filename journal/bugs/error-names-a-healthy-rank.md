@@ -30,6 +30,10 @@ that were aimed at this, 197 named a live rank, and none does now. `Unconfirmed.
 So the rank's number is right in both, and the cause says that it is one or the other. An error with no rank would say less, and on a congested network most first errors would have none. Only excluding the caller makes a single cause true,
 and `Unconfirmed.ASmallJobIsAnsweredInTimeAndOutlivesOneLossAndOnePause` is the job that this would end.
 
+**The error stayed in doubt for good,** as a developer found by reading: the agent dropped the confirmed verdict, so a program that called again, or failed to recover, was still told "or else the rank that reports this is cut off".
+Now later errors give the true cause (`Error.GivesTheTrueCauseOnceAVerdictIsConfirmed`), at no cost. In the other case they already said that the caller is out. `halyard_last_error` could wait for the outcome, but a program reads it
+before it acts, so that would be a late answer by another name.
+
 **A cut that healed just as an answer fell due** made the caller name a healthy rank that it had yet to hear again, and then leave (seeds `104007850` and `104138098`, which are tests). A caller that was without a majority for 2 s
 until the last 0.5 s now leaves at once, with `HALYARD_CAUSE_NO_MAJORITY`. In 8,000 such cuts with 10% loss, four named a healthy rank before and none does now, and as many jobs lost a rank.
 

@@ -1,5 +1,6 @@
 #include "agent/fencing.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace halyard {
@@ -14,10 +15,12 @@ void Fencing::on_verdict(const Verdict& verdict) {
   core_.recorder.note_verdict(verdict, false);
   core_.bootstrap->report_verdict(verdict);
   if (verdict.process.rank == core_.job.rank) return;  // the verdict is about this process's predecessor
-  if (verdict.cause == HALYARD_CAUSE_UNCONFIRMED
-          ? !unconfirmed_.insert(verdict.process).second
-          : verdict.cause != HALYARD_CAUSE_LEFT && unconfirmed_.erase(verdict.process) > 0)
-    return;  // it is fenced already
+  if (verdict.cause == HALYARD_CAUSE_UNCONFIRMED) {
+    if (!unconfirmed_.insert(verdict.process).second) return;  // it is fenced already
+  } else if (verdict.cause != HALYARD_CAUSE_LEFT && unconfirmed_.erase(verdict.process) > 0) {
+    std::ranges::replace(revoked_, Verdict{verdict.process, HALYARD_CAUSE_UNCONFIRMED}, verdict);
+    return view_.confirm(verdict);
+  }
   try {
     guard_table_.revoke(verdict.process, verdict.cause == HALYARD_CAUSE_EXITED || verdict.cause == HALYARD_CAUSE_LEFT);
   } catch (const Error& error) {

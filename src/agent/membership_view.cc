@@ -106,6 +106,16 @@ void MembershipView::record(const Verdict& verdict) {
   ++generation_;
 }
 
+void MembershipView::confirm(const Verdict& verdict) {
+  const std::lock_guard guard(lock_);
+  const Verdict unconfirmed{verdict.process, HALYARD_CAUSE_UNCONFIRMED};
+  std::ranges::replace(verdicts_, unconfirmed, verdict);
+  std::ranges::replace(unacknowledged_, unconfirmed, verdict);
+  if (const auto found = changes_.find(verdict.process.rank);
+      found != changes_.end() && found->second.latest == unconfirmed)
+    found->second.latest = verdict;
+}
+
 void MembershipView::record(Rank rank, const Endpoint& replacement) {
   const std::lock_guard guard(lock_);
   const Endpoint old = std::exchange(change(rank).endpoint, replacement);

@@ -56,6 +56,8 @@ class MembershipView {
   Error error_for(const Verdict& verdict) const;
 
   void record(const Verdict& verdict);
+  // From now on errors give this cause, in place of HALYARD_CAUSE_UNCONFIRMED. Nothing else changes.
+  void confirm(const Verdict& verdict);
   void record(Rank rank, const Endpoint& replacement);
   void record(const EpochBroadcast& broadcast);
   // From now on every check throws `reason`.

@@ -150,8 +150,8 @@ void Recovery::await_replacements() {
   // others' calls, and if each new call restarted the timeout, the job would take one timeout for each rank to end.
   Group::RecoveryState& state = group_.recovery_state();
   const std::optional<Verdict> unreplaced_failure = Incarnations::unreplaced_failure(agent_, members);
-  if (std::exchange(state.unreplaced_failure, unreplaced_failure) != unreplaced_failure || !unreplaced_failure)
-    state.since = now();
+  const std::optional<Verdict> earlier = std::exchange(state.unreplaced_failure, unreplaced_failure);
+  if (!earlier || !unreplaced_failure || earlier->process != unreplaced_failure->process) state.since = now();
   try {
     incarnations_ = Incarnations::await(agent_, members, no_new_failure, state.since);
   } catch (const Error& error) {

@@ -153,5 +153,21 @@ TEST(Recovery, ComparesTheHeapsOnceAnotherThreadsAllocationHasEnded) {
   });
 }
 
+// The test stands in for rank 0's failure detector, which has nothing of its own to report while rank 1 lives.
+TEST(Error, GivesTheTrueCauseOnceAVerdictIsConfirmed) {
+  ThreadJob(2).run([](ThreadJob::Process& self, Rank rank) {
+    if (rank != 0) return;
+    FailureDetector::Listener& listener = self.agent.fencing();
+    for (const halyard_cause cause : {HALYARD_CAUSE_UNCONFIRMED, HALYARD_CAUSE_UNREACHABLE}) {
+      const Verdict verdict{{1, 0}, cause};
+      listener.on_verdict(verdict);
+      listener.after_verdicts();
+      const auto gives_it = testing::Throws<Error>(testing::Property(&Error::verdict, verdict));
+      EXPECT_THAT([&] { self.agent.view().check_rank(1); }, gives_it);
+      EXPECT_THAT([&] { self.groups.world().check(); }, gives_it);
+    }
+  });
+}
+
 }  // namespace
 }  // namespace halyard
