@@ -85,6 +85,34 @@ class Endings(unittest.TestCase):
             """)) as job:
             self.assertEqual((job.finish(), job.lines), (1, ["gave up on 1"]), job)
 
+    def test_so_does_one_at_which_the_others_wait_for_each_other(self):
+        with start(3, script("""
+            halyard.init()
+            ready = halyard.signals()
+            if halyard.rank() == 1:
+                sys.exit(3)
+            try:
+                halyard.wait(ready, "==", 1)
+            except halyard.PeerFailed:
+                print("gave up")
+            """), HALYARD_GRACE="60s") as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertEqual(job.lines, ["gave up"] * 2, job)
+
+    def test_an_exit_with_an_error_that_is_caught_is_no_failure(self):
+        with start(2, script("""
+            halyard.init()
+            for keeps in False, True:
+                try:
+                    sys.exit(3)
+                except SystemExit as leaving:
+                    assert type(leaving) is SystemExit and leaving.code == 3
+                    kept = keeps and leaving
+            time.sleep(3 * halyard.rank())
+            sys.exit(0)
+            """)) as job:
+            self.assertEqual((job.finish(), job.errors), (0, []), job)
+
     def test_symmetric_arrays_can_be_read_after_the_job_and_in_a_forked_child(self):
         with start(2, script("""
             halyard.init()

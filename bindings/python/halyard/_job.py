@@ -12,7 +12,7 @@ import traceback
 import zlib
 from typing import Any, Callable, Iterable
 
-from . import _interrupt, _places
+from . import _exit, _interrupt, _places
 from ._errors import Error, check, result_of
 from ._library import c_string, ffi, lib, sized
 
@@ -76,6 +76,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         raise failures[0]
     check(status)
     _joined_pid = os.getpid()
+    _exit.watch()
     _places.begin_job()
     open_grids.clear()
     foreign_ranks.clear()
@@ -125,7 +126,8 @@ def _finalize_at_exit() -> None:
         finalize()
     except Error as error:  # an exception here would leave the exit status at 0
         print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
-        os._exit(1)
+        if not _exit.has_error:
+            os._exit(1)
     except KeyboardInterrupt:
         print("KeyboardInterrupt", file=sys.stderr, flush=True)
         os._exit(128 + signal.SIGINT)

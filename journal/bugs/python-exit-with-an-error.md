@@ -1,0 +1,17 @@
+# `sys.exit` with an error at one Python rank hung a job of three or more
+
+**Found by** a tester of the clients.
+
+**How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended.
+
+**Cause.** An exit handler cannot see the status, so the rank finalized, and waited for the rest. A wait fails only when every other rank has finalized, and those that were left waited for each other.
+
+**Fix.** `init` wraps `sys.exit`. If its exception has an error and is not caught, the rank finalizes as before, but resigns after 2 s.
+
+**Tried.** To resign at once would have ranks replaced that all end with an error after their work, and their status could be lost. A handler in C sees the status, but only after the program's arrays have been freed.
+
+**Tests.** `python.Endings`.
+
+**Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C.
+
+**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before `init` are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md).
