@@ -207,3 +207,5 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Status 0 from a job that never ran, failed, or lost its output](zero-from-launchers-that-did-not-know.md)
 - [A healthy group's quiets failed for ever, for a rank of another group](quiet-fails-for-an-outsider.md)
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
+- [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
+- [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)

@@ -113,8 +113,9 @@ halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint, const char*
 halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name, const void* pointer,
                                               size_t bytes) {
   return guarded([&] {
-    KeptMemory& kept = object(checkpoint).checkpoint.memory_to_add_to();
-    kept.add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"), bytes);
+    object(checkpoint)
+        .checkpoint.add_pointer(&required(name, "name"), &required(static_cast<const std::byte*>(pointer), "pointer"),
+                                bytes);
     object(checkpoint).checkpoint.note_added();
   });
 }

@@ -2,6 +2,7 @@
 #include "api/checks.h"
 #include "api/process.h"
 #include "base/text.h"
+#include "checkpoint/symmetric_levels.h"
 #include "halyard/memory.h"
 
 using namespace halyard;
@@ -73,6 +74,7 @@ halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) 
   return guarded([&] {
     Agent& agent = process().agent();
     void*& result = required(pointer, "pointer");
+    checkpoint::SymmetricLevels::note_named(memory, 1);
     result = agent.routes().pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
   });
 }

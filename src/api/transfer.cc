@@ -1,6 +1,7 @@
 #include "api/boundary.h"
 #include "api/checks.h"
 #include "api/process.h"
+#include "checkpoint/symmetric_levels.h"
 
 using namespace halyard;
 
@@ -17,6 +18,7 @@ Context& context_of(Agent& agent, halyard_context handle) {
 Address checked_target(Agent& agent, const void* target, const void* local, size_t bytes) {
   if (bytes == 0) return {};
   required(static_cast<const std::byte*>(local), "the local buffer");
+  checkpoint::SymmetricLevels::note_named(target, bytes);
   return agent.regions().symmetric_address_of(target, bytes);
 }
 
@@ -29,6 +31,7 @@ bool overlaps(const void* data, size_t bytes, const uint64_t* word) {
 }
 
 Signal checked_signal(Agent& agent, const uint64_t* word, uint64_t value, const halyard_signal_op& op) {
+  checkpoint::SymmetricLevels::note_named(word, sizeof *word);
   return {checked_word(agent, word, 8), value, checked_choice(op, HALYARD_SIGNAL_ADD, "a signal operation")};
 }
 
@@ -92,6 +95,7 @@ halyard_status get(halyard_context context, void* destination, const void* targe
   return guarded([&] {
     Agent& agent = process().agent();
     if (width != 4 && width != 8) fail(HALYARD_INVALID_ARGUMENT, "an atomic word has 4 or 8 bytes, not {}", width);
+    checkpoint::SymmetricLevels::note_named(word, width);
     const Atomic request{checked_choice(op, HALYARD_ATOMIC_READ, "an atomic operation"),
                          checked_word(agent, word, width), width, operand, expected};
     agent.transfers().atomic(context_of(agent, context), checked_rank(agent, rank), request, fetched, buffer);

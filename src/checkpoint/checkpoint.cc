@@ -63,12 +63,14 @@ KeptMemory& Checkpoint::memory_to_add_to() {
 void Checkpoint::begin_loop(uint64_t earlier_loops) {
   store_.earlier_loops = earlier_loops;
   store_.is_in_loop = true;
-  if (!std::exchange(has_begun_, true)) initial_.emplace(store_.memory);
+  if (std::exchange(has_begun_, true)) return;
+  initial_.emplace(store_.memory);
+  pointers_have_overlapped_ = store_.memory.pointers_overlap();
 }
 
 std::optional<uint64_t> Checkpoint::restore() {
   group_.check();
-  has_begun_ = true;
+  if (!std::exchange(has_begun_, true)) pointers_have_overlapped_ = store_.memory.pointers_overlap();
   if (const std::optional<uint64_t> step = std::exchange(present_step_, std::nullopt))
     report(Milestone::kInterrupted, *step);
   if (!store_.directory && !store_.options.directory.empty()) open_directory();
@@ -91,11 +93,11 @@ std::optional<uint64_t> Checkpoint::restore() {
   }
   if (lasting_error_) earlier_error = std::exchange(lasting_error_, std::nullopt);
   bool is_restored = false;
-  const Restored restored =
-      checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error, [&](halyard_origin found) {
-        is_restored = apply(found);
-        if (is_restored && restore_observer_) restore_observer_();
-      });
+  const Restored restored = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
+                                                [&](halyard_origin found, const auto& levels) {
+                                                  is_restored = apply(found, levels);
+                                                  if (is_restored && restore_observer_) restore_observer_();
+                                                });
   schedule_.start(restored.timings, now());
   info_.origin = restored.origin;
   progress_at_restore_.reset();
@@ -167,15 +169,26 @@ void Checkpoint::fail_no_checkpoint() const {
        newest);
 }
 
-bool Checkpoint::apply(halyard_origin origin) {
-  if (store_.stable) {
-    store_.memory.copy_from(store_.stable->state());
-    return true;
-  }
-  if (!initial_ || (origin == HALYARD_ORIGIN_LOST && !store_.options.start_again_if_lost)) return false;
-  initial_->restore(store_.memory);
+bool Checkpoint::apply(halyard_origin origin, const SymmetricLevels::Report& levels) {
+  const bool may_start = initial_ && (origin != HALYARD_ORIGIN_LOST || store_.options.start_again_if_lost);
+  if (!store_.stable && !may_start) return false;
+  const KeptMemory& memory = store_.memory;
+  const bool overlap = !binding_keeps_levels() && memory.pointers_overlap();
+  if (overlap && !pointers_have_overlapped_) fail_overlapping_pointers();
+  store_.symmetric_levels.align(levels);
+  if (!store_.stable) return initial_->restore(memory), true;
+  memory.copy_from(store_.stable->state());
+  if (overlap && !memory.pointers_hold(store_.stable->state())) fail_overlapping_pointers();
   return true;
 }
+
+void Checkpoint::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
+  memory_to_add_to().add_pointer(name, pointer, bytes);
+  if (!binding_keeps_levels()) store_.symmetric_levels.add(group_.agent().regions(), pointer, bytes);
+}
+
+// The Python package gives the pointers other arrays for each restore, and then puts each level in its place itself.
+bool Checkpoint::binding_keeps_levels() const { return group_.agent().settings().compares_types; }
 
 void Checkpoint::step(uint64_t step) {
   // A program that goes on from any other step would repeat or skip steps, and give a wrong result with no sign of it.
@@ -421,6 +434,7 @@ void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) 
   const Label label{.step = step, .bytes = memory.bytes(), .layout = memory.layout_digest()};
   Generation generation = Generation::with_snapshot(label, store_.private_pool);
   memory.copy_to(generation.state());
+  pointers_have_overlapped_ = pointers_have_overlapped_ || memory.pointers_overlap();
   snapshot_time_ = thread_processor_time() - began;
   latest_step_ = step;
   start_save(std::move(generation), leaving);

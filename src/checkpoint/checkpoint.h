@@ -34,6 +34,7 @@ class Checkpoint {
   const Options& options() const { return store_.options; }
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
+  void add_pointer(std::string_view name, const void* pointer, size_t bytes);
   void note_added() const { store_.twins.note_memory(store_.memory); }
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }
@@ -94,7 +95,8 @@ class Checkpoint {
   void end_session();
   void await_interrupted_writes();
   void await_last_steps();
-  bool apply(halyard_origin origin);
+  bool apply(halyard_origin origin, const SymmetricLevels::Report& levels);
+  bool binding_keeps_levels() const;
 
   bool count_step();
   void begin_watched_step(uint64_t step, bool is_first);
@@ -127,6 +129,7 @@ class Checkpoint {
   ReplayCheck replay_;
   GenerationId watched_after_ = kNoGeneration;  // the checkpoint from whose state the watched step began
   std::optional<InitialState> initial_;
+  bool pointers_have_overlapped_ = false;  // at the beginning or at a save, so the program means them to
   bool has_begun_ = false;
   bool is_closed_ = false;
   halyard_checkpoint_info info_{};

@@ -96,6 +96,31 @@ std::vector<ByteSpan> KeptMemory::spans() const {
 
 size_t KeptMemory::pointers() const { return std::ranges::count_if(parts_, &Part::pointer); }
 
+bool KeptMemory::pointers_overlap() const {
+  std::vector<std::pair<uintptr_t, size_t>> arrays;
+  for (const Part& part : parts_) {
+    uintptr_t first = 0;
+    if (part.pointer) std::memcpy(&first, part.pointer, sizeof first);
+    if (first != 0) arrays.emplace_back(first, part.memory.size());
+  }
+  std::ranges::sort(arrays);
+  const auto overlap = [](const auto& low, const auto& high) { return high.first - low.first < low.second; };
+  return std::ranges::adjacent_find(arrays, overlap) != arrays.end();
+}
+
+bool KeptMemory::pointers_hold(ByteView packed) const {
+  const std::vector<ByteSpan> all = spans();
+  const std::byte* end = packed.data() + bytes_;
+  return std::all_of(all.rbegin(), all.rbegin() + static_cast<ptrdiff_t>(pointers()),
+                     [&](ByteSpan span) { return std::memcmp(span.data(), end -= span.size(), span.size()) == 0; });
+}
+
+void fail_overlapping_pointers() {
+  fail(HALYARD_INVALID_ARGUMENT,
+       "two pointers given to halyard_checkpoint_add_pointer now lead to one array, so both cannot be restored; finish "
+       "each swap before any call that can fail");
+}
+
 bool KeptMemory::contains(const std::byte* address) const {
   return std::ranges::any_of(spans(), [&](ByteSpan span) { return distance_into(span, address) < span.size(); });
 }

@@ -43,6 +43,9 @@ class KeptMemory {
   std::vector<ByteSpan> spans() const;
   // How many of those, which are the last, follow pointers.
   size_t pointers() const;
+  // Whether two of the arrays to which the pointers lead now overlap, and whether all hold their parts of `packed`.
+  bool pointers_overlap() const;
+  bool pointers_hold(ByteView packed) const;
 
  private:
   struct Part {
@@ -60,6 +63,8 @@ class KeptMemory {
   std::string fixed_layout_;
   std::string pointers_layout_;
 };
+
+[[noreturn]] void fail_overlapping_pointers();
 
 // A copy of the state at step 0. It leaves out the pages that are all zero, as most of an initial state often is.
 class InitialState {

@@ -25,7 +25,7 @@ class Restore {
   Restore(Store& store, Session& session, std::optional<Error> earlier_error)
       : store_(store), session_(session), group_(session.group()), agreement_(group_, std::move(earlier_error)) {}
 
-  Restored run(const Timings& timings, FunctionRef<void(halyard_origin)> apply);
+  Restored run(const Timings& timings, Apply apply);
 
  private:
   struct Proposals {
@@ -44,6 +44,7 @@ class Restore {
     Unanimous options;
     Unanimous earlier_loops;
     Unanimous machines;
+    SymmetricLevels::Report levels;
   };
 
   Summary open_session(const Timings& timings);
@@ -66,7 +67,7 @@ class Restore {
   std::optional<std::vector<OfferedPart>> left_parts_;
 };
 
-Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
+Restored Restore::run(const Timings& timings, Apply apply) {
   const Summary summary = open_session(timings);
   if (store_.directory) find_out_if_directory_is_shared(*store_.directory);
   std::vector<bool> leaving;
@@ -78,7 +79,7 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
       history.has_saved && !history.has_restored && !store_.directory && summary.proposals.complement_of_oldest == 0;
   const halyard_origin origin = find_checkpoint(may_be_left ? propose_left_parts() : summary.proposals);
   if (store_.directory) tidy_directory(store_, session_, agreement_, is_survivor_);
-  agreement_.attempt([&] { apply(origin); });
+  agreement_.attempt([&] { apply(origin, summary.levels); });
   agreement_.maximum_of_each({});
   if (origin == HALYARD_ORIGIN_LOST) agreement_.wait_until_all_know();
   store_.history.has_restored = 1;
@@ -101,7 +102,8 @@ Restore::Summary Restore::open_session(const Timings& timings) {
                   .complement_of_room = ~store_.receive_pool.room(),
                   .options = Unanimous(digest_of(store_.options)),
                   .earlier_loops = Unanimous(store_.earlier_loops),
-                  .machines = Unanimous(digest(std::as_bytes(std::span(machines))))};
+                  .machines = Unanimous(digest(std::as_bytes(std::span(machines)))),
+                  .levels = store_.symmetric_levels.report(group_.agent().regions())};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
   if (newest) summary.proposals.complement_of_oldest = ~newest->label.id;
   if (store_.stable) summary.proposals.newest_stable = store_.stable->label.id;
@@ -253,7 +255,7 @@ void Restore::find_out_if_directory_is_shared(const Directory& directory) {
 }  // namespace
 
 Restored restore(Store& store, Session& session, const Timings& timings, std::optional<Error> earlier_error,
-                 FunctionRef<void(halyard_origin)> apply) {
+                 Apply apply) {
   return Restore(store, session, std::move(earlier_error)).run(timings, apply);
 }
 

@@ -12,6 +12,8 @@
 
 namespace halyard::checkpoint {
 
+using Apply = FunctionRef<void(halyard_origin, const SymmetricLevels::Report&)>;
+
 struct Restored {
   halyard_origin origin;
   Timings timings;            // merged
@@ -24,6 +26,6 @@ struct Restored {
 // every member's `apply` has. `earlier_error` is one that this member has yet to report, and makes the call fail
 // everywhere.
 Restored restore(Store& store, Session& session, const Timings& timings, std::optional<Error> earlier_error,
-                 FunctionRef<void(halyard_origin)> apply);
+                 Apply apply);
 
 }  // namespace halyard::checkpoint

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "checkpoint/changes.h"
+#include "checkpoint/unanimous.h"
 #include "collective/group.h"
 
 namespace halyard::checkpoint {
@@ -114,18 +115,6 @@ class Messenger {
   Session& session_;
   Agent& agent_;
   std::atomic<bool> urgent_;
-};
-
-// Finds out, inside a maximum over the members, whether they all gave the same value.
-struct Unanimous {
-  Unanimous() = default;
-  explicit Unanimous(uint64_t value) : greatest(value), complement_of_least(~value) {}
-
-  uint64_t least() const { return ~complement_of_least; }
-  bool holds() const { return greatest == least(); }
-
-  uint64_t greatest = 0;
-  uint64_t complement_of_least = 0;
 };
 
 // A thread that runs `body` once. If that throws for any reason but a peer's failure, the session fails.

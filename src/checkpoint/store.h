@@ -5,6 +5,7 @@
 #include "checkpoint/directory.h"
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/shard_map.h"
+#include "checkpoint/symmetric_levels.h"
 #include "checkpoint/twins.h"
 
 namespace halyard::checkpoint {
@@ -68,6 +69,7 @@ struct Store {
   const Options options;
   Twins twins;
   KeptMemory memory;
+  SymmetricLevels symmetric_levels;
   BufferPool private_pool;             // buffers that only this process writes to
   BufferPool receive_pool;             // buffers into which peers put their shards
   std::optional<Directory> directory;  // from the first restore, when the memory's layout is final

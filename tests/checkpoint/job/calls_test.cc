@@ -101,6 +101,117 @@ TEST_F(Checkpoint, FollowsPointersThatSwap) {
   EXPECT_EQ(*previous, 2);
 }
 
+TEST_F(Checkpoint, RefusesToRestoreTwoLevelsIntoOneArray) {
+  std::array<uint64_t, 2> levels{1, 1};
+  uint64_t* current = &levels[0];
+  uint64_t* previous = &levels[1];
+  create();
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current, 8));
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "previous", &previous, 8));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  if (my_rank() == 0) previous = current;  // half-way through a swap
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_INVALID_ARGUMENT);
+  EXPECT_THAT(last_message(), HasSubstr("lead to one array"));
+  if (my_rank() == 0) current = &levels[1];
+  interrupt();
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(step_, 1);
+}
+
+TEST_F(Checkpoint, RestoresPointersThatLedToOneArrayAtTheSaveToo) {
+  std::array<uint64_t, 2> levels{1, 2};
+  uint64_t* current = &levels[0];
+  uint64_t* alias = &levels[1];
+  create();
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current, 8));
+  ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "alias", &alias, 8));
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  alias = current;
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+  *current = 7;
+  ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+  EXPECT_EQ(*current, 1);
+  alias = &levels[1];
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 2));
+  *alias = 5;
+  ASSERT_OK(halyard_checkpoint_save(checkpoint_, 3));
+  ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  alias = current;
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_INVALID_ARGUMENT);
+  interrupt();
+}
+
+// Levels in symmetric memory. The even members have swapped once more than the odd ones, as survivors may have.
+class SymmetricLevels : public Checkpoint {
+ protected:
+  void SetUp() override {
+    if (job_size() == 1) GTEST_SKIP() << "one member cannot differ from itself";
+  }
+  void TearDown() override {
+    Checkpoint::TearDown();
+    EXPECT_OK(halyard_free(levels_));
+  }
+
+  void save(bool names_them_at_peers) {
+    create();
+    ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current_, 8));
+    ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "previous", &previous_, 8));
+    *current_ = 1, *previous_ = 2;
+    EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+    if (names_them_at_peers && my_rank() == 0) {
+      EXPECT_OK(get_current());
+    }
+    ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
+    ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
+  }
+  void restore() {
+    ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
+    EXPECT_EQ(*current_, 1);
+    EXPECT_EQ(*previous_, 2);
+  }
+  halyard_status get_current() { return halyard_get(kDefault, &theirs_, current_, 8, (my_rank() + 1) % job_size()); }
+
+  uint64_t* const levels_ = allocate<uint64_t>(3);
+  uint64_t* current_ = &levels_[0];
+  uint64_t* previous_ = &levels_[1];
+  uint64_t theirs_ = 0;
+};
+
+TEST_F(SymmetricLevels, ThatPeersNameGetTheSamePlacesAtEveryMember) {
+  save(true);
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  restore();
+  EXPECT_OK(get_current());
+  EXPECT_EQ(theirs_, 1);
+}
+
+TEST_F(SymmetricLevels, ThatNoPeerHasNamedStayWhereTheyAreAndCannotBeNamed) {
+  save(false);
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  restore();
+  EXPECT_EQ(current_, &levels_[my_rank() % 2 == 0]);
+  EXPECT_STATUS(get_current(), HALYARD_MISMATCH);
+  EXPECT_OK(halyard_get(kDefault, &theirs_, &levels_[2], 8, 0));
+}
+
+TEST_F(SymmetricLevels, ThatTakeTurnsWithAnArrayThatWasLeftOutCannotBeNamed) {
+  save(true);
+  if (my_rank() % 2 == 0) previous_ = std::exchange(current_, &levels_[2]);
+  restore();
+  EXPECT_STATUS(halyard_put(kDefault, previous_, &theirs_, 8, 0), HALYARD_MISMATCH);
+}
+
+TEST_F(SymmetricLevels, ThatAllHaveSwappedAlikeStayWhereTheyAre) {
+  save(true);
+  std::swap(current_, previous_);
+  restore();
+  EXPECT_EQ(current_, &levels_[1]);
+  EXPECT_OK(get_current());
+  EXPECT_EQ(theirs_, 1);
+}
+
 TEST_F(Checkpoint, APointerDecidesWhatIsRestoredToAnArrayThatIsAlsoKeptByItsAddress) {
   std::array<uint64_t, 2> levels{1, 2};
   uint64_t* current = levels.data();

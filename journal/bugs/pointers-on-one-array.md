@@ -1,0 +1,15 @@
+# In C and Fortran, a failure in the middle of a swap restored two levels into one array
+
+**Found by** a tester of the bindings.
+
+**How it showed.** `spare => old; old => now; now => new`, an exchange, and `new => spare`. A kill failed the exchange while `now` and `new` were one array. The result was 91,412 for 116,384, with status 0.
+
+**Cause.** A restore copied each level to where its pointer led, and the later overwrote the earlier.
+
+**Fix.** The restore fails at every member if followed pointers overlap, unless they did so at the beginning or at a save. Even then it fails if a level did not come out as it was saved. The checkpoint stays whole.
+
+**Rejected.** Giving the pointer its missing array back would let the job go on. But a program that frees its oldest level and allocates the next looks the same, and often gets the same address. Its array would be freed memory.
+
+**Tests.** `Checkpoint.RefusesToRestoreTwoLevelsIntoOneArray` and `Checkpoint.RestoresPointersThatLedToOneArrayAtTheSaveToo`, in `checkpoint.calls`.
+
+**Cost.** Such a program now ends with an error at that failure. Each save sorts the pointers.
