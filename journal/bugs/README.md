@@ -209,3 +209,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
+- [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)

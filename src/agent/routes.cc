@@ -67,6 +67,33 @@ void Routes::forget_own_needs(std::span<const Rank> ranks) {
   for (const Rank rank : ranks) own_needs_.erase(rank);
 }
 
+void Routes::hold(std::span<const Rank> ranks) noexcept try {
+  const Progress::Guard guard(progress_);
+  for (const Rank rank : ranks) ++holders_[rank];
+} catch (const std::exception&) {
+  return;
+}
+
+void Routes::drop(std::span<const Rank> ranks) noexcept try {
+  const Progress::Guard guard(progress_);
+  for (const Rank rank : ranks)
+    if (const auto held = holders_.find(rank); held != holders_.end() && held->second > 0) --held->second;
+} catch (const std::exception&) {
+  return;
+}
+
+void Routes::release_dropped() noexcept try {
+  const Progress::Guard guard(progress_);
+  std::erase_if(holders_, [&](const auto& held) {
+    if (held.second > 0) return false;
+    own_needs_.erase(held.first);
+    core_.detector->release(held.first);
+    return true;
+  });
+} catch (const std::exception&) {
+  return;
+}
+
 // A large job opens thousands of routes in its first set-up calls and saves, and a few of those take seconds.
 void Routes::end_start_up() {
   starting_up_ = false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <set>
 #include <span>
@@ -39,6 +40,11 @@ class Routes {
   // needs. See FailureDetector::release.
   void release(std::span<const Rank> ranks);
   void forget_own_needs(std::span<const Rank> ranks);
+  // A group, a halo object or halyard_connect has these ranks as its partners, until `drop`. `release_dropped` releases
+  // those that nothing holds any more. A lack of memory only changes which cuts evict, so none of them throws.
+  void hold(std::span<const Rank> ranks) noexcept;
+  void drop(std::span<const Rank> ranks) noexcept;
+  void release_dropped() noexcept;
   // A pointer to the rank's memory. Null if the rank is on another host, or the address is outside its segment.
   std::byte* pointer_to(Rank rank, Address address);
   bool can_point_to(Rank rank, Address address);
@@ -85,7 +91,8 @@ class Routes {
   bool starting_up_ = true;
   Time cold_until_{};
 
-  std::set<Rank> own_needs_;  // under the lock
+  std::set<Rank> own_needs_;     // under the lock
+  std::map<Rank, int> holders_;  // likewise; zero for a rank that has been dropped, and not yet released
   std::atomic<bool> has_given_pointers_{false};
   bool warned_of_address_space_ = false;
   SparseArray<Route> routes_;  // by rank

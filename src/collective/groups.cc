@@ -26,7 +26,9 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* p
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
   const uint64_t name = mix(members.digest(), tag, parent ? parent->id() : 0);
+  const std::vector<Rank> partners = members.partners();
   Group& group = make(members, tag, name, incarnations_for(members), parent);
+  agent_.routes().hold(partners);
   refused_creations_.note_creation(tag, name, variable);
   return group;
 }
@@ -34,7 +36,14 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* p
 void Groups::note_first_subgroup() {
   agent_.bootstrap().report_subgroup();
   agent_.routes().forget_own_needs(world_->members().partners());
+  agent_.routes().release_dropped();
   release_world_tree(kNoAbortCheck);
+}
+
+// As with the world's tree, a cut between former partners matters only to a job of several groups.
+void Groups::drop_partners(std::span<const Rank> partners) {
+  agent_.routes().drop(partners);
+  if (has_subgroup_) agent_.routes().release_dropped();
 }
 
 void Groups::note_tree_connected(const Group& group) {
@@ -54,8 +63,10 @@ void Groups::destroy(Group* group) {
   HALYARD_ASSERT(group != world_);
   if (!living_.contains(group)) fail(HALYARD_INVALID_ARGUMENT, "another thread has just destroyed that group");
   if (!group->attachments().living.empty()) fail(HALYARD_INVALID_ARGUMENT, "destroy the group's halo objects first");
+  const std::vector<Rank> partners = group->members().partners();
   const auto entry = living_.extract(group);
   lock.unlock();
+  drop_partners(partners);
   group->close();
 }
 
@@ -76,6 +87,7 @@ void Groups::connect(std::span<const Rank> ranks) {
   std::vector<Rank> living(ranks.begin(), ranks.end());
   while (!try_collectively(agent_, may_go_alone, [&] { agent_.routes().connect(living); }))
     std::erase_if(living, [&](Rank rank) { return !agent_.view().peer_status(rank).alive; });
+  agent_.routes().hold(ranks);
 }
 
 std::vector<std::shared_ptr<Group>> Groups::living_groups() const {

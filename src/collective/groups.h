@@ -37,6 +37,8 @@ class Groups {
   // A recovery or a new halo object has connected the group's tree again. A process that is in a smaller group must
   // not depend on the world's.
   void note_tree_connected(const Group& group);
+  // A group or a halo object that had these partners is being destroyed.
+  void drop_partners(std::span<const Rank> partners);
 
   // A collective call had a handle that names nothing, so it may have been meant for any group, or for any
   // of these members.

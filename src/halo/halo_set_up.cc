@@ -32,6 +32,7 @@ Halo& Halo::create(Group& group, std::vector<HaloEdge> edges, Owner owner) {
     throw;
   }
   if (!halo) make();  // the recovery will open it
+  group.agent().routes().hold(halo->neighbours_);
   const std::lock_guard lock(group.attachments().mutex);
   return static_cast<Halo&>(*group.attachments().living.emplace_back(std::move(halo)));
 }
@@ -46,6 +47,7 @@ void Halo::destroy(Halo& halo) {
   const std::unique_ptr<Attachment> owned = std::move(*place);
   attachments.living.erase(place);
   lock.unlock();
+  group.groups().drop_partners(halo.neighbours_);
 
   try {
     // A recovery that has failed here may have ended well at a neighbour, which is then sending.

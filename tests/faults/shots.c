@@ -1,7 +1,8 @@
-/* usage: shots GROUPS STOP_FILE [recover-world | world-halo]
+/* usage: shots GROUPS STOP_FILE [recover-world | world-halo | earlier-group | earlier-halo]
  * Divides the job into equal groups of consecutive ranks, as a survey does for its shots. Each group steps, and
  * recovers from its own failures, until the file exists. A rank prints a line at its first step after each start or
- * recovery. It can first recover the world, or make a halo object with no edges on it. */
+ * recovery. It can first recover the world, or make a halo object with no edges on it. Or it can make and destroy
+ * a group, or a halo object on the world, that joins it to the rank that is as far from the other end. */
 #include <halyard.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -23,6 +24,20 @@ static halyard_status step_until_stopped(halyard_group group, const char* stop_f
   }
 }
 
+static halyard_status meet_opposite_rank(const char* variant, int opposite) {
+  if (strcmp(variant, "earlier-group") == 0) {
+    const int pair[2] = {rank < opposite ? rank : opposite, rank < opposite ? opposite : rank};
+    halyard_group group;
+    const halyard_status status = halyard_group_create(pair, 2, 0, &group);
+    return status ? status : halyard_group_destroy(group);
+  }
+  if (strcmp(variant, "earlier-halo") != 0) return HALYARD_OK;
+  const halyard_edge edge = {.member = opposite, .send_bytes = 8, .receive_bytes = 8};
+  halyard_halo halo;
+  const halyard_status status = halyard_halo_create(HALYARD_WORLD, &edge, 1, &halo);
+  return status ? status : halyard_halo_destroy(halo);
+}
+
 int main(int count, char** arguments) {
   setvbuf(stdout, NULL, _IOLBF, 0);
   const halyard_init_options options = {.size = sizeof options, .set_up_despite_failure = 1};
@@ -34,6 +49,7 @@ int main(int count, char** arguments) {
   if (group_size > 64) return 1;
   for (int member = 0; member < group_size; ++member) members[member] = rank / group_size * group_size + member;
   const char* variant = count > 3 ? arguments[3] : "";
+  if (meet_opposite_rank(variant, size - 1 - rank)) return 1;
   halyard_group group;
   if (halyard_group_create(members, group_size, 0, &group)) return 1;
   if (strcmp(variant, "recover-world") == 0 && incarnation == 0 && halyard_recover(HALYARD_WORLD)) return 1;

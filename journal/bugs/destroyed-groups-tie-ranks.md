@@ -1,0 +1,13 @@
+# A cut between two ranks whose only common group had been destroyed evicted one
+
+**Found by** a tester of the core.
+
+**How it showed.** Six hosts made and destroyed three pairs, and then worked in two groups of three. Twelve seconds later a cut between the hosts of a former pair evicted one, and the job failed. That breaks Apart (P48) and P44.
+
+**Cause.** The partners of a group's tree, and a halo object's neighbours, were watched for good. Only [the world's tree](world-recovery-ties-groups-together.md) was ever released.
+
+**Fix.** A process counts the groups, halo objects and calls of `halyard_connect` that have named each rank. It releases one that nothing holds any more, once it has made a group smaller than the job.
+
+**Tests.** `faults.apart_after_a_destroyed_group` and `faults.apart_after_a_destroyed_halo`.
+
+**Cost.** For such a pair, a cut is answered from the first write that meets it.
