@@ -6,10 +6,13 @@
 
 **Cause.** The package kept every such grid, even after its job had ended. It put all their blocks into each array's name, and gave its table a row for each of their fields.
 
-**Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state, like ones counted from the newest.
+**Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state. A field is known by its kind, by its place in
+the state at the checkpoint's first use and by its position among those that share both; or by its position in a list of fields that is wholly alike. If that does not give just one field, the restore raises `Mismatch`.
 
-**Test.** `python.GridsLeftOpen`.
+**Tried.** Like fields were first counted from the newest. A tester of that fix had a replacement make a second grid earlier than its predecessor had: the wrong field was bound, and the result was wrong.
+
+**Test.** `python.GridsLeftOpen`, and `python.Restores` for the second grid.
 
 **Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it.
 
-**What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field was bound to this very state, the restore raises `Mismatch`. Both are errors, and `close` cures them.
+**What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field cannot be told from one that is needed, as when both are bound to one array, the restore raises `Mismatch`. Both are errors, and `close` cures them.

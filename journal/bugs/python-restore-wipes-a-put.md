@@ -11,6 +11,8 @@
 
 **Tried.** A member in C makes no call in which it could be held back. The library cannot restore straight into the symmetric arrays, since only the restored table says which entry had which.
 
-**Test.** `python.mixed`.
+The callback at first referred to its object, which kept a closed checkpoint's state until a cyclic collection. A tester of the fix found that.
+
+**Test.** `python.mixed`, and `python.Restores` for the closed checkpoint.
 
 **Cost.** A new call.

@@ -13,6 +13,49 @@ class Restores(WithFolder):
             self.assertEqual(job.finish(), 0, job)
             return job.lines
 
+    def test_a_closed_checkpoint_lets_go_of_its_state_with_no_collection(self):
+        self.assertEqual(self.lines_of(1, script("""
+            import gc, weakref
+            gc.disable()
+            halyard.init(resilient=True)
+            def shot():
+                cells = np.zeros(8)
+                checkpoint = halyard.Checkpoint(dict(cells=cells))
+                checkpoint.run(checkpoint.step)
+                checkpoint.close()
+                return weakref.ref(cells)
+            print(shot()())
+            """)), ["None"])
+
+    def test_a_like_grid_that_only_the_replacement_had_at_first_is_not_bound_to_the_state(self):
+        self.assertEqual(self.lines_of(2, script("""
+            halyard.init(resilient=True)
+            def make_field():
+                grid = halyard.Grid(8)
+                return grid.add_field(grid.zeros(1), 1)
+            solvers = make_field()
+            checkpoint = halyard.Checkpoint(dict(u=solvers.array))
+            if halyard.incarnation() == 0:
+                try:
+                    checkpoint.restore()
+                except halyard.NoCheckpoint:
+                    pass
+            other = make_field()
+            own = other.array
+            if halyard.incarnation() == 0:
+                try:
+                    checkpoint.save(1)
+                    checkpoint.wait()
+                    if halyard.rank() == 1:
+                        os.kill(os.getpid(), 9)
+                    halyard.world.barrier()
+                except halyard.PeerFailed:
+                    pass
+            halyard.world.recover()
+            print(checkpoint.restore(), other.array is own)
+            checkpoint.wait()
+            """), restarts=1), ["1 True"] * 2)
+
     def test_a_run_that_follows_an_exception_finishes_the_work(self):
         for who in "True", "halyard.rank() == 1":
             self.assertEqual(self.lines_of(3, script(f"""

@@ -73,8 +73,10 @@ class Checkpoint:
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
         _checkpoints.add(self)
-        self._restore_error: BaseException | None = None
-        self._on_restore = ffi.callback("void(void)", self._state.restore_symmetric_arrays, onerror=self._keep_restore_error)
+        errors: list[BaseException] = []
+        self._restore_errors = errors  # the callback must not refer to this object, or the state would outlive it
+        self._on_restore = ffi.callback("void(void)", self._state.restore_symmetric_arrays,
+                                        onerror=lambda _type, error, _traceback: errors.append(error))
         check(lib.halyard_checkpoint_on_restore(self._handle, self._on_restore))
         self._added = self._has_looped = self._is_in_work = False
 
@@ -163,14 +165,11 @@ class Checkpoint:
         origin = ffi.string(ffi.cast("halyard_origin", info.origin)).removeprefix("HALYARD_ORIGIN_").lower()
         return CheckpointInfo(**values | {"origin": origin, "in_directory": bool(info.in_directory)})
 
-    def _keep_restore_error(self, _type: object, error: BaseException, _traceback: object) -> None:
-        self._restore_error = error
-
     def _raise_restore_error(self) -> None:
         """An exception, such as KeyboardInterrupt, cannot pass through the library."""
-        error, self._restore_error = self._restore_error, None
-        if error:
-            raise error
+        del self._restore_errors[1:]
+        if self._restore_errors:
+            raise self._restore_errors.pop()
 
     def _add_state(self) -> None:
         """The arrays are added at the first use, when the program has made its grids. Their names hold their types."""

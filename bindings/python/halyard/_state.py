@@ -39,7 +39,7 @@ class State:
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
-        self._keys: list[int] = []  # by which the table names them
+        self._keys: list[tuple[int, int]] = []  # by which the table names them
         self._levels: dict[Field, LeftOutLevel] = {}
         self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
         self._require_distinct(self._present())
@@ -54,9 +54,10 @@ class State:
         for field in fields:
             field._observers.append(self._on_exchange)
         # An entry's row: whether it is in a cycle, its block and offset, and its place in symmetric memory.
-        # A row for each field that is bound to an entry: its key, the entry, and its offset there.
-        self._keys = _keys_of(fields)
-        bound = len(self._bound_fields([_memory(array) for array in arrays]))
+        # A row for each field that is bound to an entry: its first key, the entry, its offset there, and its second key.
+        spans = [_memory(array) for array in arrays]
+        self._keys = _keys_of(fields, spans)
+        bound = len(self._bound_fields(spans))
         self._table = np.zeros((len(arrays) + _FIELD_ROWS * (1 + 2 * bound // _FIELD_ROWS), 4), np.int64)
         names = [f"{key}: {dtype}{list(shape)}{'' if order == 'C' else ' F'}"
                  for key, (shape, order, dtype, _) in self._layouts.items()]
@@ -78,19 +79,19 @@ class State:
             self._table[:len(arrays), 3] = [place_of(array) for array in arrays]
             self._table[:len(arrays), 1:3] = np.reshape(_overlaps(self._spans), (-1, 2))
         if has_changed or bindings != self._bindings:
-            bound, rows = self._bound_fields(self._spans), self._table[len(arrays):, :3]
+            bound, rows = self._bound_fields(self._spans), self._table[len(arrays):]
             if len(bound) > len(rows):
                 raise ValueError("too many fields have been bound to the state since the checkpoint's first use; bind them before it")
             rows[:, 1] = _NONE
-            rows[:len(bound)] = np.reshape(bound, (-1, 3))
+            rows[:len(bound)] = np.array(bound, np.int64).reshape(-1, 4)
             self._bindings = bindings
         masks = [np.ascontiguousarray(_ma.getmaskarray(array)) for array in arrays if isinstance(array, np.ma.MaskedArray)]
         if has_changed or masks:
             self._point_at([*arrays, *masks, self._table])
 
-    def _bound_fields(self, spans: list[tuple[int, int]]) -> list[tuple[int, int, int]]:
+    def _bound_fields(self, spans: list[tuple[int, int]]) -> list[tuple[int, int, int, int]]:
         places = (_place(field._array, spans) for field in self._fields)
-        return [(key, *place) for key, place in zip(self._keys, places) if place[0] != _NONE]
+        return [(first, *place, second) for (first, second), place in zip(self._keys, places) if place[0] != _NONE]
 
     def begin_step(self, step: int) -> None:
         self.follow()
@@ -175,13 +176,13 @@ class State:
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
-        fields = dict(zip(self._keys, self._fields))
-        for field_key, index, offset, _ in table[count:][table[count:, 1] != _NONE].tolist():
+        for first, index, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             key = list(self._layouts)[index]
-            if field_key not in fields:
-                raise mismatch(f"at the save, {key!r} was the array of a field that this process has not made; make the same "
+            found = [field for field, keys in zip(self._fields, self._keys) if keys[0] == first or keys[1] == second]
+            if len(found) != 1:
+                raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
-            fields[field_key]._move(self._entries[key], offset)
+            found[0]._move(self._entries[key], offset)
         self.release()
 
     def release(self) -> None:
@@ -228,15 +229,23 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
     return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
 
 
-def _keys_of(fields: list[Field]) -> list[int]:
-    """Like fields are counted from the newest, since a replacement or a new job may skip work that has ended."""
-    keys, newer = [], Counter[int]()
-    for field in reversed(fields):
-        shape, _, dtype = field._layout
-        kind = zlib.crc32(f"{[*map(int, field._grid.shape)]} {field._index} {shape} {dtype}".encode())
-        keys.append(kind << 31 | newer[kind])
-        newer[kind] += 1
-    return keys[::-1]
+def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Two keys for each field, by which another process can find it. That one may have skipped work that has ended.
+
+    The first holds for a process that has as many like fields in the same place in the state, or outside it. The second
+    holds for one whose whole list of fields is alike.
+    """
+    def digest(value: object) -> int:
+        return zlib.crc32(str(value).encode()) << 31
+
+    kinds = [f"{[*map(int, field._grid.shape)]} {field._index} {field._layout[0]} {field._layout[2]}" for field in fields]
+    roles = [(kind, _place(field._array, spans)) for kind, field in zip(kinds, fields)]
+    counts, earlier, whole = Counter(roles), Counter[object](), digest(kinds)
+    keys = []
+    for index, role in enumerate(roles):
+        keys.append((digest((role, counts[role])) | earlier[role], whole | index))
+        earlier[role] += 1
+    return keys
 
 
 def _fits(array: Any, layout: tuple[Any, ...]) -> bool:
