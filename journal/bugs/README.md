@@ -94,6 +94,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Fortran member could not broadcast or gather with a member in C or Python](fortran-with-c.md)
 - [A machine that had just booted made the whole job take the network to be congested](freshly-booted-machine.md)
 - [An evicted member's collective call succeeded](grace-after-eviction.md)
+- [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [A pause of half of a small job's ranks lost the checkpoint](half-of-the-ranks-pause.md)
 - [No spare took over when half of the voters were lost](half-of-the-voters.md)
 - [Heap blocks kept their memory after halyard_finalize](heap-kept-after-finalize.md)

@@ -21,6 +21,7 @@ enum class Gossip : uint64_t {
   kStandstill,                         // -: the attempt, and how often its token has been passed on
   kLeftOut,                            // a sequence of collective calls and a kind: the round that it was left out of
   kOrdinal,                            // a group's name, a rank and the ordinal it would have chosen: the one agreed
+  kOrdinalInRecovery,                  // a group's name, how many newer ones have it, and the incarnations: its ordinal
 };
 
 class GossipTopic {

@@ -39,6 +39,10 @@ class Group {
   void check() const { state_->check(); }
   // The check that aborts a wait when the group breaks. Make a new one for each wait.
   auto abort_check() const { return state_->abort_check(); }
+  // Whether all the members have opened the group together, when they made it or in a recovery. Its state cannot say,
+  // since that may have served an earlier group.
+  bool was_opened() const { return was_opened_; }
+  void note_opened() { was_opened_ = true; }
   // True in a replacement that has not yet recovered this group. Its set-up calls then need no other member.
   bool is_unjoined() const { return !state_->incarnations(); }
 
@@ -106,6 +110,7 @@ class Group {
   const Members& members_;
   TreeChannels channels_;
   GroupState* state_ = nullptr;
+  std::atomic<bool> was_opened_ = false;
   Attachments attachments_;
   RecoveryState recovering_;
   std::map<std::string, uint64_t> finished_loops_;

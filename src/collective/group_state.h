@@ -18,6 +18,8 @@ class GroupState {
   const Members& members() const { return members_; }
   // The same at every member. It is also the topic of the epoch broadcasts that request a recovery.
   uint64_t id() const { return id_; }
+  // Only for a group that is not open, or has been destroyed.
+  void set_id(uint64_t id) { id_ = id; }
 
   // The group is also broken whenever its parent is. That may change only before `restore`.
   const GroupState* parent() const { return parent_; }
@@ -79,7 +81,7 @@ class GroupState {
 
   Agent& agent_;
   const Members& members_;
-  const uint64_t id_;
+  std::atomic<uint64_t> id_;
   std::atomic<const GroupState*> parent_{nullptr};
 
   // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are

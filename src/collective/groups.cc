@@ -144,7 +144,11 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
   const bool opened = incarnations && try_collectively(agent_, may_go_alone, [&] {
                         group = open(members, tag, name, own_ordinal, ordinal, *incarnations, parent);
                       });
-  if (!opened) group = std::make_shared<Group>(*this, arena_, members, !world_);
+  if (opened)
+    group->note_opened();
+  else
+    group = std::make_shared<Group>(*this, arena_, members, !world_);
+  const bool may_be_low = !opened && follows_destroyed_group(name, ordinal);
   GroupState& state = state_of(members, name, ordinal, parent);
   if (incarnations && !opened) {
     // A failure interrupted the creation. Recording the incarnations keeps that failure as the group's fault, and shows
@@ -155,7 +159,7 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
   state.set_finished_loop(0);  // an earlier group may have had this id
   group->attach_state(state);
   const std::lock_guard lock(mutex_);
-  living_.emplace(group.get(), Living{group, name, ordinal, own_ordinal});
+  living_.emplace(group.get(), Living{group, tag, name, ordinal, own_ordinal, may_be_low});
   return *group;
 }
 
@@ -267,6 +271,65 @@ uint64_t Groups::predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const
   const auto has_it = [&](const auto& entry) { return entry.second.name == name && entry.second.ordinal == ordinal; };
   while (std::ranges::any_of(living_, has_it)) ++ordinal;
   return ordinal;
+}
+
+bool Groups::follows_destroyed_group(uint64_t name, uint64_t ordinal) const {
+  const std::lock_guard lock(mutex_);
+  const auto does = [&](const auto& entry) { return entry.second.name == name && entry.second.may_be_low; };
+  return states_.contains(mix(name, ordinal)) || std::ranges::any_of(living_, does);
+}
+
+// Members may differ in the older groups of a name that they still have, but they have made the same newer ones.
+std::optional<uint64_t> Groups::find_higher_ordinal(const Group& group, const Incarnations& incarnations) const {
+  std::unique_lock lock(mutex_);
+  const auto found = living_.find(&group);
+  if (found == living_.end()) return std::nullopt;
+  const Living own = found->second;
+  const auto is_newer = [&](const auto& entry) {
+    return entry.second.name == own.name && entry.second.ordinal > own.ordinal;
+  };
+  const auto was_opened = [&](const auto& entry) { return is_newer(entry) && entry.first->was_opened(); };
+  const GossipTopic topic(agent_, Gossip::kOrdinalInRecovery, own.name, std::ranges::count_if(living_, is_newer),
+                          incarnations.digest());
+  const uint64_t highest = topic.number();
+  // If these members have recovered the group of that ordinal already, that is where the number came from.
+  const auto other = states_.find(mix(own.name, highest));
+  const std::optional<Incarnations> opened_by = other == states_.end() ? std::nullopt : other->second.incarnations();
+  const bool is_stale = opened_by && opened_by->digest() == incarnations.digest();
+  if (highest > own.ordinal && own.may_be_low && !group.was_opened() && !is_stale &&
+      std::ranges::none_of(living_, was_opened))
+    return highest;
+  lock.unlock();
+  topic.raise_to(own.ordinal);
+  return std::nullopt;
+}
+
+void Groups::raise_ordinal(const Group& group, uint64_t ordinal) {
+  const std::lock_guard lock(mutex_);
+  Living& living = living_.at(&group);
+  rename(living, living.name, ordinal);
+}
+
+// Newer groups make way, and children follow, since their names come from their parent's id.
+void Groups::rename(Living& living, uint64_t name, uint64_t ordinal) {
+  for (auto& [key, newer] : living_)
+    if (name == living.name && newer.name == name && newer.ordinal > living.ordinal && newer.ordinal <= ordinal)
+      rename(newer, name, newer.ordinal + ordinal - living.ordinal);
+  GroupState& state = living.group->state();
+  const uint64_t id = mix(name, ordinal);
+  auto own = states_.extract(state.id());
+  if (auto destroyed = states_.extract(id)) {
+    destroyed.mapped().set_id(destroyed.key() = own.key());
+    states_.insert(std::move(destroyed));
+  }
+  state.set_id(own.key() = id);
+  states_.insert(std::move(own));
+  living.group->channels().name(id);
+  living.name = name;
+  living.ordinal = ordinal;
+  for (auto& [key, child] : living_)
+    if (key->state().parent() == &state && !key->was_opened())
+      rename(child, mix(key->members().digest(), child.tag, id), child.ordinal);
 }
 
 GroupState& Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent) {

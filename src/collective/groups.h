@@ -31,6 +31,11 @@ class Groups {
   // For a recovery. A broken parent that this process has destroyed can never recover, so its own takes its place.
   void skip_destroyed_parents(GroupState& state) const;
 
+  // For a recovery that has waited long. Members that made a group alone have not agreed on its ordinal, so this
+  // publishes this member's, or returns another's that it is to take.
+  std::optional<uint64_t> find_higher_ordinal(const Group& group, const Incarnations& incarnations) const;
+  void raise_ordinal(const Group& group, uint64_t ordinal);
+
   // halyard_connect, which is a set-up call: where those go ahead alone, it leaves out the ranks that are missing.
   void connect(std::span<const Rank> ranks);
 
@@ -65,9 +70,11 @@ class Groups {
  private:
   struct Living {
     std::shared_ptr<Group> group;
+    uint64_t tag;
     uint64_t name;         // a hash of its list, tag and parent
     uint64_t ordinal;      // among the groups of that name
     uint64_t own_ordinal;  // what that would have been, had this process made all of them alone
+    bool may_be_low;       // it was made alone, after one of its name had been destroyed that others may still have had
   };
 
   // If `incarnations` is empty, the group is made with no communication, and starts broken.
@@ -83,6 +90,8 @@ class Groups {
   std::optional<Incarnations> incarnations_for(const Members& members);
   uint64_t next_ordinal(uint64_t name, uint64_t Living::*kind) const;
   uint64_t predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const;
+  bool follows_destroyed_group(uint64_t name, uint64_t ordinal) const;
+  void rename(Living& living, uint64_t name, uint64_t ordinal);  // with the mutex held
   GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
 
   Agent& agent_;

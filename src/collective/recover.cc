@@ -49,6 +49,11 @@ void require_replaceable(Agent& agent, const Members& members) {
               HALYARD_TIMED_OUT);
 }
 
+// Other members know the group by this ordinal, so the recovery must begin again under another id.
+struct Renumbered {
+  uint64_t ordinal;
+};
+
 class Recovery {
  public:
   Recovery(Groups& groups, Group& group, Heap& heap)
@@ -127,6 +132,7 @@ void Recovery::run() {
   HALYARD_SLOW_ASSERT(incarnations_.is_no_older_than(state_.incarnations().value_or(Incarnations())));
   if (!group_.is_unjoined()) groups_.note_caught_up();
   state_.restore(incarnations_, round_, opening_);
+  group_.note_opened();
   agent_.bootstrap().report_recovered();
 }
 
@@ -201,6 +207,8 @@ void Recovery::check_attempt() const {
 
 // What is found here stops this member alone, so the round is closed.
 void Recovery::check_long_attempt(Time began) {
+  if (const std::optional<uint64_t> ordinal = groups_.find_higher_ordinal(group_, incarnations_))
+    throw Renumbered{*ordinal};
   try {
     // A replacement that has this group refuses first, which says more. It is given one more period to do so.
     if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
@@ -275,7 +283,14 @@ void recover(Groups& groups, Group& group, Heap& heap) {
   if (!only) fail(HALYARD_INVALID_ARGUMENT, "another thread is already recovering this group");
   Bootstrap& bootstrap = group.agent().bootstrap();
   bootstrap.report_milestone(Milestone::kRecovering, 0);
-  Recovery(groups, group, heap).run();
+  for (;;) {
+    try {
+      Recovery(groups, group, heap).run();
+      break;
+    } catch (const Renumbered& renumbered) {
+      groups.raise_ordinal(group, renumbered.ordinal);
+    }
+  }
   bootstrap.report_milestone(Milestone::kRecovered, 0);
   groups.note_tree_connected(group);
 }

@@ -323,6 +323,32 @@ TEST(Replacement, NumbersAGroupAsItsPredecessorAgreedTo) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Rank 2 dies after the first group, so the later ones are made alone. One member destroys the first only after that.
+void recover_groups_made_alone(int late, bool destroys_before_recovery) {
+  const uint32_t incarnation = join(&kResilient);
+  const std::vector<int> all = ranks_from(0, job_size());
+  const halyard_group first = make_group(all);
+  if (my_rank() != late) {
+    EXPECT_OK(halyard_group_destroy(first));
+  }
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  std::array groups{make_group(all), make_group(all), HALYARD_WORLD};
+  ASSERT_OK(halyard_group_create_within(groups[0], all.data(), all.size(), 0, &groups[2]));
+  if (my_rank() == late && destroys_before_recovery) {
+    EXPECT_OK(halyard_group_destroy(first));
+  }
+  for (const halyard_group group : groups) ASSERT_OK(recover(group));
+  for (size_t index = 0; index < groups.size(); ++index) {
+    auto value = static_cast<int64_t>(index);
+    ASSERT_OK(add_up(groups[index], value));
+    EXPECT_EQ(value, index * job_size());
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Alone, GroupsRecoverThoughASurvivorDestroyedAnEarlierOneLate) { recover_groups_made_alone(0, true); }
+TEST(Alone, GroupsRecoverThoughAReplacementStillHasAnEarlierOne) { recover_groups_made_alone(2, false); }
+
 // Rank 2's replacement is told of rank 1's earlier failure, and rank 3's may find rank 2 still missing.
 TEST(Replacement, ConnectsInItsSetUpWhoeverHasFailed) {
   const uint32_t incarnation = join();

@@ -1,0 +1,17 @@
+# Members that made a group alone gave it different ids
+
+**Found by** a tester of the core, in the fix of [a replacement's numbering](replacement-other-group-id.md).
+
+**How it showed.** Two groups in turn had the same list and tag. One member destroyed the first after making the second, and the others before. A rank died between the two creations. The second group's recovery then
+waited, and ended after 11 s with a false `HALYARD_MISMATCH`, or never if any rank was running.
+
+**Cause.** Each member takes its lowest free ordinal, and they agree on the highest. After a failure they make the group alone, and agreed on nothing.
+
+**Fix.** A recovery that has waited for a second publishes its group's ordinal, if that is not 0. A member takes a higher one only for a group that it made alone after destroying one of that name, and has never opened.
+Its newer groups of that name make way, and their children's ids follow (`Groups::find_higher_ordinal`). The members know that they mean the same group by how many newer ones they have.
+
+**Attempts that failed, on paper.** Counting all the creations of a name needs no agreement, but a replacement may skip groups that its predecessor destroyed. Waiting for the survivors in the creation would deadlock with one that is in a recovery already.
+
+**Tests.** `collective.Alone.GroupsRecoverThough*`.
+
+**Cost.** Such a recovery takes a second longer.
