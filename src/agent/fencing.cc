@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/thresholds.h"
+
 namespace halyard {
 
 void Fencing::on_admitted(Incarnation incarnation) {
@@ -77,6 +79,31 @@ void Fencing::on_excluded(const Verdict& reason) {
 void Fencing::on_epoch_broadcast(const EpochBroadcast& broadcast) {
   view_.record(broadcast);
   progress_.wake_everyone();
+  answer_if_asked(broadcast.topic);
+}
+
+void Fencing::answer_when_asked(uint64_t question, uint64_t answer) {
+  {
+    const std::lock_guard lock(answers_mutex_);
+    if (answers_.size() == thresholds::kStandingAnswers) answers_.erase(answers_.begin());
+    answers_.push_back({question, answer});
+  }
+  if (view_.latest_epoch(question)) answer_if_asked(question);
+}
+
+void Fencing::withdraw_answer(uint64_t question) {
+  const std::lock_guard lock(answers_mutex_);
+  std::erase_if(answers_, [&](const StandingAnswer& each) { return each.question == question; });
+}
+
+void Fencing::answer_if_asked(uint64_t question) {
+  std::unique_lock lock(answers_mutex_);
+  const auto found = std::ranges::find(answers_, question, &StandingAnswer::question);
+  if (found == answers_.end()) return;
+  const uint64_t answer = found->answer;
+  answers_.erase(found);
+  lock.unlock();
+  if (!view_.latest_epoch(answer)) broadcast_epoch(answer, 1);
 }
 
 void Fencing::broadcast_epoch(uint64_t topic, uint64_t round) {

@@ -3,6 +3,7 @@
 // can land here.
 #pragma once
 
+#include <mutex>
 #include <set>
 #include <vector>
 
@@ -26,6 +27,10 @@ class Fencing final : public FailureDetector::Listener {
   void acknowledge_failure(Identity replacement);
   // Tells every process, this one included, that `topic` has reached `round`.
   void broadcast_epoch(uint64_t topic, uint64_t round);
+  // Once `question` has a broadcast, now or later, this process makes one on `answer`, though the program makes no
+  // call. Only the latest thresholds::kStandingAnswers are kept.
+  void answer_when_asked(uint64_t question, uint64_t answer);
+  void withdraw_answer(uint64_t question);
   // No local peer's direct store lands here after this.
   void revoke_all() { guard_table_.revoke_all(); }
 
@@ -49,6 +54,7 @@ class Fencing final : public FailureDetector::Listener {
   void on_epoch_broadcast(const EpochBroadcast& broadcast) override;
   void on_eviction(const Eviction& eviction) override { core_.bootstrap->report_eviction(eviction); }
 
+  void answer_if_asked(uint64_t question);
   void record(Progress::Locked& locked, const Verdict& verdict);
   LocalPeer* disconnect(Progress::Locked& locked, Rank rank);
   void stop(Progress::Locked& locked, const Error& reason);
@@ -61,6 +67,13 @@ class Fencing final : public FailureDetector::Listener {
   GuardTable guard_table_;
   std::vector<Verdict> revoked_;    // and not yet recorded; only the detector's thread uses it
   std::set<Identity> unconfirmed_;  // fenced ahead of their verdicts; only the detector's thread uses it
+
+  struct StandingAnswer {
+    uint64_t question;
+    uint64_t answer;
+  };
+  std::mutex answers_mutex_;
+  std::vector<StandingAnswer> answers_;  // oldest first
 };
 
 }  // namespace halyard

@@ -138,4 +138,8 @@ constexpr size_t kMinPacketBytesToDelayRead = 4 * kKiB;
 // Reads from one path in one poll, so that one busy peer cannot starve the others.
 constexpr int kMaxReadsPerPoll = 8;
 
+// For how many of the groups that it has destroyed a process can still say so. Each broadcast is compared with them
+// all.
+constexpr size_t kStandingAnswers = 256;
+
 }  // namespace halyard::thresholds

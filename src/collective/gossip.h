@@ -21,6 +21,9 @@ enum class Gossip : uint64_t {
   kStandstill,                         // -: the attempt, and how often its token has been passed on
   kLeftOut,                            // a sequence of collective calls and a kind: the round that it was left out of
   kOrdinal,                            // a group's name, a rank and the ordinal it would have chosen: the one agreed
+  kWhoHasDestroyed,                    // a group's opening: 1
+  kDestroyed,                          // a group's opening: 1
+  kCannotRecover,                      // a group's id, the incarnations and the round: the rank that has destroyed it
   kOrdinalInRecovery,                  // a group's name, how many newer ones have it, and the incarnations: its ordinal
 };
 
@@ -29,6 +32,7 @@ class GossipTopic {
   template <typename... Numbers>
   GossipTopic(Agent& agent, Gossip subject, Numbers... numbers) : agent_(agent), topic_(mix(subject, numbers...)) {}
 
+  uint64_t id() const { return topic_; }
   std::optional<EpochBroadcast> latest() const { return agent_.view().latest_epoch(topic_); }
   uint64_t number() const { return latest().value_or(EpochBroadcast()).round; }
   void raise_to(uint64_t wanted) const {

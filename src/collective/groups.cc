@@ -7,6 +7,7 @@
 #include "collective/creation_barrier.h"
 #include "collective/gossip.h"
 #include "collective/grace_period.h"
+#include "collective/peer_states.h"
 #include "collective/set_up.h"
 #include "memory/regions.h"
 
@@ -68,6 +69,7 @@ void Groups::destroy(Group* group) {
   lock.unlock();
   drop_partners(partners);
   group->close();
+  leave_word_of_destruction(*group);
 }
 
 void Groups::skip_destroyed_parents(GroupState& state) const {
@@ -156,7 +158,8 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
     state.restore(*incarnations, state.round(), state.opening());
     state.suspend();
   }
-  state.set_finished_loop(0);  // an earlier group may have had this id
+  if (!opened) withdraw_word_of_destruction(agent_, state);  // this group may stand in for that one
+  state.set_finished_loop(0);                                // an earlier group may have had this id
   group->attach_state(state);
   const std::lock_guard lock(mutex_);
   living_.emplace(group.get(), Living{group, tag, name, ordinal, own_ordinal, may_be_low});

@@ -7,6 +7,12 @@ namespace {
 
 GossipTopic someone_finalizes(Agent& agent) { return {agent, Gossip::kSomeoneFinalizes}; }
 
+GossipTopic who_has_destroyed(Agent& agent, const GroupState& state) {
+  return {agent, Gossip::kWhoHasDestroyed, state.opening()};
+}
+
+GossipTopic destroyed(Agent& agent, const GroupState& state) { return {agent, Gossip::kDestroyed, state.opening()}; }
+
 ProcessFlag recovers(Agent& agent, const GroupState& state, Rank rank) {
   return {agent, Gossip::kRecovers, rank, state.id()};
 }
@@ -50,6 +56,32 @@ std::optional<Verdict> first_to_leave(const Agent& agent) {
   const std::vector<Verdict> verdicts = agent.view().verdicts();
   const auto found = std::ranges::find(verdicts, HALYARD_CAUSE_LEFT, &Verdict::cause);
   return found == verdicts.end() ? std::nullopt : std::optional(*found);
+}
+
+void leave_word_of_destruction(const Group& group) {
+  Agent& agent = group.agent();
+  if (!group.was_opened() || group.members().size() == 1) return;
+  agent.fencing().answer_when_asked(who_has_destroyed(agent, group.state()).id(), destroyed(agent, group.state()).id());
+}
+
+void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
+  agent.fencing().withdraw_answer(who_has_destroyed(agent, state).id());
+}
+
+std::optional<Rank> find_destroyer(Group& group, const Incarnations& incarnations, uint64_t round) {
+  Agent& agent = group.agent();
+  const GroupState& state = group.state();
+  const GossipTopic finding(agent, Gossip::kCannotRecover, state.id(), incarnations.digest(), round);
+  if (const std::optional<uint32_t> rank = finding.value(); rank && static_cast<Rank>(*rank) != agent.self().rank)
+    return static_cast<Rank>(*rank);
+  std::optional<Rank> found = group.channels().find_destroyer(incarnations);
+  if (!found && group.was_opened()) {
+    who_has_destroyed(agent, state).raise_to(1);
+    const std::optional<EpochBroadcast> answer = destroyed(agent, state).latest();
+    if (answer && answer->author == incarnations.identity(answer->author.rank)) found = answer->author.rank;
+  }
+  if (found) finding.assign(*found);
+  return found;
 }
 
 RecoveryFlag::~RecoveryFlag() {

@@ -214,7 +214,7 @@ void Recovery::check_long_attempt(Time began) {
     if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
     for (const Identity replacement : incarnations_.replacements())
       if (is_finalizing(agent_, replacement.rank)) seen_finalizing_.push_back(replacement);
-    if (const std::optional<Rank> rank = group_.channels().find_destroyer(incarnations_))
+    if (const std::optional<Rank> rank = find_destroyer(group_, incarnations_, round_))
       fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has destroyed it", *rank);
     require_no_deadlock(groups_, {sequence_of_recoveries(state_, incarnations_), round_}, began);
   } catch (const Error& error) {

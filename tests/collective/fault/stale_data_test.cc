@@ -99,6 +99,38 @@ TEST(Destroyed, AGroupCannotBeRecovered) {
   EXPECT_OK(halyard_finalize());
 }
 
+// The member that destroys the group makes no call until all the others, the replacement too, have been told.
+void destroy_beside_failure(int victim, bool is_first) {
+  const uint32_t incarnation = join();
+  auto* told = allocate<uint64_t>();
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  const halyard_group others = make_group(ranks_from(0, job_size()), 2);
+  if (my_rank() == 1 && is_first) {
+    EXPECT_OK(halyard_group_destroy(group));
+  }
+  if (incarnation == 0) lose(victim, HALYARD_WORLD);
+  ASSERT_OK(recover(others));
+  if (my_rank() == 1) {
+    if (!is_first) {
+      EXPECT_OK(halyard_group_destroy(group));
+    }
+    const auto end = std::chrono::steady_clock::now() + 30s;
+    while (std::cmp_less(std::atomic_ref(*told).load(), job_size() - 1)) {
+      ASSERT_LT(std::chrono::steady_clock::now(), end) << "the others are still in halyard_recover";
+      std::this_thread::sleep_for(10ms);
+    }
+  } else {
+    EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), HasSubstr("rank 1 has destroyed it"));
+    signal_to(1, told);
+  }
+  EXPECT_OK(halyard_barrier(others));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Destroyed, AGroupCannotBeRecoveredByTheReplacementOfALeaf) { destroy_beside_failure(3, false); }
+TEST(Destroyed, AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed) { destroy_beside_failure(0, true); }
+
 // The arena has room for about twenty such groups.
 TEST(Destroyed, ABrokenGroupAndItsHaloObjectGiveTheirMemoryBack) {
   join();

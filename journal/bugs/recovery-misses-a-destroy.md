@@ -1,0 +1,17 @@
+# After a crash, a recovery did not learn that a member had destroyed the group
+
+**Found by** a tester of the core.
+
+**How it showed.** One member died, and another destroyed the group and went on with other work. The rest stayed in `halyard_recover` for as long as that lasted, where they are promised `HALYARD_MISMATCH` in 1 to 2 s.
+
+**Cause.** The only sign of a destruction was a notice to the member's partners in the tree, as they were when the group was last opened. A crash takes away just such a partner.
+
+**Fix.** A recovery that has waited for a second asks by gossip, and the agent of a process that has destroyed the group answers. Both name the group's opening and not its id, which a later group may have.
+A member that finds a destroyer tells the rest, and so the replacements.
+
+**What it cannot cover.** If no member that is recovering has ever opened the group with the destroyer, they wait until that one finalizes. A correct program looks the same: the member has destroyed an earlier group with that id,
+and has yet to make this one, which after a failure it does alone. An agent also answers only for the last 256 groups that its process has destroyed.
+
+**Tests.** `collective.Destroyed.AGroupCannotBeRecovered*`.
+
+**Cost.** One broadcast for a recovery that lasts over a second, and 4 KiB.
