@@ -7,7 +7,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
-- [A destroyed group leaves a record behind](destroyed-groups-leave-records.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
@@ -62,6 +61,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [`halyard why` called a deadlock certain that another thread could break](deadlock-that-a-thread-breaks.md)
 - [Members that waited for each other in different calls hung](deadlocks-between-calls.md)
 - [A destroyed group's message reached the next group, and a broken group's memory never came back](destroyed-group-messages.md)
+- [A destroyed group left a record behind](destroyed-groups-leave-records.md)
 - [A process that woke after its verdict could still get, and quiet](direct-calls-after-the-lease.md)
 - [A drain's unfinished save hid the checkpoint before it](drain-save-hides-checkpoint.md)
 - [Root's `halyard drain` wrote to a file that another user chose](drain-writes-any-file.md)

@@ -128,7 +128,7 @@ Group& Process::group_for(CollectiveCall::Kind kind, halyard_group handle) {
   } catch (const Error&) {
     const std::lock_guard lock(destroyed_mutex_);
     const auto found = std::ranges::find(destroyed_groups_, handle, [](const auto& entry) { return entry.first; });
-    groups_.note_left_out(kind, found == destroyed_groups_.end() ? nullptr : found->second);
+    groups_.note_left_out(kind, found == destroyed_groups_.end() ? nullptr : found->second.get());
     throw;
   }
 }
@@ -140,7 +140,7 @@ void Process::destroy_group(halyard_group handle) {
   Group& destroyed = group(handle);
   {
     const std::lock_guard lock(destroyed_mutex_);
-    destroyed_groups_.emplace_back(handle, &destroyed.members());
+    destroyed_groups_.emplace_back(handle, destroyed.state().shared_members());
     if (destroyed_groups_.size() > kRemembered) destroyed_groups_.pop_front();
   }
   retire_handle(handle);

@@ -84,7 +84,7 @@ class Process {
   Heap heap_;
   Grids grids_;
   std::mutex destroyed_mutex_;
-  std::deque<std::pair<halyard_group, const Members*>> destroyed_groups_;  // the latest few
+  std::deque<std::pair<halyard_group, std::shared_ptr<const Members>>> destroyed_groups_;  // the latest few
   std::mutex owned_mutex_;
   struct Owned {
     std::shared_ptr<void> object;

@@ -17,7 +17,7 @@ std::vector<OwnSequence> own_sequences(Groups& groups) {
   for (const std::shared_ptr<Group>& group : groups.living_groups())
     if (!group->state().fault())
       sequences.push_back({{group->state().opening(), group->channels().rounds()}, "a collective call"});
-  for (const GroupState* state : groups.states())
+  for (const auto& state : groups.states())
     if (const auto living = state->fault() ? Incarnations::living(groups.agent(), state->members()) : std::nullopt)
       sequences.push_back({{sequence_of_recoveries(*state, *living), state->round()}, "halyard_recover"});
   return sequences;

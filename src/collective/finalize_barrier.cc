@@ -35,7 +35,7 @@ class FinalizeBarrier {
   const Groups& groups_;
   Agent& agent_;
   Group& world_;
-  const std::vector<GroupState*> states_;
+  const std::vector<std::shared_ptr<GroupState>> states_;
 };
 
 void FinalizeBarrier::run(bool replacements_expected) {
@@ -125,7 +125,7 @@ void FinalizeBarrier::sync_members(const Members& members, const Incarnations& i
 // since a replacement lacks those that its predecessor destroyed, so each only says that it has arrived.
 void FinalizeBarrier::wait_for_intact_groups() {
   std::map<uint64_t, const Members*> lists;
-  for (const GroupState* state : states_) lists.emplace(state->members().digest(), &state->members());
+  for (const auto& state : states_) lists.emplace(state->members().digest(), &state->members());
   for (const auto& list : lists) {
     const Members& members = *list.second;
     const std::optional<Incarnations> incarnations = Incarnations::living(agent_, members);
@@ -157,8 +157,8 @@ void FinalizeBarrier::throw_if_all_arrived() const {
 }
 
 void FinalizeBarrier::answer_those_waiting() const {
-  for (const GroupState* state : states_) refuse_recovery(agent_, *state);
-  answer_who_finalizes(agent_, states_);
+  for (const auto& state : states_) refuse_recovery(agent_, *state);
+  answer_who_finalizes(agent_, states_, groups_.has_forgotten_groups());
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ enum class Gossip : uint64_t {
   kStandstill,                         // -: the attempt, and how often its token has been passed on
   kLeftOut,                            // a sequence of collective calls and a kind: the round that it was left out of
   kOrdinal,                            // a group's name, a rank and the ordinal it would have chosen: the one agreed
+  kWhoHasForgotten,                    // -: 1
   kWhoHasDestroyed,                    // a group's opening: 1
   kDestroyed,                          // a group's opening: 1
   kCannotRecover,                      // a group's id, the incarnations and the round: the rank that has destroyed it

@@ -23,9 +23,9 @@ class Group {
   Group(Groups& groups, Arena& arena, const Members& members, bool is_world);
   ~Group();
   // The state is attached later, because the members agree on the group's id only while they open the channels.
-  void attach_state(GroupState& state) {
-    state_ = &state;
-    channels_.name(state.id());
+  void attach_state(std::shared_ptr<GroupState> state) {
+    state_ = std::move(state);
+    channels_.name(state_->id());
   }
 
   Groups& groups() const { return groups_; }
@@ -108,8 +108,8 @@ class Group {
   Agent& agent_;
   Arena& arena_;
   const Members& members_;
+  std::shared_ptr<GroupState> state_;  // it keeps `members_`, and so must outlive the channels
   TreeChannels channels_;
-  GroupState* state_ = nullptr;
   std::atomic<bool> was_opened_ = false;
   Attachments attachments_;
   RecoveryState recovering_;

@@ -7,6 +7,20 @@ std::optional<Incarnations> GroupState::incarnations() const {
   return incarnations_;
 }
 
+void GroupState::set_parent(const GroupState* parent) {
+  if (parent) ++parent->children_;
+  if (const GroupState* const former = parent_.exchange(parent)) --former->children_;
+}
+
+bool GroupState::is_plain() const {
+  if (round() != 0 || finished_loop_ != 0 || has_mismatch_) return false;
+  try {
+    return !fault();
+  } catch (const Error&) {
+    return false;  // this process has stopped
+  }
+}
+
 uint64_t GroupState::round() const {
   const std::lock_guard lock(mutex_);
   return round_;
@@ -54,7 +68,7 @@ std::optional<Verdict> GroupState::find_fault() const {
       agent_.view().generation();  // read first, so that a change during this check is seen by the next
   const Verdict own_recovery{agent_.self(), HALYARD_CAUSE_RECOVERING};
   if (!incarnations_) return agent_.view().own_eviction().value_or(own_recovery);
-  if (const std::optional<Verdict> failure = incarnations_->failure(agent_, members_)) return failure;
+  if (const std::optional<Verdict> failure = incarnations_->failure(agent_, *members_)) return failure;
   if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
       broadcast && broadcast->round > round_)
     return Verdict{broadcast->author, HALYARD_CAUSE_RECOVERING};

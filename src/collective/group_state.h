@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <memory>
 #include <mutex>
 
 #include "collective/incarnations.h"
@@ -13,9 +14,11 @@ namespace halyard {
 class GroupState {
  public:
   // The group starts broken, and a replacement's stays so until it recovers.
-  GroupState(Agent& agent, const Members& members, uint64_t id) : agent_(agent), members_(members), id_(id) {}
+  GroupState(Agent& agent, std::shared_ptr<const Members> members, uint64_t id)
+      : agent_(agent), members_(std::move(members)), id_(id) {}
 
-  const Members& members() const { return members_; }
+  const Members& members() const { return *members_; }
+  const std::shared_ptr<const Members>& shared_members() const { return members_; }
   // The same at every member. It is also the topic of the epoch broadcasts that request a recovery.
   uint64_t id() const { return id_; }
   // Only for a group that is not open, or has been destroyed.
@@ -23,7 +26,8 @@ class GroupState {
 
   // The group is also broken whenever its parent is. That may change only before `restore`.
   const GroupState* parent() const { return parent_; }
-  void set_parent(const GroupState* parent) { parent_ = parent; }
+  void set_parent(const GroupState* parent);
+  bool has_children() const { return children_ != 0; }
 
   // Why the group is broken, if it is. It costs two loads while the membership view has not changed.
   std::optional<Verdict> fault() const {
@@ -73,6 +77,9 @@ class GroupState {
   uint32_t finished_loop() const { return finished_loop_; }
   void set_finished_loop(uint32_t loop) { finished_loop_ = loop; }
 
+  // Whether the state says no more than a new one would, apart from the fact that the group was made.
+  bool is_plain() const;
+
  private:
   static constexpr uint64_t kNotVerified = UINT64_MAX;
 
@@ -80,9 +87,10 @@ class GroupState {
   [[noreturn]] void throw_fault(const Verdict& verdict) const;
 
   Agent& agent_;
-  const Members& members_;
+  const std::shared_ptr<const Members> members_;
   std::atomic<uint64_t> id_;
   std::atomic<const GroupState*> parent_{nullptr};
+  mutable std::atomic<size_t> children_{0};
 
   // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are
   // sequentially consistent: a Group::UseGuard counts itself and then checks, and a recovery suspends and then reads

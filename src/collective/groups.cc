@@ -16,14 +16,15 @@ namespace halyard {
 Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Address::kArena)) {
   std::vector<Rank> everyone(agent.size());
   std::iota(everyone.begin(), everyone.end(), 0);
-  const Members& members = intern(Members(agent, std::move(everyone)));
+  const Members& members = *intern(Members(agent, std::move(everyone)));
   world_ =
       &make(members, 0, members.digest(), agent.self().incarnation == 0 ? std::optional(Incarnations()) : std::nullopt);
 }
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent, const void* variable) {
-  const Members& members =
+  const std::shared_ptr<const Members> list =
       intern(refused_creations_.check_arguments(tag, variable, [&] { return Members(agent_, std::move(ranks)); }));
+  const Members& members = *list;
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
   const uint64_t name = mix(members.digest(), tag, parent ? parent->id() : 0);
@@ -70,6 +71,29 @@ void Groups::destroy(Group* group) {
   drop_partners(partners);
   group->close();
   leave_word_of_destruction(*group);
+  forget_old_states(group->state().id());
+}
+
+// A plain state is needed only to refuse a recovery in halyard_finalize, and a recovery can ask instead. That is
+// slower, so the latest are kept.
+void Groups::forget_old_states(uint64_t destroyed_id) {
+  const std::lock_guard lock(mutex_);
+  std::erase(destroyed_, destroyed_id);
+  destroyed_.push_back(destroyed_id);
+  for (int tries = 0; tries < 2 && destroyed_.size() > thresholds::kRememberedGroups; ++tries) {
+    const auto found = states_.find(destroyed_.front());
+    destroyed_.pop_front();
+    if (found == states_.end() || found->second.use_count() > 1 || !found->second->is_plain()) continue;
+    if (found->second->has_children()) {
+      destroyed_.push_back(found->first);
+      continue;
+    }
+    const auto list = member_lists_.find(found->second->members().digest());
+    found->second->set_parent(nullptr);
+    states_.erase(found);
+    if (list->second.use_count() == 1) member_lists_.erase(list);
+    has_forgotten_ = true;
+  }
 }
 
 void Groups::skip_destroyed_parents(GroupState& state) const {
@@ -83,7 +107,7 @@ void Groups::skip_destroyed_parents(GroupState& state) const {
 }
 
 void Groups::connect(std::span<const Rank> ranks) {
-  const auto has_joined = [](const GroupState* state) { return state->incarnations().has_value(); };
+  const auto has_joined = [](const auto& state) { return state->incarnations().has_value(); };
   const bool may_go_alone = may_set_up_alone(*world_) || std::ranges::none_of(states(), has_joined);
   if (!may_go_alone) agent_.view().check([&](Rank rank) { return std::ranges::count(ranks, rank) != 0; });
   std::vector<Rank> living(ranks.begin(), ranks.end());
@@ -130,10 +154,11 @@ void Groups::announce_finalize() const {
   }
 }
 
-std::vector<GroupState*> Groups::states() {
+std::vector<std::shared_ptr<GroupState>> Groups::states() {
   const std::lock_guard lock(mutex_);
-  std::vector<GroupState*> all;
-  for (auto& [id, state] : states_) all.push_back(&state);
+  std::vector<std::shared_ptr<GroupState>> all;
+  all.reserve(states_.size());
+  for (const auto& [id, state] : states_) all.push_back(state);
   return all;
 }
 
@@ -151,7 +176,8 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
   else
     group = std::make_shared<Group>(*this, arena_, members, !world_);
   const bool may_be_low = !opened && follows_destroyed_group(name, ordinal);
-  GroupState& state = state_of(members, name, ordinal, parent);
+  if (!opened) group->attach_state(state_of(members, name, ordinal, parent));
+  GroupState& state = group->state();
   if (incarnations && !opened) {
     // A failure interrupted the creation. Recording the incarnations keeps that failure as the group's fault, and shows
     // which members can still make groups together.
@@ -160,7 +186,6 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
   }
   if (!opened) withdraw_word_of_destruction(agent_, state);  // this group may stand in for that one
   state.set_finished_loop(0);                                // an earlier group may have had this id
-  group->attach_state(state);
   const std::lock_guard lock(mutex_);
   living_.emplace(group.get(), Living{group, tag, name, ordinal, own_ordinal, may_be_low});
   return *group;
@@ -209,7 +234,9 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64
     const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(mix(name, ordinal));
     uint64_t round = broadcast ? broadcast->round : 0;
     control.maximum({&round, 1});
-    state_of(members, name, ordinal, parent).restore(incarnations, round, proposal[2]);
+    std::shared_ptr<GroupState> state = state_of(members, name, ordinal, parent);
+    state->restore(incarnations, round, proposal[2]);
+    group->attach_state(std::move(state));
     return group;
   } catch (...) {
     if (group) group->close();
@@ -231,9 +258,12 @@ void Groups::publish_ordinal(ControlExchange& control, const Members& members, u
   for (const Rank partner : partners) publish(partner, control.receive_value<uint64_t>(partner));
 }
 
-const Members& Groups::intern(Members&& members) {
+std::shared_ptr<const Members> Groups::intern(Members&& members) {
   const std::lock_guard lock(mutex_);
-  return member_lists_.try_emplace(members.digest(), std::move(members)).first->second;
+  const uint64_t digest = members.digest();
+  if (!member_lists_.contains(digest))
+    member_lists_.emplace(digest, std::make_shared<const Members>(std::move(members)));
+  return member_lists_.at(digest);
 }
 
 // Chooses the incarnations with which to make a new group, or nothing if this process is to make it alone. A
@@ -247,7 +277,7 @@ std::optional<Incarnations> Groups::incarnations_for(const Members& members) {
     return incarnations->restricted_to(members);
   std::optional<Incarnations> newest;
   Incarnation latest = 0;
-  for (const GroupState* state : states()) {
+  for (const auto& state : states()) {
     const std::optional<Incarnations> incarnations = state->incarnations();
     if (!incarnations || !state->members().covers(members)) continue;
     const std::optional<Verdict> failure = incarnations->failure(agent_, members);
@@ -297,8 +327,8 @@ std::optional<uint64_t> Groups::find_higher_ordinal(const Group& group, const In
   const uint64_t highest = topic.number();
   // If these members have recovered the group of that ordinal already, that is where the number came from.
   const auto other = states_.find(mix(own.name, highest));
-  const std::optional<Incarnations> opened_by = other == states_.end() ? std::nullopt : other->second.incarnations();
-  const bool is_stale = opened_by && opened_by->digest() == incarnations.digest();
+  const std::optional<Incarnations> opened_by = other == states_.end() ? std::nullopt : other->second->incarnations();
+  const bool is_stale = opened_by && other->second->round() != 0 && opened_by->digest() == incarnations.digest();
   if (highest > own.ordinal && own.may_be_low && !group.was_opened() && !is_stale &&
       std::ranges::none_of(living_, was_opened))
     return highest;
@@ -322,7 +352,7 @@ void Groups::rename(Living& living, uint64_t name, uint64_t ordinal) {
   const uint64_t id = mix(name, ordinal);
   auto own = states_.extract(state.id());
   if (auto destroyed = states_.extract(id)) {
-    destroyed.mapped().set_id(destroyed.key() = own.key());
+    destroyed.mapped()->set_id(destroyed.key() = own.key());
     states_.insert(std::move(destroyed));
   }
   state.set_id(own.key() = id);
@@ -335,12 +365,14 @@ void Groups::rename(Living& living, uint64_t name, uint64_t ordinal) {
       rename(child, mix(key->members().digest(), child.tag, id), child.ordinal);
 }
 
-GroupState& Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent) {
+std::shared_ptr<GroupState> Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal,
+                                             const GroupState* parent) {
   const uint64_t id = mix(name, ordinal);
   const std::lock_guard lock(mutex_);
-  GroupState& state = states_.try_emplace(id, agent_, members, id).first->second;
-  state.set_parent(parent);
-  return state;
+  if (!states_.contains(id))
+    states_.emplace(id, std::make_shared<GroupState>(agent_, member_lists_.at(members.digest()), id));
+  states_.at(id)->set_parent(parent);
+  return states_.at(id);
 }
 
 }  // namespace halyard

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <map>
 #include <memory>
 
@@ -64,8 +65,9 @@ class Groups {
   void note_caught_up() { has_caught_up_ = true; }
 
   std::vector<std::shared_ptr<Group>> living_groups() const;
-  // The state of every group that this process has made, destroyed ones included.
-  std::vector<GroupState*> states();
+  // The state of every group that this process has made, destroyed ones included, unless it has forgotten them.
+  std::vector<std::shared_ptr<GroupState>> states();
+  bool has_forgotten_groups() const { return has_forgotten_; }
 
  private:
   struct Living {
@@ -86,25 +88,29 @@ class Groups {
                        uint64_t agreed);
   void note_first_subgroup();
   void release_world_tree(AbortCheck abort_check);
-  const Members& intern(Members&& members);
+  void forget_old_states(uint64_t destroyed_id);
+  std::shared_ptr<const Members> intern(Members&& members);
   std::optional<Incarnations> incarnations_for(const Members& members);
   uint64_t next_ordinal(uint64_t name, uint64_t Living::*kind) const;
   uint64_t predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const;
   bool follows_destroyed_group(uint64_t name, uint64_t ordinal) const;
   void rename(Living& living, uint64_t name, uint64_t ordinal);  // with the mutex held
-  GroupState& state_of(const Members& members, uint64_t name, uint64_t ordinal, const GroupState* parent);
+  std::shared_ptr<GroupState> state_of(const Members& members, uint64_t name, uint64_t ordinal,
+                                       const GroupState* parent);
 
   Agent& agent_;
   Standstill standstill_{agent_};
   RefusedCreations refused_creations_;
   std::atomic<bool> has_subgroup_ = false;
   std::atomic<bool> has_caught_up_ = false;
+  std::atomic<bool> has_forgotten_ = false;
   Arena arena_;
-  mutable std::mutex mutex_;                  // never held while waiting
-  std::map<uint64_t, Members> member_lists_;  // by digest
+  mutable std::mutex mutex_;                                         // never held while waiting
+  std::map<uint64_t, std::shared_ptr<const Members>> member_lists_;  // by digest
   // By id. States outlive their groups, because they record which replacements this process has recovered with, and
-  // because a replacement may ask to recover a group that the other members have destroyed.
-  std::map<uint64_t, GroupState> states_;
+  // because a replacement may ask to recover a group that the other members have destroyed. Plain ones go in the end.
+  std::map<uint64_t, std::shared_ptr<GroupState>> states_;
+  std::deque<uint64_t> destroyed_;  // the ids of the latest, oldest first
   std::map<const Group*, Living> living_;
   std::optional<Identity> overdue_;
   Group* world_ = nullptr;

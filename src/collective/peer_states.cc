@@ -38,16 +38,22 @@ std::optional<Rank> find_recoverer(Agent& agent, const GroupState& state, std::s
 
 void announce_that_someone_finalizes(Agent& agent) { someone_finalizes(agent).raise_to(1); }
 
-void answer_who_finalizes(Agent& agent, std::span<GroupState* const> states) {
-  const auto is_asked = [&](const GroupState* state) {
+void answer_who_finalizes(Agent& agent, std::span<const std::shared_ptr<GroupState>> states,
+                          bool has_forgotten_groups) {
+  const auto is_asked = [&](const auto& state) {
     return GossipTopic(agent, Gossip::kWhoFinalizes, state->id()).number() != 0;
   };
-  if (agent.self().incarnation > 0 || std::ranges::any_of(states, is_asked))
+  if (agent.self().incarnation > 0 || std::ranges::any_of(states, is_asked) ||
+      (has_forgotten_groups && GossipTopic(agent, Gossip::kWhoHasForgotten).latest()))
     ProcessFlag(agent, Gossip::kFinalizes, agent.self().rank).set(true);
 }
 
 void ask_who_finalizes(Agent& agent, const GroupState& state) {
   if (someone_finalizes(agent).latest()) GossipTopic(agent, Gossip::kWhoFinalizes, state.id()).raise_to(1);
+}
+
+void ask_who_finalizes_and_has_forgotten(Agent& agent) {
+  if (someone_finalizes(agent).latest()) GossipTopic(agent, Gossip::kWhoHasForgotten).raise_to(1);
 }
 
 bool is_finalizing(Agent& agent, Rank rank) { return ProcessFlag(agent, Gossip::kFinalizes, rank).is_set(); }

@@ -13,8 +13,10 @@ namespace halyard {
 void announce_that_someone_finalizes(Agent& agent);
 // A process in halyard_finalize, whose writes have landed, calls this whenever the membership view changes. A
 // replacement answers unasked, since it may not have made the group that is waiting for it.
-void answer_who_finalizes(Agent& agent, std::span<GroupState* const> states);
+void answer_who_finalizes(Agent& agent, std::span<const std::shared_ptr<GroupState>> states, bool has_forgotten_groups);
 void ask_who_finalizes(Agent& agent, const GroupState& state);
+// The same for processes that have forgotten some groups, and so would neither answer for those nor refuse them.
+void ask_who_finalizes_and_has_forgotten(Agent& agent);
 bool is_finalizing(Agent& agent, Rank rank);
 // The verdict on a process that has left. It shows that every rank has entered halyard_finalize, and no other follows.
 std::optional<Verdict> first_to_leave(const Agent& agent);

@@ -68,6 +68,7 @@ class Recovery {
   void attempt();
   void check_attempt() const;
   void check_long_attempt(Time began);
+  void require_none_finalizing();
   void discard_earlier_attempts(ControlExchange& control);
   // Returns a nonce that the members share.
   uint64_t compare_set_ups(ControlExchange& control);
@@ -80,6 +81,7 @@ class Recovery {
   Heap& heap_;
   const RecoveryFlag flag_{agent_, state_};
   std::vector<Identity> seen_finalizing_;
+  Time finalizing_since_ = kNever;
   Incarnations incarnations_;
   uint64_t round_ = 0;
   uint64_t opening_ = 0;
@@ -214,6 +216,7 @@ void Recovery::check_long_attempt(Time began) {
     if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
     for (const Identity replacement : incarnations_.replacements())
       if (is_finalizing(agent_, replacement.rank)) seen_finalizing_.push_back(replacement);
+    require_none_finalizing();
     if (const std::optional<Rank> rank = find_destroyer(group_, incarnations_, round_))
       fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has destroyed it", *rank);
     require_no_deadlock(groups_, {sequence_of_recoveries(state_, incarnations_), round_}, began);
@@ -221,6 +224,16 @@ void Recovery::check_long_attempt(Time began) {
     if (error.status() == HALYARD_MISMATCH) is_stopped_alone_ = true;
     throw;
   }
+}
+
+// A member that has forgotten the group cannot refuse. One that can is given ample time to, since that says more.
+void Recovery::require_none_finalizing() {
+  ask_who_finalizes_and_has_forgotten(agent_);
+  const std::span<const Rank> ranks = group_.members().ranks();
+  const auto found = std::ranges::find_if(ranks, [&](Rank rank) { return is_finalizing(agent_, rank); });
+  finalizing_since_ = found == ranks.end() ? kNever : std::min(finalizing_since_, now());
+  if (found != ranks.end() && now() - finalizing_since_ >= thresholds::kAbandonedWait)
+    fail_finalized(incarnations_.identity(*found));
 }
 
 // An attempt that was interrupted, or that only a child made, leaves messages that nobody takes. Those of one sender

@@ -47,4 +47,7 @@ constexpr Duration kDeadlockedWait = 10s;
 // A wait is part of a standstill only when it has had time to end in those other ways.
 constexpr Duration kShortestStandstill = 2 * kAbandonedWait;
 
+// How many destroyed groups a process remembers, though nothing had happened to them. Each takes a few hundred bytes.
+constexpr size_t kRememberedGroups = 128;
+
 }  // namespace halyard::thresholds

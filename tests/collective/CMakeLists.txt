@@ -96,6 +96,9 @@ fault_test(Destroyed.HaloObjectsOfABrokenGroupMayStandInForEachOther shm 3 0)
 fault_test(Destroyed.AGroupCannotBeRecovered shm 2 0)
 fault_test(Destroyed.AGroupCannotBeRecoveredByTheReplacementOfALeaf shm 4 1)
 fault_test(Destroyed.AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed tcp 4 1)
+fault_test(Destroyed.AGroupLeavesNothingBehind shm 1 0)
+fault_test(Destroyed.GroupsOfManyListsAndTheirChildrenLeaveNothingBehind shm 6 0)
+fault_test(Destroyed.AGroupThatIsForgottenStillCannotBeRecovered shm 3 1)
 fault_test(Child.RecoversThoughItsParentHasBeenDestroyed shm 4 1)
 fault_test(Child.StaysBrokenWhenItsParentIsMadeAgain shm 3 1)
 fault_test(LeftOut.ACallShiftsNoLaterOne shm 3 0)
@@ -166,8 +169,6 @@ halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BI
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACreationWhoseGroupIsSkippedShiftsNoLaterOne)
-halyard_known_bug(destroyed_groups_leave_records SHOWS "have left records" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.AGroupLeavesNothingBehind)
 
 add_executable(survive survive.c)
 target_link_libraries(survive PRIVATE halyard)

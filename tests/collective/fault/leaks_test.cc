@@ -99,5 +99,36 @@ TEST(Destroyed, AGroupLeavesNothingBehind) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Each order of the ranks is a list of its own. The first few hundred fill what is remembered.
+TEST(Destroyed, GroupsOfManyListsAndTheirChildrenLeaveNothingBehind) {
+  join();
+  std::vector<int> ranks = ranks_from(0, job_size());
+  size_t allocated = 0;
+  for (int round = 0; std::ranges::next_permutation(ranks).found; ++round) {
+    if (round == 200) allocated = mallinfo2().uordblks;
+    const halyard_group parent = make_group(ranks);
+    halyard_group child = nullptr;
+    ASSERT_OK(halyard_group_create_within(parent, ranks.data(), ranks.size(), 0, &child));
+    ASSERT_OK(halyard_group_destroy(round % 2 ? parent : child));
+    ASSERT_OK(halyard_group_destroy(round % 2 ? child : parent));
+  }
+  EXPECT_LE(mallinfo2().uordblks, allocated + 100'000) << "the groups have left records";
+  EXPECT_OK(halyard_finalize());
+}
+
+// The replacement comes to the first group when the others are in halyard_finalize.
+TEST(Destroyed, AGroupThatIsForgottenStillCannotBeRecovered) {
+  const uint32_t incarnation = join();
+  const std::vector<int> ranks = ranks_from(0, job_size());
+  if (incarnation == 0) {
+    for (uint64_t tag = 0; tag < 300; ++tag) ASSERT_OK(halyard_group_destroy(make_group(ranks, tag)));
+    lose(1, HALYARD_WORLD);
+  } else {
+    EXPECT_STATUS(halyard_recover(make_group(ranks, 0)), HALYARD_MISMATCH);
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
 }  // namespace
 }  // namespace halyard::test
