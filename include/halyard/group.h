@@ -24,10 +24,10 @@ typedef struct halyard_group_s* halyard_group;
  *
  * A member that gives a different list or tag cannot be told apart from one that is late. Once any member has waited
  * for HALYARD_STARTUP_TIMEOUT, all those that are waiting get HALYARD_TIMED_OUT, and the error names the rank that each
- * was waiting for. No member has the group then. To wait longer, call it again. It comes sooner if a member has
- * called halyard_finalize, and calling again then returns HALYARD_MISMATCH. If a member goes on to use a group
- * that it was refused, its later creations with that tag return HALYARD_MISMATCH at all their members, until they have
- * recovered a group that has them all. */
+ * was waiting for. No member has the group then. To wait longer, call it again. It comes sooner if every thread of the
+ * job is waiting for another, or if a member has called halyard_finalize, after which calling again returns
+ * HALYARD_MISMATCH. If a member goes on to use a group that it was refused, its later creations with that tag return
+ * HALYARD_MISMATCH at all their members, until they have recovered a group that has them all. */
 HALYARD_API halyard_status halyard_group_create(const int* ranks, size_t count, uint64_t tag, halyard_group* group);
 /* As halyard_group_create, but the new group also breaks whenever `parent` does. Recover `parent` first, and then this
  * group. Use it if some members would leave this group's work to recover `parent`, since the other members would

@@ -17,9 +17,9 @@ void CreationBarrier::check() const {
 
 // Members that disagree about a group are promised a timeout, though the first to get it may finalize. A program may
 // call again after each timeout, so a later attempt must end in another way.
-void CreationBarrier::check_long_wait(const GroupState& world, const Members& members, Time began) {
+void CreationBarrier::check_long_wait(Groups& groups, const Members& members, Time began) {
   if (is_passed_ || now() - began < thresholds::kAbandonedWait || is_being_debugged(agent_)) return;
-  ask_who_finalizes(agent_, world);
+  ask_who_finalizes(agent_, groups.world().state());
   for (const Rank rank : members.ranks()) {
     if (!is_finalizing(agent_, rank)) continue;
     has_lost_member_ = true;
@@ -29,6 +29,9 @@ void CreationBarrier::check_long_wait(const GroupState& world, const Members& me
                             rank),
                 Identity{rank, agent_.view().peer_status(rank).incarnation});
   }
+  if (!groups.standstill().includes(Standstill::Wait::kInCreation, began, deadline_)) return;
+  is_in_standstill_ = true;
+  fail(HALYARD_TIMED_OUT, "every rank of the job is waiting for another");
 }
 
 void CreationBarrier::enter(ControlExchange& control, std::span<uint64_t> values) {
@@ -49,9 +52,9 @@ uint64_t CreationBarrier::latest_attempt() const {
 
 void CreationBarrier::give_up(Identity awaited) const {
   const std::string message = fmt::format(
-      "the new group's members did not meet within HALYARD_STARTUP_TIMEOUT, and this one was waiting for rank {}: some "
+      "the new group's members did not meet {}, and this one was waiting for rank {}: some "
       "member gave a different list, order, tag or parent, or is late, in which case call again",
-      awaited.rank);
+      is_in_standstill_ ? "before every rank of the job was waiting" : "within HALYARD_STARTUP_TIMEOUT", awaited.rank);
   throw Error(HALYARD_TIMED_OUT, message, awaited);
 }
 

@@ -7,9 +7,10 @@
 #pragma once
 
 #include "collective/control_exchange.h"
-#include "collective/group_state.h"
 
 namespace halyard {
+
+class Groups;
 
 class CreationBarrier {
  public:
@@ -19,8 +20,9 @@ class CreationBarrier {
   uint64_t attempt() const { return attempt_; }
   // Part of the control exchange's abort check. It throws HALYARD_TIMED_OUT once another member has timed out.
   void check() const;
-  // The control exchange's check of a long wait. It throws if one of the members has called halyard_finalize.
-  void check_long_wait(const GroupState& world, const Members& members, Time began);
+  // The control exchange's check of a long wait. It throws if one of the members has called halyard_finalize,
+  // or if nothing in the job can happen before the deadline.
+  void check_long_wait(Groups& groups, const Members& members, Time began);
   // Runs ControlExchange::maximum, and throws HALYARD_TIMED_OUT at the deadline.
   void enter(ControlExchange& control, std::span<uint64_t> values);
 
@@ -34,6 +36,7 @@ class CreationBarrier {
   const Time deadline_;
   bool is_passed_ = false;
   bool has_lost_member_ = false;
+  bool is_in_standstill_ = false;
 };
 
 }  // namespace halyard

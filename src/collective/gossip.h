@@ -18,7 +18,7 @@ enum class Gossip : uint64_t {
   kCallIsAwaited,                      // a sequence of calls: the call
   kCallIsHeldUp,                       // that call, and the sequence in which a member waits: the call there
   kDeadlock,                           // a sequence of collective calls: 1
-  kStandstill,                         // -: the attempt, and how often its token has been passed on
+  kStandstill,                         // -: a Standstill::Token
   kLeftOut,                            // a sequence of collective calls and a kind: the round that it was left out of
   kOrdinal,                            // a group's name, a rank and the ordinal it would have chosen: the one agreed
   kWhoHasForgotten,                    // -: 1

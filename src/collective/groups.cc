@@ -201,7 +201,7 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64
     creation_barrier.check();
   };
   const auto long_wait_check = [&](Time began) {
-    if (world_) creation_barrier.check_long_wait(world_->state(), members, began);
+    if (world_) creation_barrier.check_long_wait(*this, members, began);
   };
   // The parent's opening is in the subject because a broken parent can interrupt an exchange with no change of
   // incarnations, and the next attempt must not receive its leftover messages.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/callers.h"
 #include "base/program_threads.h"
@@ -10,28 +11,46 @@
 
 namespace halyard {
 
-bool Standstill::includes(Wait wait, Time began) {
+bool Standstill::includes(Wait wait, Time began, Time deadline) {
   if (now() - began < std::max(deadlock_timeout(agent_), thresholds::kShortestStandstill) || is_being_debugged(agent_))
     return false;
   const std::lock_guard lock(mutex_);
-  const uint64_t number = topic_.number();
-  const Token token{static_cast<uint32_t>(number >> 32), static_cast<uint32_t>(number)};
+  const Token token = latest();
   const auto ranks = static_cast<uint32_t>(agent_.size());
 
   Waiter& waiter = waiters_[gettid()];
   if (waiter.began != began) waiter = {wait, began};
   waiter.last_seen = now();
   waiter.looked = waiter.heard;
-  if (token.passes >= ranks) waiter.heard = token.attempt;
+  if (token.passes >= ranks && std::exchange(waiter.heard, token.attempt) != token.attempt) {
+    waiter.outlived_at = kNever;
+    if (deadline != kNever)
+      waiter.time_left = std::clamp<int64_t>((deadline - now()) / thresholds::kLongWaitCheckPeriod, 0, kNoDeadline - 1);
+  }
 
   if (token.attempt != 0 && token.passes < 2 * ranks) {
     if (token.passes % ranks == static_cast<uint32_t>(agent_.self().rank)) pass_on(token);
     return false;
   }
-  if (wait != Wait::kForMembers) return false;
-  if (token.attempt != 0 && waiter.counted == token.attempt) return true;
+  if (wait != Wait::kForMembers && wait != Wait::kInCreation) return false;
+  if (token.attempt != 0 && waiter.counted == token.attempt) {
+    if (waiter.time_left == token.time_left) return true;
+    // The creation's process must see this token before the next takes its place.
+    waiter.outlived_at = std::min(waiter.outlived_at, now());
+    if (now() - waiter.outlived_at < thresholds::kLongWait) return false;
+  }
   send({token.attempt + 1, 0});
   return false;
+}
+
+Standstill::Token Standstill::latest() const {
+  const uint64_t number = topic_.number();
+  const auto field = [&](uint32_t index) { return static_cast<uint32_t>(number >> index * kFieldBits); };
+  return {field(2), field(1) & kNoDeadline, field(0) & kNoDeadline};
+}
+
+void Standstill::send(Token token) const {
+  topic_.raise_to((uint64_t{token.attempt} << kFieldBits | token.passes) << kFieldBits | token.time_left);
 }
 
 // A waiter that has left its wait can pass in the first lap, but looks no more in the second.
@@ -45,9 +64,12 @@ void Standstill::pass_on(Token token) {
   } else {
     if (first_lap_attempt_ != token.attempt || first_lap_snapshot_ != *present) return send({token.attempt + 1, 0});
     if (std::ranges::any_of(waiters_, [&](const auto& entry) { return entry.second.looked != token.attempt; })) return;
-    for (auto& [thread, waiter] : waiters_) waiter.counted = token.attempt;
+    for (auto& [thread, waiter] : waiters_) {
+      waiter.counted = token.attempt;
+      token.time_left = std::min(token.time_left, waiter.time_left);
+    }
   }
-  send({token.attempt, token.passes + 1});
+  send({token.attempt, token.passes + 1, token.time_left});
 }
 
 std::optional<uint64_t> Standstill::snapshot() {

@@ -4,6 +4,9 @@
 // wait with no deadline, or sleeps until another wakes it. The first time, its writes must also have landed. The second
 // time, its threads must be where they were, and must have looked at their conditions since the first lap ended. At
 // that moment nothing was running and nothing was in flight, so nothing can ever change. Time only saves gossip.
+//
+// A creation of a group does have a deadline, but nothing can happen before the earliest of those. So that one ends at
+// once, and no other wait does. The second lap finds it, by how long each had left when the first lap ended.
 #pragma once
 
 #include <map>
@@ -16,20 +19,27 @@ namespace halyard {
 class Standstill {
  public:
   enum class Wait {
-    kForMembers,  // a collective call, a recovery or an exchange; only these send the token off, and are ended by it
-    kForAWord,    // this may be meant to last until a rank fails
+    kForMembers,  // a collective call, a recovery or an exchange; only these and creations send the token off, and are
+                  // ended by it
+    kInCreation,
+    kForAWord,  // this may be meant to last until a rank fails
     kInFinalize,
   };
 
   explicit Standstill(Agent& agent) : agent_(agent), topic_(agent, Gossip::kStandstill) {}
 
-  // A long wait with no deadline calls this between its looks at its condition. Returns whether it can never end.
-  bool includes(Wait wait, Time began);
+  // A long wait calls this between its looks at its condition. Only a creation may have a deadline. Returns whether
+  // the wait can never end, or for a creation, whether it is bound to time out.
+  bool includes(Wait wait, Time began, Time deadline = kNever);
 
  private:
+  static constexpr uint32_t kFieldBits = 20;
+  static constexpr uint32_t kNoDeadline = (1 << kFieldBits) - 1;
+
   struct Token {
     uint32_t attempt = 0;
     uint32_t passes = 0;
+    uint32_t time_left = kNoDeadline;  // the least so far, in units of thresholds::kLongWaitCheckPeriod
   };
   struct Waiter {
     Wait wait = Wait::kForMembers;
@@ -39,10 +49,13 @@ class Standstill {
     uint32_t heard = 0;
     uint32_t looked = 0;
     uint32_t counted = 0;
+    uint32_t time_left = kNoDeadline;  // when it heard
+    Time outlived_at = kNever;         // when it saw that a creation was to end in its place
   };
 
   void pass_on(Token token);
-  void send(Token token) const { topic_.raise_to(uint64_t{token.attempt} << 32 | token.passes); }
+  Token latest() const;
+  void send(Token token) const;
   // A digest of where the program's threads are, or nothing if one of them may run.
   std::optional<uint64_t> snapshot();
 

@@ -58,5 +58,33 @@ TEST(NewGroup, WaitsForALateMemberIfTheOthersCallAgain) {
   EXPECT_OK(halyard_finalize());
 }
 
+// This job's start-up timeout is longer than the test may take. Rank 0 waits for a member that is in a barrier, and
+// only then joins rank 2, which began later. Neither the barrier nor rank 2's creation may fail.
+TEST(NewGroup, WithTheEarliestDeadlineEndsOnceTheWholeJobWaits) {
+  join();
+  halyard_group group = nullptr;
+  auto* cue = allocate<uint64_t>();
+  if (my_rank() == 0) {
+    signal_to(2, cue);
+    EXPECT_STATUS(create({0, 1}, 0, group), HALYARD_TIMED_OUT);
+    EXPECT_THAT(last_message(), testing::HasSubstr("before every rank of the job was waiting"));
+    EXPECT_EQ(halyard_last_error()->rank, 1);
+  }
+  if (my_rank() == 2) await(cue, 1), std::this_thread::sleep_for(6s);
+  if (my_rank() != 1) {
+    EXPECT_OK(create({0, 2}, 0, group));
+  }
+  EXPECT_OK(halyard_barrier(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(NewGroup, WithDifferentListsTimesOutOnceTheWholeJobWaits) {
+  join();
+  halyard_group group = nullptr;
+  EXPECT_STATUS(create(ranks_from(my_rank() == 2, 3), 0, group), HALYARD_TIMED_OUT);
+  EXPECT_OK(halyard_barrier(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
 }  // namespace
 }  // namespace halyard::test
