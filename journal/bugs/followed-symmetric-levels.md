@@ -11,7 +11,9 @@ If none has, or the pointers take turns with an array that is not followed, they
 
 **Rejected.** Always setting the pointers back would break a program that swaps other variables in step with them, and names no level. Always refusing would end that program too.
 
-**Tests.** `SymmetricLevels.*` in `checkpoint.calls`. The last, in which all have swapped alike, guards what held before.
+**Tried.** The first fix took Fortran for Python, and left it out. A tester of the fix found that.
+
+**Tests.** `fortran.arguments`, and `SymmetricLevels.*` in `checkpoint.calls`. The last, in which all have swapped alike, guards what held before.
 
 **Cost.** One load in each put, get and atomic, and a mutex in each until such an array is first named. Four more words in a restore's first reduction. A restore may now write to the program's pointers.
 A program is refused after such a restore if it first names a level only then, or if the only rank that had done so was lost. The check ends with the object.

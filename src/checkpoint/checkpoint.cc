@@ -188,7 +188,10 @@ void Checkpoint::add_pointer(std::string_view name, const void* pointer, size_t 
 }
 
 // The Python package gives the pointers other arrays for each restore, and then puts each level in its place itself.
-bool Checkpoint::binding_keeps_levels() const { return group_.agent().settings().compares_types; }
+bool Checkpoint::binding_keeps_levels() const {
+  constexpr int kPython = 1;
+  return group_.agent().settings().compares_types == kPython;
+}
 
 void Checkpoint::step(uint64_t step) {
   // A program that goes on from any other step would repeat or skip steps, and give a wrong result with no sign of it.

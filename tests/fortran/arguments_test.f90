@@ -13,6 +13,7 @@ program arguments_test
   call a_checkpoint_refuses_a_component_section()
   call a_type_that_holds_an_address_is_refused()
   call an_array_with_no_storage_or_no_type_is_refused()
+  call followed_levels_agree_at_a_restore()
   call halyard_finalize()
   call stop_if_any_failed()
 
@@ -34,6 +35,38 @@ contains
     call expect(stat == HALYARD_OK .and. seen == 3, '3 is at least -2')
     call halyard_wait(word(1), HALYARD_LE, -2_int64, timeout=0.01, stat=stat)
     call expect(stat == HALYARD_TIMED_OUT, '3 is not at most -2')
+  end subroutine
+
+  subroutine followed_levels_agree_at_a_restore()
+    type(halyard_checkpoint) :: levels
+    real(8), pointer, save :: now(:), next(:), spare(:)
+    real(8) :: theirs(1)
+    integer :: step
+    integer :: rank
+    call halyard_rank(rank)
+    call halyard_alloc(now, 1)
+    call halyard_alloc(next, 1)
+    now = 1
+    next = 2
+    call halyard_checkpoint_create(HALYARD_WORLD, levels, name='levels')
+    call halyard_checkpoint_add_pointer(levels, 'now', now)
+    call halyard_checkpoint_add_pointer(levels, 'next', next)
+    call halyard_checkpoint_restore(levels, step, stat)
+    call halyard_get(theirs, now, 1 - rank)
+    call halyard_checkpoint_save(levels, 1)
+    call halyard_checkpoint_wait(levels)
+    if (rank == 0) then
+      spare => now
+      now => next
+      next => spare
+    end if
+    call halyard_checkpoint_restore(levels, step)
+    call halyard_get(theirs, now, 1 - rank)
+    call expect(theirs(1) == 1, 'a level means the same array at both ranks')
+    call halyard_barrier(HALYARD_WORLD)
+    next => now
+    call halyard_checkpoint_restore(levels, step, stat)
+    call expect(stat == HALYARD_INVALID_ARGUMENT, 'two levels are not restored into one array')
   end subroutine
 
   subroutine a_checkpoint_refuses_a_component_section()
