@@ -8,7 +8,9 @@ and the loop of [the manual](../../docs/recovery.md) made 741 recoveries in 8 s.
 **Cause.** A context noted every rank that it had used. Only a quiet that succeeded forgot them, or a recovery of a group that held the failed rank.
 
 **Fix.** A blocking get or fetching atomic leaves no note unless it fails, and a barrier or `halyard_quiet_ranks` clears those of its ranks. A write that nothing has completed still fails the next quiet.
-Once a thread has been told of that, its recovery of any group settles it. That holds for this thread alone: another may have made the write, and must not be told that it landed.
+Once a thread has been told of that, the process's next recovery of any group settles it. That holds for this thread, and for those that have yet to make a call: any other may have made the write, and must not be told that it landed.
+
+**Tried.** At first only the thread that recovered was let off. A tester of that fix showed that workers which quiet while the main thread recovers still failed for ever.
 
 **Tests.** `collective.Outsider.*`. All but the one for a call that failed, which guards what held before, fail without the fix.
 

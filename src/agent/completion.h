@@ -47,7 +47,7 @@ class Completion {
   // The calling thread has acknowledged the rank's failure, so quiets stop reporting it. Other threads are still told
   // of the replies that it cost.
   void forget_failure(Progress::Locked& locked, Rank rank);
-  // The calling thread has recovered a group, so its quiets stop reporting what they last told it, of any rank.
+  // The process has recovered a group, so each thread's quiets stop reporting what they last told it, of any rank.
   void settle_reported_failures();
 
  private:

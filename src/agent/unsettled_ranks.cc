@@ -1,11 +1,14 @@
 #include "agent/unsettled_ranks.h"
 
+#include "base/callers.h"
+
 namespace halyard {
 
 bool UnsettledRanks::concerns_this_thread(Rank rank) const {
   const std::lock_guard lock(mutex_);
   const auto found = settled_.find(rank);
-  return found != settled_.end() && !found->second.contains(this_owner_thread());
+  return found != settled_.end() && this_caller.ordinal < found->second.first_newcomer &&
+         !found->second.threads.contains(this_owner_thread());
 }
 
 void UnsettledRanks::note_told(Rank rank) noexcept try {
@@ -17,11 +20,12 @@ void UnsettledRanks::note_told(Rank rank) noexcept try {
 
 void UnsettledRanks::settle(FunctionRef<bool(Rank)> take_use) noexcept try {
   const std::lock_guard lock(mutex_);
-  const auto told = told_.extract(this_owner_thread());
-  if (!told) return;
-  std::set<OwnerThread>& threads = settled_[told.mapped()];  // first, so that a use is never forgotten without a trace
-  if (take_use(told.mapped())) threads.clear();
-  threads.insert(told.key());
+  for (const auto& [thread, rank] : told_) {
+    Settled& settled = settled_[rank];  // first, so that a use is never forgotten without a trace
+    if (take_use(rank)) settled = {.first_newcomer = callers_so_far()};
+    settled.threads.insert(thread);
+  }
+  told_.clear();
 } catch (const std::bad_alloc&) {
   return;
 }

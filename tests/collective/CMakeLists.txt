@@ -56,7 +56,8 @@ fault_test(LostReply.FailsOneQuietThoughAnotherThreadHasRecovered tcp 2 1)
 fault_test(LostReply.FailsNoQuietOfTheThreadThatHasRecovered tcp 2 1)
 foreach(path shm tcp)
   foreach(case FailsNoQuietAfterBlockingCallsThatReturned FailsNoQuietAfterABarrier FailsAQuietAfterACallThatItFailed
-          FailsQuietsUntilTheThreadHasBeenToldAndHasRecovered StillFailsTheQuietOfAThreadThatWasNotTold)
+          FailsQuietsUntilTheThreadHasBeenToldAndHasRecovered StillFailsTheQuietOfAThreadThatWasNotTold
+          FailsNoLaterWorkerOnceOneWasToldAndAnotherThreadHasRecovered)
     fault_test(Outsider.${case} ${path} 4 1)
   endforeach()
 endforeach()

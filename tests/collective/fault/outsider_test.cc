@@ -68,6 +68,14 @@ TEST(Outsider, StillFailsTheQuietOfAThreadThatWasNotTold) {
   });
 }
 
+TEST(Outsider, FailsNoLaterWorkerOnceOneWasToldAndAnotherThreadHasRecovered) {
+  outlive_the_outsider(signal_the_outsider, [](halyard_group pair) {
+    std::jthread([] { expect_blame(halyard_quiet(kDefault), kOutsider); }).join();
+    EXPECT_OK(recover(pair));
+    std::jthread(expect_a_good_quiet, pair).join();
+  });
+}
+
 TEST(Outsider, FailsAQuietAfterACallThatItFailed) {
   uint64_t* remote = nullptr;
   const auto go_on = [&](halyard_group pair) {
