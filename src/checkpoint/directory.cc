@@ -154,12 +154,13 @@ int Directory::write(const FileName& name, const Generation& generation, std::sp
   }
 }
 
-// The file's writer may have failed before its own sync.
+// The file's writer may have failed before its own sync. A backup may have a torn copy beside the one that is marked.
 void Directory::mark_saved(const FileName& name) const {
   const fs::path written = through_gate(provenance_.member, name.text());
   capture_error([&] {
     const Folder folder = Folder::reach_own(folder_);
     const fs::path saved = through_gate(provenance_.member, name.in_state(FileName::State::kSaved).text());
+    if (faccessat(folder.get(), saved.c_str(), F_OK, 0) == 0) return;
     require_success(fsync(folder.open(written, O_RDONLY).get()));
     require_success(renameat(folder.get(), written.c_str(), folder.get(), saved.c_str()));
     folder.sync();

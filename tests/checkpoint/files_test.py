@@ -272,6 +272,14 @@ class OneDirectory(Test):
         self.assertTrue(all(path.exists() for path in newest))
         self.assertEqual(self.job(3, **SHORT).finish().first_restores(), {(30, "directory")})
 
+    def test_a_torn_copy_that_a_backup_has_kept_does_not_replace_the_whole_file(self):
+        self.job(2, **SHORT).finish()
+        whole = self.file(1, 30)
+        contents = whole.read_bytes()
+        whole.with_suffix(".tmp").write_bytes(contents[:1000])
+        self.assertEqual(self.job(2, **SHORT).finish().first_restores(), {(30, "directory")})
+        self.assertTrue(whole.read_bytes() == contents, "the whole file has been replaced")
+
     def test_a_second_job_is_refused_while_the_first_lives(self):
         first = self.job(2, directory="saved", every=10, step_ms=2, stop=self.stop)
         first.await_save_after(0)
