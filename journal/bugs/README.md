@@ -61,6 +61,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job that was suspended lost a rank when it ran again](ctrl-z-twice.md)
 - [`halyard why` called a deadlock certain that another thread could break](deadlock-that-a-thread-breaks.md)
 - [Members that waited for each other in different calls hung](deadlocks-between-calls.md)
+- [Destroying a checkpoint object hid the failure of its last write](destroy-hides-a-failed-write.md)
 - [A destroyed group's message reached the next group, and a broken group's memory never came back](destroyed-group-messages.md)
 - [A destroyed group left a record behind](destroyed-groups-leave-records.md)
 - [A process that woke after its verdict could still get, and quiet](direct-calls-after-the-lease.md)

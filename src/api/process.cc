@@ -147,7 +147,7 @@ void Process::destroy_group(halyard_group handle) {
   groups_.destroy(&destroyed);
 }
 
-void Process::own_until_finalize(std::shared_ptr<void> object, std::function<bool()> close) {
+void Process::own_until_finalize(std::shared_ptr<void> object, std::function<Closed()> close) {
   const std::lock_guard lock(owned_mutex_);
   const void* const key = object.get();
   owned_.emplace(key, Owned{std::move(object), std::move(close)});
@@ -156,12 +156,19 @@ void Process::own_until_finalize(std::shared_ptr<void> object, std::function<boo
 void Process::destroy_owned(const void* object) {
   std::unique_lock lock(owned_mutex_);
   const auto entry = owned_.extract(object);
-  lock.unlock();  // the destructor may wait
+  lock.unlock();  // closing may wait
+  if (!entry) return;
+  if (const std::exception_ptr error = entry.mapped().close().error) std::rethrow_exception(error);
 }
 
 void Process::leave() {
   std::map<const void*, Owned> kept = std::exchange(owned_, {});
-  std::erase_if(kept, [](const auto& each) { return !each.second.close(); });
+  std::exception_ptr error;
+  std::erase_if(kept, [&](const auto& each) {
+    const Closed closed = each.second.close();
+    if (!error) error = closed.error;
+    return !closed.outlasts_barrier;
+  });
   try {
     finalize_barrier(groups_, replaces_ranks(agent_));
   } catch (...) {
@@ -169,6 +176,7 @@ void Process::leave() {
     agent_.fencing().revoke_all();
     throw;
   }
+  if (error) std::rethrow_exception(error);
 }
 
 }  // namespace halyard

@@ -69,8 +69,12 @@ class Process {
   Grids& grids() { return grids_; }
 
   // For an object that has threads of its own. If the program does not destroy it, `leave` calls `close` first of all.
-  // It then destroys the object at once, or after the last barrier if that returns true.
-  void own_until_finalize(std::shared_ptr<void> object, std::function<bool()> close);
+  // Both `leave` and `destroy_owned` throw its error once all their work is done.
+  struct Closed {
+    std::exception_ptr error;
+    bool outlasts_barrier;  // otherwise `leave` destroys the object at once
+  };
+  void own_until_finalize(std::shared_ptr<void> object, std::function<Closed()> close);
   void destroy_owned(const void* object);
 
   void leave();
@@ -88,7 +92,7 @@ class Process {
   std::mutex owned_mutex_;
   struct Owned {
     std::shared_ptr<void> object;
-    std::function<bool()> close;
+    std::function<Closed()> close;
   };
   std::map<const void*, Owned> owned_;
 };

@@ -253,7 +253,10 @@ void Checkpoint::finish() {
     check_replay();  // the neighbours' records came before their parts of that poll
     finish_save();
   });
-  // A program that has gone on after one such error has chosen to do without the directory.
+  report_first_disk_error();
+}
+
+void Checkpoint::report_first_disk_error() {
   if (reported_disk_error_.word == 0) report_disk_error(disk_error_);
 }
 

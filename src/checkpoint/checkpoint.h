@@ -26,6 +26,9 @@ class Checkpoint {
   // Waits for the save and the poll that are under way, since the other members need this one's part in them. After
   // that the object only keeps its checkpoint, to hand over if this process is evicted.
   void close();
+  // Throws if a write has failed, and no call has reported one since the latest restore. A program that has gone on
+  // after such an error has chosen to do without the directory.
+  void report_first_disk_error();
   bool may_hand_over() const {
     return !store_.directory && store_.stable && group_.agent().bootstrap().replaces_ranks();
   }

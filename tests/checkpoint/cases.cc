@@ -216,6 +216,19 @@ void two_loops() {
   }
 }
 
+// It does not wait for its only save. With `destroy` it destroys the object, and otherwise leaves that to the library.
+void last_save() {
+  Loop loop;
+  loop.add_state();
+  uint64_t step = 0;
+  halyard_checkpoint_restore(loop.handle, &step);
+  const rlimit limit{1000, 1000};
+  std::signal(SIGXFSZ, SIG_IGN);
+  setrlimit(RLIMIT_FSIZE, &limit);
+  must(halyard_checkpoint_save(loop.handle, step));
+  must(setting("destroy") ? halyard_checkpoint_destroy(loop.handle) : halyard_finalize());
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -237,6 +250,7 @@ int main(int argc, char** argv) {
                                                 {"slows_down", slows_down},
                                                 {"ends_early", ends_early},
                                                 {"short_of_memory", short_of_memory},
+                                                {"last_save", last_save},
                                                 {"two_loops", two_loops}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);

@@ -287,6 +287,10 @@ class OneDirectory(Test):
         self.assert_never_restores(self.job(2, restarts=2, exit_at_once=1, **SHORT))
         self.finish(first)
 
+    def test_a_failed_write_that_nobody_waited_for_is_reported_when_the_object_is_destroyed(self):
+        for ending in {"destroy": 1}, {}:
+            self.assert_fails(self.job(2, case="last_save", directory="saved", **ending), "no resources.*cannot write")
+
     def test_two_groups_cannot_share_a_name(self):
         job = self.job(4, groups=2, name="one", **SHORT)
         job.await_exit(240, success=False)
