@@ -13,6 +13,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
+- [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [A host that was lost in the start-up, just before its hub, was not replaced](host-and-hub-lost-in-start-up.md)
 - [A host that is lost just as the job begins was not replaced](host-lost-as-the-job-begins.md)

@@ -103,6 +103,8 @@ class Bootstrap {
 
   // Whether this process's machine joined the job as a spare.
   virtual bool is_on_spare() const { return false; }
+  // Whether the launcher can read the checkpoint files of the job's other machines.
+  virtual bool serves_files() const { return false; }
   // Gives the launcher a FileQuery, and returns the socket on which its answer comes. With no launcher it is empty.
   virtual Fd query_files(ByteView /*query*/) { return {}; }
 

@@ -179,6 +179,7 @@ class Launched final : public Bootstrap {
   }
 
   bool is_on_spare() const override { return is_on_spare_; }
+  bool serves_files() const override { return true; }
   Fd query_files(ByteView query) override {
     std::array<int, 2> ends{};
     if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()) != 0) fail_errno("make a pair of sockets");

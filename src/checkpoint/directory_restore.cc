@@ -7,6 +7,7 @@
 
 #include "base/digest.h"
 #include "checkpoint/catalog.h"
+#include "checkpoint/rank_notes.h"
 #include "checkpoint/reassembly.h"
 #include "checkpoint/thresholds.h"
 
@@ -65,6 +66,7 @@ class DirectoryRestore {
   void begin_run();
   void choose_lineage();
   void mention_files_passed_over();
+  void check_rank_notes(Outcome outcome);
   Outcome restore_newest();
   bool restore_the_one_before();
   bool has_gone_on_elsewhere();
@@ -105,6 +107,7 @@ bool DirectoryRestore::run() {
   // A run that knows how far it had got needs a silent host only if it cannot get so far without it.
   if (!has_lineage_) catalog_.await_every_host();
   const Outcome outcome = restore_with_late_spares();
+  if (!has_lineage_) check_rank_notes(outcome);
   if (outcome == Outcome::kRestored) return true;
   if (outcome == Outcome::kNothingSaved) {
     history_.run = run_;
@@ -229,6 +232,32 @@ void DirectoryRestore::mention_files_passed_over() {
   if (other)
     warn(fmt::format("a spare has a checkpoint of step {} in {}, but of a run with other arguments, so it is not used",
                      other->step, store_.options.directory.c_str()));
+}
+
+// Other arguments may mean other work, so they make it a warning.
+void DirectoryRestore::check_rank_notes(Outcome outcome) {
+  Agent& agent = session_.group().agent();
+  if (agent.bootstrap().serves_files() || session_.group().members().size() == agent.size()) return;
+  if (store_.directory_is_shared && !session_.is_on_one_machine()) return;
+  const RankNotes notes(store_.options.directory, session_, run_.command);
+  if (outcome == Outcome::kNothingSaved) {
+    const auto plus_one = [](std::optional<Rank> rank) -> uint64_t { return rank ? *rank + 1 : 0; };
+    std::array<uint64_t, 2> displaced{plus_one(notes.displaced_rank(false)), plus_one(notes.displaced_rank(true))};
+    agreement_.maximum(displaced);
+    const auto explain = [&](uint64_t rank_plus_one) {
+      return fmt::format(
+          "this group's machines have no checkpoint of its own in {}, but rank {} used one of them, so its files may "
+          "be "
+          "on a machine that only halyard run can reach; give the machines in their earlier order, or use halyard run",
+          store_.options.directory.c_str(), rank_plus_one - 1);
+    };
+    if (displaced[0] != 0) {
+      agreement_.wait_until_all_know();
+      fail(HALYARD_NO_RESOURCES, "{}; to start afresh, remove the folder 'ranks' there", explain(displaced[0]));
+    }
+    if (displaced[1] != 0) warn(explain(displaced[1]));
+  }
+  notes.add_own();
 }
 
 void DirectoryRestore::warn(const std::string& text) const {

@@ -39,6 +39,10 @@ foreach(mpi ompi-c mpich)
 endforeach()
 halyard_python_tests(launch other_launchers_test.py OpenMpi Mpich ServingPmi)
 set_tests_properties(launch.OpenMpi launch.Mpich launch.ServingPmi PROPERTIES LABELS unsanitized)
+halyard_python_tests(launch other_launchers_test.py Reordered)
+set_tests_properties(launch.Reordered PROPERTIES SKIP_RETURN_CODE 77)
+halyard_known_bug(groups_under_other_launchers SHOWS "give the machines in their earlier order"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/other_launchers_test.py ReorderedResume)
 
 halyard_known_bug(only_rendezvous_lost_at_once SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py OnlyRendezvous)

@@ -1,7 +1,9 @@
+import re
 import subprocess
+import sys
 import unittest
 
-from harness import test_program
+from harness import SKIPPED, test_program
 from launching import MEMBER, PROGRAMS, LaunchTest
 
 
@@ -89,6 +91,62 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
 class Mpich(UnderAnotherLauncher, LaunchTest):
     LAUNCHER = [*SHARED_MEMORY_ONLY, "mpiexec.mpich", "-localhost", "127.0.0.1"]
     PROGRAM = "launch_with_mpich"
+
+
+class GroupsOnLocalDisks(LaunchTest):
+    """Two groups under mpiexec. A machine is a host name, and a working directory unless the disk is shared."""
+
+    @classmethod
+    def setUpClass(cls):
+        if subprocess.run(["unshare", "--uts", "true"], capture_output=True).returncode != 0:
+            print("giving each rank a host name of its own needs root")
+            sys.exit(SKIPPED)
+
+    def run_on(self, machines, *arguments, disk="$1"):
+        enter = f'shift $PMI_RANK; hostname $1; mkdir -p {self.folder}/{disk}; cd {self.folder}/{disk}'
+        program = " ".join([test_program("checkpoint_cases"), "directory=saved groups=2 every=10 steps=25", *arguments])
+        job = self.start([*Mpich.LAUNCHER, "-n", len(machines), "unshare", "--uts", "sh", "-c", f"{enter}; exec {program}",
+                          "sh", *machines], INTERFACES="lo", SECRET=self.secret)
+        job.wait()
+        return job
+
+    def assert_restores(self, job, what):
+        self.assertEqual((job.wait(), set(re.findall(r"restored (\d+ \w+)", job.out))), (0, {what}), job)
+
+
+class Reordered(GroupsOnLocalDisks):
+    def test_on_each_others_machines_they_are_told_and_can_resume_on_their_own(self):
+        for first, wrong, right in ("abcd", "cdab", "badc"), ("eeff", "ffee", "eeff"):
+            self.assert_restores(self.run_on(first), "0 start")
+            for _ in range(2):
+                job = self.run_on(wrong)
+                self.assertNotIn("restored", job.out)
+                self.assertIn("give the machines in their earlier order", job.out)
+            self.assert_restores(self.run_on(right), "20 directory")
+
+    def test_with_other_arguments_they_are_warned(self):
+        self.run_on("ab")
+        job = self.run_on("ba", "input=1")
+        self.assert_restores(job, "0 start")
+        self.assertIn("give the machines in their earlier order", job.err)
+
+    def test_they_start_afresh_once_the_checkpoints_are_removed_or_if_the_disk_is_shared(self):
+        self.run_on("ab")
+        for path in self.folder.glob("*/saved/*/*.ckpt"):
+            path.unlink()
+        self.assert_restores(self.run_on("ba"), "0 start")
+        self.run_on("ab", disk="shared")
+        for path in self.folder.glob("shared/saved/group-1.0/*.ckpt"):
+            path.unlink()
+        self.assertRegex(self.run_on("ba", disk="shared").out, "1 restored 0 start")
+
+
+class ReorderedResume(GroupsOnLocalDisks):
+    """A known bug."""
+
+    def test_they_resume_from_each_others_machines(self):
+        self.run_on("ab")
+        self.assert_restores(self.run_on("ba"), "20 directory")
 
 
 class ServingPmi(LaunchTest):
