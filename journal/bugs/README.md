@@ -188,6 +188,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [When every rank was replaced, the first could take half a minute to admit itself, or never did](slow-restart-of-every-rank.md)
 - [Slower steps stopped the checkpoints, and a member that ended early hung the job](slower-steps.md)
 - [Launchers and spares that never ended](spares-that-never-end.md)
+- [From an interactive shell, `srun` ran a whole job on every node](srun-from-an-interactive-shell.md)
 - [Replacements were told that nothing had been saved](start-for-lost.md)
 - [Strangers took all of a launcher's descriptors, and it could not replace a rank](strangers-at-several-hubs.md)
 - [Any user of the host could hang a rank, or keep jobs from starting](strangers-on-unix-sockets.md)

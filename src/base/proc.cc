@@ -27,6 +27,7 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   enum Field {
     kState,
     kParent,
+    kTerminal = 4,
     kUserTicks = 11,
     kSystemTicks,
     kStartTicks = 19
@@ -38,9 +39,12 @@ std::optional<KernelStatus> kernel_status_of(pid_t pid) {
   const auto fields = split(std::string_view(text).substr(close + 2), ' ');
   if (fields.size() <= kStartTicks) return std::nullopt;
   const auto number = [&](Field field) { return std::strtoll(fields[field].data(), nullptr, 10); };
-  return KernelStatus{text.substr(open + 1, close - open - 1), fields[kState][0], static_cast<pid_t>(number(kParent)),
+  return KernelStatus{text.substr(open + 1, close - open - 1),
+                      fields[kState][0],
+                      static_cast<pid_t>(number(kParent)),
                       Duration(1s) / sysconf(_SC_CLK_TCK) * (number(kUserTicks) + number(kSystemTicks)),
-                      static_cast<uint64_t>(number(kStartTicks))};
+                      static_cast<uint64_t>(number(kStartTicks)),
+                      number(kTerminal) != 0};
 }
 
 std::vector<pid_t> threads_of(pid_t pid) {

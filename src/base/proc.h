@@ -18,6 +18,7 @@ struct KernelStatus {
   pid_t parent = 0;
   Duration cpu{};
   uint64_t start_ticks = 0;  // when it started, in clock ticks since boot
+  bool has_terminal = false;
 };
 
 // The start of /proc/PID/NAME. Empty if the process has gone, or the file cannot be read.

@@ -110,6 +110,23 @@ class Slurm(unittest.TestCase):
         self.assertEqual(output.splitlines(), ["rank 0 of 1 on host 0, incarnation 0"] * 4)
         self.assertIn('"ranks":8', run(*srun, "bench", "halo", "-n", 8, "--steps", 10, "--json", HALYARD_SECRET=secrets.token_hex()))
 
+    def test_so_it_does_from_an_interactive_shell_whose_own_commands_stay_on_one_host(self):
+        job = f"halyard run -n 4 -- {test_program('launch_member')}"
+        Path("typed").write_text(f"""[ -t 0 ] || exit 0
+            {job} >alone
+            srun --overlap --nodes=4 --ntasks-per-node=1 {job} >step
+            sbatch --parsable --nodes=1 --output=log --wrap '{job}' >submitted
+            """)
+        keyboard, terminal = os.openpty()
+        self.addCleanup(os.close, keyboard)
+        self.addCleanup(os.close, terminal)
+        subprocess.run("srun --nodes=4 --pty sh typed".split(), stdin=terminal, stdout=terminal, stderr=terminal, check=True,
+                       env=os.environ | {"HALYARD_SECRET": secrets.token_hex()}, timeout=HANG_SECONDS)
+        self.job = Path("submitted").read_text().strip()
+        self.await_state("COMPLETED")
+        for file, hosts in ("alone", "0000"), ("step", "0123"), ("log", "0000"):
+            self.assertEqual(sorted(re.findall(r"on host (\d)", Path(file).read_text())), list(hosts), file)
+
     def test_a_spare_takes_the_place_of_a_node_that_fails(self):
         self.submit(test_program("checkpoint_workload"), "stop=stop", "every=100", "step_us=2000")
         self.await_log(r"(?m)^\d+ saved ", 12)

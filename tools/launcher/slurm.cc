@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 #include <netdb.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstdio>
@@ -10,6 +11,7 @@
 
 #include "base/digest.h"
 #include "base/error.h"
+#include "base/proc.h"
 #include "base/settings.h"
 #include "base/text.h"
 
@@ -78,6 +80,18 @@ std::string choose_rendezvous() {
   return fmt::format("{}", fmt::join(entries, ","));
 }
 
+// Of an interactive step only one task runs the user's commands, and it has a terminal. Whatever is started from there
+// inherits the variable: a later step, which has no terminal, and a batch script, which inherits the step's others too.
+bool has_variables_of_interactive_step() {
+  if (variable("SLURM_PTY_PORT").empty()) return false;
+  const auto pid = static_cast<pid_t>(number_in("SLURM_TASK_PID"));
+  const std::optional<KernelStatus> task = kernel_status_of(pid);
+  if (!task) return kernel_status_of(getpid()).value_or(KernelStatus()).has_terminal;
+  const bool is_batch_script =
+      task->name == "slurm_script" || read_proc_file(task->parent, "cmdline").find(".batch]") != std::string::npos;
+  return is_batch_script || (task->has_terminal && pid != getpid());
+}
+
 }  // namespace
 
 std::vector<std::string> expand_host_list(std::string_view list, size_t most) {
@@ -93,8 +107,8 @@ std::vector<std::string> expand_host_list(std::string_view list, size_t most) {
 }
 
 bool place_in_slurm_step(JobOptions& options, bool hosts_given) {
-  // A rank inherits its launcher's variables, and of an interactive step only one task runs the user's commands.
-  if (!variable("HALYARD_RANK").empty() || !variable("SLURM_PTY_PORT").empty()) return false;
+  // A rank inherits its launcher's variables.
+  if (!variable("HALYARD_RANK").empty() || has_variables_of_interactive_step()) return false;
   const auto tasks = static_cast<HostIndex>(number_in("SLURM_STEP_NUM_TASKS"));
   if (tasks == 0 && !hosts_given && number_in("SLURM_JOB_NUM_NODES") > 1)
     fmt::print(stderr,
