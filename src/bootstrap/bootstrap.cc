@@ -43,8 +43,17 @@ class Callback final : public Allgather {
       fail(HALYARD_LAUNCH_FAILED, "the allgather callback returned {}", result);
   }
 
+  // As with MPI_Abort, the launcher ends the processes outside the communicator too.
+  void abort(int exit_status) override try {
+    if (pmi_socket_) return abort_through_pmi(pmi_socket_, exit_status);
+    if (std::getenv("PMIX_RANK")) pmix_session()->abort(exit_status);
+  } catch (const Error&) {
+    return;  // the others see the caller's exit
+  }
+
  private:
   halyard_init_options options_;
+  Fd pmi_socket_ = copy_pmi_socket();
 };
 
 // Under a launcher that we cannot talk to, N processes must not become N jobs of one.

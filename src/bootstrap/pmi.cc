@@ -56,7 +56,7 @@ class Pmi final : public Allgather {
     }
   }
 
-  void abort(int exit_status) override { tell(fmt::format("cmd=abort exitcode={}", exit_status)); }
+  void abort(int exit_status) override { abort_through_pmi(socket_, exit_status); }
 
  private:
   bool tell(std::string line) {
@@ -94,6 +94,17 @@ class Pmi final : public Allgather {
 };
 
 }  // namespace
+
+Fd copy_pmi_socket() try {
+  return std::getenv("PMI_FD") ? Fd(fcntl(launcher_variable("PMI_FD"), F_DUPFD_CLOEXEC, 0)) : Fd();
+} catch (const Error&) {
+  return {};
+}
+
+void abort_through_pmi(const Fd& socket, int exit_status) {
+  const std::string line = fmt::format("cmd=abort exitcode={}\n", exit_status);
+  send(socket.get(), line.data(), line.size(), MSG_NOSIGNAL);
+}
 
 std::shared_ptr<Allgather> pmi_session(Time deadline) {
   static const auto session = std::make_shared<Pmi>(deadline);

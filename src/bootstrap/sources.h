@@ -29,6 +29,10 @@ std::unique_ptr<Bootstrap> open_gathered(const Settings& settings, std::shared_p
 std::shared_ptr<Allgather> pmi_session(Time deadline);
 std::shared_ptr<Allgather> pmix_session();
 
+// For a process whose session with the launcher is another library's. The socket is empty if there is none.
+Fd copy_pmi_socket();
+void abort_through_pmi(const Fd& socket, int exit_status);
+
 // Waits for poll's `events` on a launcher's socket. False if the deadline came first.
 bool await_socket(int socket, short events, Time deadline);
 // The same for an answer that may depend on other ranks' starting. See base/start_up.h.

@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <system_error>
 
+#include "shmem/exit.h"
 #include "shmem/failure.h"
 #include "shmem/thresholds.h"
 
@@ -19,11 +20,11 @@ namespace {
 
 // A call of the library's would count as the program's own in `halyard why`. The kernel reads the word if it is allowed
 // to, since a program that owns the job may have unmapped it with halyard_finalize.
-bool is_set(uint64_t* word) {
+uint64_t read_notice(uint64_t* word) {
   uint64_t value = 0;
   const iovec to{&value, sizeof value}, from{word, sizeof value};
-  if (syscall(SYS_process_vm_readv, gettid(), &to, 1, &from, 1, 0) >= 0 || errno == EFAULT) return value != 0;
-  return halyard_is_symmetric(word, sizeof *word) == HALYARD_OK && __atomic_load_n(word, __ATOMIC_RELAXED) != 0;
+  if (syscall(SYS_process_vm_readv, gettid(), &to, 1, &from, 1, 0) >= 0 || errno == EFAULT) return value;
+  return halyard_is_symmetric(word, sizeof *word) == HALYARD_OK ? __atomic_load_n(word, __ATOMIC_RELAXED) : 0;
 }
 
 }  // namespace
@@ -56,8 +57,14 @@ void Flusher::stop() {
 // It polls, because a thread that slept in a wait would be woken by every write to this PE.
 void Flusher::run(uint64_t* notice) {
   std::unique_lock lock(mutex_);
-  while (!stopped_.wait_for(lock, std::chrono::nanoseconds(kLookForGlobalExitNs), [&] { return is_stopped_; }))
-    if (is_set(notice)) std::fflush(nullptr);
+  uint64_t outlived_ns = 0;
+  while (!stopped_.wait_for(lock, std::chrono::nanoseconds(kLookForGlobalExitNs), [&] { return is_stopped_; })) {
+    const uint64_t value = read_notice(notice);
+    if (value == 0) continue;
+    std::fflush(nullptr);
+    outlived_ns += kLookForGlobalExitNs;
+    if (outlived_ns >= kOutliveGlobalExitNs && !is_exiting_globally()) _exit(static_cast<int>(value));
+  }
 }
 
 }  // namespace halyard::shmem

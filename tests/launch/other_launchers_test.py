@@ -67,6 +67,9 @@ class UnderAnotherLauncher:
     def test_abort_sets_the_status(self):
         self.assertEqual(self.mpirun(3, MEMBER, "abort", 42).wait(), 42)
 
+    def test_so_it_does_in_a_job_that_was_started_from_a_communicator(self):
+        self.assertEqual(self.mpirun(4, PROGRAMS / self.PROGRAM, "callback", 40).wait(), 42)
+
     def test_a_program_can_use_both_mpi_and_halyard(self):
         for mode, sums in ("callback", (2, 4)), ("launcher", (6, 6)):
             job = self.mpirun(4, PROGRAMS / self.PROGRAM, mode)
@@ -91,6 +94,17 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
 class Mpich(UnderAnotherLauncher, LaunchTest):
     LAUNCHER = [*SHARED_MEMORY_ONLY, "mpiexec.mpich", "-localhost", "127.0.0.1"]
     PROGRAM = "launch_with_mpich"
+
+    def test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it(self):
+        self.assertEqual(self.mpirun(3, PROGRAMS / "launch_global_exit").wait(), 7)
+
+
+class AbortAfterMpi(LaunchTest):
+    """A known bug."""
+
+    def test_it_ends_the_job(self):
+        job = self.start([*Mpich.LAUNCHER, "-n", 2, PROGRAMS / Mpich.PROGRAM, "callback", 3, "finalized"])
+        self.assertEqual(job.wait(), 42, job)
 
 
 class GroupsOnLocalDisks(LaunchTest):

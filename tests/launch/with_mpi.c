@@ -4,10 +4,15 @@
  *   callback   the even ranks and the odd ranks each form a Halyard job, from a communicator
  *   launcher   all of them form one, and Halyard asks the launcher, as MPI did
  *   abort      the last rank calls MPI_Abort
+ *
+ * A second argument makes the last rank call halyard_abort, while the others compute for that many seconds. With a
+ * third, all have called MPI_Finalize before.
  */
 #include <mpi.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
 
 #include "halyard.h"
 
@@ -48,6 +53,13 @@ int main(int argc, char** argv) {
     start_from(part);
   } else if (strcmp(argv[1], "launcher") == 0) {
     require(halyard_init(NULL));
+  }
+  if (argc > 2) {
+    if (argc > 3) MPI_Finalize();
+    if (rank == ranks - 1) halyard_abort(42);
+    sleep((unsigned)atoi(argv[2]));
+    puts("a rank has gone on");
+    return 0;
   }
   if (strcmp(argv[1], "never") != 0) {
     require(halyard_allreduce(HALYARD_WORLD, &mine, &by_halyard, 1, HALYARD_INT64, HALYARD_SUM));

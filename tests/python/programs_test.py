@@ -416,6 +416,10 @@ class Starting(WithFolder):
     def test_with_no_launcher(self):
         self.assertEqual(self.output_of(*script("halyard.init(); print(halyard.rank(), halyard.size())"), **PACKAGE), "0 1\n")
 
+    def test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit(self):
+        program = "import atexit; atexit.register(lambda: print(halyard.is_out())); import halyard; halyard.init(); halyard.abort(0)"
+        self.assertEqual(self.output_of(PYTHON, "-c", program, **PACKAGE), "True\n")
+
     def test_from_mpi4py_communicators(self):
         if subprocess.run([PYTHON, "-c", "import mpi4py"], capture_output=True).returncode:
             self.skipTest(f"{PYTHON} has no mpi4py")

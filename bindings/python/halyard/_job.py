@@ -135,9 +135,9 @@ def _finalize_at_exit() -> None:
 
 def abort(exit_status: int = 1) -> None:
     """Ends the whole job with that status, and raises SystemExit."""
-    global _joined_pid
+    global failing
     check(lib.halyard_abort(exit_status))
-    _joined_pid = None
+    failing = True  # if no launcher has heard, the others must see a failure before MPI waits for them at exit
     raise SystemExit(exit_status)
 
 

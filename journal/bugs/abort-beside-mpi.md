@@ -1,0 +1,15 @@
+# Beside MPI, an abort did not end the job
+
+**Found by** a tester of the clients.
+
+**How it showed.** After `halyard.init(MPI.COMM_WORLD)`, one rank called `halyard.abort(7)` while the others were in a barrier, and the job hung. Under MPICH, `shmem_global_exit` after `MPI_Finalize` left the computing PEs running.
+
+**Cause.** A job from an allgather callback had no way to its launcher, so the abort did nothing. Python then neither finalized nor resigned, and mpi4py waited in `MPI_Finalize` for ranks that waited for the caller. And MPICH's `mpiexec` stops listening to a process that has finalized MPI.
+
+**Fix.** Such a job sends its abort over MPI's own PMI socket, or through PMIx. Python resigns at exit after an abort. A PE that is still running 3 s after a global exit ends itself.
+
+**Still open.** `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
+
+**Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`. The known bug `abort_after_mpi_finalize`.
+
+**Cost.** One descriptor. The abort also ends MPI's processes outside the communicator.
