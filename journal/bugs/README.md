@@ -183,6 +183,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
 - [Two hangs in OpenSHMEM's locks](shmem-locks.md)
+- [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
 - [SHOMS did not end on TCP](shoms-on-tcp.md)
 - [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)
 - [The grace for a slow route never ended](slow-first-contact.md)

@@ -118,6 +118,7 @@ halyard_status recover_world(Pe& pe) {
   const halyard_status agreement = halyard_allreduce(HALYARD_WORLD, &next, &agreed, 1, HALYARD_UINT64, HALYARD_MAX);
   if (agreement != HALYARD_OK) return agreement;
   pe.epoch = agreed;
+  if (const halyard_status comparison = pe.teams.compare()) return comparison;
   return agree_on_shared_team(pe);  // a replacement may be on another machine
 }
 

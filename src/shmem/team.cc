@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <initializer_list>
 #include <numeric>
+#include <span>
 
 #include "shmem/pe.h"
 
@@ -41,6 +42,12 @@ int Team::pe_of(int rank) const {
 
 halyard_status Team::open() {
   if (group_) return HALYARD_OK;
+  if (absent_rank >= 0) {
+    fatal(
+        "PE %d has not had this team since a recovery; a replacement must make the same teams in its set-up, and "
+        "later ones must be made again",
+        absent_rank);
+  }
   halyard_group group = nullptr;
   // The group is a child of the world, so it breaks whenever the world does. Otherwise a PE that left to recover the
   // world would leave the rest of an unharmed team waiting.
@@ -157,6 +164,38 @@ void Teams::destroy_contexts(const Team* team) {
     }
   }
   for (const Context* context : chosen) remove(context);
+}
+
+// Each member adds a term for itself and takes off the next member's, so a team that all its members have adds nothing.
+halyard_status Teams::compare() {
+  const std::lock_guard lock(mutex_);
+  std::vector<uint64_t> keys;
+  std::map<std::vector<int>, uint64_t> twins;
+  uint64_t balance = 0;
+  for (Team& team : splits_) {
+    uint64_t key = mix({kSplit, twins[team.ranks()]++});
+    for (const int rank : team.ranks()) key = mix({key, uint64_t(rank)});
+    keys.push_back(key);
+    balance += mix({key, uint64_t(team.me())}) - mix({key, uint64_t((team.me() + 1) % team.size())});
+    team.absent_rank = -1;
+  }
+  halyard_status status = halyard_allreduce(HALYARD_WORLD, &balance, &balance, 1, HALYARD_UINT64, HALYARD_SUM);
+  if (status != HALYARD_OK || balance == 0) return status;
+
+  uint64_t most = keys.size();
+  status = halyard_allreduce(HALYARD_WORLD, &most, &most, 1, HALYARD_UINT64, HALYARD_MAX);
+  if (status != HALYARD_OK) return status;
+  keys.resize(most);
+  std::vector<uint64_t> all(most * world_->size());
+  status = halyard_allgather(HALYARD_WORLD, keys.data(), all.data(), most * sizeof(uint64_t));
+  if (status != HALYARD_OK) return status;
+  auto key = keys.begin();
+  for (Team& team : splits_) {
+    for (const int rank : team.ranks())
+      if (std::ranges::count(std::span(all).subspan(rank * most, most), *key) == 0) team.absent_rank = rank;
+    ++key;
+  }
+  return HALYARD_OK;
 }
 
 void Teams::renew(uint64_t epoch) {

@@ -47,6 +47,7 @@ class Team {
   static constexpr const char* kKind = "team";
   const Handle<Team> handle{*this};
   int num_contexts = 0;
+  int absent_rank = -1;  // a member that did not have this team at the latest recovery
 
  private:
   void close();
@@ -87,6 +88,8 @@ class Teams {
   // Those of one team, or all of them.
   void destroy_contexts(const Team* team = nullptr);
 
+  // Collective, in a recovery. Finds the teams that some member lacks, whose collectives would wait for it for ever.
+  halyard_status compare();
   // After a recovery: gives each team a tag that its members, replacements too, arrive at without talking.
   void renew(uint64_t epoch);
 

@@ -2,10 +2,12 @@
 import contextlib
 import os
 import re
+import signal
 import subprocess
 import time
 import unittest
 
+import harness
 from harness import Started, program, test_program, until
 
 PATHS = {
@@ -139,6 +141,18 @@ class Recovery(Case):
         for path, settings in PATHS.items():
             with self.subTest(path):
                 self.ends(Job(4, "recovering", options=["--restarts", "3"], **settings), 0, "recovered")
+
+    def test_replacements_that_are_spread_over_other_hosts_make_the_node_teams_that_the_job_began_with(self):
+        with harness.Job(3, 6) as job:
+            job.launch_all("run", "--restarts", 3, "--mixed", program=[test_program("shmem_node_teams")])
+            job.await_matches("set up", 6)
+            job.launchers.pop(2).signal_all(signal.SIGKILL)
+            job.await_exit(harness.HANG_SECONDS)
+
+    def test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error(self):
+        job = Job(3, "node_teams", "later", options=["--restarts", "1"])
+        self.assertNotEqual(job.status, 0)
+        self.assertIn("PE 2 has not had this team since a recovery", job.output)
 
     def test_a_crash_during_set_up_can_be_outlived(self):
         for call in range(5):
