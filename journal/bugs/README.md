@@ -58,6 +58,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A child group became usable again without a recovery](child-group-unbreaks.md)
 - [A forked child kept a dropped handshake open](child-holds-a-handshake-open.md)
 - [A group whose parent had been destroyed could never recover](child-of-a-destroyed-parent.md)
+- [A rank whose standard output was closed printed into its shared memory](closed-standard-descriptors.md)
 - [A context that was destroyed twice was freed twice](context-destroyed-twice.md)
 - [Creations with different lists waited for 60 s though nothing could happen](creation-waits-out-a-standstill.md)
 - [A job that was suspended lost a rank when it ran again](ctrl-z-twice.md)

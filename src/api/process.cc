@@ -189,6 +189,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     const std::lock_guard lock(lifetime);
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
     std::optional<Starting> starting(std::in_place);
+    reserve_standard_descriptors();
 
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();

@@ -35,6 +35,11 @@ Fd Fd::checked(long result, const char* doing) {
   return Fd(static_cast<int>(result));
 }
 
+void reserve_standard_descriptors() {
+  for (int standard = STDIN_FILENO; standard <= STDERR_FILENO; ++standard)
+    if (fcntl(standard, F_GETFD) < 0) open("/", O_PATH | O_CLOEXEC);
+}
+
 Fd make_memory_file(const char* name, size_t bytes) {
   // Past this limit the kernel would kill the process with SIGXFSZ. Bash counts the limit in KiB.
   if (ResourceLimits::of_this_process().file_bytes < bytes)

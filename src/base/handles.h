@@ -31,6 +31,9 @@ class Fd {
   int descriptor_ = -1;
 };
 
+// A standard descriptor that was closed would be taken by one of ours. Reading or writing it still fails afterwards.
+void reserve_standard_descriptors();
+
 // A sparse file in memory. Its size is sealed, so no process that shares it can truncate it and make the others fault.
 Fd make_memory_file(const char* name, size_t bytes);
 bool cannot_shrink(const Fd& file);

@@ -4,6 +4,7 @@
  *   steps FILE        steps, recovering from failures, until FILE exists
  *   resilient FILE    the same, and a failure during start-up is recovered from too
  *   groups FILE       as steps, but in groups of four ranks, each of which recovers by itself
+ *   chatty            prints many lines, and steps once; it fails if a standard descriptor can be written to
  *   fragile           steps until a call fails, and exits with status 9
  *   stubborn          steps until a call fails, and then never exits
  *   nested            the same, having made a group of its own within the world; a replacement is killed
@@ -113,6 +114,12 @@ int main(int argc, char** argv) {
     require(halyard_group_create(members, 4, 0, &group));
     step_and_recover(argv[2]);
     printf("rank %d has finished\n", rank);
+  } else if (strcmp(mode, "chatty") == 0) {
+    for (int standard = 0; standard < 3; ++standard)
+      if (write(standard, "x", 1) == 1) return 4;
+    for (int line = 0; line < 2000; ++line) printf("line %d\n", line);
+    int stop = 0;
+    require(step(NULL, &stop));
   } else if (strcmp(mode, "fragile") == 0) {
     step_until_failure();
     return 9;

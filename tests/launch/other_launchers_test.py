@@ -22,6 +22,9 @@ class Alone(LaunchTest):
                 ("PMI_FD=1", "PMI_RANK")]:
             self.expect(self.start(["env", *variables.split(), MEMBER]), 9, complaint)
 
+    def test_the_library_takes_no_standard_descriptor_that_a_wrapper_has_closed(self):
+        self.expect(self.run_job(2, "sh", "-c", f"exec {MEMBER} chatty <&- >&- 2>&-"), 0)
+
     def test_a_wrapper_that_drops_the_secret_is_refused(self):
         job = self.run_job(2, "env", "-u", "HALYARD_SECRET", MEMBER)
         self.assertNotEqual(job.wait(), 0)
