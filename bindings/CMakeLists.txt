@@ -11,8 +11,11 @@ file(GLOB fortran_helpers CONFIGURE_DEPENDS fortran/*.c)
 add_library(halyard_fortran SHARED ${fortran_modules} ${fortran_helpers})
 target_link_libraries(halyard_fortran PUBLIC halyard PRIVATE ${CMAKE_DL_LIBS})
 target_include_directories(halyard_fortran INTERFACE $<BUILD_INTERFACE:${modules}>)
+# Raise this when a module procedure goes, or its arguments change: even an optional one is passed. The file's name has it
+# too, or an installation would replace the library behind the old link.
+set(fortran_abi 1)
 set_target_properties(halyard_fortran PROPERTIES OUTPUT_NAME halyard-fortran EXPORT_NAME fortran
-                      Fortran_MODULE_DIRECTORY ${modules} VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR})
+                      Fortran_MODULE_DIRECTORY ${modules} VERSION ${fortran_abi}.${PROJECT_VERSION} SOVERSION ${fortran_abi})
 include(fortran/overlap.cmake)
 halyard_try_overlapping_generics(halyard_fortran)
 

@@ -96,6 +96,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Another user's status page could crash root's tools or a launcher, and write to the terminal](forged-status-pages.md)
 - [Fortran kept the address of a temporary](fortran-component-sections.md)
 - [Fortran arguments that meant something else](fortran-misread-arguments.md)
+- [Old Fortran programs crashed on the new library, which had the same name](fortran-soname.md)
 - [A Fortran member could not broadcast or gather with a member in C or Python](fortran-with-c.md)
 - [A machine that had just booted made the whole job take the network to be congested](freshly-booted-machine.md)
 - [An evicted member's collective call succeeded](grace-after-eviction.md)

@@ -15,6 +15,10 @@ if(TARGET halyard_fortran)
   target_link_libraries(fortran_grid_test PRIVATE halyard_fortran)
   halyard_job_test(fortran.grid RANKS 6 COMMAND $<TARGET_FILE:fortran_grid_test>)
   halyard_python_tests(fortran constants_test.py Constants)
+  # Programs that were built against version 0 would crash on this library.
+  add_test(NAME fortran.soname
+           COMMAND echo $<TARGET_SONAME_FILE_NAME:halyard_fortran> $<TARGET_FILE_NAME:halyard_fortran>)
+  set_tests_properties(fortran.soname PROPERTIES FAIL_REGULAR_EXPRESSION "[.]so[.]0")
   halyard_job_test(fortran.heat.alone RANKS 1 COMMAND $<TARGET_FILE:heat>)
   halyard_job_test(fortran.heat RANKS 12 COMMAND $<TARGET_FILE:heat>)
 
