@@ -1,6 +1,7 @@
 // The built-in reductions of halyard_allreduce.
 #include <algorithm>
-#include <cmath>
+#include <bit>
+#include <limits>
 #include <type_traits>
 
 #include "collective/operations.h"
@@ -16,22 +17,38 @@ T add(T a, T b) {
     return a + b;
 }
 
+// Floating-point values are compared as integers, since `<` on a NaN ends a program that traps invalid operations. A
+// compiler may turn std::isless into the same instruction.
 template <typename T>
-bool is_nan(T value) {
-  if constexpr (std::is_floating_point_v<T>) return std::isnan(value);
-  return false;
+using Bits = std::conditional_t<sizeof(T) == sizeof(int32_t), int32_t, int64_t>;
+
+template <typename T>
+Bits<T> magnitude(T value) {
+  return std::bit_cast<Bits<T>>(value) & std::numeric_limits<Bits<T>>::max();
 }
 
-// A NaN in either operand is the result, so that a solver's check for a blow-up cannot miss one. Every comparison with
-// a NaN is false, which keeps one in `a`.
+template <typename T>
+bool is_nan(T value) {
+  return std::is_floating_point_v<T> && magnitude(value) > magnitude(std::numeric_limits<T>::infinity());
+}
+
+template <typename T>
+auto ordinal(T value) {
+  if constexpr (std::is_integral_v<T>)
+    return value;
+  else
+    return std::bit_cast<Bits<T>>(value) < 0 ? -magnitude(value) : magnitude(value);
+}
+
+// A NaN in either operand is the result, so that a solver's check for a blow-up cannot miss one.
 template <typename T>
 T minimum(T a, T b) {
-  return b < a || is_nan(b) ? b : a;
+  return is_nan(b) || (!is_nan(a) && ordinal(b) < ordinal(a)) ? b : a;
 }
 
 template <typename T>
 T maximum(T a, T b) {
-  return a < b || is_nan(b) ? b : a;
+  return is_nan(b) || (!is_nan(a) && ordinal(a) < ordinal(b)) ? b : a;
 }
 
 template <typename T, T (*kOperation)(T, T)>

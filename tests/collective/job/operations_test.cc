@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <atomic>
+#include <cfenv>
 #include <cmath>
 #include <numeric>
 #include <thread>
@@ -91,6 +92,18 @@ TEST(Allreduce, MinAndMaxPropagateANanFromAnyMember) {
   for (const size_t count : {job_size() + 1, 50'000}) {
     expect_nan_to_propagate<float>(HALYARD_FLOAT, count);
     expect_nan_to_propagate<double>(HALYARD_DOUBLE, count);
+  }
+}
+
+// A program that traps the exception would be ended.
+TEST(Allreduce, MinAndMaxOfAQuietNanAreNoInvalidOperation) {
+  for (const halyard_reduction reduction : {HALYARD_MIN, HALYARD_MAX}) {
+    std::vector<double> values(100, -1.5 - my_rank());
+    values[my_rank() % 50] = std::numeric_limits<double>::quiet_NaN();
+    std::feclearexcept(FE_INVALID);
+    ASSERT_OK(halyard_allreduce(HALYARD_WORLD, values.data(), values.data(), values.size(), HALYARD_DOUBLE, reduction));
+    EXPECT_FALSE(std::fetestexcept(FE_INVALID));
+    EXPECT_EQ(values.back(), reduction == HALYARD_MIN ? -0.5 - job_size() : -1.5);
   }
 }
 
