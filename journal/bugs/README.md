@@ -53,6 +53,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)
 - [`halyard check` drained a job that hung, and did not end it](check-drains-a-hung-job.md)
+- [`halyard check` exited with 0 though its report could not be written](check-loses-its-report.md)
 - [`halyard check` took a wait for its own disk for a late answer](check-waits-for-its-disk.md)
 - [A checkpoint object that was destroyed in a broken group kept its addresses](checkpoint-keeps-addresses.md)
 - [A child group became usable again without a recovery](child-group-unbreaks.md)

@@ -22,6 +22,11 @@ class Command(LaunchTest):
         self.expect(job, 1)
         self.assertIn("raise the limit with ulimit -f", job.out)
 
+    def test_a_report_that_cannot_be_written_is_a_failure(self):
+        unwritable = ["sh", "-c", 'exec "$@" 1</dev/null', "sh"]
+        self.expect(self.check("-n 1 --seconds 1 --faults none", before=unwritable), 1, "cannot write the report")
+        self.expect(self.start([*unwritable, HALYARD, "check", "--judge", self.folder]), 1, "cannot write the report")
+
     def test_a_time_that_is_not_a_number_is_refused(self):
         for option in "--seconds", "--rate", "--round", "--skew":
             self.expect(self.check(f"-n 2 --faults none {option} nan"), 1, "must be finite")

@@ -77,6 +77,10 @@ std::vector<Step> complete_workload(Options& options) {
   return schedule;
 }
 
+void print_report(const std::string& report) {
+  if (std::fputs(report.c_str(), stdout) < 0 || std::fflush(stdout) != 0) fail_errno("write the report");
+}
+
 }  // namespace
 
 int run(Options options) {
@@ -90,7 +94,7 @@ int run(Options options) {
   options.judging.faults_known = std::ranges::count(options.faults, "outside") == 0;
   if (!options.records_to_judge.empty()) {
     const Outcome outcome = judge_and_report(options, options.records_to_judge);
-    fmt::print("{}", outcome.report);
+    print_report(outcome.report);
     return outcome.right ? 0 : 1;
   }
 
@@ -119,7 +123,7 @@ int run(Options options) {
     fmt::print(stderr, "halyard: the records are in {}\n", workload.records.string());
   else
     fs::remove_all(workload.records);
-  fmt::print("{}", outcome.report);
+  print_report(outcome.report);
   return right ? 0 : 1;
 }
 
