@@ -6,7 +6,7 @@
 
 **Cause.** A thread timed its polls in a table of 16 slots. A condition whose slot was held by another was never checked. One word that was tested with two lists also had one entry, so one list's check put off the other's.
 
-**Fix.** The table grows, and its key includes the list.
+**Fix.** The table grows, and its key includes the list. It stops at 65,536 conditions, and any beyond those is checked without the second's grace: with no limit, a tester's ever-new conditions took 162 MiB in 5 s.
 
 **Test.** `collective.Listed.PollsOfManyWordsLearnOfARecovery`.
 

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 
-#include <algorithm>
 #include <unordered_map>
 #include <utility>
 
@@ -18,17 +17,19 @@ struct Polls {
     Time next_check;
   };
 
-  // Forgets the conditions that the program has given up, once they may be many.
-  void make_room(Time present) {
-    if (entries.size() < room) return;
-    std::erase_if(entries,
-                  [&](const auto& entry) { return present - entry.second.last_try > thresholds::kPollGivenUp; });
-    room = std::max(kLeastRoom, 2 * entries.size());
+  // Once it is full, it forgets the conditions that the program has given up.
+  bool has_room(Time present) {
+    constexpr size_t kMostEntries = 65536;
+    if (entries.size() >= kMostEntries && present >= next_pruning) {
+      std::erase_if(entries,
+                    [&](const auto& entry) { return present - entry.second.last_try > thresholds::kLongWait; });
+      next_pruning = present + thresholds::kLongWait;
+    }
+    return entries.size() < kMostEntries;
   }
 
-  static constexpr size_t kLeastRoom = 4096;
   std::unordered_map<uint64_t, Entry> entries;
-  size_t room = kLeastRoom;
+  Time next_pruning;
 };
 
 // A key owns it, since exit destroys a thread_local object before the exit handlers run, which may still wait.
@@ -58,7 +59,7 @@ void Retries::note_satisfied() const {
 void Retries::note_unsatisfied(Duration waited, FunctionRef<void()> check) const {
   const Time present = now();
   Polls& polls = own_polls();
-  polls.make_room(present);
+  if (!polls.has_room(present) && !polls.entries.contains(key_)) return check();  // early is better than never
   const Polls::Entry first{.next_check = present - waited + thresholds::kLongWait};
   Polls::Entry& entry = polls.entries.try_emplace(key_, first).first->second;
   entry.last_try = present;

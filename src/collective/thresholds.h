@@ -38,8 +38,6 @@ constexpr Duration kIdleCheckPeriod = 200us;
 // halyard_recover.
 constexpr Duration kLongWait = 1s;
 constexpr Duration kLongWaitCheckPeriod = 250ms;
-// Among thousands of conditions that a thread has polled in vain, one that it has not tried for this long is forgotten.
-constexpr Duration kPollGivenUp = 10s;
 // When a wait gives up on ranks that have all finalized, and when one looks for a deadlock, unless the start-up timeout
 // is shorter. Both are mistakes of the program's, which `halyard why` can show until then.
 constexpr Duration kAbandonedWait = 2500ms;
