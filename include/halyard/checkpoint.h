@@ -80,8 +80,8 @@ HALYARD_API halyard_status halyard_checkpoint_add(halyard_checkpoint checkpoint,
                                                   size_t bytes);
 /* As halyard_checkpoint_add, for arrays that swap roles from step to step. `pointer` is the address of a pointer
  * variable, which is read at each save and restore. Finish each swap before any call that can fail: a restore refuses
- * pointers that have come to lead to one array. If the arrays are symmetric, and the members name them at each other, a
- * restore may set the pointers back to the arrays that they had here, so that all agree. */
+ * pointers that have come to lead to one array. Choose symmetric arrays that peers read or write by the step's number:
+ * once a restore has found the members' pointers to differ, a put, get or atomic that names one fails. */
 HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint checkpoint, const char* name,
                                                           const void* pointer, size_t bytes);
 /* Adds the array to which each of the grid's fields is bound now, and notes which block they hold, so that files from a

@@ -6,14 +6,15 @@
 
 **Cause.** That of [the same bug in Python](python-symmetric-levels.md), which was cured only there. A survivor had swapped and a replacement had not.
 
-**Fix.** A restore compares where the members' pointers lead. If they differ, and some member has named one of those arrays at a peer, each pointer goes back to the array that it had when it was added.
-If none has, or the pointers take turns with an array that is not followed, they stay, and a call that names one of those arrays gives `HALYARD_MISMATCH`.
+**Fix.** A restore compares where the members' pointers lead. If they have come to differ, a call that names one of those arrays at a peer gives `HALYARD_MISMATCH`. A program that names none goes on, and is right.
 
-**Rejected.** Always setting the pointers back would break a program that swaps other variables in step with them, and names no level. Always refusing would end that program too.
+**Tried.** The first fix set the pointers back to their first arrays, so that such a program could finish. A tester of that fix broke it twice, with wrong results from programs that had been right:
+one swapped structs that also held a pointer to each level's first owned cell, and in one a replacement had skipped a shot that left the levels swapped. The library cannot see what else swaps, so it now writes to no pointer.
+That fix had also taken Fortran for Python, and left it out.
 
-**Tried.** The first fix took Fortran for Python, and left it out. A tester of the fix found that.
+**Tests.** `fortran.arguments`, and `SymmetricLevels.*` in `checkpoint.calls`.
 
-**Tests.** `fortran.arguments`, and `SymmetricLevels.*` in `checkpoint.calls`. The last, in which all have swapped alike, guards what held before.
+**Cost.** Such a program ends with an error at about every second failure. One load in each put, get and atomic, and five more words in a restore's first reduction.
 
-**Cost.** One load in each put, get and atomic, and a mutex in each until such an array is first named. Four more words in a restore's first reduction. A restore may now write to the program's pointers.
-A program is refused after such a restore if it first names a level only then, or if the only rank that had done so was lost. The check ends with the object.
+**Not seen.** Pointers that already differ when the object is first restored, an address from `halyard_pointer_to` that was kept, and a level that is named after the object has been destroyed.
+They are [mistakes with swapped levels](swapped-levels.md) that remain.

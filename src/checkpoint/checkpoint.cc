@@ -93,11 +93,11 @@ std::optional<uint64_t> Checkpoint::restore() {
   }
   if (lasting_error_) earlier_error = std::exchange(lasting_error_, std::nullopt);
   bool is_restored = false;
-  const Restored restored = checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error,
-                                                [&](halyard_origin found, const auto& levels) {
-                                                  is_restored = apply(found, levels);
-                                                  if (is_restored && restore_observer_) restore_observer_();
-                                                });
+  const Restored restored =
+      checkpoint::restore(store_, *session, schedule_.timings(now()), earlier_error, [&](halyard_origin found) {
+        is_restored = apply(found);
+        if (is_restored && restore_observer_) restore_observer_();
+      });
   schedule_.start(restored.timings, now());
   info_.origin = restored.origin;
   progress_at_restore_.reset();
@@ -169,13 +169,12 @@ void Checkpoint::fail_no_checkpoint() const {
        newest);
 }
 
-bool Checkpoint::apply(halyard_origin origin, const SymmetricLevels::Report& levels) {
+bool Checkpoint::apply(halyard_origin origin) {
   const bool may_start = initial_ && (origin != HALYARD_ORIGIN_LOST || store_.options.start_again_if_lost);
   if (!store_.stable && !may_start) return false;
   const KeptMemory& memory = store_.memory;
   const bool overlap = !binding_keeps_levels() && memory.pointers_overlap();
   if (overlap && !pointers_have_overlapped_) fail_overlapping_pointers();
-  store_.symmetric_levels.align(levels);
   if (!store_.stable) return initial_->restore(memory), true;
   memory.copy_from(store_.stable->state());
   if (overlap && !memory.pointers_hold(store_.stable->state())) fail_overlapping_pointers();

@@ -98,7 +98,7 @@ class Checkpoint {
   void end_session();
   void await_interrupted_writes();
   void await_last_steps();
-  bool apply(halyard_origin origin, const SymmetricLevels::Report& levels);
+  bool apply(halyard_origin origin);
   bool binding_keeps_levels() const;
 
   bool count_step();

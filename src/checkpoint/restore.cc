@@ -25,7 +25,7 @@ class Restore {
   Restore(Store& store, Session& session, std::optional<Error> earlier_error)
       : store_(store), session_(session), group_(session.group()), agreement_(group_, std::move(earlier_error)) {}
 
-  Restored run(const Timings& timings, Apply apply);
+  Restored run(const Timings& timings, FunctionRef<void(halyard_origin)> apply);
 
  private:
   struct Proposals {
@@ -67,7 +67,7 @@ class Restore {
   std::optional<std::vector<OfferedPart>> left_parts_;
 };
 
-Restored Restore::run(const Timings& timings, Apply apply) {
+Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> apply) {
   const Summary summary = open_session(timings);
   if (store_.directory) find_out_if_directory_is_shared(*store_.directory);
   std::vector<bool> leaving;
@@ -79,7 +79,10 @@ Restored Restore::run(const Timings& timings, Apply apply) {
       history.has_saved && !history.has_restored && !store_.directory && summary.proposals.complement_of_oldest == 0;
   const halyard_origin origin = find_checkpoint(may_be_left ? propose_left_parts() : summary.proposals);
   if (store_.directory) tidy_directory(store_, session_, agreement_, is_survivor_);
-  agreement_.attempt([&] { apply(origin, summary.levels); });
+  agreement_.attempt([&] {
+    store_.symmetric_levels.compare(summary.levels, !summary.history.has_restored);
+    apply(origin);
+  });
   agreement_.maximum_of_each({});
   if (origin == HALYARD_ORIGIN_LOST) agreement_.wait_until_all_know();
   store_.history.has_restored = 1;
@@ -255,7 +258,7 @@ void Restore::find_out_if_directory_is_shared(const Directory& directory) {
 }  // namespace
 
 Restored restore(Store& store, Session& session, const Timings& timings, std::optional<Error> earlier_error,
-                 Apply apply) {
+                 FunctionRef<void(halyard_origin)> apply) {
   return Restore(store, session, std::move(earlier_error)).run(timings, apply);
 }
 

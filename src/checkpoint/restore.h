@@ -12,8 +12,6 @@
 
 namespace halyard::checkpoint {
 
-using Apply = FunctionRef<void(halyard_origin, const SymmetricLevels::Report&)>;
-
 struct Restored {
   halyard_origin origin;
   Timings timings;            // merged
@@ -26,6 +24,6 @@ struct Restored {
 // every member's `apply` has. `earlier_error` is one that this member has yet to report, and makes the call fail
 // everywhere.
 Restored restore(Store& store, Session& session, const Timings& timings, std::optional<Error> earlier_error,
-                 Apply apply);
+                 FunctionRef<void(halyard_origin)> apply);
 
 }  // namespace halyard::checkpoint

@@ -1,9 +1,8 @@
 // Followed pointers into symmetric memory. A program names a peer's level by its own pointer, so every member's must
 // lead to the same place. But a survivor has swapped its pointers, and a replacement has not.
 //
-// If the members differ at a restore, and one has named such a level, the pointers go back to the arrays that they had
-// when they were added. Otherwise they are left, since the program may swap other variables in step with them, and it
-// is an error to name one.
+// If the members differ at a restore, it is an error to name such a level until the next. The pointers are never
+// changed, since the program may swap other variables in step with them.
 #pragma once
 
 #include <atomic>
@@ -16,11 +15,11 @@ namespace halyard::checkpoint {
 
 class SymmetricLevels {
  public:
-  // The members merge these by taking the maximum of each word.
+  // The members merge these by taking the maximum of each word. One that has no such pointer leaves them empty.
   struct Report {
-    Unanimous places;  // left empty by a member that has no such pointer
-    uint64_t are_named = 0;
-    uint64_t cannot_go_back = 0;
+    Unanimous places;
+    Unanimous moves;           // since the pointers were added
+    uint64_t began_alike = 0;  // the places were the same at the object's first restore
   };
 
   SymmetricLevels() = default;
@@ -30,7 +29,7 @@ class SymmetricLevels {
   // It ignores a pointer to other memory.
   void add(const Regions& regions, const void* pointer, size_t bytes);
   Report report(const Regions& regions) const;
-  void align(const Report& merged);
+  void compare(const Report& merged, bool is_first_restore);
 
   // A call is about to use this memory at another rank. Throws HALYARD_MISMATCH if it may mean another level there.
   static void note_named(const void* memory, size_t bytes) {
@@ -45,15 +44,12 @@ class SymmetricLevels {
   };
 
   [[gnu::noinline]] static void note_named_slowly(const std::byte* memory, size_t bytes);
-  static void count_watchers();
-  bool is_permutation() const;
+  void set_differ(bool differ);
 
-  static inline std::atomic<size_t> watchers_{0};  // the process's objects that `note_named` could concern
+  static inline std::atomic<size_t> watchers_{0};  // how many of the process's objects have levels that differ
 
-  // A mutex of the whole process guards these against `note_named`.
-  std::vector<Level> levels_;
-  bool are_named_ = false;
-  bool differ_ = false;
+  std::vector<Level> levels_;  // final before the first restore
+  bool began_alike_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -13,7 +13,7 @@ program arguments_test
   call a_checkpoint_refuses_a_component_section()
   call a_type_that_holds_an_address_is_refused()
   call an_array_with_no_storage_or_no_type_is_refused()
-  call followed_levels_agree_at_a_restore()
+  call followed_levels_are_checked_at_a_restore()
   call halyard_finalize()
   call stop_if_any_failed()
 
@@ -37,7 +37,7 @@ contains
     call expect(stat == HALYARD_TIMED_OUT, '3 is not at most -2')
   end subroutine
 
-  subroutine followed_levels_agree_at_a_restore()
+  subroutine followed_levels_are_checked_at_a_restore()
     type(halyard_checkpoint) :: levels
     real(8), pointer, save :: now(:), next(:), spare(:)
     real(8) :: theirs(1)
@@ -61,8 +61,8 @@ contains
       next => spare
     end if
     call halyard_checkpoint_restore(levels, step)
-    call halyard_get(theirs, now, 1 - rank)
-    call expect(theirs(1) == 1, 'a level means the same array at both ranks')
+    call halyard_get(theirs, now, 1 - rank, stat)
+    call expect(stat == HALYARD_MISMATCH, 'a level that means another array at the peer is refused')
     call halyard_barrier(HALYARD_WORLD)
     next => now
     call halyard_checkpoint_restore(levels, step, stat)

@@ -154,15 +154,13 @@ class SymmetricLevels : public Checkpoint {
     EXPECT_OK(halyard_free(levels_));
   }
 
-  void save(bool names_them_at_peers) {
+  void save() {
     create();
     ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current_, 8));
     ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "previous", &previous_, 8));
     *current_ = 1, *previous_ = 2;
     EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
-    if (names_them_at_peers && my_rank() == 0) {
-      EXPECT_OK(get_current());
-    }
+    EXPECT_OK(get_current());
     ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
     ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
   }
@@ -179,16 +177,8 @@ class SymmetricLevels : public Checkpoint {
   uint64_t theirs_ = 0;
 };
 
-TEST_F(SymmetricLevels, ThatPeersNameGetTheSamePlacesAtEveryMember) {
-  save(true);
-  if (my_rank() % 2 == 0) std::swap(current_, previous_);
-  restore();
-  EXPECT_OK(get_current());
-  EXPECT_EQ(theirs_, 1);
-}
-
-TEST_F(SymmetricLevels, ThatNoPeerHasNamedStayWhereTheyAreAndCannotBeNamed) {
-  save(false);
+TEST_F(SymmetricLevels, ThatDifferStayWhereTheyAreAndCannotBeNamed) {
+  save();
   if (my_rank() % 2 == 0) std::swap(current_, previous_);
   restore();
   EXPECT_EQ(current_, &levels_[my_rank() % 2 == 0]);
@@ -197,14 +187,28 @@ TEST_F(SymmetricLevels, ThatNoPeerHasNamedStayWhereTheyAreAndCannotBeNamed) {
 }
 
 TEST_F(SymmetricLevels, ThatTakeTurnsWithAnArrayThatWasLeftOutCannotBeNamed) {
-  save(true);
+  save();
   if (my_rank() % 2 == 0) previous_ = std::exchange(current_, &levels_[2]);
   restore();
   EXPECT_STATUS(halyard_put(kDefault, previous_, &theirs_, 8, 0), HALYARD_MISMATCH);
 }
 
+TEST_F(SymmetricLevels, ThatWereAddedInAnotherOrderAreJudgedByWhereTheyAreNow) {
+  const bool is_even = my_rank() % 2 == 0;
+  if (is_even) std::swap(current_, previous_);
+  save();
+  restore();
+  EXPECT_OK(get_current());  // they have differed from the start, so the program means it
+  if (is_even) std::swap(current_, previous_);
+  ASSERT_OK(halyard_sync(group_));
+  restore();
+  EXPECT_EQ(current_, &levels_[0]);
+  EXPECT_OK(get_current());
+  EXPECT_EQ(theirs_, 1);
+}
+
 TEST_F(SymmetricLevels, ThatAllHaveSwappedAlikeStayWhereTheyAre) {
-  save(true);
+  save();
   std::swap(current_, previous_);
   restore();
   EXPECT_EQ(current_, &levels_[1]);
