@@ -50,8 +50,6 @@ halyard_known_bug(groups_under_other_launchers SHOWS "give the machines in their
 
 halyard_known_bug(only_rendezvous_lost_at_once SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py OnlyRendezvous)
-halyard_known_bug(host_and_hub_lost_in_a_large_start SHOWS "nobody will replace it" COMMAND $<TARGET_FILE:launch_test>
-                  --gtest_also_run_disabled_tests --gtest_filter=LargeHubTest.DISABLED_ANewHubNamesAHostThatNeverCallsIt)
 halyard_known_bug(late_answer_in_init SHOWS "the answer was late"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py LateInInit)
 halyard_known_bug(no_rank_left SHOWS "the job has ended with a spare free"

@@ -374,10 +374,27 @@ class LargeHubTest : public HubTest {
   LargeHubTest() : HubTest(1000) {}
 };
 
-// A known bug, which CMakeLists.txt runs.
-TEST_F(LargeHubTest, DISABLED_ANewHubNamesAHostThatNeverCallsIt) {
-  join_while_the_last_never_calls(50);
-  EXPECT_THAT(heard<Lost>(0).at(0).starting, ElementsAre(999)) << "nobody will replace it";
+TEST_F(LargeHubTest, ANewHubNamesAHostThatNeverCallsItButGivesItAsLongAsOneThatHasCalled) {
+  join_while_the_last_never_calls(30);
+  for (const Lost& lost : heard<Lost>(0)) EXPECT_THAT(lost.starting, IsEmpty());
+  keep_joining(5);
+  ASSERT_THAT(heard<Lost>(0), testing::Not(IsEmpty()));
+  EXPECT_THAT(heard<Lost>(0).back().starting, ElementsAre(999)) << "nobody will replace it";
+}
+
+TEST_F(LargeHubTest, SoItDoesThoughTheRanksStopWaitingForStragglersMeanwhile) {
+  join_while_the_last_never_calls(10);
+  for (HostIndex host = 0; host < 999; ++host) tell(host, Starting{Starting::Phase::kOver});
+  pass(25s);
+  ASSERT_THAT(heard<Lost>(0), testing::Not(IsEmpty()));
+  EXPECT_THAT(heard<Lost>(0).back().starting, ElementsAre(999));
+}
+
+TEST_F(LargeHubTest, ButNotOneThatCallsLate) {
+  join_while_the_last_never_calls(30);
+  tell(999, Join{4096, hosts_, 999, 1099, 55, 1, 0, settings_.failure_timeout.count()});
+  keep_joining(10);
+  for (const Lost& lost : heard<Lost>(0)) EXPECT_THAT(lost.starting, IsEmpty());
 }
 
 TEST_F(LargeHubTest, NewsThatEveryHostHasIsNotSentAMillionTimes) {

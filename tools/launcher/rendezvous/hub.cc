@@ -359,13 +359,19 @@ void Hub::count_silence(HostIndex host, bool someone_joins) {
   const Gathering& endpoints = session_.gatherings[static_cast<size_t>(Topic::kEndpoints)];
   const bool is_halyard_job = someone_joins || endpoints.last || !endpoints.parts.empty();
   const bool is_starting = slot.phase != Starting::Phase::kOver || owes_address(host);
-  // The hub that had heard from it may have been lost just after it. But a large job's calls to a new hub take long.
-  const bool is_due = slot.has_called || (self_.options.restarts > 0 &&
-                                          self_.options.hosts <= kMostHostsOnSmallNetwork && slot.ticks_left >= 0);
-  const bool is_asked = !is_starting && someone_joins && is_due && !slot.done && !has_no_ranks(host);
-  if (!is_lost(slot)) slot.silent_ticks = is_asked || (is_starting && is_halyard_job) ? slot.silent_ticks + 1 : 0;
+  // The hub that had heard from it may have been lost just after it.
+  const bool is_due = slot.has_called || (self_.options.restarts > 0 && slot.ticks_left >= 0);
+  // In a large job its silence takes longer to count than its slot takes to lapse, or the ranks wait to hear it.
+  const bool is_still_due = self_.options.hosts > kMostHostsOnSmallNetwork && !slot.has_called && slot.silent_ticks > 0;
+  const bool is_asked =
+      !is_starting && ((someone_joins && is_due) || is_still_due) && !slot.done && !has_no_ranks(host);
+  if (!(slot.has_called || is_starting ? is_lost(slot) : is_silent(slot)))
+    slot.silent_ticks = is_asked || (is_starting && is_halyard_job) ? slot.silent_ticks + 1 : 0;
   if (is_asked && slot.caller && slot.silent_ticks == kStartingInterval / kTick) send(*slot.caller, Ping{});
-  slot.lost_while_starting = is_lost(slot) && (slot.lost_while_starting || is_starting || is_asked);
+  const bool has_not_answered = is_asked && (slot.has_called || is_silent(slot));
+  const bool is_named = is_lost(slot) && (slot.lost_while_starting || is_starting || has_not_answered);
+  session_.has_named_more |= is_named && !slot.lost_while_starting;
+  slot.lost_while_starting = is_named;
 }
 
 // Whether the first placement of a job that replaces hosts is waiting for this one's part.
@@ -383,12 +389,14 @@ void Hub::stand_in_for(HostIndex host) {
       Topic::kLaunchers, 0, launchers_part({slot.founder}, host == 0 ? std::optional(InputCopy{}) : std::nullopt)};
 }
 
-bool Hub::is_lost(const Slot& slot) const {
+bool Hub::is_lost(const Slot& slot) const { return slot.ticks_left < 0 || is_silent(slot); }
+
+bool Hub::is_silent(const Slot& slot) const {
   const Duration timeout = self_.settings.failure_timeout;
   const Duration margin =
       self_.options.hosts <= kMostHostsOnSmallNetwork ? 2 * kStartingInterval : kJoiningTimeoutOnLargeNetwork;
   const Duration to_call = slot.has_called || slot.founder != 0 ? 0s : kTimeToCallNewHub;
-  return slot.ticks_left < 0 || (timeout != 0s && slot.silent_ticks * kTick > timeout + margin + to_call);
+  return timeout != 0s && slot.silent_ticks * kTick > timeout + margin + to_call;
 }
 
 Lost Hub::describe_lost() const {
@@ -417,7 +425,7 @@ void Hub::review_hosts() {
   }
   if (session_.finished && (any_working || session_.lost.empty())) return;
   const bool changed = std::exchange(session_.lost, lost) != lost;
-  if (changed) broadcast(describe_lost());
+  if (std::exchange(session_.has_named_more, false) || changed) broadcast(describe_lost());
   if (any_working || std::ranges::none_of(session_.slots, &Slot::done)) return;
   if (!unheld.empty()) session_.done.merge({describe_lost_hosts(unheld), false});
   if (!std::exchange(session_.finished, true) || changed) broadcast(session_.done);

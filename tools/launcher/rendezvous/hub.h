@@ -87,6 +87,7 @@ class Hub {
     placement::Version ended_in = 0;
     bool all_heard = false;
     std::vector<HostIndex> lost;
+    bool has_named_more = false;  // of those as lost while starting, since the hosts were last told
     std::set<Rank> given_up;
     std::vector<Rank> newly_given_up;
     bool has_subgroups = false;
@@ -130,6 +131,7 @@ class Hub {
   bool owes_address(HostIndex host) const;
   void stand_in_for(HostIndex host);
   bool is_lost(const Slot& slot) const;
+  bool is_silent(const Slot& slot) const;
   Lost describe_lost() const;
   void review_hosts();
   void complete_if_whole(Gathering& gathering);
