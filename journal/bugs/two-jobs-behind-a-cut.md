@@ -29,6 +29,6 @@ It now counts their ranks. A checkpoint directory's lock keeps the two apart unt
 
 **Test.** `spares.Notes`, `spares.NotesOfCrashedHosts` and `JobNotes.*`. `spares.Healing` and `HubTest.OrIfOneCallsThatHasMostOfThatJobsRanksAsGuests` show the ending. What is left: `known_bug.two_jobs_behind_a_cut`.
 
-**Cost.** A small file in `/var/tmp/halyard-UID`, and a field in two of the launchers' messages. A host that leaves for good leaves its note, of under 1 KiB, to the system's cleaning.
+**Cost.** A small file in `/var/tmp/halyard-UID`, and a field in two of the launchers' messages. A host that leaves for good leaves its note, of under 1 KiB, to [later jobs' cleaning](notes-accumulate.md), or the system's.
 A job that had moved to spares, was not seen to end, and is resumed with the same secret while those
 machines are switched off, waits for 15 minutes. Its launcher says why, and how to avoid it.

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 namespace halyard::launcher::rendezvous {
 namespace {
 
@@ -53,6 +55,28 @@ TEST_F(JobNotes, SayNothingToAJobWithAnotherSecretOrCommand) {
   options_.work.clear();
   settings_.secret = "another secret, long enough";
   EXPECT_FALSE(is_inherited());
+}
+
+TEST_F(JobNotes, OfEarlierJobsGoOnceTheyAreOldAndMany) {
+  std::vector<fs::path> notes;  // the first is 100 days old, and the last one day
+  for (int days = 100; days > 0; --days) {
+    options_.work = std::to_string(days);
+    note_spares(2);
+    fs::last_write_time(notes.emplace_back(note().path()),
+                        fs::file_time_type::clock::now() - std::chrono::days(days) - 1h);
+  }
+  const auto count = [&] {
+    return std::ranges::count_if(notes, [](const fs::path& each) { return fs::exists(each); });
+  };
+  EXPECT_EQ(count(), 64);
+  EXPECT_TRUE(fs::exists(notes[100 - 64]));
+
+  for (int job = 0; job < 100; ++job) {
+    options_.work = "today " + std::to_string(job);
+    note_spares(2);
+    notes.push_back(note().path());
+  }
+  EXPECT_EQ(count(), 100 + 29) << "a job may run for weeks after its first hosts have left";
 }
 
 TEST_F(JobNotes, ThatAreCutShortSayNothing) {

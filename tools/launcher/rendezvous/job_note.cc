@@ -5,6 +5,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstring>
+#include <map>
+
 #include "base/error.h"
 #include "base/private_files.h"
 #include "path/secret.h"
@@ -13,6 +16,10 @@ namespace halyard::launcher::rendezvous {
 namespace {
 
 constexpr size_t kLongestNote = 64 * kKiB;
+// A launcher that leaves a job for good cannot know when that ends. So a note goes only once it is this old, and so
+// many later ones have been written.
+constexpr Duration kShortestLifeOfNote = std::chrono::days(30);
+constexpr size_t kNotesAlwaysKept = 64;
 
 // The notes' names would let others test guesses at the secret.
 Folder closed_to_others(Folder folder) {
@@ -20,6 +27,21 @@ Folder closed_to_others(Folder folder) {
   require_success(fstat(folder.get(), &status));
   if ((status.st_mode & (S_IRWXG | S_IRWXO)) != 0) throw std::system_error(EACCES, std::generic_category());
   return folder;
+}
+
+// Drafts that were left count too. The names of both begin with `digits` hexadecimal ones.
+void remove_old_notes(const Folder& folder, size_t digits) {
+  const std::vector<std::string> names = folder.names();
+  if (names.size() <= kNotesAlwaysKept) return;
+  std::multimap<time_t, std::string, std::greater<>> newest_first;
+  for (const std::string& name : names)
+    if (struct stat status{}; std::strspn(name.c_str(), "0123456789abcdef") == digits &&
+                              fstatat(folder.get(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) == 0)
+      newest_first.emplace(status.st_mtime, name);
+  size_t seen = 0;
+  for (const auto& [written, name] : newest_first)
+    if (++seen > kNotesAlwaysKept && unix_now() - static_cast<double>(written) > in_seconds(kShortestLifeOfNote))
+      unlinkat(folder.get(), name.c_str(), 0);
 }
 
 }  // namespace
@@ -80,7 +102,7 @@ void JobNote::keep(Bytes bytes) try {
     unlinkat(folder.get(), draft.c_str(), 0);
     return;
   }
-  kept_ = std::move(bytes);
+  if (std::exchange(kept_, std::move(bytes)).empty()) remove_old_notes(folder, name_.size());
 } catch (const std::system_error&) {
   return;  // it is tried again at the next change
 }
