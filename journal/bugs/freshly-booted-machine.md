@@ -9,4 +9,4 @@ in its machine's first minute, and yielded to a spare.
 
 **Fix.** Those times begin as `kLongAgo`.
 
-**Test.** `PingsOfAMachineThatHasJustBooted.FindNoCongestionInACut`. The launcher's part was found by reading, and has no test.
+**Test.** `PingsOfAMachineThatHasJustBooted.FindNoCongestionInACut`. The launcher's part was found by reading, and `HostThatHasJustBooted.*` shows it.

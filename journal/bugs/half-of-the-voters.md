@@ -18,6 +18,6 @@ So from then on the first coordinator tells everyone its version every 10 s. For
 With every host voting on every change, a takeover among 1,000 hosts took 7,699 messages, where it must stay under 2,000. Combining the votes in the hubs was not built, since it cannot help:
 a hub must still ask half of the hosts twice and hear them twice, which is 2,000 packets before the Commit.
 
-**Test.** `Voters.*` in `tests/spares/coordinators_test.cc`. Real jobs of 70 hosts stepped again 5 to 6 s after losing 16, 22 or all 32 voters, by a crash or a cut. It has run on 1,000 hosts only in the simulator.
+**Test.** `Voters.*` in `tests/spares/coordinators_test.cc`, and `HostWhoseVotersHaveAnswered.*` for the wait. Real jobs of 70 hosts stepped again 5 to 6 s after losing 16, 22 or all 32 voters, by a crash or a cut. It has run on 1,000 hosts only in the simulator.
 
 **Cost.** Versions have 64 bits, which changes the launchers' messages. That takeover takes about 2 s longer than others. The reminders.
