@@ -1,6 +1,9 @@
 #include "checkpoint/catalog.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <cctype>
 #include <system_error>
 
 #include "collective/operations.h"
@@ -95,6 +98,26 @@ void Catalog::refuse_other_kinds(uint64_t kind) {
     });
     agreement_.maximum_of_each({});
   }
+}
+
+void Catalog::refuse_other_formats_since(const Run& run) {
+  agreement_.attempt([&] {
+    for (const auto& [member, file] : saved_) {
+      // Every format's names begin with a number and have the step. Any other file is the user's own.
+      if (FileName::parse(file) || !std::isdigit(static_cast<unsigned char>(file[0])) ||
+          file.find("-step-") == std::string::npos)
+        continue;
+      struct stat status {};
+      if (lstat((store_.directory->folder_of(member) / file).c_str(), &status) != 0) continue;
+      const auto written = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+      if (written > std::chrono::microseconds(run.began))
+        fail(HALYARD_MISMATCH,
+             "the checkpoint {} is not in the format of this version of Halyard, and is later than those that are; "
+             "resume with the version that wrote it, or remove its files to resume from the earlier ones",
+             (store_.directory->folder_of(member) / file).c_str());
+    }
+  });
+  agreement_.maximum_of_each({});
 }
 
 void Catalog::refuse(Member member, const std::string& file, bool only_if_it_shows) const {

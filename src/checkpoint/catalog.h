@@ -34,6 +34,8 @@ class Catalog {
 
   // Collective. Throws HALYARD_MISMATCH if a folder on one of the group's hosts has a checkpoint of another kind.
   void refuse_other_kinds(uint64_t kind);
+  // Collective. The same, for one of another format that was written after that run began, and so may be further on.
+  void refuse_other_formats_since(const Run& run);
 
   // Returns the member's part of the checkpoint, or null if this member knows of no undamaged file of it. Throws if a
   // read has failed and no other file serves.

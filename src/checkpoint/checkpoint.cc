@@ -459,7 +459,8 @@ void Checkpoint::start_save(Generation generation, const std::vector<bool>& leav
   if (!leaving.empty())
     if (auto avoiding = std::make_shared<ShardMap>(session_->machines(), redundancy_, leaving); avoiding->fits())
       shard_map = std::move(avoiding);
-  const bool leaves_others = std::ranges::count(leaving, false) > 0 && leaving[group_.members().self()];
+  const bool leaves_others =
+      std::ranges::count(leaving, false) > 0 && leaving[group_.members().self()] && !drain_.are_all_due();
   const int hosts_survived = hosts_that_job_survives();
   consent_.on_save_began(generation.label.id, shard_map);
   store_.pending = std::make_shared<Generation>(std::move(generation));
@@ -509,7 +510,16 @@ int Checkpoint::hosts_that_job_survives() {
 }
 
 void Checkpoint::move(uint64_t step, Drain::Action action) {
-  save_for_move([&] { take_snapshot(step, drain_.leaving()); });
+  // If the whole job may be ending, the step must get to the disks. The few members that go last are about to hold all
+  // the shards, for which theirs may have no room, so it is first saved as usual.
+  const bool may_be_last = drain_.are_all_due() && std::ranges::count(drain_.leaving(), false) > 0 &&
+                           store_.directory && !store_.directory_is_shared;
+  save_for_move([&] {
+    if (!may_be_last) return take_snapshot(step, drain_.leaving());
+    take_snapshot(step);
+    finish_save();
+    start_to_save_again(drain_.leaving());
+  });
   if (action == Drain::Action::kSaveAndStandStill) drain_.stand_still(*session_);
 }
 

@@ -16,6 +16,8 @@ namespace {
 
 using State = FileName::State;
 
+constexpr Position kBeyondAll{UINT64_MAX, UINT64_MAX, UINT64_MAX};
+
 struct FinishedLineages {
   std::mutex mutex;
   std::set<std::pair<JobId, uint64_t>> all;
@@ -195,7 +197,9 @@ void DirectoryRestore::choose_lineage() {
     const Catalog::Key key{file.name.state != State::kWritten, is_same_command, run.began, file.name.id};
     return run.kind == run_.kind && (is_same_command || !file.is_on_spare) ? std::optional(key) : std::nullopt;
   });
-  if (!chosen) {
+  if (chosen) {
+    catalog_.refuse_other_formats_since(chosen->run);
+  } else {
     catalog_.refuse_other_kinds(run_.kind);
     mention_files_passed_over();
   }
@@ -278,7 +282,7 @@ DirectoryRestore::Outcome DirectoryRestore::restore_newest() {
 
   // Those above `last_saved_` were being saved when a job ended, or were out of reach when a later job resumed.
   const Position floor = std::max(last_saved_ ? last_saved_->position() : Position(), Position{history_.progress});
-  for (std::optional<FileName> checkpoint = newest_below({UINT64_MAX, UINT64_MAX, UINT64_MAX}, false);
+  for (std::optional<FileName> checkpoint = newest_below(kBeyondAll, false);
        checkpoint && checkpoint->position() >= floor; checkpoint = newest_below(checkpoint->position(), false))
     if (restore(*checkpoint)) return Outcome::kRestored;
   return last_saved_ || is_out_of_date() ? Outcome::kMissing : Outcome::kNothingSaved;
@@ -332,6 +336,7 @@ bool DirectoryRestore::restore(const FileName& checkpoint) {
     }
   };
   const std::optional<FileName> before = newest_below(checkpoint.position(), true);
+  const std::optional<FileName> furthest = newest_below(kBeyondAll, true);
   const Exchanged exchanged = catalog_.exchanged_after(checkpoint.id);
   // A failure from here on may leave the checkpoint in memory, where the next restore takes it with no more questions.
   history_.run = run_;
@@ -350,6 +355,7 @@ bool DirectoryRestore::restore(const FileName& checkpoint) {
   history_.in_directory = checkpoint.id;
   history_.previous_in_directory = before ? before->id : kNoGeneration;
   history_.progress = checkpoint.progress;
+  history_.furthest = furthest ? furthest->progress : 0;
   history_.step_offset = checkpoint.progress - checkpoint.step;
   store_.directory->mark_saved(checkpoint.in_state(State::kWritten));
   store_.newest_seen_saved = last_saved_ ? last_saved_->id : kNoGeneration;

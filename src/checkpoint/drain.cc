@@ -8,21 +8,31 @@
 namespace halyard::checkpoint {
 namespace {
 
-// Collective. Each member that is asked to move names those that leave with it or ahead of it.
-std::set<Rank> agree_on_leavers(Session& session) {
+// Collective. Each member that is asked to move names those that leave with it or ahead of it. One that is only waiting
+// for its turn names itself, in a second bitmap.
+Drain::Leavers agree_on_leavers(Session& session) {
   const Members& members = session.group().members();
   const Bootstrap& bootstrap = session.group().agent().bootstrap();
-  std::vector<uint64_t> bitmap((members.size() + 63) / 64);
-  if (bootstrap.move_requested()) {
-    const std::vector<Rank> listed = bootstrap.move_question().leavers;
-    for (Member member = 0; member < members.size(); ++member)
-      if (member == members.self() || std::ranges::binary_search(listed, members.rank_of(member)))
-        bitmap[member / 64] |= uint64_t{1} << member % 64;
+  const size_t words = (members.size() + 63) / 64;
+  std::vector<uint64_t> bitmaps(2 * words);
+  const std::span<uint64_t> now_leaving = std::span(bitmaps).first(words);
+  const std::span<uint64_t> due = std::span(bitmaps).last(words);
+  const auto set = [](std::span<uint64_t> bitmap, Member member) { bitmap[member / 64] |= uint64_t{1} << member % 64; };
+  const auto has = [](std::span<uint64_t> bitmap, Member member) {
+    return (bitmap[member / 64] >> member % 64 & 1) != 0;
+  };
+  const bool is_asked = bootstrap.move_requested();
+  const MoveQuestion question = bootstrap.move_question();
+  if (question.id != kNoMove && !question.launcher_stays) set(due, members.self());
+  for (Member member = 0; is_asked && member < members.size(); ++member)
+    if (member == members.self() || std::ranges::binary_search(question.leavers, members.rank_of(member)))
+      set(now_leaving, member);
+  Messenger(session, true).reduce(Topic::kLeavers, bitmaps, [](uint64_t a, uint64_t b) { return a | b; });
+  Drain::Leavers leavers{.are_all_due = true};
+  for (Member member = 0; member < members.size(); ++member) {
+    if (has(now_leaving, member)) leavers.ranks.insert(members.rank_of(member));
+    leavers.are_all_due &= has(now_leaving, member) || has(due, member);
   }
-  Messenger(session, true).reduce(Topic::kLeavers, bitmap, [](uint64_t a, uint64_t b) { return a | b; });
-  std::set<Rank> leavers;
-  for (Member member = 0; member < members.size(); ++member)
-    if (bitmap[member / 64] >> member % 64 & 1) leavers.insert(members.rank_of(member));
   return leavers;
 }
 
@@ -65,7 +75,7 @@ void Drain::reset() {
 void Drain::call_off() {
   if (has_begun()) consent_.set_phase(MoveConsent::Phase::kStepping);
   leaving_.clear();
-  has_waited_ = has_saved_ = false;
+  are_all_due_ = has_waited_ = has_saved_ = false;
 }
 
 // The others are enlisted only if every member has the same ones, in one order and at the same steps. An object that
@@ -82,17 +92,18 @@ void Drain::begin(Session& session) {
   messenger.maximum(Topic::kLeavers, same_objects);
   if (!same_objects.holds()) enlisted = {this};
 
-  if (const std::set<Rank> leavers = agree_on_leavers(session); !leavers.empty())
+  if (const Leavers leavers = agree_on_leavers(session); !leavers.ranks.empty())
     for (Drain* each : enlisted) {
       each->set_leavers(leavers);
       each->enlisted_by_ = this;
     }
 }
 
-void Drain::set_leavers(const std::set<Rank>& leavers) {
+void Drain::set_leavers(const Leavers& leavers) {
+  are_all_due_ = leavers.are_all_due;
   leaving_.resize(members_->size());
   for (Member member = 0; member < members_->size(); ++member)
-    leaving_[member] = leavers.contains(members_->rank_of(member));
+    leaving_[member] = leavers.ranks.contains(members_->rank_of(member));
 }
 
 Drain::Action Drain::next_action() {
@@ -113,18 +124,18 @@ void Drain::stand_still(Session& session) {
     consent_.expect_poll_by(now() + 2 * period);
     pause_between_polls(session, period);
     const Time began = now();
-    const std::set<Rank> leavers = agree_on_leavers(session);
+    const Leavers leavers = agree_on_leavers(session);
     took = now() - began;
 
     const std::lock_guard lock(siblings_->mutex);
-    if (leavers.empty()) {
+    if (leavers.ranks.empty()) {
       for (Drain* each : enlisted_with_this()) each->call_off();
       return;
     }
     const bool were_everyone = std::ranges::count(leaving_, false) == 0;
-    bool must_save_again = were_everyone && leavers.size() < leaving_.size();
+    bool must_save_again = were_everyone && leavers.ranks.size() < leaving_.size();
     for (Member member = 0; member < members_->size(); ++member)
-      must_save_again |= !leaving_[member] && leavers.contains(members_->rank_of(member));
+      must_save_again |= !leaving_[member] && leavers.ranks.contains(members_->rank_of(member));
     if (!must_save_again) continue;
     for (Drain* each : enlisted_with_this()) {
       each->set_leavers(leavers);

@@ -19,6 +19,11 @@ namespace halyard::checkpoint {
 // stepped them, which puts all the saves in one round of the program's loop, and the last one stands still.
 class Drain {
  public:
+  struct Leavers {
+    std::set<Rank> ranks;
+    bool are_all_due = false;  // any other member is waiting for its turn to leave
+  };
+
   // `save_again` spreads the latest snapshot anew, for the present `leaving`.
   Drain(MoveConsent& consent, std::function<void()> save_again)
       : consent_(consent), save_again_(std::move(save_again)) {}
@@ -35,6 +40,8 @@ class Drain {
   bool has_begun() const { return !leaving_.empty(); }
   // By member.
   const std::vector<bool>& leaving() const { return leaving_; }
+  // The whole group may then be ending, as when a scheduler signals every launcher.
+  bool are_all_due() const { return are_all_due_; }
   // Call it once at each step. The thread waits for one round of its loop at most for an object that it does not step.
   enum class Action { kNone, kSave, kSaveAndStandStill };
   Action next_action();
@@ -49,7 +56,7 @@ class Drain {
   };
 
   void leave_siblings();
-  void set_leavers(const std::set<Rank>& leavers);
+  void set_leavers(const Leavers& leavers);
   void call_off();
   std::vector<Drain*> enlisted_with_this() const;
 
@@ -62,6 +69,7 @@ class Drain {
   const Drain* enlisted_by_ = nullptr;  // only compared
   bool has_waited_ = false;             // for the first object to save
   bool has_saved_ = false;
+  bool are_all_due_ = false;
 };
 
 }  // namespace halyard::checkpoint

@@ -13,6 +13,7 @@ Save::Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const
       generation_(store.pending),
       previous_(store.stable),
       previous_in_directory_(store.history.in_directory),
+      without_room_(store.history.without_room()),
       file_(store.history.name_next_file(generation_->label)),
       directory_is_local_(!store.directory_is_shared),
       shard_map_(std::move(shard_map)),
@@ -36,6 +37,9 @@ void Save::run(Messenger& messenger) {
     DiskError disk_error;
   } vote{Unanimous(generation_->label.step), Unanimous(hosts_that_job_survives_), {}};
   if (store_.directory) {
+    if (without_room_ != kNoGeneration)
+      store_.directory->remove(file_.run.lineage, own_directories(messenger.session()),
+                               [&](const FileName& each) { return each.id == without_room_; });
     const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
     if (const int error = store_.directory->write(file_, *generation_, shards))
       vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
@@ -90,15 +94,19 @@ void Save::spread(Messenger& messenger) {
   generation_->is_complete = true;
 }
 
+// As Directory takes them.
+std::span<const uint64_t> Save::own_directories(const Session& session) const {
+  return directory_is_local_ ? session.machines() : std::span<const uint64_t>();
+}
+
 // The two newest whole checkpoints stay, so that a damaged one has another to fall back on.
 void Save::commit_file(const Session& session) const {
   const Directory& directory = *store_.directory;
-  const std::span<const uint64_t> machines = directory_is_local_ ? session.machines() : std::span<const uint64_t>();
   if (outcome_.disk_error.word != 0)
     return directory.remove(file_.run.lineage, {}, [&](const FileName& each) { return each.id == file_.id; });
   directory.mark_saved(file_);
   if (directory_is_local_ && leaves_others_) directory.note_departure(file_);
-  directory.remove(file_.run.lineage, machines, [&](const FileName& each) {
+  directory.remove(file_.run.lineage, own_directories(session), [&](const FileName& each) {
     return each.position() < file_.position() && each.id != previous_in_directory_;
   });
 }

@@ -43,6 +43,7 @@ class Save {
  private:
   void run(Messenger& messenger);
   void spread(Messenger& messenger);
+  std::span<const uint64_t> own_directories(const Session& session) const;
   void commit_file(const Session& session) const;
 
   // After a failure the thread may outlive its session, blocked on a disk. So of the store it uses only what never
@@ -51,6 +52,7 @@ class Save {
   std::shared_ptr<Generation> generation_;
   const std::shared_ptr<const Generation> previous_;  // may be null
   const GenerationId previous_in_directory_;
+  const GenerationId without_room_;  // as in History
   const FileName file_;
   const bool directory_is_local_;
   const std::shared_ptr<const ShardMap> shard_map_;

@@ -45,7 +45,10 @@ struct History {
   Run run;
   uint64_t progress = 0;     // of `in_directory`, as in Position
   uint64_t step_offset = 0;  // from a step to its progress
+  uint64_t furthest = 0;     // the greatest progress of a saved file that the latest restore from the directory saw
 
+  // A newer checkpoint that could not be restored stays until its step has been saved again, and takes the room of one.
+  GenerationId without_room() const { return furthest > progress ? previous_in_directory : kNoGeneration; }
   void note_in_directory(GenerationId id, uint64_t its_progress) {
     previous_in_directory = std::exchange(in_directory, id);
     progress = its_progress;

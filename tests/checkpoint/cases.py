@@ -1,6 +1,7 @@
 """Jobs of cases.cc, on machines that each have a disk: the launcher's working directory."""
 import os
 import signal
+import subprocess
 from collections import Counter, defaultdict
 
 import faults_test
@@ -74,6 +75,14 @@ class Test(faults_test.Test):
         """The ranks exit on their error, and their replacements must be refused too."""
         job.await_exit(faults_test.LONGEST, success=False)
         self.assertFalse(job.events("restored"), str(job)[-3000:])
+
+    def small_disk(self, name, size):
+        self.require_root()
+        (disk := self.folder / name).mkdir()
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size},mode=700", "none", disk]).returncode:
+            self.skipTest("a small file system cannot be mounted")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk])
+        return disk
 
     def require_root(self):
         if os.geteuid() != 0:

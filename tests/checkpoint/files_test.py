@@ -1,11 +1,13 @@
 """A file is restored only into the run, ranks and blocks that it belongs to, and only that run's lineage removes it."""
 import os
+import shutil
 import signal
 import subprocess
 import time
 import unittest
 
 from cases import SPARE, Case, Test
+from faults_test import LONGEST
 from harness import send_signal, test_program
 
 SHORT = {"directory": "saved", "every": 10, "steps": 35}
@@ -319,6 +321,15 @@ class OneDirectory(Test):
         self.assert_fails(self.job(2, start_again=1, **SHORT), f"{old} is not in the format")
         self.assertTrue(old.exists())
 
+    def test_so_are_those_that_were_written_after_the_files_of_this_format_but_not_those_before(self):
+        self.job(2, **SHORT).finish()
+        old = self.folder / "a/saved/group-0.1/00000001-00000007-step-300.ckpt"
+        old.write_bytes(b"HALYCKP1")
+        self.assert_fails(self.job(2, start_again=1, **SHORT), f"{old} is not in the format")
+        os.utime(old, (time.time() - 3600,) * 2)
+        self.assertEqual(self.job(2, **SHORT).finish().first_restores(), {(30, "directory")})
+        self.assertTrue(old.exists())
+
     def test_a_file_whose_state_is_short_is_an_error_and_no_abort_though_its_checksums_are_right(self):
         self.job(2, **SHORT).finish()
         subprocess.run([test_program("checkpoint_shorten"), self.file(1, 30)], check=True)
@@ -350,6 +361,64 @@ class OneDirectory(Test):
                 job.kill_and_await_restore(rank)
             job.await_save_after(job.newest_saved() + 3)
             job.power_off()
+
+
+class RoomForThree(Test):
+    def test_is_enough_beside_a_newer_checkpoint_that_is_damaged(self):
+        disk = self.small_disk("a", int(3.2 * 3 * 320_000))
+        self.job(3, **SHORT).finish()
+        with open(next(disk.glob("saved/*.1/*-step-30.ckpt")), "r+b") as damaged:
+            damaged.seek(5000)
+            damaged.write(b"damage")
+        for more, start in ({"steps": 21}, 20), ({"steps": 27, "every": 2}, 20), ({"steps": 55}, 26):
+            self.assertEqual(self.job(3, **SHORT | more).finish().first_restores(), {(start, "directory")})
+        self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40"] * 3 + ["50"] * 3)
+
+
+class SignalledTest(Machines):
+    def signal_every_launcher(self, job):
+        launchers = job.launchers.values()
+        # The ranks are stopped meanwhile, so that they make no save for the first notices alone.
+        ranks = [pid for rank in range(job.ranks) for launcher in launchers for pid in launcher.pids_of(rank)]
+        send_signal(ranks, signal.SIGSTOP)
+        for launcher in launchers:
+            launcher.process.send_signal(signal.SIGTERM)
+        for launcher in launchers:
+            launcher.wait_for("draining host")
+        send_signal(ranks, signal.SIGCONT)
+        for launcher in launchers:
+            launcher.wait(LONGEST)
+            self.assertNotIn("lost with them", launcher.err)
+
+
+class EveryLauncherSignalled(SignalledTest):
+    def test_the_job_resumes_though_the_disk_of_the_last_to_go_is_empty(self):
+        job = self.endless(4, hosts("abcd"))
+        job.await_save_after(0)
+        self.signal_every_launcher(job)
+        saved = job.newest_saved()
+        for empty in "abcd":
+            disks = [f"{disk}-without-{empty}" for disk in "abcd"]
+            for disk in disks:
+                if disk[0] != empty:
+                    shutil.copytree(self.folder / disk[0], self.folder / disk)
+            job = self.job(4, hosts(disks), directory="saved", every=10, step_ms=2)
+            job.until(lambda: job.restores(0) or job.events("error"), "a restore")
+            self.assertFalse(job.events("error"))
+            (step, origin), = job.first_restores()
+            self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+            job.power_off()
+
+
+class EveryLauncherSignalledOnSmallDisks(SignalledTest):
+    def test_the_last_step_is_saved_though_no_disk_has_room_for_every_state(self):
+        for name in "abcdef":
+            self.small_disk(name, 4 * 320_000)
+        job = self.endless(6, hosts("abcdef"), every=10 ** 9)
+        job.first_restores()
+        self.signal_every_launcher(job)
+        (_, origin), = self.endless(6, hosts("abcdef"), every=10 ** 9).first_restores()
+        self.assertEqual(origin, "directory")
 
 
 if __name__ == "__main__":
