@@ -116,6 +116,8 @@ class Bootstrap {
   virtual void report_handed_over() {}
   // What earlier incarnations have left of that object is no longer needed.
   virtual void report_taken_over(const LeftPart& /*part*/) {}
+  // This process will make no more checkpoints in this job, and needs none that its predecessors have left.
+  virtual void report_finalizing() {}
 
   // This process has begun to wait for a replacement. A rank that exited with status 0 is replaced
   // only after some rank has called this.

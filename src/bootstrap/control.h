@@ -46,6 +46,7 @@ struct Report {
     kHandedOver,
     kTakenOver,
     kResilient,  // it has asked to set up despite failures, as a program with checkpoint objects must
+    kFinalizing,
   };
 
   Kind kind{};

@@ -199,6 +199,7 @@ class Launched final : public Bootstrap {
   void report_taken_over(const LeftPart& part) override {
     queue_.send({.kind = Report::Kind::kTakenOver, .part = part});
   }
+  void report_finalizing() override { queue_.send({.kind = Report::Kind::kFinalizing}); }
 
   void report_awaiting_replacement() override { queue_.send({.kind = Report::Kind::kAwaitingReplacement}); }
   bool given_up(Rank rank) const override { return has_flag(rank, kGivenUp); }

@@ -150,12 +150,12 @@ void HandOver::leave_if_going() {
   });
 }
 
-// If the whole group is put out after its loop, the replacements must do the last steps again. But once the program has
-// saved something else, they would go on to that, and take it for a new object with nothing saved.
+// If the whole group is put out or moved after its loop, the replacements must do the last steps again. But once the
+// program has saved something else, they would go on to that, and take it for a new object with nothing saved.
 bool HandOver::is_going() const {
-  if (saves_at_end_)
-    return medium_ == Medium::kMemory && saves_at_end_ == saves_of_process.load() && agent_.view().own_eviction();
-  return medium_ != Medium::kNone && (agent_.bootstrap().hand_over_requested() || agent_.view().own_eviction());
+  if (medium_ == Medium::kNone || (saves_at_end_ && *saves_at_end_ != saves_of_process)) return false;
+  if (agent_.bootstrap().hand_over_requested()) return true;
+  return agent_.view().own_eviction() && (!saves_at_end_ || medium_ == Medium::kMemory);
 }
 
 // The newer part goes first, and the older never without it, since it would pass for the last.

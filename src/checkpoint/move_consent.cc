@@ -110,7 +110,8 @@ class ConsentReporter {
       const bool is_leaving = bootstrap_.hand_over_requested();
       hand_over_if_going();
       std::optional<MoveAnswer> answer;
-      capture_error([&] { answer = combine(bootstrap_.move_question()); });
+      // Once the last object has gone, the launcher goes by what was said of that.
+      if (!objects_.empty()) capture_error([&] { answer = combine(bootstrap_.move_question()); });
       lock.unlock();
       if (answer && std::exchange(reported, answer) != answer) bootstrap_.report_move_answer(*answer);
       if (is_leaving && !std::exchange(has_handed_over, true)) {

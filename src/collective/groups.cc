@@ -148,6 +148,7 @@ void Groups::announce_finalize() const {
   // A machine that this rank has left may be staying in case it should restore from the files there.
   if (const Identity self = agent_.self(); self.incarnation > 0)
     agent_.bootstrap().report_taken_over({.rank = self.rank, .incarnation = self.incarnation});
+  agent_.bootstrap().report_finalizing();
   for (const auto& group : living_groups()) {
     const std::lock_guard lock(group->attachments().mutex);
     for (const auto& attachment : group->attachments().living) attachment->on_finalize();

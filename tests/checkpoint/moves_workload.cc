@@ -11,6 +11,8 @@
 //   unborn=FILE    while it exists, a new process stays before halyard_init
 //   recover=1      a replacement recovers its group before it comes to the gate, and so before it makes its objects
 //   first_step_ms  the time from each restore until the first step
+//   finish=FILE    once it exists, group 1 ends its loop and finalizes
+//   destroy=1      the object is destroyed when its loop has ended
 //   mpi=1          it speaks PMI, as MPI_Init does
 //
 // It prints the lines that checkpoint_workload does.
@@ -100,6 +102,7 @@ class Workload {
       for (int32_t stops = 0; status == HALYARD_OK && stops == 0;) status = make_step(stops);
       if (status == HALYARD_PEER_FAILED) std::printf("%d interrupted %lu\n", rank, step_);
     }
+    if (status == HALYARD_OK && number("destroy") != 0) must(halyard_checkpoint_destroy(checkpoint_));
     return status;
   }
 
@@ -129,7 +132,7 @@ class Workload {
     if (const halyard_checkpoint_info info = info_of(checkpoint_); std::exchange(saves_, info.saves) != info.saves)
       std::printf("%d saved %lu %d %d %d\n", rank, info.saved_step, info.hosts_lost, info.ranks_lost,
                   info.in_directory);
-    stops = exists("stop");
+    stops = exists("stop") || (group_number_ == 1 && exists("finish"));
     if (status == HALYARD_OK) status = halyard_allreduce(group_, &stops, &stops, 1, HALYARD_INT32, HALYARD_MAX);
     if (status != HALYARD_OK) return status;
     const bool is_slow = group_number_ == 1 && exists("slow");

@@ -383,6 +383,69 @@ class OtherMoments(MoveTest):
         job.finish()
 
 
+class FinishedTest(MoveTest):
+    def finish_group_1(self, hosts, shape, *arguments, **keywords):
+        """It then waits in halyard_finalize, while the others step on."""
+        job = self.start(hosts, len(shape), f"shape={shape}", "finish={}/finish", *arguments, **{"spares": [5]} | keywords)
+        (job.folder / "finish").touch()
+        job.await_matches(r"(?m)^\d+ done", shape.count("1"))
+        return job
+
+    def give_notice(self, *machines):
+        for machine in machines:
+            self.job.launchers[machine].process.terminate()
+        self.assertEqual([self.job.launchers[machine].wait() for machine in machines], [143] * len(machines), self.job)
+
+    def end_well(self):
+        job = self.job
+        living = [launcher for launcher in job.launchers.values() if not launcher.exited]
+        job.stop_file.touch()
+        self.assertEqual(([launcher.wait() for launcher in living], self.losses()), ([0] * len(living), []), job)
+        job.check_safety()
+
+
+class DrainsOfFinishedGroups(FinishedTest):
+    def expect_refusal(self, host, reason):
+        command = self.begin_drain(host)
+        self.assertNotEqual(command.wait(), 0, self.job)
+        self.assertIn(reason, command.out)
+        self.end_well()
+
+    def test_one_is_refused_if_every_rank_of_the_host_is_finalizing(self):
+        self.finish_group_1(4, "00001111")
+        self.expect_refusal(3, "its ranks have finished")
+
+    def test_and_if_a_whole_group_there_has_destroyed_a_checkpoint_that_was_only_in_memory(self):
+        self.finish_group_1(3, "000001", "destroy=1")
+        self.expect_refusal(2, "a checkpoint could not be restored")
+
+    def test_one_of_a_host_that_is_partly_at_work_does_not_wait_for_replacements_that_need_no_checkpoint(self):
+        job = self.finish_group_1(3, "000101", STARTUP_TIMEOUT="1000s")
+        self.assertEqual(self.begin_drain(2).wait(), 0, job)
+        self.end_well()
+
+
+class NoticeOfAFinishedGroup(FinishedTest):
+    def test_leaves_time_to_hand_over_its_checkpoint(self):
+        self.finish_group_1(3, "000011")
+        self.give_notice(2)
+        self.end_well()
+
+
+class NoticeOfAFinishedGroupsFiles(FinishedTest):
+    def test_leaves_time_to_serve_them(self):
+        self.finish_group_1(3, "000011", local_disks=True)
+        self.give_notice(2)
+        self.end_well()
+
+
+class NoticesOfAFinishedGroupsHosts(FinishedTest):
+    def test_may_come_together(self):
+        self.finish_group_1(5, "00011", spares=[5, 6])
+        self.give_notice(3, 4)
+        self.end_well()
+
+
 class ResumptionTest(MoveTest):
     def lasting_disks(self):
         """Returns a `prefix` that gives each machine a disk which outlasts the job."""

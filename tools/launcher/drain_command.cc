@@ -93,6 +93,9 @@ std::string_view refusal_for(DrainState state) {
     case DrainState::kStayedUnsafe:
       return "a checkpoint could not be restored without its ranks for now, and that did not change within "
              "HALYARD_STARTUP_TIMEOUT; try again when every group has recovered and restored";
+    case DrainState::kFinished:
+      return "its ranks have finished, and wait in halyard_finalize for the rest of the job; if the machine must go, "
+             "send its launcher SIGTERM";
     case DrainState::kUsesMpi:
       return "its ranks use MPI, which cannot take a replacement";
     default:
@@ -103,7 +106,7 @@ std::string_view refusal_for(DrainState state) {
 // These can follow an acceptance, which a launcher that has gone or is cut off would show for ever.
 bool calls_off(DrainState state) {
   return state == DrainState::kNoRoom || state == DrainState::kWouldLoseCheckpoint ||
-         state == DrainState::kStayedUnsafe;
+         state == DrainState::kStayedUnsafe || state == DrainState::kFinished;
 }
 
 }  // namespace

@@ -238,6 +238,9 @@ std::string Drains::describe_departure() const {
   const std::string ranks = name_some("rank", unsafe_, unsafe_.size());
   if (is_unsafe_kept_ && parts_.left_shards.empty())
     return fmt::format(", and what {} had saved was handed over", ranks);
+  if (is_unsafe_kept_ && parts_.left_shards.has_only_files())
+    return fmt::format(", and what {} had saved is in this machine's checkpoint directory, and may be nowhere else",
+                       ranks);
   return fmt::format(", and what {} had saved {} lost with them", ranks, were_all_asked_ ? "is" : "may be");
 }
 
@@ -300,6 +303,8 @@ void Drains::advance_move() {
       return refuse(DrainState::kWouldLoseCheckpoint);
     case Move::Outcome::kStayedUnsafe:
       return refuse(DrainState::kStayedUnsafe);
+    case Move::Outcome::kFinished:
+      return refuse(DrainState::kFinished);
     case Move::Outcome::kPending:
       // The checkpoint that would make the notice safe can only be saved by a whole group.
       if (move_->is_answered() && !move_->unsafe().empty())
@@ -310,8 +315,9 @@ void Drains::advance_move() {
 void Drains::refuse(DrainState state) {
   if (is_announced_ || (reason_ == DrainReason::kUnreliable && state != DrainState::kNoRoom))
     parts_.output.say(fmt::format("host {} stays, since {}", host_,
-                                  state == DrainState::kNoRoom ? "its ranks have nowhere to go"
-                                                               : "a checkpoint could not be restored without it"));
+                                  state == DrainState::kNoRoom     ? "its ranks have nowhere to go"
+                                  : state == DrainState::kFinished ? "its ranks have finished"
+                                                                   : "a checkpoint could not be restored without it"));
   if (reason_ == DrainReason::kUnreliable && state != DrainState::kNoRoom && now() - cut_off_at_ < kEvictionWindow)
     if (const std::optional<HostIndex> other = std::exchange(other_end_of_cut_, std::nullopt))
       request(*other, DrainReason::kUnreliable);
@@ -334,6 +340,10 @@ void Drains::stop_ranks() {
   if (had_only_files_)  // whether or not they live to hand over
     for (const Rank rank : bound_) stay_for_files_of(rank);
   founders_ = stopping_ = move_->ranks();
+  for (const Rank rank : stopping_)  // one that has destroyed its objects hands nothing over
+    if (const RankProcess* process = parts_.ranks.find(rank);
+        reason_ && process && process->uses_files && process->has_checkpointed() && !process->keeps_checkpoints())
+      stay_for_files_of(rank);
   std::erase_if(founders_, [&](Rank rank) {
     return !parts_.ranks.find(rank) || !parts_.admissions.joined(rank) ||
            parts_.admissions.rank_table()->endpoints()[rank].incarnation != 0;

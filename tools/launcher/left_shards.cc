@@ -44,6 +44,16 @@ void LeftShards::note_taken_over(const LeftPart& part) {
   });
 }
 
+// Only other launchers' parts are released, since those may be staying for them.
+void LeftShards::note_finalizing(Identity process) {
+  std::vector<LeftPart> successors;
+  for (const auto& [part, offer] : offers_)
+    if (part.rank == process.rank && part.incarnation < process.incarnation)
+      successors.push_back(
+          {.object = part.object, .rank = part.rank, .incarnation = process.incarnation, .twin = part.twin});
+  for (const LeftPart& successor : successors) note_taken_over(successor);
+}
+
 const LeftPart* LeftShards::successor_of(const LeftPart& part) const {
   const auto found = taken_over_by_.find({part.rank, part.object, part.twin});
   return found != taken_over_by_.end() && found->second.incarnation > part.incarnation ? &found->second : nullptr;
@@ -98,6 +108,11 @@ bool LeftShards::has_checkpoints() const {
 
 bool LeftShards::awaits_first_restore() const {
   return std::ranges::any_of(kept_, [](const auto& kept) { return kept.first.object == LeftPart::kUnknownObject; });
+}
+
+bool LeftShards::has_only_files() const {
+  return !empty() &&
+         std::ranges::all_of(kept_, [](const auto& kept) { return kept.first.generation == LeftPart::kOnDisk; });
 }
 
 bool LeftShards::has_part_of(Rank rank) const {

@@ -22,6 +22,8 @@ class LeftShards {
   void keep(const LeftPart& part, const Fd& file);
   // The process that `part` names needs nothing that was left before it.
   void note_taken_over(const LeftPart& part);
+  // Nor does one that has begun to finalize need anything, of any object.
+  void note_finalizing(Identity process);
   // Nobody knows yet where the ranks that leave will run, and their replacements may restore at once.
   void offer_to_everyone();
   // This launcher is about to end, and nobody must wait for it.
@@ -32,6 +34,8 @@ class LeftShards {
   bool has_checkpoints() const;
   // Whether some replacement has yet to show which files, if any, it needs from this machine.
   bool awaits_first_restore() const;
+  // Whether some parts are kept, and all those are files, which outlast this launcher.
+  bool has_only_files() const;
   bool has_part_of(Rank rank) const;
   // `name` is as LeftPart gives it.
   const Fd* find(std::string_view name) const;

@@ -53,8 +53,9 @@ void Move::pose_question() {
   leavers_ = std::move(leavers);
 }
 
-// A process that has destroyed its checkpoint objects is finishing its work, which a move would throw away. One that
-// has had none has nothing to wait for, unless it is about to restore from this host's disk.
+// A process that has destroyed its checkpoint objects is finishing its work, which a move would throw away. If its
+// whole group is here, the replacements may also find nothing to restore. One that has had none has nothing to wait
+// for, unless it is about to restore from this host's disk.
 std::optional<MoveAnswer> Move::answer_of(Rank rank) const {
   const RankProcess* process = parts_.ranks.find(rank);
   if (!process || !process->has_checkpointed()) {
@@ -62,7 +63,10 @@ std::optional<MoveAnswer> Move::answer_of(Rank rank) const {
     if (process && !is_hurried_ && now() - process->started_at() < kTimeForSetUp) return std::nullopt;
     return MoveAnswer{.safety = parts_.bound.contains(rank) ? MoveSafety::kNotNow : MoveSafety::kSafe};
   }
-  if (!process->keeps_checkpoints()) return MoveAnswer{.is_idle = 1};
+  if (!process->keeps_checkpoints()) {
+    const bool is_safe = !parts_.bound.contains(rank) || (process->uses_files && kind_ == Kind::kAnywhere);
+    return MoveAnswer{.safety = is_safe ? MoveSafety::kSafe : MoveSafety::kNever, .is_idle = 1};
+  }
   if (process->move_answer().question != question_id_) return std::nullopt;
   return process->move_answer();
 }
@@ -80,6 +84,8 @@ void Move::collect_answers() {
     sum.stands_still |= answer->stands_still;
     sum.save_is_coming |= answer->save_is_coming;
     sum.is_idle |= answer->is_idle;
+    if (const RankProcess* process = parts_.ranks.find(rank); process && answer->is_idle)
+      answers_.are_idle_finalizing &= process->is_finalizing();
   }
 }
 
@@ -103,7 +109,7 @@ Move::Outcome Move::advance(Duration patience) {
   if (!is_reserved()) return Outcome::kPending;
 
   for (const Rank rank : ranks_) ask_to_save(rank, true);
-  if (!is_ready()) return Outcome::kPending;
+  if (!is_ready()) return has_long_finished() ? Outcome::kFinished : Outcome::kPending;
   if (kind_ == Kind::kGuests || *room_ == Room::kThere) return Outcome::kCommitted;
   if (std::exchange(*room_, Room::kAsked) == Room::kUnknown)
     parts_.placement.ask(placement::Question::Kind::kRoomToLeave, [room = room_, on_news = parts_.on_news](bool yes) {
@@ -146,7 +152,26 @@ Move::Outcome Move::advance_notice() {
   if (!answers_.is_complete) return Outcome::kPending;
   if (is_worth_waiting) return is_job_leaving() ? Outcome::kCommitted : Outcome::kPending;
   const bool is_in_order = is_reserved() || !answers_.any_checkpoints || now() - began_at_ >= kLeavingTimeout;
-  return is_ready() && is_in_order ? Outcome::kCommitted : Outcome::kPending;
+  return (is_ready() || must_leave_time_to_hand_over()) && is_in_order ? Outcome::kCommitted : Outcome::kPending;
+}
+
+// Idle ranks are given time to finish. But if they are only waiting for other groups, or their checkpoints would go
+// with this host, the rest of the time is better spent on their replacements.
+bool Move::must_leave_time_to_hand_over() const {
+  if (answers_.sum.save_is_coming || deadline_ - now() > kTimeForLastSave) return false;
+  if (answers_.unsafe.empty() && !answers_.are_idle_finalizing) return false;
+  const placement::Placement& placement = *self_.placement;
+  for (HostIndex host = 0; host < placement.host_count(); ++host)
+    if (host != self_.host && placement.held(host) && !placement.is_leaving(host)) return true;
+  return false;
+}
+
+// No checkpoint will come, and the job is not about to end either.
+bool Move::has_long_finished() {
+  const MoveAnswer& sum = answers_.sum;
+  const bool has_finished = sum.is_idle && answers_.are_idle_finalizing && !sum.stands_still && !sum.save_is_coming;
+  finished_since_ = has_finished ? std::min(finished_since_, now()) : kNever;
+  return has_finished && now() - finished_since_ >= kReadyTimeout;
 }
 
 bool Move::is_job_leaving() const {

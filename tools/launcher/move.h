@@ -29,6 +29,7 @@ class Move {
     kNoRoom,
     kWouldLoseCheckpoint,
     kStayedUnsafe,
+    kFinished,  // the ranks are finalizing, and a move would only have their work done again
   };
 
   // `question_id` differs from one question to the next, over all of a launcher's moves.
@@ -58,6 +59,7 @@ class Move {
   struct Answers {
     bool is_complete = true;
     bool any_checkpoints = false;
+    bool are_idle_finalizing = true;
     MoveAnswer sum;
     std::vector<Rank> unsafe;
   };
@@ -70,6 +72,8 @@ class Move {
   Outcome wait_until_safe(Duration patience);
   bool is_job_leaving() const;
   bool is_ready();
+  bool must_leave_time_to_hand_over() const;
+  bool has_long_finished();
   void reserve();
   void withdraw();
   void ask_to_save(Rank rank, bool asks);
@@ -86,6 +90,7 @@ class Move {
   Time deadline_ = kNever;
   Time unsafe_since_ = kNever;
   Time standing_since_ = kNever;
+  Time finished_since_ = kNever;
   bool is_hurried_ = false;
   // Set by the placement's answers, which may come after the move has ended.
   enum class Room { kUnknown, kAsked, kThere, kGone };

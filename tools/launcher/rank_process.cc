@@ -69,6 +69,8 @@ void RankProcess::note(const Report& report) {
     keeps_checkpoints_ = report.kind == Kind::kCheckpointing;
   if (report.kind == Kind::kMoveAnswer) move_answer_ = report.move_answer;
   has_handed_over_ |= report.kind == Kind::kHandedOver;
+  if (report.kind == Kind::kFinalizing || report.kind == Kind::kStarting)
+    is_finalizing_ = report.kind == Kind::kFinalizing;
   dependency_lost_ |= report.kind == Kind::kDependencyLost;
   if (report.kind == Kind::kJoined && report.rank == rank_) awaits_first_recovery_ = report.endpoint.incarnation > 0;
   if (report.kind == Kind::kJoined && report.rank == rank_ && stop_poller_.pending()) {

@@ -72,6 +72,7 @@ class RankProcess {
   bool keeps_checkpoints() const { return keeps_checkpoints_; }
   const MoveAnswer& move_answer() const { return move_answer_; }
   bool has_handed_over() const { return has_handed_over_; }
+  bool is_finalizing() const { return is_finalizing_; }
   // When it started, or last began to wait for a replacement. A process has no work in progress at such a time.
   Time last_idle_at() const { return last_idle_at_; }
   bool dependency_lost() const { return dependency_lost_; }
@@ -137,6 +138,7 @@ class RankProcess {
   bool keeps_checkpoints_ = false;
   MoveAnswer move_answer_;
   bool has_handed_over_ = false;
+  bool is_finalizing_ = false;
   bool dependency_lost_ = false;
   bool awaits_first_recovery_ = false;
   bool group_unreachable_ = false;

@@ -121,6 +121,10 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return parts_.files.on_query(attachment);
     case Report::Kind::kTakenOver:
       return parts_.files.left_shards().note_taken_over(report.part);
+    case Report::Kind::kFinalizing:
+      if (const RankTable* table = parts_.admissions.rank_table())
+        parts_.files.left_shards().note_finalizing({rank, table->endpoints()[rank].incarnation});
+      return;
     case Report::Kind::kRecovered:
       if (!process.uses_files) release_machines_left_by(rank);
       return;

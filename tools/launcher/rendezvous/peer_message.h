@@ -83,6 +83,7 @@ enum class DrainState : uint8_t {
   kStayedUnsafe,
   kUsesMpi,
   kHandingOver,  // the ranks have gone, and the launcher still has shards that their replacements may need
+  kFinished,
 };
 
 struct DrainReply {
