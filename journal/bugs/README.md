@@ -16,7 +16,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
-- [A host that was lost in the start-up, just before its hub, was not replaced](host-and-hub-lost-in-start-up.md)
 - [A host that is lost just as the job begins was not replaced](host-lost-as-the-job-begins.md)
 - [A cut of large packets behind a full link is answered late](large-packets-behind-a-full-link.md)
 - [A replacement can start after an abort](late-abort.md)
@@ -76,6 +75,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [One launcher reports the echo of a signal](echo-of-a-signal.md)
 - [The secret could silently be empty](empty-secret.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
+- [A job whose launchers were all signalled could not do without one of its disks](every-launcher-signalled.md)
 - [A cut that spread cost healthy hosts, and with them the checkpoint](evicted-process-loses-its-shards.md)
 - [A failed local peer cost memory, addresses and seconds](failed-peers-memory.md)
 - [One death at the end of a loop ended the job](failure-between-loops.md)
@@ -87,6 +87,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job resumed from an old step, though its newest files were whole on its own machines](files-on-other-machines.md)
 - [Two jobs, groups or loops shared files, and a replaced process could change them](files-shared-unawares.md)
 - [A file that was away, or one failed read, cost the good files](files-taken-for-absent.md)
+- [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [A first contact across a cut took 60 s, and idle shard holders were evicted](first-contact-in-set-up-and-saves.md)
 - [`NewGroup.ThatTimesOutGivesItsAddressesBack` failed now and then](flaky-addresses-back.md)
 - [`bench.Failures` counted the harness's own delay as a late answer](flaky-bench-failures.md)
@@ -100,11 +101,13 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Old Fortran programs crashed on the new library, which had the same name](fortran-soname.md)
 - [A Fortran member could not broadcast or gather with a member in C or Python](fortran-with-c.md)
 - [A machine that had just booted made the whole job take the network to be congested](freshly-booted-machine.md)
+- [After a return to the earlier version, its newer checkpoints were passed over](going-back-a-version.md)
 - [An evicted member's collective call succeeded](grace-after-eviction.md)
 - [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [A pause of half of a small job's ranks lost the checkpoint](half-of-the-ranks-pause.md)
 - [No spare took over when half of the voters were lost](half-of-the-voters.md)
 - [Heap blocks kept their memory after halyard_finalize](heap-kept-after-finalize.md)
+- [A host that was lost in the start-up, just before its hub, was not replaced](host-and-hub-lost-in-start-up.md)
 - [A host that was lost during start-up ended the job](host-lost-during-start-up.md)
 - [A host that was cut off as the job began never started its ranks](host-misses-the-beginning.md)
 - [A host that lost TCP had its healthy partner evicted](host-that-passes-no-data.md)
@@ -117,6 +120,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python member's restore wiped the put of a member in C](python-restore-wipes-a-put.md)
+- [Launchers' notes of earlier jobs were never removed](notes-accumulate.md)
 - [A recovery by another thread changed the cells that a grid was unpacking](recovery-during-unpacking.md)
 - [An interrupted creation lost its addresses](interrupted-creation.md)
 - [The job ended while a spare was free](job-ends-with-a-spare-free.md)
@@ -177,6 +181,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A replaced host's launcher reports its old failure, though the job ends well](replaced-host-keeps-its-failure.md)
 - [A replacement numbered a group differently](replacement-other-group-id.md)
 - [Rank 0's replacement read an empty input, or another](replacement-reads-another-input.md)
+- [One damaged byte left no room for any later save](room-beside-a-damaged-checkpoint.md)
 - [One death during a write filled the disk for good](room-for-three.md)
 - [A second job's launcher shared the first job's status](second-job-shares-the-status.md)
 - [The seismic example ignored CDP numbers](seismic-cdp-order.md)

@@ -25,7 +25,11 @@ The drained launcher of any other program now ends at once, where it used to sta
 
 **What is left, and why.** In both cases the group gets `HALYARD_NO_CHECKPOINT`, the files are untouched, and the job can be started again with that machine.
 
-- A notice takes the machine away after 25 s. If no process has named the directory by then, nobody knows which files to carry off. The launcher's last line says that they had yet to be looked for.
-- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. Until then it, and its predecessor, have made the same calls as a program that recovers by hand and never keeps a checkpoint. A rule that ever lets the
-  latter's machine go lets the former's go too. A list of the machine's checkpoint directories could not be relied on instead: it would have to lie on another file system than theirs, such as one that is new at each boot.
-  [The manual](../../docs/checkpoints.md#what-the-program-must-do) asks for the objects to be made first. `known_bug.drain_in_set_up` shows it.
+- A notice takes the machine away after 25 s. A group on one host with a local directory reports `hosts_lost` as 0, so this loss is beyond its level, and Halyard has not chosen it. To do better, the launcher would have to copy
+  the files off. But until a process names its directory, the same calls have been made for every path that it could name, so that means every file of the machine. The launcher's last line says that they had yet to be looked for.
+- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. [The manual](../../docs/checkpoints.md#what-the-program-must-do) asks for the objects to be made first. Take two jobs with the same command and disks, of which
+  one will make such an object after any given time, and the other never will. Until then they make the same calls. The drain of the second must return while its job runs, so at that moment the drain of the first does too.
+  The disks cannot decide it, since files stay when their jobs end, and so may lie there for both. `known_bug.drain_in_set_up` shows it.
+
+A launcher could guess, from a note that the same command has named a directory on this machine before. That has not been built. It would leave a file in `/var/tmp` for every job that has a directory, miss files that were copied in or
+whose note was cleaned away, and hold the drain up until the job's end whenever the guess is wrong.
