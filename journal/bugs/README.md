@@ -11,6 +11,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
+- [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
@@ -87,7 +88,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job resumed from an old step, though its newest files were whole on its own machines](files-on-other-machines.md)
 - [Two jobs, groups or loops shared files, and a replaced process could change them](files-shared-unawares.md)
 - [A file that was away, or one failed read, cost the good files](files-taken-for-absent.md)
-- [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [A first contact across a cut took 60 s, and idle shard holders were evicted](first-contact-in-set-up-and-saves.md)
 - [`NewGroup.ThatTimesOutGivesItsAddressesBack` failed now and then](flaky-addresses-back.md)
 - [`bench.Failures` counted the harness's own delay as a late answer](flaky-bench-failures.md)

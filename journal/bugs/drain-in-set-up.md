@@ -27,7 +27,7 @@ The drained launcher of any other program now ends at once, where it used to sta
 
 - A notice takes the machine away after 25 s. A group on one host with a local directory reports `hosts_lost` as 0, so this loss is beyond its level, and Halyard has not chosen it. To do better, the launcher would have to copy
   the files off. But until a process names its directory, the same calls have been made for every path that it could name, so that means every file of the machine. The launcher's last line says that they had yet to be looked for.
-- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. [The manual](../../docs/checkpoints.md#what-the-program-must-do) asks for the objects to be made first. Take two jobs with the same command and disks, of which
+- A replacement calls `halyard_recover` first, or saves another object, and makes this one later. [The manual](../../docs/checkpoints.md#what-the-program-must-do) asks for a set-up that only allocates and makes objects. Take two jobs with the same command and disks, of which
   one will make such an object after any given time, and the other never will. Until then they make the same calls. The drain of the second must return while its job runs, so at that moment the drain of the first does too.
   The disks cannot decide it, since files stay when their jobs end, and so may lie there for both. `known_bug.drain_in_set_up` shows it.
 

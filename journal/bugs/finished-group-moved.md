@@ -2,6 +2,8 @@
 
 **Found by** a tester of operations.
 
+**Open.** In part: a notice to a whole group that has destroyed a checkpoint in memory, or that is still at work after its loop on several hosts.
+
 **How it showed.** One group had ended its loop and waited in `halyard_finalize`, while others worked. After a notice to its host, the replacements got `HALYARD_NO_CHECKPOINT` until no restarts were left, and no loss had been named.
 So it was after a drain, if the group had destroyed its object. And the drain of a host that had only such ranks never returned, since it waited for a checkpoint.
 
@@ -14,11 +16,11 @@ So it was after a drain, if the group had destroyed its object. And the drain of
 - A process that has destroyed its objects is judged by what it last said of them. If their group was on that host alone and had no directory, a drain is refused and a notice names the loss.
 - A drain whose only ranks with checkpoints have been finalizing for 10 s is refused, with that reason.
 
-**Tried.** Ending the replacements' loops at once, since their predecessors had finished, was considered. A program that uses its state after the loop would then go on from the initial one, with no error.
+**Not built.** Ending the replacements' loops at once, since their predecessors had finished, was considered. A program that uses its state after the loop would then go on from the initial one, with no error.
 
 **Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles` and `moves.NoticesOfAFinishedGroupsHosts`.
 
 **Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s. Ranks send one more kind of report.
 
-**Not changed.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says.
+**What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
 A group on several hosts that all have notice, and that is still at work after its loop for the whole 25 s, hands over too late.

@@ -446,6 +446,14 @@ class NoticesOfAFinishedGroupsHosts(FinishedTest):
         self.end_well()
 
 
+class NoticeOfADestroyedCheckpoint(FinishedTest):
+    def test(self):
+        job = self.finish_group_1(3, "000011", "destroy=1")
+        self.give_notice(2)
+        until(lambda: self.losses() or job.events().count(" done") >= 4, lambda: f"the replacements: {job}")
+        self.assertFalse(self.losses(), "finished work fails the job")
+
+
 class ResumptionTest(MoveTest):
     def lasting_disks(self):
         """Returns a `prefix` that gives each machine a disk which outlasts the job."""
