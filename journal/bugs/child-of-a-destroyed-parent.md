@@ -9,6 +9,9 @@
 **Fix.** A recovery passes the child from a parent that is broken and destroyed to that one's own parent. Until then the child still breaks with it, since other members may not have destroyed it yet.
 Refusing to destroy a parent would have failed programs that work.
 
-**Test.** `collective.Child.RecoversThoughItsParentHasBeenDestroyed`.
+**The first fix missed two cases,** which a tester who tried to break it found. The checkpoint loop checked the parent by itself, before any recovery. And a later group with the parent's list and tag took over its state,
+and so passed for it. A state now counts the groups that it has served.
+
+**Tests.** `collective.Child.*Destroyed*`.
 
 **Cost.** None.

@@ -48,7 +48,7 @@ std::optional<uint64_t> RecoveryLoop::advance(bool body_ended_well, FunctionRef<
   }
   for (;;) {
     group.agent().view().check_not_evicted();
-    group.state().check_parent();  // only the program can recover that
+    group.groups().check_living_parent(group.state());  // only the program can recover that
     try {
       checkpoint_.prepare_for_recovery();
       if (group.state().fault()) recover();

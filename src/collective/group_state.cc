@@ -9,6 +9,7 @@ std::optional<Incarnations> GroupState::incarnations() const {
 
 void GroupState::set_parent(const GroupState* parent) {
   if (parent) ++parent->children_;
+  parent_groups_served_ = parent ? parent->groups_served_.load() : 0;
   if (const GroupState* const former = parent_.exchange(parent)) --former->children_;
 }
 

@@ -27,6 +27,12 @@ class GroupState {
   // The group is also broken whenever its parent is. That may change only before `restore`.
   const GroupState* parent() const { return parent_; }
   void set_parent(const GroupState* parent);
+  // Whether the parent's state has since passed to a later group with its id.
+  bool has_outlived_parent() const {
+    const GroupState* const above = parent_;
+    return above && above->groups_served_ != parent_groups_served_;
+  }
+  void note_new_group() { ++groups_served_; }
   bool has_children() const { return children_ != 0; }
 
   // Why the group is broken, if it is. It costs two loads while the membership view has not changed.
@@ -91,6 +97,8 @@ class GroupState {
   std::atomic<uint64_t> id_;
   std::atomic<const GroupState*> parent_{nullptr};
   mutable std::atomic<size_t> children_{0};
+  std::atomic<uint64_t> groups_served_{0};
+  std::atomic<uint64_t> parent_groups_served_{0};
 
   // `verified_at_` is the generation of the membership view at which the group was last found usable. Both are
   // sequentially consistent: a Group::UseGuard counts itself and then checks, and a recovery suspends and then reads

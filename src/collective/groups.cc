@@ -96,14 +96,26 @@ void Groups::forget_old_states(uint64_t destroyed_id) {
   }
 }
 
-void Groups::skip_destroyed_parents(GroupState& state) const {
+// One that is destroyed and whole is kept, since other members may still have it.
+const GroupState* Groups::effective_parent(const GroupState& state) const {
   const auto is_living = [&](const GroupState* parent) {
     const std::lock_guard lock(mutex_);
     return std::ranges::any_of(living_, [&](const auto& entry) { return &entry.first->state() == parent; });
   };
-  for (const GroupState* parent = state.parent(); parent && !is_living(parent) && parent->fault();
-       parent = state.parent())
-    state.set_parent(parent->parent());
+  const GroupState* child = &state;
+  while (const GroupState* const parent = child->parent()) {
+    if (!child->has_outlived_parent() && (is_living(parent) || !parent->fault())) return parent;
+    child = parent;
+  }
+  return nullptr;
+}
+
+void Groups::check_living_parent(const GroupState& state) const {
+  for (;;) {
+    const GroupState* const parent = effective_parent(state);
+    if (!parent || !parent->fault()) return;
+    if (parent == effective_parent(state)) parent->check();  // otherwise it is destroyed, and has only just broken
+  }
 }
 
 void Groups::connect(std::span<const Rank> ranks) {
@@ -372,6 +384,7 @@ std::shared_ptr<GroupState> Groups::state_of(const Members& members, uint64_t na
   const std::lock_guard lock(mutex_);
   if (!states_.contains(id))
     states_.emplace(id, std::make_shared<GroupState>(agent_, member_lists_.at(members.digest()), id));
+  states_.at(id)->note_new_group();
   states_.at(id)->set_parent(parent);
   return states_.at(id);
 }

@@ -29,8 +29,11 @@ class Groups {
   // This needs no other member.
   void destroy(Group* group);
 
-  // For a recovery. A broken parent that this process has destroyed can never recover, so its own takes its place.
-  void skip_destroyed_parents(GroupState& state) const;
+  // The parent that a recovery leaves the group with. A broken one that this process has destroyed can never recover,
+  // so its own takes its place.
+  const GroupState* effective_parent(const GroupState& state) const;
+  // Throws if the program must recover that one first.
+  void check_living_parent(const GroupState& state) const;
 
   // For a recovery that has waited long. Members that made a group alone have not agreed on its ordinal, so this
   // publishes this member's, or returns another's that it is to take.

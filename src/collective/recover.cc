@@ -91,7 +91,7 @@ class Recovery {
 
 void Recovery::run() {
   state_.suspend();
-  groups_.skip_destroyed_parents(state_);
+  state_.set_parent(groups_.effective_parent(state_));
   state_.request_recovery();
   group_.wait_until_idle();
   const std::lock_guard lock(group_.attachments().mutex);

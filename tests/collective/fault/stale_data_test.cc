@@ -243,6 +243,47 @@ TEST(Child, RecoversThoughItsParentHasBeenDestroyed) {
   EXPECT_OK(halyard_finalize());
 }
 
+// The later group is no parent of the child's, and is recovered after it, for a failure and then for a rollback.
+TEST(Child, RecoversThoughALaterGroupHasItsDestroyedParentsListAndTag) {
+  const uint32_t incarnation = join();
+  const std::vector<int> all = ranks_from(0, 4);
+  const halyard_group parent = make_group(all, 1);
+  halyard_group child = nullptr;
+  ASSERT_OK(halyard_group_create_within(parent, &all[my_rank() & ~1], 2, 0, &child));
+  ASSERT_OK(halyard_group_destroy(parent));
+  const halyard_group later = make_group(all, 1);
+  if (incarnation == 0) lose(3, later);
+  for (int turn = 0; turn < 2; ++turn) {
+    ASSERT_OK(halyard_recover(child));
+    ASSERT_OK(halyard_recover(later));
+    EXPECT_OK(halyard_barrier(child));
+    ASSERT_OK(halyard_group_destroy(make_group(all)));
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+// The other pair does not end its loop before it knows of the failure.
+TEST(Child, IsRecoveredByACheckpointLoopThoughItsParentHasBeenDestroyed) {
+  const uint32_t incarnation = join(&kResilient);
+  const std::vector<int> all = ranks_from(0, 4);
+  const halyard_group parent = make_group(all, 1);
+  halyard_group child = nullptr;
+  ASSERT_OK(halyard_group_create_within(parent, &all[my_rank() & ~1], 2, 0, &child));
+  ASSERT_OK(halyard_group_destroy(parent));
+  int64_t value = 0;
+  halyard_checkpoint checkpoint = nullptr;
+  ASSERT_OK(halyard_checkpoint_create(child, nullptr, &checkpoint));
+  ASSERT_OK(halyard_checkpoint_add(checkpoint, "value", &value, sizeof value));
+  halyard_status status = HALYARD_OK;
+  bool has_met_failure = incarnation > 0;
+  for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint, &status, &step);) {
+    if (!std::exchange(has_met_failure, true)) lose(3, HALYARD_WORLD);
+    status = halyard_barrier(child);
+  }
+  EXPECT_OK(status);
+  EXPECT_OK(halyard_finalize());
+}
+
 TEST(Barrier, IsNotMetByASync) {
   join();
   EXPECT_STATUS(my_rank() == 1 ? halyard_sync(HALYARD_WORLD) : halyard_barrier(HALYARD_WORLD), HALYARD_MISMATCH);
