@@ -12,14 +12,13 @@ void Channel::send_addresses(ControlExchange& control, const Arena& arena, const
   for (SignalCounter& filled : ring_.filled) filled.reset();
   written_ = read_ = 0;
   departure_.reset();
-  notices_.offer(control);
+  notices_.offer(agent_, control);
   control.send_value(partner_, Addresses{arena.address_of(&ring_), arena.address_of(&eager_count)});
 }
 
 void Channel::receive_addresses(ControlExchange& control) {
   notices_.accept(control);
   remote_ = control.receive_value<Addresses>(partner_);
-  remote_owner_ = control.identity(partner_);
 }
 
 bool Channel::find_departure(bool finalize_counts) {

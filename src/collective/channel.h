@@ -34,8 +34,6 @@ class Channel {
       : agent_(agent), context_(context), partner_(partner), ring_(ring), notices_(partner) {}
 
   const Rank& partner() const { return partner_; }
-  // The incarnation whose addresses this end has.
-  const std::optional<Identity>& remote_owner() const { return remote_owner_; }
 
   // Resets the channel, and sends the partner its addresses. The partner will increment `eager_count` with each eager
   // message.
@@ -73,7 +71,6 @@ class Channel {
   const Rank partner_;
   ReceiveRing& ring_;
   Addresses remote_;
-  std::optional<Identity> remote_owner_;
   ClosingNotices notices_;
   std::optional<CollectiveCall> departure_;
   uint64_t written_ = 0;  // slots

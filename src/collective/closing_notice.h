@@ -15,7 +15,7 @@ class ClosingNotices {
   explicit ClosingNotices(Rank peer);
 
   // The three steps of each opening, in this order. The peer must not write before this end has confirmed.
-  void offer(ControlExchange& control) const;
+  void offer(Agent& agent, ControlExchange& control);
   void accept(ControlExchange& control);
   void confirm(ControlExchange& control);
 

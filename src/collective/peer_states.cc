@@ -74,20 +74,18 @@ void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
   agent.fencing().withdraw_answer(who_has_destroyed(agent, state).id());
 }
 
-std::optional<Rank> find_destroyer(Group& group, const Incarnations& incarnations, uint64_t round) {
+std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incarnations, uint64_t round) {
   Agent& agent = group.agent();
   const GroupState& state = group.state();
   const GossipTopic finding(agent, Gossip::kCannotRecover, state.id(), incarnations.digest(), round);
   if (const std::optional<uint32_t> rank = finding.value(); rank && static_cast<Rank>(*rank) != agent.self().rank)
     return static_cast<Rank>(*rank);
-  std::optional<Rank> found = group.channels().find_destroyer(incarnations);
-  if (!found && group.was_opened()) {
-    who_has_destroyed(agent, state).raise_to(1);
-    const std::optional<EpochBroadcast> answer = destroyed(agent, state).latest();
-    if (answer && answer->author == incarnations.identity(answer->author.rank)) found = answer->author.rank;
-  }
-  if (found) finding.assign(*found);
-  return found;
+  if (!group.was_opened()) return std::nullopt;
+  who_has_destroyed(agent, state).raise_to(1);
+  const std::optional<EpochBroadcast> answer = destroyed(agent, state).latest();
+  if (!answer || answer->author != incarnations.identity(answer->author.rank)) return std::nullopt;
+  finding.assign(answer->author.rank);
+  return answer->author.rank;
 }
 
 RecoveryFlag::~RecoveryFlag() {

@@ -21,12 +21,13 @@ bool is_finalizing(Agent& agent, Rank rank);
 // The verdict on a process that has left. It shows that every rank has entered halyard_finalize, and no other follows.
 std::optional<Verdict> first_to_leave(const Agent& agent);
 
-// A group's closing notices reach only the partners that last opened it, which may have failed. So a process that
-// destroys it also leaves word with its agent. That names the opening, since a later group may have the same id.
+// A group's closing notices reach only the partners that last opened it, which may have failed, and an
+// interrupted creation sends them too. So a recovery goes by the word that a process leaves with its agent. That names
+// the opening, since a later group may have the same id.
 void leave_word_of_destruction(const Group& group);
 void withdraw_word_of_destruction(Agent& agent, const GroupState& state);
 // For a long attempt to recover. What one member finds is passed on to the rest, which may never have had that opening.
-std::optional<Rank> find_destroyer(Group& group, const Incarnations& incarnations, uint64_t round);
+std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incarnations, uint64_t round);
 
 // Lives as long as a call of halyard_recover.
 class RecoveryFlag {

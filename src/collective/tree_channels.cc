@@ -147,16 +147,6 @@ std::vector<Channel*> TreeChannels::all_channels() {
   return channels;
 }
 
-std::optional<Rank> TreeChannels::find_destroyer(const Incarnations& incarnations) {
-  for (Channel* channel : all_channels()) {
-    channel->find_departure(false);
-    if (channel->departure() == CollectiveCall{CollectiveCall::kGroupDestroy} &&
-        channel->remote_owner() == incarnations.identity(channel->partner()))
-      return channel->partner();
-  }
-  return std::nullopt;
-}
-
 // A partner that has not destroyed the group may call on it at any time, so the block stays out of use until it has.
 bool TreeChannels::close(AbortCheck abort_check) {
   std::vector<ClosingNotices> notices;

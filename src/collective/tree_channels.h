@@ -47,8 +47,6 @@ class TreeChannels {
   // In the order of Tree::children.
   std::span<Channel> children() { return children_; }
 
-  // The parent or a child, if one of these incarnations has destroyed the group.
-  std::optional<Rank> find_destroyer(const Incarnations& incarnations);
   // Only destruction may follow. Returns whether the context's writes have all landed.
   bool close(AbortCheck abort_check);
 

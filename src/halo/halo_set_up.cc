@@ -147,7 +147,7 @@ void Halo::exchange_destinations(ControlExchange& control) {
   const Rank self = group_.agent().self().rank;
   std::vector<size_t> receive_order = send_order_;
   std::ranges::sort(receive_order, {}, [&](size_t edge) { return descriptions_[edge].receive_tag; });
-  for (const ClosingNotices& notices : notices_) notices.offer(control);
+  for (ClosingNotices& notices : notices_) notices.offer(group_.agent(), control);
   std::vector<Destination> own;
   for (const size_t edge : receive_order) {
     if (edges_[edge].rank == self)

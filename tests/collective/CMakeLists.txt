@@ -142,6 +142,7 @@ fault_test(Free.InAReplacementWaitsForPutsFromTheBlock tcp 2 1)
 fault_test(Replacement.NumbersAGroupAsItsPredecessorAgreedTo shm 2 1)
 fault_test(Alone.GroupsRecoverThoughASurvivorDestroyedAnEarlierOneLate shm 3 1)
 fault_test(Alone.GroupsRecoverThoughAReplacementStillHasAnEarlierOne tcp 11 1)
+fault_test(Alone.AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed shm 3 1)
 fault_test(Replacement.ConnectsInItsSetUpWhoeverHasFailed shm 4 3)
 fault_test(Survivor.CatchesUpOnceARecoveryHasSaidThatItIsBehind shm 3 1)
 

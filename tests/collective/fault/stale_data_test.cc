@@ -422,6 +422,30 @@ void recover_groups_made_alone(int late, bool destroys_before_recovery) {
 TEST(Alone, GroupsRecoverThoughASurvivorDestroyedAnEarlierOneLate) { recover_groups_made_alone(0, true); }
 TEST(Alone, GroupsRecoverThoughAReplacementStillHasAnEarlierOne) { recover_groups_made_alone(2, false); }
 
+// Rank 1 gives its group up and makes it again alone, as the library does if a failure interrupts the creation there
+// and not at rank 0. Rank 0 then waits long enough, in the recovery and after it, to look for notices.
+TEST(Alone, AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed) {
+  const uint32_t incarnation = join(&kResilient);
+  auto* cue = allocate<uint64_t>();
+  const std::vector<int> all = ranks_from(0, job_size());
+  halyard_group group = make_group(all);
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  if (my_rank() == 1) {
+    ASSERT_OK(halyard_group_destroy(group));
+    group = make_group(all);
+    signal_to(0, cue);
+  }
+  if (const int writer = 1; my_rank() == 0) {
+    const halyard_wait_options options{sizeof options, &writer, 1};
+    ASSERT_OK(halyard_wait(cue, HALYARD_EQ, 1, &options, nullptr));
+  }
+  if (my_rank() == 1) std::this_thread::sleep_for(2s);
+  ASSERT_OK(recover(group));
+  if (my_rank() == 1) std::this_thread::sleep_for(2s);
+  EXPECT_OK(halyard_barrier(group));
+  EXPECT_OK(halyard_finalize());
+}
+
 // Rank 2's replacement is told of rank 1's earlier failure, and rank 3's may find rank 2 still missing.
 TEST(Replacement, ConnectsInItsSetUpWhoeverHasFailed) {
   const uint32_t incarnation = join();
