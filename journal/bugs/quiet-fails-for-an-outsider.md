@@ -11,6 +11,7 @@ and the loop of [the manual](../../docs/recovery.md) made 741 recoveries in 8 s.
 Once a thread has been told of that, the process's next recovery of any group settles it. That holds for this thread, and for those that have yet to make a call: any other may have made the write, and must not be told that it landed.
 
 **Tried.** At first only the thread that recovered was let off. A tester of that fix showed that workers which quiet while the main thread recovers still failed for ever.
+A barrier that then failed also cleared its notes, which hung `SlowPeer.DoesNotHoldUpTheBarrierOrTheEndOfABrokenGroup`.
 
 **Tests.** `collective.Outsider.*`. All but the one for a call that failed, which guards what held before, fail without the fix.
 

@@ -112,7 +112,6 @@ void Completion::quiet_ranks(Context& context, RankFilter chosen, AbortCheck abo
     std::atomic_thread_fence(std::memory_order_seq_cst);
     check_chosen();
   });
-  context.untouch_if(chosen);
 }
 
 // Runs a quiet of the chosen ranks, and fails it if this thread has yet to be told that one of their replies is lost.

@@ -213,6 +213,9 @@ halyard_status halyard_quiet_ranks(halyard_context context, const int* ranks, si
   return guarded([&] {
     Agent& agent = process().agent();
     const auto chosen = checked_ranks(agent, ranks, count);
-    agent.completion().quiet_ranks(context_of(agent, context), [&](Rank rank) { return contains(chosen, rank); });
+    const auto is_chosen = [&](Rank rank) { return contains(chosen, rank); };
+    Context& stream = context_of(agent, context);
+    agent.completion().quiet_ranks(stream, is_chosen);
+    stream.untouch_if(is_chosen);
   });
 }

@@ -137,6 +137,7 @@ void barrier(Group& group) {
     throw;
   }
   group.agree({CollectiveCall::kBarrier});
+  agent.completion().default_context().untouch_if(is_member);  // only now, since a barrier that fails covers nothing
 }
 
 void broadcast(Group& group, ByteSpan data, Member root) {
