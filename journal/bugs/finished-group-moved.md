@@ -12,15 +12,18 @@ So it was after a drain, if the group had destroyed its object. And the drain of
 **Fix.**
 
 - Such an object hands over for a move too, and a launcher stays for the files of a process that has destroyed its objects, as `halyard_finalize` does. It is let go when the replacement has saved or begins to finalize.
-- A notice stops waiting 10 s before its deadline, if its idle ranks are finalizing or their checkpoints would go with the host, and some other host stays.
+- A notice stops waiting 10 s before its deadline, if its idle ranks have checkpoints to hand over that would go with the leavers, and some other host stays. Of a group whose hosts all have notice, the last goes early, and its replacement finds the others finalizing.
 - A process that has destroyed its objects is judged by what it last said of them. If their group was on that host alone and had no directory, a drain is refused and a notice names the loss.
 - A drain whose only ranks with checkpoints have been finalizing for 10 s is refused, with that reason.
 
+**A first fix that did harm.** It went early whenever the idle ranks were finalizing or unsafe. A tester of the fixes showed that this failed jobs which would have ended within the notice: another rank was still getting results
+from those ranks, or they had nothing to hand over.
+
 **Not built.** Ending the replacements' loops at once, since their predecessors had finished, was considered. A program that uses its state after the loop would then go on from the initial one, with no error.
 
-**Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles` and `moves.NoticesOfAFinishedGroupsHosts`.
+**Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles`, `moves.NoticesOfAFinishedGroupsHosts` and `moves.NoticesOfAFinishedGroupsDisks`. `moves.NoticesThatGainNothingByHaste` failed with the first fix.
 
-**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s. Ranks send one more kind of report.
+**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group among the leavers, or two notices and a directory. Ranks send one more kind of report.
 
 **What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
-A group on several hosts that all have notice, and that is still at work after its loop for the whole 25 s, hands over too late.
+So it may be for a group on several hosts that all have notice, if it is still at work after its loop for the whole 25 s.

@@ -272,6 +272,9 @@ std::optional<MoveSafety> MoveConsent::judge(const MoveQuestion& question, bool 
   }
   const bool can_write = (is_shared_ == true || files_are_served) && !write_failed_;
   if (is_everyone(leaving_here) && !can_write) return MoveSafety::kNever;
+  // A replacement learns that the loop has ended from a member that has not been replaced with it.
+  if (phase_ == Phase::kStopped && is_everyone(leaving) && !can_write)
+    return question.launcher_stays ? MoveSafety::kNotNow : MoveSafety::kNever;
   if (phase_ == Phase::kStopped || (can_write && start_.is_in_directory) || is_restorable_without(leaving))
     return MoveSafety::kSafe;
   if (session.is_broken()) return MoveSafety::kNotNow;

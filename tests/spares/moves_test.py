@@ -440,10 +440,33 @@ class NoticeOfAFinishedGroupsFiles(FinishedTest):
 
 
 class NoticesOfAFinishedGroupsHosts(FinishedTest):
+    LOCAL_DISKS = False
+
     def test_may_come_together(self):
-        self.finish_group_1(5, "00011", spares=[5, 6])
+        self.finish_group_1(5, "00011", spares=[5, 6], local_disks=self.LOCAL_DISKS)
         self.give_notice(3, 4)
         self.end_well()
+
+
+class NoticesOfAFinishedGroupsDisks(NoticesOfAFinishedGroupsHosts):
+    LOCAL_DISKS = True
+
+
+class NoticesThatGainNothingByHaste(FinishedTest):
+    """The job may yet end within the notice, and others may need those ranks until then."""
+
+    def expect_no_haste(self, shape, *arguments):
+        job, last = self.finish_group_1(len(shape), shape, *arguments), len(shape) - 1
+        began = time.monotonic()
+        job.launchers[last].process.terminate()
+        time.sleep(18)
+        self.assertTrue(job.ranks_on(last) == [last] or time.monotonic() - began > 24, job)
+
+    def test_leave_finished_ranks_to_the_last_moment_if_their_group_has_other_hosts(self):
+        self.expect_no_haste("0011")
+
+    def test_or_if_they_have_nothing_left_to_hand_over(self):
+        self.expect_no_haste("001", "destroy=1")
 
 
 class NoticeOfADestroyedCheckpoint(FinishedTest):

@@ -155,11 +155,20 @@ Move::Outcome Move::advance_notice() {
   return (is_ready() || must_leave_time_to_hand_over()) && is_in_order ? Outcome::kCommitted : Outcome::kPending;
 }
 
-// Idle ranks are given time to finish. But if they are only waiting for other groups, or their checkpoints would go
-// with this host, the rest of the time is better spent on their replacements.
+// Idle ranks are given time to finish, since the job may end within the notice. But if their checkpoints would go with
+// this host, and can be handed over, the rest of the time is better spent on their replacements.
 bool Move::must_leave_time_to_hand_over() const {
   if (answers_.sum.save_is_coming || deadline_ - now() > kTimeForLastSave) return false;
-  if (answers_.unsafe.empty() && !answers_.are_idle_finalizing) return false;
+  const auto gains = [&](Rank rank) {
+    const RankProcess* process = parts_.ranks.find(rank);
+    if (!process) return false;
+    const bool is_unsafe = std::ranges::count(answers_.unsafe, rank) > 0;
+    if (process->keeps_checkpoints()) return is_unsafe;
+    // It has no object left to say whether the rest of its group is among the other leavers.
+    const bool may_be_last = process->is_finalizing() && leavers_.size() > ranks_.size();
+    return process->uses_files && (is_unsafe || may_be_last);
+  };
+  if (std::ranges::none_of(ranks_, gains)) return false;
   const placement::Placement& placement = *self_.placement;
   for (HostIndex host = 0; host < placement.host_count(); ++host)
     if (host != self_.host && placement.held(host) && !placement.is_leaving(host)) return true;
