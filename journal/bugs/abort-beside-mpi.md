@@ -8,6 +8,9 @@
 
 **Fix.** Such a job sends its abort over MPI's own PMI socket, or through PMIx. Python resigns at exit after an abort. A PE that is still running 3 s after a global exit ends itself.
 
+**That fix ended healthy processes,** as a tester who tried to break it found. After `halyard_finalize` with no `shmem_finalize`, the thread took whatever was mapped at the heap's old address for a notice, and exited, with status 0
+for the value 1.0. The word now counts only while a seal follows it. `test_memory_that_is_used_again_after_halyard_finalize_is_no_notice_of_an_exit`, in `shmem.Lifecycle`, shows it.
+
 **Still open.** `halyard_abort` after `MPI_Finalize`, under MPICH. The launcher gives a process one connection, and that has ended. The ranks would have to pass the abort on and end themselves, but the core library never ends a process.
 
 **Tests.** `launch.OpenMpi` and `launch.Mpich`: `test_so_it_does_in_a_job_that_was_started_from_a_communicator` and `test_a_global_exit_ends_every_pe_though_the_launcher_does_not_hear_of_it`. In Python, `test_after_an_abort_that_no_launcher_hears_it_resigns_before_mpi_would_wait_at_exit`. The known bug `abort_after_mpi_finalize`.

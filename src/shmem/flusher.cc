@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <chrono>
 #include <csignal>
@@ -18,13 +19,18 @@
 namespace halyard::shmem {
 namespace {
 
+constexpr uint64_t kSeal = 0x9d3f'61c8'a7e2'045b;
+
 // A call of the library's would count as the program's own in `halyard why`. The kernel reads the word if it is allowed
-// to, since a program that owns the job may have unmapped it with halyard_finalize.
+// to, since a program that owns the job may have unmapped it with halyard_finalize. Anything may then be mapped there,
+// so the word counts only while the seal follows it.
 uint64_t read_notice(uint64_t* word) {
-  uint64_t value = 0;
-  const iovec to{&value, sizeof value}, from{word, sizeof value};
-  if (syscall(SYS_process_vm_readv, gettid(), &to, 1, &from, 1, 0) >= 0 || errno == EFAULT) return value;
-  return halyard_is_symmetric(word, sizeof *word) == HALYARD_OK ? __atomic_load_n(word, __ATOMIC_RELAXED) : 0;
+  std::array<uint64_t, 2> values{};
+  const iovec to{values.data(), sizeof values}, from{word, sizeof values};
+  if (syscall(SYS_process_vm_readv, gettid(), &to, 1, &from, 1, 0) < 0 && errno != EFAULT &&
+      halyard_is_symmetric(word, sizeof values) == HALYARD_OK)
+    values = {__atomic_load_n(&word[0], __ATOMIC_RELAXED), __atomic_load_n(&word[1], __ATOMIC_RELAXED)};
+  return values[1] == kSeal ? values[0] : 0;
 }
 
 }  // namespace
@@ -32,6 +38,7 @@ uint64_t read_notice(uint64_t* word) {
 void Flusher::start(uint64_t* notice) {
   const std::lock_guard lock(thread_mutex_);
   is_stopped_ = false;
+  notice[1] = kSeal;
   sigset_t all, before;
   sigfillset(&all);
   pthread_sigmask(SIG_SETMASK, &all, &before);  // the thread must take none of the program's signals

@@ -11,7 +11,7 @@ namespace halyard::shmem {
 
 class Flusher {
  public:
-  // `notice` is a symmetric word, which stays 0 until then.
+  // `notice` is a symmetric word, which stays 0 until then. The word after it is the flusher's own.
   void start(uint64_t* notice);
   void stop();
 

@@ -63,6 +63,9 @@ class Lifecycle(Case):
     def test_pes_that_end_together_without_finalize_have_not_failed(self):
         self.succeeds("unfinalized")
 
+    def test_memory_that_is_used_again_after_halyard_finalize_is_no_notice_of_an_exit(self):
+        self.ends(Job(1, "lifecycle", "outlives-its-job"), 0)
+
     def test_a_pe_may_come_to_a_first_collective_after_the_start_up_timeout(self):
         self.ends(Job(3, "lifecycle", "late-to-a-set", HALYARD_STARTUP_TIMEOUT="5s"), 0)
 

@@ -2,6 +2,7 @@
 #include <halyard.h>
 #include <mpp/shmem.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -47,6 +48,21 @@ static void inside_halyard(void) {
     shmem_finalize();
   }
   CHECK(halyard_finalize() == HALYARD_OK);
+}
+
+/* The library's own block came just before the program's first. What then lies there looks like a notice of
+ * shmem_global_exit(7). */
+static void outlives_its_job(void) {
+  const uintptr_t page = (uintptr_t)sysconf(_SC_PAGESIZE);
+  CHECK(halyard_init(NULL) == HALYARD_OK);
+  shmem_init();
+  char* block = shmem_malloc(8);
+  CHECK(halyard_finalize() == HALYARD_OK);
+  char* wanted = block - 1 - ((uintptr_t)block - 1) % page;
+  uint64_t* words = mmap(wanted, page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(words != MAP_FAILED);
+  for (size_t word = 0; word < page / sizeof *words; ++word) words[word] = (uint64_t)1 << 32 | 7;
+  sleep_ms(4500);
 }
 
 static void implicit(void) {
@@ -146,6 +162,8 @@ int main(int argc, char** argv) {
     again();
   } else if (strcmp(how, "inside-halyard") == 0) {
     inside_halyard();
+  } else if (strcmp(how, "outlives-its-job") == 0) {
+    outlives_its_job();
   } else if (strcmp(how, "implicit") == 0) {
     implicit();
   } else if (strcmp(how, "unfinalized") == 0) {
