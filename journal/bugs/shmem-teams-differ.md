@@ -2,13 +2,17 @@
 
 **Found by** a tester of the clients.
 
+**Open.** In part: the job now ends with an error, where it could have gone on.
+
 **How it showed.** A set-up split the world by the size of `SHMEM_TEAM_SHARED`. A host was lost, and its two PEs came back on two other hosts. Every `shmemx_recover` returned 0, and the next reduction on a team never did.
 
-**Cause.** A replacement settled its shared team by what it could map, so it split with a width of 1. Nothing compared the PEs' teams, and a team's first collective waits for its members without limit.
+**Cause.** A replacement settles its shared team by what it can map, so it split with a width of 1. Nothing compared the PEs' teams, and a team's first collective waits for its members without limit.
 
-**Fix.** A set-up that cannot ask the others takes the ranks of its first host, unless its settings rule out sharing. The recovery then settles the shared team as before. It also compares the teams, and a collective on one that
-a member lacks ends the caller with a message. The recovery itself does not fail, since survivors may hold such teams and never use them again.
+**Fix.** A recovery compares the teams, and a collective on one that a member lacks ends the caller with a message. The recovery itself does not fail, since survivors may hold such teams and never use them again.
 
-**Tests.** `shmem.Recovery`: `test_replacements_that_are_spread_over_other_hosts_make_the_node_teams_that_the_job_began_with` and `test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error`.
+**Tried.** A replacement's set-up was given the shared team that the job began with, and this program finished. But a tester of that fix showed one that had survived the same loss, and now died: it took `shmem_ptr` of each PE of
+that team, as OpenSHMEM allows. The two ask the same question and need opposite answers, so that part was undone. With a spare, the first finishes and the second does not, since `shmem_ptr` reaches no PE before the recovery.
 
-**Cost.** One more reduction in each recovery, and a gather if the teams differ. Before its recovery, a replacement may get a null `shmem_ptr` for a PE of its shared team.
+**Tests.** In `shmem.Recovery`, `test_replacements_that_are_spread_over_other_hosts_*` and `test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error`. `known_bug.shmem.SpreadNodeTeams` shows what is left.
+
+**Cost.** One more reduction in each recovery, and a gather if the teams differ.

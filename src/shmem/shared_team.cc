@@ -3,31 +3,21 @@
 #include <sys/resource.h>
 
 #include <algorithm>
-#include <cstdlib>
-#include <cstring>
 
 #include "shmem/thresholds.h"
 
 namespace halyard::shmem {
 namespace {
 
-rlim_t address_limit() {
-  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
-  getrlimit(RLIMIT_AS, &limit);
-  return limit.rlim_cur;
-}
-
-bool settings_let_share(size_t ranks) {
-  const char* paths = std::getenv("HALYARD_PATHS");
-  return address_limit() / ranks >= kAddressBytesPerPe && (!paths || !*paths || std::strstr(paths, "shm"));
-}
-
 bool can_map_all(const Pe& pe, const std::vector<int>& ranks) {
   const auto can_map = [&](int rank) {
     int can = 0;
     return halyard_can_point_to(pe.anchor, rank, &can) != HALYARD_OK || can;
   };
-  if (address_limit() != RLIM_INFINITY) return settings_let_share(ranks.size()) && std::ranges::all_of(ranks, can_map);
+  rlimit limit{RLIM_INFINITY, RLIM_INFINITY};
+  getrlimit(RLIMIT_AS, &limit);
+  if (limit.rlim_cur != RLIM_INFINITY)
+    return limit.rlim_cur / ranks.size() >= kAddressBytesPerPe && std::ranges::all_of(ranks, can_map);
   // With no limit, a heap is out of reach only because of this PE's settings, or because some of the ranks have moved
   // to another machine. Some PE finds that out if each tries the next.
   const auto next = std::ranges::upper_bound(ranks, pe.rank);
@@ -50,8 +40,7 @@ halyard_status agree_on_shared_team(Pe& pe) {
   std::vector<uint32_t> agreed(found_unmappable.size());
   const halyard_status status = halyard_allreduce(HALYARD_WORLD, found_unmappable.data(), agreed.data(), agreed.size(),
                                                   HALYARD_UINT32, HALYARD_MAX);
-  // A set-up that goes ahead alone must make the same teams as the first did, wherever the ranks run now.
-  const bool alone = status == HALYARD_OK ? agreed[own_host] != 0 : !settings_let_share(ranks.size());
+  const bool alone = (status == HALYARD_OK ? agreed : found_unmappable)[own_host] != 0;
   pe.shared_ranks = alone ? std::vector{pe.rank} : std::move(ranks);
   return status;
 }

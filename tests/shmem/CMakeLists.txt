@@ -51,4 +51,6 @@ halyard_job_test(shmem.alltoall.relayed RANKS 67 COMMAND $<TARGET_FILE:shmem_fam
 set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 
 halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
+halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py SpreadNodeTeams)
 set_tests_properties(shmem.AddressLimit PROPERTIES LABELS unsanitized) # a sanitizer needs terabytes of address space

@@ -139,18 +139,31 @@ class Failure(Case):
         self.is_answered("return", "barrier", "shm")
 
 
+@contextlib.contextmanager
+def node_teams_after_a_lost_host():
+    with harness.Job(3, 6) as job:
+        job.launch_all("run", "--restarts", 3, "--mixed", program=[test_program("shmem_node_teams")])
+        job.await_matches("set up", 6)
+        job.launchers.pop(2).signal_all(signal.SIGKILL)
+        yield job
+
+
+class SpreadNodeTeams(Case):
+    def test_the_job_finishes(self):
+        with node_teams_after_a_lost_host() as job:
+            job.await_exit(harness.HANG_SECONDS)
+
+
 class Recovery(Case):
     def test_locks_and_teams_work_after_each_recovery(self):
         for path, settings in PATHS.items():
             with self.subTest(path):
                 self.ends(Job(4, "recovering", options=["--restarts", "3"], **settings), 0, "recovered")
 
-    def test_replacements_that_are_spread_over_other_hosts_make_the_node_teams_that_the_job_began_with(self):
-        with harness.Job(3, 6) as job:
-            job.launch_all("run", "--restarts", 3, "--mixed", program=[test_program("shmem_node_teams")])
-            job.await_matches("set up", 6)
-            job.launchers.pop(2).signal_all(signal.SIGKILL)
-            job.await_exit(harness.HANG_SECONDS)
+    def test_replacements_that_are_spread_over_other_hosts_and_make_other_node_teams_do_not_hang(self):
+        with node_teams_after_a_lost_host() as job:
+            job.await_exit(harness.HANG_SECONDS, success=False)
+            self.assertIn("has not had this team since a recovery", "".join(each.err for each in job.launchers.values()))
 
     def test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error(self):
         job = Job(3, "node_teams", "later", options=["--restarts", "1"])
