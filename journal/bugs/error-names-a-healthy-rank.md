@@ -2,6 +2,8 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
+**Open.** In part: an unconfirmed error can still carry a healthy rank's number, and no answer that comes in time can do better.
+
 A host that had gone mute evicted a peer, told its own programs, and nobody else ever heard (`error-names-healthy-rank`, `error-names-a-healthy-rank`, K68). A side that lost its majority in the second before it
 found a rank silent did the same. So did an eviction on a congested network, or in a job of over eight hosts.
 
