@@ -28,12 +28,12 @@ void PartitionReports::note_witnesses(const MissedWitnesses& missed) {
   if (missed.made > known.made) known = missed;
 }
 
-// Whether one host has missed more witnesses than the other by over a standard deviation of such counts. Random loss
-// and slow routes affect both alike.
-bool PartitionReports::misses_clearly_more(HostIndex one, HostIndex other) const {
+// Whether one host has missed over `times` as many witnesses as the other, and more by over a standard deviation of such
+// counts. Random loss and slow routes affect both alike.
+bool PartitionReports::misses_clearly_more(HostIndex one, HostIndex other, int times) const {
   const auto missed_by = [&](HostIndex host) { return witnesses_.contains(host) ? witnesses_.at(host).count : 0; };
   const int lead = missed_by(one) - missed_by(other);
-  return lead > 0 && lead * lead > missed_by(one) + missed_by(other);
+  return missed_by(one) > times * missed_by(other) && lead * lead > missed_by(one) + missed_by(other);
 }
 
 uint32_t PartitionReports::evictions_on(const Parties& parties) const {
@@ -79,9 +79,10 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
     return std::tuple(no_quorum, unreachable.size(), among_hosts ? -view_.living_on(party) : 0, party);
   };
   const auto overrules = [&](Rank second, Rank first) {
-    return among_hosts && !lacks_quorum(party_of(first), now) &&
-           broken.at(party_of(first)).size() < broken.at(party_of(second)).size() + thresholds::kClearLeadInPairs &&
-           misses_clearly_more(party_of(second), party_of(first));
+    const size_t most = broken.at(party_of(first)).size();
+    const size_t fewer = broken.at(party_of(second)).size();
+    return among_hosts && !lacks_quorum(party_of(first), now) && most < fewer + thresholds::kClearLeadInPairs &&
+           misses_clearly_more(party_of(second), party_of(first), most > fewer ? thresholds::kWitnessRatioOverAPair : 1);
   };
   for (;;) {
     const auto worst = std::ranges::max_element(broken, {}, blame);

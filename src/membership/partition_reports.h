@@ -69,7 +69,7 @@ class PartitionReports {
 
   void note(Rank reporter, Rank target, Tick made);
   void note_witnesses(const MissedWitnesses& missed);
-  bool misses_clearly_more(HostIndex one, HostIndex other) const;
+  bool misses_clearly_more(HostIndex one, HostIndex other, int times) const;
   uint8_t incarnation_of(Rank rank) const { return static_cast<uint8_t>(view_.holder(rank).incarnation); }
   uint32_t evictions_on(const Parties& parties) const;
   void settle(const Parties& parties, const Report& report);

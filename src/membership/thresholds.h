@@ -48,6 +48,9 @@ constexpr size_t kDataWitnesses = 3;
 // Broken pairs by which one end must lead the other for witnesses not to matter. They are the weaker evidence, because
 // a route that is slow to open looks like a cut.
 constexpr size_t kClearLeadInPairs = 2;
+// To outweigh a smaller lead, the other end must miss over so many times as many witnesses. Where routes are slow, both
+// ends miss most of theirs, and the one that has more witnesses misses more.
+constexpr int kWitnessRatioOverAPair = 3;
 
 // Gossip.
 

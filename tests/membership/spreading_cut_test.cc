@@ -110,6 +110,26 @@ TEST_P(FirstPairOfASpreadingCut, IsAnsweredInTimeThoughOneEndLosesEveryoneASecon
   expect_only_the_faulty_host_lost_in_time();
 }
 
+// Both ends then miss most of their witnesses. The healthy one may miss more, by chance or because it has more of them.
+TEST(ColdNetwork, CostsNeitherOfTwoHostsThatAThirdIsCutFrom) {
+  constexpr HostIndex kHosts = 35;
+  for (HostIndex faulty = 0; faulty < kHosts - 3; ++faulty) {
+    Trial trial(faulty, even_placement(kHosts, 1));
+    World& world = trial.world;
+    trial.start_job();
+    const std::set<Machine> healthy{32, 33 + faulty % 2};
+    for (const Machine other : healthy) world.start_flow(world.processes[faulty], world.processes[other]);
+    world.run_for(500ms);
+    world.conditions.cold_hold = 4s;
+    trial.fault(trial.on_hosts({faulty}));
+    world.is_cut = [&](Machine from, Machine to) { return to == faulty && healthy.contains(from); };
+    trial.await_answers();
+    trial.expect_out(trial.on_hosts({faulty}));
+    trial.expect_no_false_verdicts();
+    EXPECT_EQ(world.violations.size(), 0U) << "host " << faulty << ": " << world.violations.front();
+  }
+}
+
 TEST(HaloJob, ThatLosesHostsOverFiveSecondsLosesNoOtherAndIsAnsweredInTime) {
   const LargeLoss loss{.hosts = 48, .lost = 2, .spread = 5s, .filters = LargeLoss::Filters::kBothWays};
   EXPECT_TRUE(HaloJob(1, loss).suffer_loss().is_flawless());
