@@ -36,8 +36,7 @@ A standing has four more bytes.
 **An attempt.** Each evicted process's vote was counted in full: against the side with its rival, and for the other. That passed the known bug's test, but `Quorum.IsNeverOnBothSidesOfACut` then found two majorities on three hosts.
 The rival's side can learn that the process has stopped and not why, as from a launcher's notice of its exit. It would be safe only if every process were known to have heard of the dispute beforehand, and would still break that promise.
 
-In seeds `101043444` and `105091164`, of about 450,000, a host of 35 loses several peers at once on a cold network, and [a healthy one goes too](../spreading-cut.md). No fix for that has been tried.
-`known_bug.healthy_end_on_a_cold_network` shows it. Two more seeds are tests. In `7024189` each end evicted the other, and in `7092540` loss made an uncut pair look broken. Both pass only because the timing has changed.
+[A healthy host also went on a cold network](witnesses-on-a-cold-network.md), which is fixed. Two seeds are tests. In `7024189` each end evicted the other, and in `7092540` loss made an uncut pair look broken. Both pass only because the timing has changed.
 
 With three hosts and five ranks, a gap of 1.85 to 2.1 s can leave the first host's two ranks running alone. They replace nobody, so the job stalls. `faults.cut_in_stages` asks for 1.75 s, and fails on that outcome unless
 it has measured that a busy machine stretched its gap by over 0.1 s.

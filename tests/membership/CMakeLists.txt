@@ -20,7 +20,7 @@ endif()
 foreach(seed 8401 7001648 7017608) # each once lost a healthy rank
   add_test(NAME membership_spares_seed_${seed} COMMAND membership_sim spares ${seed} 1)
 endforeach()
-foreach(seed 36396 95364 7024189 7092540) # each once evicted the wrong end of a broken pair
+foreach(seed 36396 95364 7024189 7092540 101043444 105091164) # each once evicted the wrong end of a broken pair
   add_test(NAME membership_seed_${seed} COMMAND membership_sim ${seed} 1)
 endforeach()
 add_test(NAME membership_splits_seed_401071 COMMAND membership_sim splits 401071 1) # once kept a lease while forming
@@ -40,4 +40,3 @@ halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMM
 halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
 halyard_known_bug(pause_that_stops_every_clock SHOWS "acts beside its replacement" COMMAND ${open_bug} --gtest_filter=OpenBug.*ClocksAllStoodStill*)
 halyard_known_bug(two_pauses_in_turn SHOWS "a healthy rank was lost" COMMAND ${open_bug} --gtest_filter=OpenBug.*TwoShortPauses*)
-halyard_known_bug(healthy_end_on_a_cold_network SOMETIMES SHOWS "was falsely told" COMMAND $<TARGET_FILE:membership_sim> 105091164 1)

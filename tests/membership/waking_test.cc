@@ -45,6 +45,37 @@ TEST(Waking, AProcessAsksBeforeItJudgesAPeerThatMayHaveSpokenDuringItsPause) {
   }
 }
 
+// The first two hosts of five pause for 1.5 s. `overlap` before they wake, the rest pause too, or else are cut off from
+// them. That is the same run as one in which the first hosts have been mute since their last heartbeat. Returns how long
+// after the start the first process went out, if one did.
+std::optional<Duration> first_loss_after_a_pause(bool is_cut, Duration overlap, Duration phase) {
+  Waking job(5, 3);
+  job.world.run_for(2s + phase);
+  const Time began = job.world.now();
+  const Processes first = job.on_hosts({0, 1});
+  for (Process* process : first) job.world.pause(*process, 1500ms);
+  job.world.run_for(1500ms - overlap);
+  if (is_cut)
+    job.world.is_cut = [](Machine from, Machine to) { return (from < 2) != (to < 2); };
+  else
+    for (Process* process : job.all_but(first)) job.world.pause(*process, 1500ms);
+  job.world.run_for(6s);
+  Time lost = kNever;
+  for (const Process& process : job.world.processes)
+    if (process.out) lost = std::min(lost, process.out->when);
+  return lost == kNever ? std::nullopt : std::optional(lost - began);
+}
+
+TEST(Waking, TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer) {
+  for (Duration phase = 0ms; phase < 200ms; phase += 25ms) {
+    EXPECT_EQ(first_loss_after_a_pause(false, 250ms, phase), std::nullopt);
+    const std::optional<Duration> answer = first_loss_after_a_pause(true, 20ms, phase);
+    ASSERT_TRUE(answer);
+    EXPECT_LE(*answer / 1ms, 3000);
+    EXPECT_GE(first_loss_after_a_pause(false, 20ms, phase).value_or(3s) / 1ms, *answer / 1ms - 10);
+  }
+}
+
 TEST(Waking, AMachineThatSleptDoesNotActUnlessItHearsTheMajorityAgain) {
   Waking job(3, 2);
   job.cut_off_host_0();
