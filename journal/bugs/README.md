@@ -136,6 +136,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job that had finished failed, after a cut that had long healed](late-join-displaces-a-host.md)
 - [Launchers ended with different statuses](launchers-disagree-at-the-end.md)
 - [Frames that had waited through a pause renewed the lease](lease-from-old-frames.md)
+- [Behind a long queue, paths were replaced for ever](slow-paths-replaced-for-ever.md)
 - [On a cold network, witnesses outweighed the broken pairs](witnesses-on-a-cold-network.md)
 - [A process was replaced while it still acted, on the word of a probe that never reached it](lease-proved-by-a-late-probe.md)
 - [What was left of a job kept the next from starting](leftovers-of-an-earlier-job.md)

@@ -18,8 +18,7 @@ a long queue its own timer took 1.2 to 2.2 s. The first such trial raises the su
 
 **What is left.** The proof takes four round trips through the queue, and more for each small packet that is lost too. A link that loses most packets, or a network that drops even half-size ones, still waits for `HALYARD_STARTUP_TIMEOUT`.
 
-Now and then one pair of four does not find the cut behind a long queue. It was still waiting 10 s after the others in one of about 80 plain runs, and for over 9 s in about 2 of 100 in which a neighbour paused for 1.3 s.
-The cause is not yet traced. At those moments the sender's detector had no backlog, or had only just begun a comparison, and the sender kept opening new paths. So something seems to renew `Connection::stuck_since`, which ends a comparison.
+Now and then one pair of four missed the cut behind a long queue, because [its paths were replaced](slow-paths-replaced-for-ever.md) before any of them was overdue. That is fixed.
 
 **Cost.** While a peer's TCP is overdue, a process opens about six connections and sends 6 KB a second to one such peer, which counts them as `rejected`.
 
@@ -39,4 +38,3 @@ Of over 300 comparisons none got beyond two of its sixteen.
 lets only two packets into a long queue at a time. With no queue it did not work, since the first report of the hole held the last small packet back.
 
 **Tests.** `faults.large_packets_behind_a_long_queue` and `faults.large_packets_behind_a_lossy_queue` fail without the fix. `known_bug.large_packets_behind_a_full_link` holds the second to 3 s.
-The first demanded an answer at every pair until it met the case above. It now demands one pair's, and `known_bug.every_pair_behind_a_long_queue` is the test as it was.

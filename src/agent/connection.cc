@@ -101,12 +101,15 @@ void Connection::close_paths() {
 
 void Connection::review_paths(Time now) {
   combiner_.release_memory();
+  paths_.follow_delivery(stuck_since(), now);
   for (const PathId path : paths_.open()) {
     size_t better = 0;
     for (const PathId other : paths_.open())
       better += !link_.paths().is_suspect(other) && paths_.order(other) < paths_.order(path);
     const bool spare = better >= wanted_paths_ && paths_.last_used(path) < now - thresholds::kPathIdleTimeout;
-    if (spare || link_.paths().suspect_since(path) < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
+    // Closing a path that is only slow would lose the part of a fragment that it has carried, and so would the next.
+    const Time useless_since = std::max(link_.paths().suspect_since(path), paths_.last_carried(path, link_));
+    if (spare || useless_since < now - thresholds::kPathIdleTimeout) paths_.close(path, link_);
   }
 
   wants_untuned_path_ = false;
@@ -160,7 +163,8 @@ bool Connection::timing_out() const {
   return false;
 }
 
-bool Connection::has_waited_for_ack(Duration span) const {
+bool Connection::has_waited_for_ack(Duration span, Time now) const {
+  if (paths_.bulk_awaited_since() <= now - span) return true;
   for (const PathId path : paths_.open())
     if (paths_.waiting_for_ack(path) >= span) return true;
   return false;

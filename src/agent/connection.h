@@ -85,7 +85,8 @@ class Connection final : private Poller::Handler, private Target {
   // Whether TCP's retransmit timer has fired on some path, and the retransmission is still unacknowledged.
   bool timing_out() const;
   // Whether TCP has waited that long for an acknowledgement on some path. Behind a long queue its timer takes seconds.
-  bool has_waited_for_ack(Duration span) const;
+  // The paths may be replaced sooner than that, so a wait for large packets goes on from one to the next.
+  bool has_waited_for_ack(Duration span, Time now) const;
   // Whether some path leads through a long queue that drops packets.
   bool overflowing() const { return paths_.overflowing(); }
   // While throttled, it offers that queue as little as it can. Returns true if the connection needs service.

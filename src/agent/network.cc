@@ -217,7 +217,7 @@ void Network::report(Entry& entry, std::vector<Backlog>& backlogs, Time now) {
     backlogs.push_back({connection.peer(), connection.endpoint(), owed,
                         std::max(connection.last_heard(), connection.host_last_heard(now)),
                         connect_timing_out || connection.timing_out(),
-                        connection.has_waited_for_ack(thresholds::ping_after(timeout)), grace.on_a_slow_route});
+                        connection.has_waited_for_ack(thresholds::ping_after(timeout), now), grace.on_a_slow_route});
   if (ever_heard && now - connection.last_heard() < 2 * kReviewPeriod)
     setup_.detector.heard(connection.peer(), connection.last_heard());
   if (now - entry.monitoring_renewed_at >= thresholds::kMonitoringRenewal) {

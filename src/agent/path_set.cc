@@ -99,6 +99,29 @@ PooledBuffer PathSet::stage(size_t bytes, bool borrowed) {
   return borrowed ? path_shared_.staging.take_for_borrowed(bytes, now()) : path_shared_.staging.take(bytes);
 }
 
+void PathSet::follow_delivery(Time stuck_since, Time now) {
+  const Time awaited_since = std::exchange(bulk_awaited_since_, kNever);
+  if (stuck_since >= now - thresholds::kReviewPeriod) return;
+  bool in_flight = false;
+  bool delivered = false;
+  for (const PathId path : open_) {
+    Slot& slot = *slots_[path];
+    const Path::Delivery delivery = slot.path.delivery();
+    const uint64_t bytes = delivery.bytes_acked - std::exchange(slot.bytes_acked, delivery.bytes_acked);
+    in_flight |= delivery.bytes_in_flight >= thresholds::kLeastBulkBytes;
+    if (std::exchange(slot.sampled_at, now) < stuck_since || bytes < thresholds::kLeastBulkBytes) continue;
+    delivered = true;
+    slot.last_used = slot.delivered_at = now;
+    patience_ = std::min(thresholds::kRoundTripsOfPatience * delivery.round_trip, thresholds::kPathIdleTimeout);
+    patient_until_ = now + thresholds::kPathIdleTimeout;
+  }
+  if (in_flight) bulk_awaited_since_ = delivered ? now : std::min(awaited_since, now);
+}
+
+Time PathSet::last_carried(PathId path, const Link& link) const {
+  return link.payload_to_come(path) != 0 ? slots_[path]->last_used : slots_[path]->delivered_at;
+}
+
 bool PathSet::overflowing() const {
   for (const PathId path : open_)
     if (slots_[path]->path.overflowing()) return true;

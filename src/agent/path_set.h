@@ -45,6 +45,15 @@ class PathSet final : public Transport {
   Duration host_silence(PathId path) const { return slots_[path]->path.host_silence(); }
   bool timing_out(PathId path) const { return slots_[path]->path.timing_out(); }
   Duration waiting_for_ack(PathId path) const { return slots_[path]->path.waiting_for_ack(); }
+
+  // Behind a long queue a path can take many seconds over one fragment, and its probes wait behind that. So at each
+  // review, while a fragment has been overdue since `stuck_since`, this looks at what TCP has delivered.
+  void follow_delivery(Time stuck_since, Time now);
+  // When the path was last seen to carry a part of an overdue fragment, or a part of any from the peer.
+  Time last_carried(PathId path, const Link& link) const;
+  // Since when large packets have been in flight, on whichever paths, and none has arrived; or kNever.
+  Time bulk_awaited_since() const { return bulk_awaited_since_; }
+
   bool overflowing() const;
   void throttle(bool on);
   void tune_for_loss();
@@ -62,6 +71,7 @@ class PathSet final : public Transport {
   void send(PathId path, const Header& header, ByteView payload) override;
   PooledBuffer stage(size_t bytes, bool borrowed) override;
   PathStats stats(PathId path) override;
+  Duration patience(Time now) const override { return now < patient_until_ ? patience_ : Duration(); }
 
  private:
   struct Slot {
@@ -72,6 +82,10 @@ class PathSet final : public Transport {
     uint32_t events = EPOLLIN;  // that the poller watches for
     // After a bulk read, the next frame's header is peeked at, in case its payload can be read to its place.
     bool last_read_was_bulk = false;
+    // See `follow_delivery`.
+    Time sampled_at{};
+    uint64_t bytes_acked = 0;
+    Time delivered_at{};
   };
 
   // Returns how many bytes it read.
@@ -84,6 +98,9 @@ class PathSet final : public Transport {
   PathMask open_;
   bool deferring_ = false;
   Time last_heard_{};
+  Duration patience_{};
+  Time patient_until_{};
+  Time bulk_awaited_since_ = kNever;
   std::array<std::optional<Slot>, kMaxPaths> slots_;
 };
 

@@ -213,8 +213,8 @@ void Routes::map(Identity owner, const Fd& segment_file, uint32_t guard) {
   routes_[owner.rank].mapped = peer;
 }
 
-// If this process were stopped inside a direct store, nothing could fence it, and the owner would have to leave the job.
-// The segment stays mapped, for a program that asks for a pointer.
+// If this process were stopped inside a direct store, nothing could fence it, and the owner would have to leave the
+// job. The segment stays mapped, for a program that asks for a pointer.
 void Routes::avoid_direct_stores(Rank rank) {
   if (routes_[rank].direct.exchange(false) && !std::exchange(warned_of_fencing_, true))
     std::fprintf(stderr,

@@ -105,6 +105,11 @@ constexpr Duration kMonitoringRenewal = 1s;
 constexpr Duration kPathAwaitedFor = 5 * kLongestAttachRetry;
 // A spare path is closed after this long unused, and a suspect one after this long without an answer.
 constexpr Duration kPathIdleTimeout = 2s;
+// More bytes than probes and acknowledgements come to between two reviews, and fewer than a full packet holds.
+constexpr uint64_t kLeastBulkBytes = 1000;
+// Once TCP has delivered so many of an overdue fragment, a path may pause for this many of TCP's round trips before
+// another is tried. Each copy of the fragment would slow the rest down.
+constexpr int kRoundTripsOfPatience = 3;
 // A connection is reviewed for this long after its last use, which must be long enough to close its spare paths.
 constexpr Duration kActiveAfterUse = kPathIdleTimeout + 5 * kReviewPeriod;
 // The first wait before connecting again. Each doubles with every failure, up to the last of these.

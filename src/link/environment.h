@@ -25,6 +25,8 @@ class Transport {
   // fragment. `borrowed` says that the source would otherwise not be copied at all.
   virtual PooledBuffer stage(size_t bytes, bool borrowed) = 0;
   virtual PathStats stats(PathId path) = 0;
+  // For how long a path may deliver nothing and yet be only slow. It is zero unless a long queue has lately shown.
+  virtual Duration patience(Time /*now*/) const { return {}; }
 
  protected:
   ~Transport() = default;

@@ -73,6 +73,7 @@ void LossRecovery::on_probe_ack(PathId path, Time probed_at, Time now) {
 
   for (const PathId other : selector_.up()) {
     if (paths_[other].timeouts < kTimeoutsToProbeAllPaths || paths_[other].first_timeout >= probed_at) continue;
+    if (now - paths_[other].first_timeout < transport_.patience(now)) continue;
     selector_.suspect(other, now);
     hedge(other, probed_at, now);
   }
@@ -136,7 +137,9 @@ void LossRecovery::on_timeout(PathId path, const PathStats& stats, Time now, Sen
 
   // Bytes in flight to a busy peer are acknowledged by its kernel within the longest acknowledgement delay.
   const bool cannot_deliver = stats.retransmitting || (stats.in_flight && now - state.first_timeout > kMaxAckDelay);
-  needs_new_path_ |= probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_;
+  const bool may_be_slow = now - state.first_timeout < transport_.patience(now);
+  needs_new_path_ |=
+      probe_all && state.timeouts >= kTimeoutsToOpenPath && cannot_deliver && all_paths_silent_ && !may_be_slow;
   all_paths_silent_ |= probe_all;
   schedule(state, now + timeouts().backoff(state.timeouts));
 }

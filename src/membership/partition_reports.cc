@@ -28,8 +28,8 @@ void PartitionReports::note_witnesses(const MissedWitnesses& missed) {
   if (missed.made > known.made) known = missed;
 }
 
-// Whether one host has missed over `times` as many witnesses as the other, and more by over a standard deviation of such
-// counts. Random loss and slow routes affect both alike.
+// Whether one host has missed over `times` as many witnesses as the other, and more by over a standard deviation of
+// such counts. Random loss and slow routes affect both alike.
 bool PartitionReports::misses_clearly_more(HostIndex one, HostIndex other, int times) const {
   const auto missed_by = [&](HostIndex host) { return witnesses_.contains(host) ? witnesses_.at(host).count : 0; };
   const int lead = missed_by(one) - missed_by(other);
@@ -82,7 +82,8 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
     const size_t most = broken.at(party_of(first)).size();
     const size_t fewer = broken.at(party_of(second)).size();
     return among_hosts && !lacks_quorum(party_of(first), now) && most < fewer + thresholds::kClearLeadInPairs &&
-           misses_clearly_more(party_of(second), party_of(first), most > fewer ? thresholds::kWitnessRatioOverAPair : 1);
+           misses_clearly_more(party_of(second), party_of(first),
+                               most > fewer ? thresholds::kWitnessRatioOverAPair : 1);
   };
   for (;;) {
     const auto worst = std::ranges::max_element(broken, {}, blame);

@@ -158,6 +158,13 @@ Duration Path::waiting_for_ack() const {
   return info.tcpi_unacked == 0 ? 0ms : info.tcpi_last_data_sent * 1ms;
 }
 
+Path::Delivery Path::delivery() const {
+  if (!tcp_) return {};
+  const TcpInfo info(socket_);
+  const uint64_t sent = info.tcpi_bytes_sent - info.tcpi_bytes_retrans;
+  return {info.tcpi_bytes_acked, sent - std::min<uint64_t>(sent, info.tcpi_bytes_acked), info.tcpi_rtt * 1us};
+}
+
 PathStats Path::stats() const {
   const Duration added_delay = impairer_ ? 2 * impairer_->delay() : Duration::zero();
   if (!tcp_) return {.delivered = pending_.empty(), .min_round_trip = added_delay};

@@ -65,6 +65,13 @@ class Path {
   bool timing_out() const;
   // For how long TCP has sent nothing, though it has data in flight. Zero if it has none.
   Duration waiting_for_ack() const;
+  // How far TCP has got with the bytes that were written. All zero for a Unix socket.
+  struct Delivery {
+    uint64_t bytes_acked = 0;
+    uint64_t bytes_in_flight = 0;
+    Duration round_trip{};
+  };
+  Delivery delivery() const;
   bool overflowing() const;
 
  private:

@@ -28,7 +28,8 @@ halyard_fault_test(even_split even-split --hosts 4 --ranks 8)
 halyard_fault_test(full_link_cut cut-pair --cut all)
 halyard_fault_test(full_link_data_cut cut-pair --cut data)
 halyard_fault_test(large_packets_cut cut-pair --cut large --full 0)
-halyard_fault_test(large_packets_behind_a_long_queue large-packets-behind-a-long-queue --answers 10)
+halyard_fault_test(large_packets_behind_a_long_queue large-packets-behind-a-long-queue)
+halyard_fault_test(put_behind_a_long_queue put-behind-a-long-queue)
 halyard_fault_test(large_packets_behind_a_lossy_queue large-packets-behind-a-full-link --seconds 20)
 halyard_fault_test(queue_with_no_room_for_large_packets queue-with-no-room-for-large-packets)
 halyard_fault_test(full_link_first_contact first-contact)
@@ -74,7 +75,5 @@ set_tests_properties(faults.rate_limited PROPERTIES LABELS unsanitized) # a peer
 halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*after connect"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> first-contact-across-a-cut
                           --stage connect --hosts 12 --partner 3 --lose all)
-halyard_known_bug(every_pair_behind_a_long_queue SOMETIMES SHOWS "in vain for 'told|as if the queue explained"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-long-queue)
 halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-full-link)

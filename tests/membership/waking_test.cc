@@ -46,8 +46,8 @@ TEST(Waking, AProcessAsksBeforeItJudgesAPeerThatMayHaveSpokenDuringItsPause) {
 }
 
 // The first two hosts of five pause for 1.5 s. `overlap` before they wake, the rest pause too, or else are cut off from
-// them. That is the same run as one in which the first hosts have been mute since their last heartbeat. Returns how long
-// after the start the first process went out, if one did.
+// them. That is the same run as one in which the first hosts have been mute since their last heartbeat. Returns how
+// long after the start the first process went out, if one did.
 std::optional<Duration> first_loss_after_a_pause(bool is_cut, Duration overlap, Duration phase) {
   Waking job(5, 3);
   job.world.run_for(2s + phase);

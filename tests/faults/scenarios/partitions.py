@@ -28,11 +28,11 @@ def even_split(setting, rounds=1, hosts=8, ranks=16):
     return {"puts": sum(report["puts"] for report in answers), "answers": [report["answers"][0] for report in answers]}
 
 
-def _start_ping_pong(setting, network, host, other):
+def _start_ping_pong(setting, network, host, other, *strip_bytes):
     """Starts ping_pong.c with four ranks on each host, and returns a reader of the times at which they said a word."""
     job = NetworkJob(setting, network, len(network), 4 * len(network))
     for each in range(job.hosts):
-        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other])
+        job.launch(each, "run", program=[setting.halyard.parents[1] / "tests/bin/faults_ping_pong", 8, host, other, *strip_bytes])
     return job, lambda word: list(map(float, job.await_matches(rf"{word} \d+ ([\d.]+)", job.ranks, START_SECONDS)))
 
 
@@ -85,20 +85,43 @@ def _flood(machine, target, size, buffer):
     return subprocess.Popen([*machine.enter, sys.executable, "-c", script])
 
 
+def _fill_a_long_queue(network):
+    network[0].output(*"tc qdisc add dev eth0 root tbf rate 12mbit burst 16kb latency 2s".split())
+    return _flood(network[0], network[1], 1400, 400_000)
+
+
 @scenario()
-def large_packets_behind_a_long_queue(setting, answers=16):
-    """Host 0's queue is about 0.4 s long, and loses nothing. Then its large packets to host 2 are dropped.
-    Of the 16 ranks, ten have their `answers` once one of the four pairs has found the cut. That all do is an open bug."""
+def put_behind_a_long_queue(setting, bytes=200_000):
+    """TCP lets two packets at a time into host 0's queue of 0.4 s, so a put takes about 20 s. It must still arrive."""
+    network = Network(4, whole_packets=True)
+    # A socket that has room for a whole put may deliver it even after it has been closed.
+    network[0].output("sh", "-c", "echo 4096 16384 32768 > /proc/sys/net/ipv4/tcp_wmem")
+    job, await_all = _start_ping_pong(setting, network, 0, 2, bytes)
+    await_all("started")
+    flood = _fill_a_long_queue(network)
+    began = time.time()
+
+    def waiting():
+        going = {int(rank) for rank, at in re.findall(r"going (\d+) ([\d.]+)", job.output()) if float(at) > began + 3}
+        return sorted({8, 9, 10, 11} - going)
+    until(lambda: not waiting(), lambda: f"the puts to ranks {waiting()}:\n{job.output()[-2000:]}", 50, interval=0.2)
+    flood.kill()
+    expect("told " not in job.output(), f"the queue cost a rank:\n{job.output()}")
+    return {"seconds": round(time.time() - began, 1)}
+
+
+@scenario()
+def large_packets_behind_a_long_queue(setting):
+    """Host 0's queue is about 0.4 s long, and loses nothing. Then its large packets to host 2 are dropped."""
     network = Network(4, whole_packets=True)
     job, await_all = _start_ping_pong(setting, network, 0, 2)
     await_all("started")
-    network[0].output(*"tc qdisc add dev eth0 root tbf rate 12mbit burst 16kb latency 2s".split())
-    flood = _flood(network[0], network[1], 1400, 400_000)
+    flood = _fill_a_long_queue(network)
     time.sleep(4)
     expect("told " not in job.output(), f"the queue alone cost a rank:\n{job.output()}")
     at = time.time()
     network.drop(f"{network.between([network[0]], [network[2]])} ip length > 1000")
-    slowest = max(map(float, job.await_matches(r"told \d+ ([\d.]+)", answers, START_SECONDS))) - at
+    slowest = max(await_all("told")) - at
     flood.kill()
     expect(slowest < 20, f"the answers took {slowest:.1f} s, as if the queue explained the losses")
     return {"slowest_s": round(slowest, 2)}
