@@ -8,7 +8,9 @@
 
 **Fix.** They are also refused if they were written after the chosen run began. Older ones, as on a machine that first came as a spare, are still passed over.
 
-**Test.** `checkpoint.OneDirectory`.
+The same tester found that a group began at step 0 if its files of the old format lay on another group's host. Those are now refused too, if it has none of this format.
+
+**Tests.** `checkpoint.OneDirectory` and `checkpoint.OlderFormat`.
 
 **Cost.** A copy of such a directory that does not keep the files' times is refused, until the files of the other format are removed.
 

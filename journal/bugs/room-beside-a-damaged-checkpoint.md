@@ -8,8 +8,11 @@
 
 **Fix.** While such a checkpoint is kept, a save first removes the older of the two whole ones.
 
+A tester of the fixes then filled local disks for good by giving every host notice, with a spare for each. Both kept checkpoints were saves for moves, which give some members more shards than usual.
+So a member whose local disk is full, and which keeps a file that is larger than the new one, removes the older checkpoint and writes again.
+
 **Tried.** Removing it only when a write fails cannot work on a shared disk, where another member may take the room that one has made.
 
 **Test.** `checkpoint.RoomForThree`.
 
-**Cost.** Until the damaged step has been passed, there is only one whole checkpoint while a file is being written, or after that has failed.
+**Cost.** Until the damaged step has been passed, there is only one whole checkpoint while a file is being written, or after that has failed. So it is after a member has made room.

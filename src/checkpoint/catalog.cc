@@ -9,6 +9,15 @@
 #include "collective/operations.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+// Every format's names begin with a number and have the step. Any other file is the user's own.
+bool is_of_other_format(const std::string& file) {
+  return is_named_as_checkpoint(file) && !FileName::parse(file) && std::isdigit(static_cast<unsigned char>(file[0])) &&
+         file.find("-step-") != std::string::npos;
+}
+
+}  // namespace
 
 void Catalog::list_here() {
   const Directory& directory = *store_.directory;
@@ -45,6 +54,7 @@ bool Catalog::list_elsewhere() {
     if (const std::optional<FileName> name = FileName::parse(text))
       files_.push_back({*name, self_, file.is_on_spare != 0, file});
     if (const std::optional<ExchangeNote> note = ExchangeNote::parse(text)) notes_.emplace_back(self_, *note);
+    if (is_of_other_format(text) && !file.is_on_spare) saved_.emplace_back(self_, text);
   }
   return true;
 }
@@ -103,10 +113,7 @@ void Catalog::refuse_other_kinds(uint64_t kind) {
 void Catalog::refuse_other_formats_since(const Run& run) {
   agreement_.attempt([&] {
     for (const auto& [member, file] : saved_) {
-      // Every format's names begin with a number and have the step. Any other file is the user's own.
-      if (FileName::parse(file) || !std::isdigit(static_cast<unsigned char>(file[0])) ||
-          file.find("-step-") == std::string::npos)
-        continue;
+      if (!is_of_other_format(file)) continue;
       struct stat status {};
       if (lstat((store_.directory->folder_of(member) / file).c_str(), &status) != 0) continue;
       const auto written = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);

@@ -51,8 +51,9 @@ class Catalog {
   Session& session_;
   Agreement& agreement_;
   const Member self_;
-  std::vector<File> files_;                            // those on this machine come first
-  std::vector<std::pair<Member, std::string>> saved_;  // all here that are named as checkpoints, in any format
+  std::vector<File> files_;  // those on this machine come first
+  std::vector<std::pair<Member, std::string>>
+      saved_;  // all here that are named as checkpoints, and other hosts' of other formats
   std::vector<std::pair<Member, ExchangeNote>> notes_;
   uint64_t remote_files_ = 0;  // of all members
   bool may_grow_ = false;

@@ -5,6 +5,11 @@
 #include "checkpoint/shard_exchange.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+constexpr size_t kRoomForLabels = 16 * kKiB;  // more than a file's header and the labels of its shards
+
+}  // namespace
 
 // Where each host has a directory of its own, a disk is lost with its host, so the files hold the shards too.
 Save::Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const ShardMap> shard_map,
@@ -13,6 +18,7 @@ Save::Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const
       generation_(store.pending),
       previous_(store.stable),
       previous_in_directory_(store.history.in_directory),
+      older_in_directory_(store.history.previous_in_directory),
       without_room_(store.history.without_room()),
       file_(store.history.name_next_file(generation_->label)),
       directory_is_local_(!store.directory_is_shared),
@@ -37,11 +43,7 @@ void Save::run(Messenger& messenger) {
     DiskError disk_error;
   } vote{Unanimous(generation_->label.step), Unanimous(hosts_that_job_survives_), {}};
   if (store_.directory) {
-    if (without_room_ != kNoGeneration)
-      store_.directory->remove(file_.run.lineage, own_directories(messenger.session()),
-                               [&](const FileName& each) { return each.id == without_room_; });
-    const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
-    if (const int error = store_.directory->write(file_, *generation_, shards))
+    if (const int error = write_file(messenger.session()))
       vote.disk_error = {generation_->label.id, messenger.session().group().members().self(), error};
   }
   messenger.maximum(Topic::kVote, vote);
@@ -92,6 +94,35 @@ void Save::spread(Messenger& messenger) {
                                       previous_ ? previous_->held : std::span<const Shard>());
   generation_->label = label;
   generation_->is_complete = true;
+}
+
+// A save for a move can give a member more shards than the documented room allows for. If such a file leaves none for
+// this one, the older of the two checkpoints goes first, since otherwise no save would ever fit again.
+int Save::write_file(const Session& session) const {
+  Directory& directory = *store_.directory;
+  const auto remove = [&](GenerationId id) {
+    directory.remove(file_.run.lineage, own_directories(session), [&](const FileName& each) { return each.id == id; });
+  };
+  if (without_room_ != kNoGeneration) remove(without_room_);
+  const std::span<const Shard> shards = directory_is_local_ ? generation_->held : std::span<const Shard>();
+  const int error = directory.write(file_, *generation_, shards);
+  if ((error != ENOSPC && error != EDQUOT) || !directory_is_local_ || !keeps_larger_file()) return error;
+  remove(older_in_directory_);
+  return directory.write(file_, *generation_, shards);
+}
+
+bool Save::keeps_larger_file() const {
+  const Directory& directory = *store_.directory;
+  const Provenance& provenance = directory.provenance();
+  size_t bytes = generation_->state().size() + provenance.description.size() + provenance.layout.size();
+  for (const Shard& shard : generation_->held) bytes += shard.data.bytes().size();
+  bool is_kept = false;
+  capture_error([&] {
+    for (const std::string& file : directory.list(provenance.member))
+      if (const std::optional<FileName> name = FileName::parse(file); name && name->run.lineage == file_.run.lineage)
+        is_kept |= std::filesystem::file_size(directory.folder_of(provenance.member) / file) > bytes + kRoomForLabels;
+  });
+  return is_kept;
 }
 
 // As Directory takes them.

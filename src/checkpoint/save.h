@@ -44,6 +44,8 @@ class Save {
   void run(Messenger& messenger);
   void spread(Messenger& messenger);
   std::span<const uint64_t> own_directories(const Session& session) const;
+  int write_file(const Session& session) const;
+  bool keeps_larger_file() const;
   void commit_file(const Session& session) const;
 
   // After a failure the thread may outlive its session, blocked on a disk. So of the store it uses only what never
@@ -52,7 +54,8 @@ class Save {
   std::shared_ptr<Generation> generation_;
   const std::shared_ptr<const Generation> previous_;  // may be null
   const GenerationId previous_in_directory_;
-  const GenerationId without_room_;  // as in History
+  const GenerationId older_in_directory_;  // than that
+  const GenerationId without_room_;        // as in History
   const FileName file_;
   const bool directory_is_local_;
   const std::shared_ptr<const ShardMap> shard_map_;

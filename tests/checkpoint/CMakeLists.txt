@@ -15,7 +15,7 @@ add_executable(checkpoint_cases cases.cc)
 target_link_libraries(checkpoint_cases PRIVATE halyard)
 add_executable(checkpoint_shorten shorten.cc)
 target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
-halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree
+halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
                      EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks)
 halyard_python_tests(checkpoint loops_test.py Loops ShortOfMemory)
 set_tests_properties(checkpoint.ShortOfMemory PROPERTIES LABELS unsanitized) # it limits the address space

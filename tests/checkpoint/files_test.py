@@ -374,6 +374,24 @@ class RoomForThree(Test):
             self.assertEqual(self.job(3, **SHORT | more).finish().first_restores(), {(start, "directory")})
         self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40"] * 3 + ["50"] * 3)
 
+    def test_is_enough_on_local_disks_beside_a_file_that_a_move_has_made_larger(self):
+        disk = self.small_disk("a", 9 * 320_000)
+        self.job(2, hosts("ab"), **SHORT).finish()
+        with open(next(disk.glob("saved/*.0/*-step-20.ckpt")), "ab") as larger:
+            larger.write(bytes(shutil.disk_usage(disk).free - 100_000))
+        self.assertEqual(self.job(2, hosts("ab"), **SHORT | {"steps": 55}).finish().first_restores(), {(30, "directory")})
+        self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40", "50"])
+
+
+class OlderFormat(Test):
+    def test_its_files_are_refused_on_another_groups_host(self):
+        old = self.folder / "a/saved/group-1.0/00000001-00000007-step-5.ckpt"
+        old.parent.mkdir(parents=True)
+        old.write_bytes(b"HALYCKP1")
+        job = self.job(2, hosts("ab"), groups=2, **SHORT | {"steps": 10 ** 9, "step_ms": 2})
+        job.until(lambda: job.restores(1) or job.events("error"), "a restore")
+        self.assertIn(f"{old.name} is not in the format", str(job.events("error")))
+
 
 class SignalledTest(Machines):
     def signal_every_launcher(self, job):
