@@ -6,12 +6,13 @@
 
 **Cause.** An exit handler cannot see the status, so the rank finalized, and waited for the rest. A wait fails only when every other rank has finalized, and those that were left waited for each other.
 
-**Fix.** `init` wraps `sys.exit`. If its exception has an error and is not caught, the rank finalizes as before, but resigns after 2 s.
+**Fix.** The package wraps `sys.exit`. If its exception has an error and is not caught, the rank finalizes as before, but resigns after 2 s.
 
 **Tried.** To resign at once would have ranks replaced that all end with an error after their work, and their status could be lost. A handler in C sees the status, but only after the program's arrays have been freed.
+The first fix wrapped it only in `init`, and so missed `sys.exit(main())`. It took an exception that outlived the last frame for uncaught, and so failed a job whose handler exited with 0. A tester found both. The traceback now decides.
 
 **Tests.** `python.Endings`.
 
-**Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C.
+**Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
 
-**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before `init` are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md).
+**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md).

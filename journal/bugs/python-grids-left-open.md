@@ -6,13 +6,14 @@
 
 **Cause.** The package kept every such grid, even after its job had ended. It put all their blocks into each array's name, and gave its table a row for each of their fields.
 
-**Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state. A field is known by its kind, by its place in
-the state at the checkpoint's first use and by its position among those that share both; or by its position in a list of fields that is wholly alike. If that does not give just one field, the restore raises `Mismatch`.
+**Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state. A field is known by its position, as before, if the two processes' lists
+of fields are wholly alike. Otherwise it is known by its kind, by whether it was in the state at the checkpoint's first use, and by its position among those that share both. If that does not give just one field, the restore raises `Mismatch`.
 
-**Tried.** Like fields were first counted from the newest. A tester of that fix had a replacement make a second grid earlier than its predecessor had: the wrong field was bound, and the result was wrong.
+**Tried.** Like fields were first counted from the newest. A tester of that fix had a replacement make a second grid earlier than its predecessor had: the wrong field was bound, and the result was wrong. They were then known by their very entry, which skipped work may have swapped.
 
 **Test.** `python.GridsLeftOpen`, and `python.Restores` for the second grid.
 
 **Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it.
 
 **What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field cannot be told from one that is needed, as when both are bound to one array, the restore raises `Mismatch`. Both are errors, and `close` cures them.
+By reading, one case is silent: the lists differ, and of two like fields just one is in the state at first use, but not the same one in the two processes. The other is then bound.

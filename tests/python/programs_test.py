@@ -113,6 +113,35 @@ class Endings(unittest.TestCase):
             """)) as job:
             self.assertEqual((job.finish(), job.errors), (0, []), job)
 
+    def test_nor_is_one_whose_handler_exits_well(self):
+        with start(3, script("""
+            halyard.init()
+            time.sleep(3 * (halyard.rank() == 0))
+            try:
+                sys.exit("nothing to plot")
+            except SystemExit:
+                if halyard.rank() == 1:
+                    sys.exit(0)
+                raise SystemExit
+            """)) as job:
+            self.assertEqual((job.finish(), job.errors), (0, []), job)
+
+    def test_an_exit_with_the_error_that_main_returns_is_seen(self):
+        with start(3, script("""
+            def main():
+                halyard.init()
+                ready = halyard.signals()
+                if halyard.rank() == 1:
+                    return 3
+                try:
+                    halyard.wait(ready, "==", 1)
+                except halyard.PeerFailed:
+                    print("gave up")
+            sys.exit(main())
+            """), HALYARD_GRACE="60s") as job:
+            self.assertNotEqual(job.finish(), 0, job)
+            self.assertEqual(job.lines, ["gave up"] * 2, job)
+
     def test_symmetric_arrays_can_be_read_after_the_job_and_in_a_forked_child(self):
         with start(2, script("""
             halyard.init()

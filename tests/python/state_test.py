@@ -56,6 +56,29 @@ class Restores(WithFolder):
             checkpoint.wait()
             """), restarts=1), ["1 True"] * 2)
 
+    def test_like_fields_that_work_which_was_skipped_had_swapped_keep_their_own_entries(self):
+        for has_left_a_grid in False, True:
+            self.assertEqual(self.lines_of(2, script(f"""
+                halyard.init(resilient=True)
+                grid, is_original = halyard.Grid(8), halyard.incarnation() == 0
+                state = dict(u=grid.zeros(1), v=grid.zeros(1))
+                one, other = grid.add_field(state["u"], 1), grid.add_field(state["v"], 1)
+                if is_original:
+                    one.bind(state["v"]), other.bind(state["u"])
+                if is_original and {has_left_a_grid}:
+                    halyard.Grid(8).add_field(grid.zeros(1), 1)
+                checkpoint = halyard.Checkpoint(state)
+                def work(first):
+                    if first == 0:
+                        checkpoint.save(1)
+                        checkpoint.wait()
+                        if halyard.rank() == 1:
+                            os.kill(os.getpid(), 9)
+                        halyard.world.barrier()
+                    return one.array is state["v"] and other.array is state["u"]
+                print(checkpoint.run(work))
+                """), restarts=1), ["True"] * 2)
+
     def test_a_run_that_follows_an_exception_finishes_the_work(self):
         for who in "True", "halyard.rank() == 1":
             self.assertEqual(self.lines_of(3, script(f"""

@@ -5,8 +5,8 @@ waiting for it, so after a moment it resigns, which is a failure to them.
 """
 from __future__ import annotations
 
+import dis
 import functools
-import os
 import sys
 import threading
 
@@ -14,37 +14,52 @@ from ._library import lib
 
 _GRACE_SECONDS = 2
 
-_watched_pid: int | None = None
+_original = sys.exit
+_latest: SystemExit | None = None  # if it has an error
+is_watching = False
 has_error = False  # such an exit is ending the program
 
 
-def watch() -> None:
-    global _watched_pid
-    if _watched_pid is None:
-        original = sys.exit
-
-        @functools.wraps(original)
-        def exit(status: object = None, /) -> None:
-            try:
-                original(status)  # type: ignore[arg-type]
-            except SystemExit as leaving:
-                is_success = leaving.code is None or (isinstance(leaving.code, int) and leaving.code == 0)
-                if not is_success and threading.current_thread() is threading.main_thread():
-                    vars(leaving)["_halyard"] = _Witness()
-                raise
-
-        setattr(sys, "exit", exit)
-    _watched_pid = os.getpid()
+@functools.wraps(_original)
+def _exit(status: object = None, /) -> None:
+    global _latest
+    try:
+        _original(status)  # type: ignore[arg-type]
+    except SystemExit as leaving:
+        if is_watching and threading.current_thread() is threading.main_thread():
+            _latest = leaving if _is_error(leaving) else None
+        raise
 
 
-class _Witness:
-    """Goes when its exception does. If none of the program's code is running by then, nothing has caught that."""
+setattr(sys, "exit", _exit)  # now, since sys.exit(main()) looks it up before main can call init
 
-    def __del__(self) -> None:
-        global has_error
-        if sys is None or sys.is_finalizing() or sys._getframe().f_back or _watched_pid != os.getpid():
-            return
-        has_error = True
-        timer = threading.Timer(_GRACE_SECONDS, lib.halyard_resign)
-        timer.daemon = True
+
+def _is_error(leaving: SystemExit) -> bool:
+    return not (leaving.code is None or (isinstance(leaving.code, int) and leaving.code == 0))
+
+
+def _has_ended_the_program(leaving: SystemExit) -> bool:
+    """Its traceback begins at the last frame that handled it. One that has caught it has gone on to other instructions."""
+    last = leaving.__traceback__
+    if last is None:
+        return False
+    frames = [last.tb_frame]
+    while frames[-1].f_back:
+        frames.append(frames[-1].f_back)
+    ends = [dis.opname[frame.f_code.co_code[frame.f_lasti]] for frame in frames]
+    passed_it_on = frames[0].f_code is _exit.__code__ or frames[0].f_lasti == last.tb_lasti or ends[0] == "RERAISE"
+    return passed_it_on and not ends[-1].startswith("RETURN")
+
+
+def on_end_of_program(is_joined: bool) -> None:
+    global _latest, has_error
+    leaving, _latest = _latest, None
+    has_error = is_joined and leaving is not None and _is_error(leaving) and _has_ended_the_program(leaving)
+    if not has_error:
+        return
+    timer = threading.Timer(_GRACE_SECONDS, lib.halyard_resign)
+    timer.daemon = True
+    try:
         timer.start()
+    except RuntimeError:  # Python 3.12.0 to 3.12.2 start no thread this late
+        lib.halyard_resign()

@@ -76,7 +76,7 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         raise failures[0]
     check(status)
     _joined_pid = os.getpid()
-    _exit.watch()
+    _exit.is_watching = True
     _places.begin_job()
     open_grids.clear()
     foreign_ranks.clear()
@@ -107,6 +107,8 @@ def _resign_before_joining_threads(join_threads: Callable[[], None]) -> None:
     """Python joins the program's threads before any exit handler runs, and one may be waiting for another rank."""
     if _joined_pid == os.getpid() and _is_ending_with_an_error():
         lib.halyard_resign()
+    else:
+        _exit.on_end_of_program(_joined_pid == os.getpid())
     join_threads()
 
 

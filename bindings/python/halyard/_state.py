@@ -178,7 +178,8 @@ class State:
             del self._entries[key]
         for first, index, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             key = list(self._layouts)[index]
-            found = [field for field, keys in zip(self._fields, self._keys) if keys[0] == first or keys[1] == second]
+            found = ([field for field, keys in zip(self._fields, self._keys) if keys[1] == second] or
+                     [field for field, keys in zip(self._fields, self._keys) if keys[0] == first])
             if len(found) != 1:
                 raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
@@ -232,14 +233,14 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
 def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
     """Two keys for each field, by which another process can find it. That one may have skipped work that has ended.
 
-    The first holds for a process that has as many like fields in the same place in the state, or outside it. The second
+    The first holds for a process that has as many like fields in the state, or outside it. The second, which prevails,
     holds for one whose whole list of fields is alike.
     """
     def digest(value: object) -> int:
         return zlib.crc32(str(value).encode()) << 31
 
     kinds = [f"{[*map(int, field._grid.shape)]} {field._index} {field._layout[0]} {field._layout[2]}" for field in fields]
-    roles = [(kind, _place(field._array, spans)) for kind, field in zip(kinds, fields)]
+    roles = [(kind, _place(field._array, spans)[0] != _NONE) for kind, field in zip(kinds, fields)]
     counts, earlier, whole = Counter(roles), Counter[object](), digest(kinds)
     keys = []
     for index, role in enumerate(roles):
