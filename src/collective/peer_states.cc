@@ -67,6 +67,8 @@ std::optional<Verdict> first_to_leave(const Agent& agent) {
 void leave_word_of_destruction(const Group& group) {
   Agent& agent = group.agent();
   if (!group.was_opened() || group.members().size() == 1) return;
+  // A failure may have held others back in that loop's last barrier. Their work is done, as halyard_finalize will say.
+  if (group.state().finished_loop() != 0) return;
   agent.fencing().answer_when_asked(who_has_destroyed(agent, group.state()).id(), destroyed(agent, group.state()).id());
 }
 

@@ -102,6 +102,7 @@ fault_test(Destroyed.AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed tcp 4 
 fault_test(Destroyed.AGroupLeavesNothingBehind shm 1 0)
 fault_test(Destroyed.GroupsOfManyListsAndTheirChildrenLeaveNothingBehind shm 6 0)
 fault_test(Destroyed.AGroupThatIsForgottenStillCannotBeRecovered shm 3 1)
+fault_test(Destroyed.AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt shm 3 1)
 fault_test(Child.RecoversThoughItsParentHasBeenDestroyed shm 4 1)
 fault_test(Child.RecoversThoughALaterGroupHasItsDestroyedParentsListAndTag shm 4 1)
 fault_test(Child.IsRecoveredByACheckpointLoopThoughItsParentHasBeenDestroyed shm 4 1)

@@ -131,6 +131,28 @@ void destroy_beside_failure(int victim, bool is_first) {
 TEST(Destroyed, AGroupCannotBeRecoveredByTheReplacementOfALeaf) { destroy_beside_failure(3, false); }
 TEST(Destroyed, AGroupCannotBeRecoveredThoughItsOnlyWitnessHasFailed) { destroy_beside_failure(0, true); }
 
+// The replacement repeats a loop that the others have finished. It must learn that from their halyard_finalize.
+TEST(Destroyed, AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt) {
+  const uint32_t incarnation = join(&kResilient);
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  int64_t value = 0;
+  halyard_checkpoint checkpoint = nullptr;
+  ASSERT_OK(halyard_checkpoint_create(group, nullptr, &checkpoint));
+  ASSERT_OK(halyard_checkpoint_add(checkpoint, "value", &value, sizeof value));
+  halyard_status status = HALYARD_OK;
+  for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint, &status, &step);) status = halyard_barrier(group);
+  EXPECT_OK(status);
+  if (incarnation == 0) lose(0, HALYARD_WORLD);
+  if (my_rank() == 1) {  // it stands for a member that was held back
+    EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << last_message();
+  }
+  EXPECT_OK(halyard_checkpoint_destroy(checkpoint));
+  EXPECT_OK(halyard_group_destroy(group));
+  if (my_rank() == 2) std::this_thread::sleep_for(3s);
+  EXPECT_OK(halyard_finalize());
+}
+
 // The arena has room for about twenty such groups.
 TEST(Destroyed, ABrokenGroupAndItsHaloObjectGiveTheirMemoryBack) {
   join();
