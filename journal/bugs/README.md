@@ -15,6 +15,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
+- [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
 - [A cut in stages can cost the healthy end, and with it the majority](healthy-end-is-evicted.md)
 - [A host that is lost just as the job begins was not replaced](host-lost-as-the-job-begins.md)
@@ -103,7 +104,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A machine that had just booted made the whole job take the network to be congested](freshly-booted-machine.md)
 - [After a return to the earlier version, its newer checkpoints were passed over](going-back-a-version.md)
 - [An evicted member's collective call succeeded](grace-after-eviction.md)
-- [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [A pause of half of a small job's ranks lost the checkpoint](half-of-the-ranks-pause.md)
 - [No spare took over when half of the voters were lost](half-of-the-voters.md)
 - [Heap blocks kept their memory after halyard_finalize](heap-kept-after-finalize.md)

@@ -350,6 +350,20 @@ std::optional<uint64_t> Groups::find_higher_ordinal(const Group& group, const In
   return std::nullopt;
 }
 
+Groups::Position Groups::position_of(const Group& group) const {
+  const std::lock_guard lock(mutex_);
+  Position position;
+  const auto found = living_.find(&group);
+  if (found == living_.end()) return position;
+  for (const auto& [other, living] : living_) {
+    if (living.name != found->second.name) continue;
+    position.newer += living.ordinal > found->second.ordinal;
+    position.may_have_an_older_ones_id |=
+        living.ordinal < found->second.ordinal && living.may_be_low && !other->was_opened() && !group.was_opened();
+  }
+  return position;
+}
+
 void Groups::raise_ordinal(const Group& group, uint64_t ordinal) {
   const std::lock_guard lock(mutex_);
   Living& living = living_.at(&group);

@@ -39,6 +39,12 @@ class Groups {
   // publishes this member's, or returns another's that it is to take.
   std::optional<uint64_t> find_higher_ordinal(const Group& group, const Incarnations& incarnations) const;
   void raise_ordinal(const Group& group, uint64_t ordinal);
+  // Among this process's groups of the same name.
+  struct Position {
+    uint64_t newer = 0;
+    bool may_have_an_older_ones_id = false;  // the id that other members gave that one
+  };
+  Position position_of(const Group& group) const;
 
   // halyard_connect, which is a set-up call: where those go ahead alone, it leaves out the ranks that are missing.
   void connect(std::span<const Rank> ranks);

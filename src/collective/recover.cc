@@ -259,10 +259,23 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   // The maximum of the complements is the complement of the minimum, so one all-reduce gives both.
   const uint64_t halos = group_.attachments().living.size();
   const uint64_t layout = heap_.layout();
-  std::array<uint64_t, 7> values{
-      layout, ~layout, halos, ~halos, group_.is_unjoined(), ~heap_.twins_freed(), control.propose_nonce()};
+  const Groups::Position position = groups_.position_of(group_);
+  std::array<uint64_t, 9> values{layout,
+                                 ~layout,
+                                 halos,
+                                 ~halos,
+                                 group_.is_unjoined(),
+                                 ~heap_.twins_freed(),
+                                 control.propose_nonce(),
+                                 position.newer,
+                                 position.may_have_an_older_ones_id ? ~position.newer : 0};
   control.maximum(values);
-  const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce] = values;
+  const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce, most_newer,
+              least_newer] = values;
+  if (most_newer > ~least_newer)
+    fail(HALYARD_MISMATCH,
+         "the members are recovering different groups of one list and tag, which they made after a failure; give each "
+         "group a tag of its own");
 
   // Layouts are compared only when no other thread can be allocating, and be further on at some members than at others.
   // That is so if the world is broken, as it is while it recovers or while a replacement is joining.

@@ -144,6 +144,7 @@ fault_test(Replacement.NumbersAGroupAsItsPredecessorAgreedTo shm 2 1)
 fault_test(Alone.GroupsRecoverThoughASurvivorDestroyedAnEarlierOneLate shm 3 1)
 fault_test(Alone.GroupsRecoverThoughAReplacementStillHasAnEarlierOne tcp 11 1)
 fault_test(Alone.AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed shm 3 1)
+fault_test(Alone.AGroupIsNotRecoveredWithAnothersNext shm 3 1)
 fault_test(Replacement.ConnectsInItsSetUpWhoeverHasFailed shm 4 3)
 fault_test(Survivor.CatchesUpOnceARecoveryHasSaidThatItIsBehind shm 3 1)
 
@@ -172,6 +173,8 @@ foreach(way RANGE 4)
 endforeach()
 halyard_known_bug(longer_deadlocks SHOWS "SIGALRM" ENV HALYARD_STARTUP_TIMEOUT=5s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Standstill.OfWaitsForWordsAloneIsAMismatch)
+halyard_known_bug(group_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TIMEOUT=8s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.RecoversAGroupThoughItSkipsOneThatOverlappedIt)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

@@ -468,6 +468,34 @@ TEST(Alone, AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Only rank 0 still has the first group, so its second has the id of the others' third. Threads could make these calls.
+TEST(Alone, AGroupIsNotRecoveredWithAnothersNext) {
+  const uint32_t incarnation = join(&kResilient);
+  const std::vector<int> all = ranks_from(0, job_size());
+  const halyard_group first = make_group(all);
+  if (my_rank() != 0) {
+    EXPECT_OK(halyard_group_destroy(first));
+  }
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  const std::array groups{make_group(all), make_group(all)};
+  ASSERT_OK(recover(HALYARD_WORLD));
+  EXPECT_STATUS(halyard_recover(groups[my_rank() != 0]), HALYARD_MISMATCH);
+  EXPECT_OK(halyard_barrier(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Replacement, RecoversAGroupThoughItSkipsOneThatOverlappedIt) {
+  const uint32_t incarnation = join();
+  const halyard_group earlier = incarnation == 0 ? make_group({0, 1}) : nullptr;
+  const halyard_group group = make_group({0, 1});
+  if (incarnation == 0) {
+    EXPECT_OK(halyard_group_destroy(earlier));
+    lose(1, group);
+  }
+  EXPECT_EQ(recover(group), HALYARD_OK) << "the ids differ";
+  EXPECT_OK(halyard_finalize());
+}
+
 // Rank 2's replacement is told of rank 1's earlier failure, and rank 3's may find rank 2 still missing.
 TEST(Replacement, ConnectsInItsSetUpWhoeverHasFailed) {
   const uint32_t incarnation = join();
