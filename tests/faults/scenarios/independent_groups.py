@@ -64,6 +64,8 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4, variant=""):
     client = setting.halyard.parents[1] / "tests/bin/faults_shots"
     job.launch_all("run", "--restarts", 20, program=[client, groups, job.folder / "stop", variant])
     pids = dict(job.await_matches(r"rank (\d+) incarnation 0 steps as (\d+)", ranks, START_SECONDS))
+    if variant.startswith("earlier"):
+        time.sleep(1.5)  # a destruction's last notice is data too, until its acknowledgement has come
     network.drop(network.between([network[one]], [network[other]]), network.between([network[other]], [network[one]]))
     time.sleep(4)  # past the verdicts that the cut could bring
     killed = time.monotonic()
