@@ -20,17 +20,28 @@ uint64_t digest_of_host_name() {
   return digest(std::as_bytes(std::span(name)));
 }
 
+uint64_t digest_of_ranks_here(Agent& agent) {
+  const auto machine = [&](Rank rank) { return machine_of(agent.view().endpoint(rank)); };
+  const uint64_t here = machine(agent.self().rank);
+  uint64_t sum = 0;
+  for (Rank rank = 0; rank < agent.size(); ++rank)
+    if (machine(rank) == here) sum = mix(sum, rank);
+  return sum;
+}
+
 }  // namespace
 
 RankNotes::RankNotes(std::filesystem::path directory, const Session& session, uint64_t command)
     : directory_(std::move(directory)),
       session_(session),
-      own_{digest_of_host_name(), command, session.group().agent().size(), session.group().agent().self().rank} {
+      own_{digest_of_host_name(), command, session.group().agent().size(), session.group().agent().self().rank,
+           digest_of_ranks_here(session.group().agent())} {
   capture_error([&] {
     for (std::string name : list_privately(directory_ / "ranks")) {
       std::ranges::replace(name, '-', ' ');
       Note note;
-      if (std::istringstream(name) >> std::hex >> note.host >> note.command >> std::dec >> note.ranks >> note.rank)
+      if (std::istringstream(name) >> std::hex >> note.host >> note.command >> std::dec >> note.ranks >> note.rank >>
+          std::hex >> note.company)
         notes_.push_back(note);
     }
   });
@@ -51,7 +62,7 @@ std::optional<Rank> RankNotes::displaced_rank(bool of_any_command) const {
   std::set<uint64_t> tried;
   for (const Note& note : earlier) {
     const uint64_t machine = machine_of(session_.group().agent().view().endpoint(note.rank));
-    if (std::ranges::count(session_.machines(), machine) > 0) continue;
+    if (std::ranges::count(session_.machines(), machine) > 0 && note.company == own_.company) continue;
     if (tried.insert(note.command).second && has_checkpoint_of(note.command)) return note.rank;
   }
   return std::nullopt;
@@ -74,8 +85,9 @@ void RankNotes::add_own() const {
   if (shows_several_hosts() || std::ranges::count(notes_, own_) > 0) return;
   capture_error([&] {
     const Folder folder = Folder::make_own(directory_ / "ranks");
-    folder.open(fmt::format("{:016x}-{:016x}-{}-{}", own_.host, own_.command, own_.ranks, own_.rank),
-                O_WRONLY | O_CREAT);
+    folder.open(
+        fmt::format("{:016x}-{:016x}-{}-{}-{:016x}", own_.host, own_.command, own_.ranks, own_.rank, own_.company),
+        O_WRONLY | O_CREAT);
     folder.sync();
   });
 }

@@ -2,9 +2,10 @@
 // on the wrong machines finds no file at all, just as in a first job. To tell the two apart, each rank leaves an empty
 // note:
 //
-//   DIRECTORY/ranks/HOST-COMMAND-RANKS-RANK
+//   DIRECTORY/ranks/HOST-COMMAND-RANKS-RANK-COMPANY
 //
-// HOST is a digest of the host's name. Notes of several hosts show a shared directory, which needs no more of them.
+// HOST is a digest of the host's name, and COMPANY one of the ranks that ran on it. Notes of several hosts show a
+// shared directory, which needs no more of them.
 #pragma once
 
 #include <filesystem>
@@ -20,8 +21,9 @@ class RankNotes {
   // Reads them. `command` is as in Run. No method throws for the disk's sake: what cannot be read shows nothing.
   RankNotes(std::filesystem::path directory, const Session& session, uint64_t command);
 
-  // If this rank has never used this disk, returns one that has, and that now runs on none of the group's machines.
-  // The disk must still have a checkpoint of that run, whose command is this one's unless `of_any_command`.
+  // If this rank has never used this disk, returns one that has, and that now runs on none of the group's machines or
+  // ran here with other ranks. The disk must still have a checkpoint of that run, whose command is this one's unless
+  // `of_any_command`.
   std::optional<Rank> displaced_rank(bool of_any_command) const;
   void add_own() const;
 
@@ -31,6 +33,7 @@ class RankNotes {
     uint64_t command = 0;
     Rank ranks = 0;
     Rank rank = 0;
+    uint64_t company = 0;
 
     bool operator==(const Note&) const = default;
   };

@@ -141,6 +141,13 @@ class Reordered(GroupsOnLocalDisks):
                 self.assertIn("give the machines in their earlier order", job.out)
             self.assert_restores(self.run_on(right), "20 directory")
 
+    def test_so_is_one_that_joins_another_on_its_machine(self):
+        self.assert_restores(self.run_on("aabb"), "0 start")
+        job = self.run_on("aaaa")
+        self.assertNotIn("restored 0 start", job.out)
+        self.assertIn("give the machines in their earlier order", job.out)
+        self.assert_restores(self.run_on("aabb"), "20 directory")
+
     def test_with_other_arguments_they_are_warned(self):
         self.run_on("ab")
         job = self.run_on("ba", "input=1")
