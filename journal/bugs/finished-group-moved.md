@@ -21,9 +21,10 @@ from those ranks, or they had nothing to hand over.
 
 **Not built.** Ending the replacements' loops at once, since their predecessors had finished, was considered. A program that uses its state after the loop would then go on from the initial one, with no error.
 
-**Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles`, `moves.NoticesOfAFinishedGroupsHosts` and `moves.NoticesOfAFinishedGroupsDisks`. `moves.NoticesThatGainNothingByHaste` failed with the first fix.
+**Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles`, `moves.NoticesOfAFinishedGroupsHosts` and `moves.NoticesOfAFinishedGroupsDisks`. `moves.NoticesThatGainNothingByHaste` failed with the first fix, and `moves.NoticesOfAFinishedGroupWithASharedDirectory` with the second.
 
-**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group among the leavers, or two notices and a directory. Ranks send one more kind of report.
+**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group on the host, even one whose directory is shared, since that is found out only by an object that is asked about a move. Or it takes local directories, and notices to as many ranks as the group has.
+This is kept, since without it every notice to such a group fails a job that goes on for longer. Ranks send one more kind of report.
 
 **What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
 So it may be for a group on several hosts that all have notice, if it is still at work after its loop for the whole 25 s.

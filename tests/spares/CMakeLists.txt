@@ -15,7 +15,7 @@ halyard_known_bug(two_jobs_behind_a_cut SHOWS "a second job has started"
 
 set(move_tests GuestsGoHome SlowGroups Notices Refusals UnaskedMoves Levels OtherMoments SilentHosts DrainInSetUp
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
-               NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste)
+               NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})

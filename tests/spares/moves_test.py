@@ -469,6 +469,16 @@ class NoticesThatGainNothingByHaste(FinishedTest):
         self.expect_no_haste("001", "destroy=1")
 
 
+class NoticesOfAFinishedGroupWithASharedDirectory(FinishedTest):
+    def test_leave_its_ranks_to_the_last_moment(self):
+        job = self.finish_group_1(5, "00011", spares=[5, 6], shared_disk=True)
+        began = time.monotonic()
+        for machine in 3, 4:
+            job.launchers[machine].process.terminate()
+        time.sleep(18)
+        self.assertTrue(job.ranks_on(3) + job.ranks_on(4) == [3, 4] or time.monotonic() - began > 24, job)
+
+
 class NoticeOfADestroyedCheckpoint(FinishedTest):
     def test(self):
         job = self.finish_group_1(3, "000011", "destroy=1")

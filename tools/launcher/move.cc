@@ -165,7 +165,8 @@ bool Move::must_leave_time_to_hand_over() const {
     const bool is_unsafe = std::ranges::count(answers_.unsafe, rank) > 0;
     if (process->keeps_checkpoints()) return is_unsafe;
     // It has no object left to say whether the rest of its group is among the other leavers.
-    const bool may_be_last = process->is_finalizing() && leavers_.size() > ranks_.size();
+    const bool may_be_last = process->is_finalizing() && leavers_.size() > ranks_.size() &&
+                             leavers_.size() >= process->move_answer().fewest_members;
     return process->uses_files && (is_unsafe || may_be_last);
   };
   if (std::ranges::none_of(ranks_, gains)) return false;
