@@ -231,3 +231,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)

@@ -6,6 +6,12 @@
 namespace halyard::shmem {
 namespace {
 
+void fence(halyard_context context) {
+  if (!ok(halyard_fence(context))) return;
+  const std::span<const int> ranks = this_pe().pointed_ranks.all();
+  if (!ranks.empty()) ok(halyard_quiet_ranks(context, ranks.data(), ranks.size()));
+}
+
 // The options only restrict how a context is used, and Halyard gains nothing from that, so they are ignored.
 int create_context(shmem_team_t handle, shmem_ctx_t* ctx) {
   *ctx = SHMEM_CTX_INVALID;
@@ -49,11 +55,11 @@ SHMEMI_CALL(int, shmem_ctx_get_team, (shmem_ctx_t ctx, shmem_team_t* team)) {
 SHMEMI_CALL(void, shmem_ctx_session_start, (shmem_ctx_t, long, const shmem_ctx_session_config_t*, long)) {}
 SHMEMI_CALL(void, shmem_ctx_session_stop, (shmem_ctx_t)) {}
 
-SHMEMI_CALL(void, shmem_fence, ()) { ok(halyard_fence(HALYARD_DEFAULT_CONTEXT)); }
+SHMEMI_CALL(void, shmem_fence, ()) { fence(HALYARD_DEFAULT_CONTEXT); }
 SHMEMI_CALL(void, shmem_quiet, ()) { ok(halyard_quiet(HALYARD_DEFAULT_CONTEXT)); }
 
 SHMEMI_CALL(void, shmem_ctx_fence, (shmem_ctx_t ctx)) {
-  if (ctx != SHMEM_CTX_INVALID) ok(halyard_fence(inner(ctx)));
+  if (ctx != SHMEM_CTX_INVALID) fence(inner(ctx));
 }
 
 SHMEMI_CALL(void, shmem_ctx_quiet, (shmem_ctx_t ctx)) {

@@ -64,12 +64,14 @@ void* reallocate(void* memory, size_t bytes) {
 }
 
 void* pointer_to(const void* memory, int rank) {
-  const Pe& pe = initialized_pe();
+  Pe& pe = initialized_pe();
   if (rank < 0 || rank >= pe.size) return nullptr;
   if (rank == pe.rank && pe.image.is_constant(memory, 1)) return const_cast<void*>(memory);
   void* pointer = nullptr;
   const halyard_status status = halyard_pointer_to(memory, rank, &pointer);
-  return status != HALYARD_INVALID_ARGUMENT && ok(status) ? pointer : nullptr;
+  if (status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;
+  if (pointer && rank != pe.rank) pe.pointed_ranks.add(rank);
+  return pointer;
 }
 
 }  // namespace

@@ -69,6 +69,7 @@ bool start(Pe& pe) {
   uint32_t incarnation = 0;
   halyard_rank(&pe.rank);
   halyard_size(&pe.size);
+  pe.pointed_ranks.reset(pe.size);
   halyard_incarnation(&incarnation);
   pe.incarnation = static_cast<int>(incarnation);
   pe.rejoining = incarnation > 0;

@@ -10,6 +10,7 @@
 #include "shmem/failure.h"
 #include "shmem/flusher.h"
 #include "shmem/image.h"
+#include "shmem/pointed_ranks.h"
 #include "shmem/team.h"
 
 namespace halyard::shmem {
@@ -39,6 +40,7 @@ struct Pe {
   Image image;  // empty if the PEs run different executables
   Anchor* anchor = nullptr;
   std::vector<int> shared_ranks;  // of SHMEM_TEAM_SHARED
+  PointedRanks pointed_ranks;
 
   std::mutex allocations_mutex;
   std::map<const void*, size_t> allocations;

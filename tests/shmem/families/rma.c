@@ -128,6 +128,23 @@ TEST(a_fence_keeps_a_flag_in_the_heap_behind_static_data) {
   shmem_free(flag);
 }
 
+TEST(a_fence_keeps_a_store_through_a_pointer_behind_a_put) {
+  long* word = shmem_calloc(1, sizeof *word);
+  long* theirs = shmem_ptr(word, right);
+  for (long round = 1; round <= 20; ++round) {
+    shmem_p(word, -1, right);
+    shmem_fence();
+    if (theirs)
+      __atomic_store_n(theirs, round, __ATOMIC_RELEASE);
+    else
+      shmem_p(word, round, right);
+    shmem_barrier_all();
+    CHECK(*word == round);
+    shmem_barrier_all();
+  }
+  shmem_free(word);
+}
+
 TEST(pe_quiet_completes_what_a_session_issued) {
   static long box[64];
   shmem_ctx_session_start(SHMEM_CTX_DEFAULT, SHMEM_CTX_SESSION_BATCH, &(shmem_ctx_session_config_t){64},
