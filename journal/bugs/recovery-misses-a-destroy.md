@@ -12,6 +12,9 @@ A member that finds a destroyer tells the rest, and so the replacements.
 **That failed a correct program,** as a tester who tried to break it found. A crash in a checkpoint loop's last barrier let some members through, who destroyed the group, and the rest got the mismatch.
 So a group that has finished a loop leaves no word, and its recovery waits for the destroyer's `halyard_finalize`, which says that the work is done. `collective.Destroyed.AGroupThatHasFinishedItsLoop*` shows it.
 
+That tester also found that the finding outlived its group, and failed the recovery of the next with the same list and tag. It now counts the groups of that id which the member has destroyed since the opening.
+`collective.Alone.AGroupThatAllMadeAgain*` shows it.
+
 **What it cannot cover.** If no member that is recovering has ever opened the group with the destroyer, they wait until that one finalizes. A correct program looks the same: the member has destroyed an earlier group with that id,
 and has yet to make this one, which after a failure it does alone. An agent also answers only for the last 256 groups that its process has destroyed.
 

@@ -54,7 +54,7 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint6
   const std::lock_guard lock(mutex_);
   HALYARD_ASSERT(incarnations.identity(agent_.self().rank) == agent_.self());
   incarnations_ = incarnations;
-  opening_ = opening;
+  if (opening_.exchange(opening) != opening) destroyed_since_opening_ = 0;
   round_ = round;
   if (const GroupState* const above = parent_) parent_repairs_ = above->repairs_;
   suspended_ = false;

@@ -60,6 +60,9 @@ class GroupState {
 
   // A nonce that the members agreed on when they last opened the group. Ids and rounds can recur, and this does not.
   uint64_t opening() const { return opening_; }
+  // How many groups with this id this process has destroyed since then. Those that it made alone share the opening.
+  uint64_t destroyed_since_opening() const { return destroyed_since_opening_; }
+  void note_destroyed() { ++destroyed_since_opening_; }
 
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
@@ -108,6 +111,7 @@ class GroupState {
   // How often the group has gone from broken to usable, by a recovery or because a new group has taken its id.
   std::atomic<uint64_t> repairs_{0};
   std::atomic<uint64_t> opening_{0};
+  std::atomic<uint64_t> destroyed_since_opening_{0};
   std::atomic<bool> set_ups_differ_{false};
   std::atomic<bool> has_mismatch_{false};
   std::atomic<uint32_t> finished_loop_{0};

@@ -71,6 +71,7 @@ void Groups::destroy(Group* group) {
   drop_partners(partners);
   group->close();
   leave_word_of_destruction(*group);
+  group->state().note_destroyed();
   forget_old_states(group->state().id());
 }
 

@@ -79,7 +79,8 @@ void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
 std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incarnations, uint64_t round) {
   Agent& agent = group.agent();
   const GroupState& state = group.state();
-  const GossipTopic finding(agent, Gossip::kCannotRecover, state.id(), incarnations.digest(), round);
+  const GossipTopic finding(agent, Gossip::kCannotRecover, state.id(), incarnations.digest(),
+                            mix(round, state.destroyed_since_opening()));
   if (const std::optional<uint32_t> rank = finding.value(); rank && static_cast<Rank>(*rank) != agent.self().rank)
     return static_cast<Rank>(*rank);
   if (!group.was_opened()) return std::nullopt;

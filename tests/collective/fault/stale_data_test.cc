@@ -468,6 +468,23 @@ TEST(Alone, AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed) {
   EXPECT_OK(halyard_finalize());
 }
 
+TEST(Alone, AGroupThatAllMadeAgainIsNotTakenForTheOneThatWasDestroyed) {
+  const uint32_t incarnation = join(&kResilient);
+  auto* cue = allocate<uint64_t>();
+  const std::vector<int> all = ranks_from(0, job_size());
+  const halyard_group first = make_group(all);
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  if (my_rank() == 0) {
+    EXPECT_STATUS(recover(first), HALYARD_MISMATCH);
+  }
+  ASSERT_OK(halyard_group_destroy(first));
+  if (my_rank() == 0) signal_to(1, cue), std::this_thread::sleep_for(4s);
+  while (my_rank() == 1 && std::atomic_ref(*cue).load() == 0) std::this_thread::sleep_for(1ms);
+  if (my_rank() == 2) std::this_thread::sleep_for(3s);  // no signal can reach the replacement yet
+  EXPECT_OK(recover(make_group(all)));
+  EXPECT_OK(halyard_finalize());
+}
+
 // Only rank 0 still has the first group, so its second has the id of the others' third. Threads could make these calls.
 TEST(Alone, AGroupIsNotRecoveredWithAnothersNext) {
   const uint32_t incarnation = join(&kResilient);
