@@ -37,6 +37,9 @@ Metres choose_spacing(const ModelOptions& options, const StoredModel& stored, st
     warnings.push_back(fmt::format("{} does not say how far apart its columns are, so {:g} m is assumed; use --spacing",
                                    options.path, kDefaultSpacing));
   }
+  if (spacing[2] == 0 && !is_raw(options))
+    warnings.push_back(fmt::format("{} gives no sample interval, so {:g} m is assumed, as along x; use --depth-spacing",
+                                   options.path, spacing[0]));
   for (double& other : spacing)
     if (other == 0) other = spacing[0];
   return spacing;

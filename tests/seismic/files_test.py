@@ -147,6 +147,12 @@ class Models(WithModel):
         self.assert_refused("--depth-spacing", *self.segy(interval=125))
         self.assertIn("10x10x12.5 m", self.outcome(*self.segy(interval=125), "--depth-spacing", 12.5)[0])
 
+    def test_a_depth_spacing_that_is_only_assumed_is_warned_of(self):
+        for interval, more, warnings in (0, (), 1), (0, ("--spacing", 8), 1), (0, ("--depth-spacing", 5), 0), (5, (), 0):
+            with start(1, *STEPS, *self.segy(interval=interval, step=(12.5, 15)), *more) as job:
+                checksum_of(job)
+                self.assertEqual(sum("use --depth-spacing" in line for line in job.errors), warnings, job)
+
     def test_feet_are_converted(self):
         line, _ = self.outcome(*self.segy(feet=True, scale=1 / 0.3048, interval=25000, step=(50, 50)))
         self.assertIn("cells of 15.24x15.24x7.62 m in 1x1x1 blocks, 2000 to 4875 m/s", line)
