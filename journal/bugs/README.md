@@ -117,6 +117,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A recovery paired halo objects that did not belong together](halo-objects-paired-wrongly.md)
 - [The minimum or maximum of a quiet NaN ended a program that traps invalid operations](nan-traps-in-a-reduction.md)
 - [A creation that a crash interrupted at one member passed for a destruction](interrupted-creation-looks-destroyed.md)
+- [A Python program with no standard output did not finalize](python-closed-stdout.md)
 - [An uncaught Python exception hung the job, if another thread of that rank was waiting](python-exception-beside-a-thread.md)
 - [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)

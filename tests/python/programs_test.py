@@ -41,6 +41,12 @@ class Endings(unittest.TestCase):
         with start(3, script("halyard.init(); halyard.world.barrier(); print('done')"), restarts=1) as job:
             self.assertEqual((job.finish(), job.lines, job.errors), (0, ["done"] * 3, []), job)
 
+    def test_so_does_one_whose_standard_output_is_gone(self):
+        for program in ("halyard.init(); sys.stdout.close()", "sys.stdout.close(); halyard.init()",
+                        "sys.stdout = None; halyard.init()"):
+            with self.subTest(program), start(2, script(program), restarts=1) as job:
+                self.assertEqual((job.finish(), job.errors), (0, []), job)
+
     def test_an_exception_at_one_rank_is_a_failure_at_the_others(self):
         with start(3, script("""
             halyard.init()

@@ -2,6 +2,7 @@
 from __future__ import annotations
 
 import atexit
+import contextlib
 import functools
 import io
 import os
@@ -24,6 +25,11 @@ final_checks: list[Callable[[], None]] = []  # which may raise once the job has 
 open_grids: list[Any] = []  # the library holds pointers to their arrays until they are closed, or their job ends
 foreign_ranks: set[int] = set()  # those in another language, which make none of this package's own collective calls
 _keep_alive: list[Any] = []  # what the library may use until it has finalized
+
+
+def _despite_a_lost_stream() -> contextlib.suppress:
+    """A standard stream may be None, closed or broken. That must not keep the process from joining or leaving."""
+    return contextlib.suppress(AttributeError, ValueError, OSError)
 
 
 def _call_path() -> list[int]:
@@ -69,7 +75,8 @@ def init(comm: Any = None, *, resilient: bool = False, heap_bytes: int = 0) -> N
         _keep_alive.append(callback)
         options.allgather, options.rank, options.ranks = callback, comm.Get_rank(), comm.Get_size()
     if "HALYARD_LAUNCHER_FD" in os.environ and isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(line_buffering=True)  # or what it has printed would be lost if it were killed
+        with _despite_a_lost_stream():
+            sys.stdout.reconfigure(line_buffering=True)  # or what it has printed would be lost if it were killed
     _interrupt.start()
     status = lib.halyard_init(options)
     if failures:
@@ -91,7 +98,8 @@ def finalize() -> None:
     """
     global _joined_pid
     _joined_pid = None
-    sys.stdout.flush()
+    with _despite_a_lost_stream():
+        sys.stdout.flush()
     status = lib.halyard_finalize()
     _keep_alive.clear()
     check(status)
@@ -127,11 +135,13 @@ def _finalize_at_exit() -> None:
     try:
         finalize()
     except Error as error:  # an exception here would leave the exit status at 0
-        print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
+        with _despite_a_lost_stream():
+            print(f"halyard.finalize: {error}", file=sys.stderr, flush=True)
         if not _exit.has_error:
             os._exit(1)
     except KeyboardInterrupt:
-        print("KeyboardInterrupt", file=sys.stderr, flush=True)
+        with _despite_a_lost_stream():
+            print("KeyboardInterrupt", file=sys.stderr, flush=True)
         os._exit(128 + signal.SIGINT)
 
 
