@@ -214,6 +214,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A spare's admission cost the survivors their majority](takeover-evicts-survivors.md)
 - [Finalizing at exit freed the library under another thread](threads-in-calls-at-exit.md)
 - [Threads could lose or mix a trace's entries](threads-lose-trace-entries.md)
+- [Two wrong reports about drains](tools-on-drains.md)
 - [A restore renamed a torn copy over the file that it had read](torn-copy-replaces-a-file.md)
 - [Every rank ran twice](two-jobs-in-place-of-one.md)
 - [A takeover during start-up gave the launchers two tables, and the job hung](two-tables-at-the-start.md)

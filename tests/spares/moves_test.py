@@ -66,6 +66,14 @@ class MoveTest(spares_test.ClusterTest):
 
 
 class GuestsGoHome(MoveTest):
+    def test_until_then_their_drained_host_is_not_missed_by_the_tools(self):
+        job = self.start(2, 4)
+        self.drain(1)
+        top = subprocess.run([job.halyard, "top"], env=job.environment, capture_output=True, text=True, timeout=60)
+        self.assertIn("4 ranks", top.stdout, top.stderr)
+        self.assertNotIn("host 1 (", top.stdout + top.stderr)
+        self.finish_with_nothing_lost()
+
     def test_from_the_one_host_that_the_whole_group_runs_on(self):
         job = self.start(2, 8)
         self.drain(1)
@@ -249,6 +257,7 @@ class Refusals(MoveTest):
         time.sleep(1)
         (job.folder / "hold").unlink()
         self.assertEqual(sorted(each.wait() for each in drains), [0, 0, 1], job)
+        self.assertIn("every other host is leaving", "".join(each.out for each in drains))
         self.settled()
         self.finish_with_nothing_lost()
 

@@ -91,6 +91,17 @@ std::optional<std::string> accept_answer(const Query& query, Survey& survey) {
   return std::nullopt;
 }
 
+// Whether all its ranks run on other hosts, as they do after a drain with no spare. Nobody need hold its index then.
+bool is_vacated(const Survey::UnseenHost& host, const Survey& survey) {
+  if (host.record.port == 0) return false;  // its ranks need not be consecutive
+  const auto runs_elsewhere = [&](const std::optional<Snapshot>& each) {
+    return each && each->condition == Condition::kRunning && each->facts.host != host.index;
+  };
+  const Rank first = host.record.first_rank, count = host.record.ranks;
+  if (first < 0 || count <= 0 || count > std::ssize(survey.ranks) - first) return false;
+  return std::ranges::all_of(std::span(survey.ranks).subspan(first, count), runs_elsewhere);
+}
+
 }  // namespace
 
 const Survey::UnseenHost* Survey::unseen_host_of(Rank rank) const {
@@ -145,6 +156,7 @@ Survey Surveyor::take(Detail detail) {
   for (HostIndex host = 0; host < facts_.hosts; ++host)
     if (!here[host]) others.push_back(host);
   ask(std::move(others), detail, survey);
+  std::erase_if(survey.unseen, [&](const Survey::UnseenHost& host) { return is_vacated(host, survey); });
   std::ranges::sort(survey.unseen, {}, &Survey::UnseenHost::index);
   return survey;
 }

@@ -79,7 +79,8 @@ std::vector<Mailbox> find_launchers(pid_t wanted_pid) {
 std::string_view refusal_for(DrainState state) {
   switch (state) {
     case DrainState::kNoRoom:
-      return "no spare is free, and the other hosts have no room for its ranks; start one with halyard run --spare";
+      return "either no spare is free and the other hosts have no room for its ranks, so start one with halyard run "
+             "--spare; or every other host is leaving too, so try again when they have moved";
     case DrainState::kNoRestarts:
       return "ranks can move only in a job on several hosts that was started with --restarts, and only in the "
              "program's first job or one with a HALYARD_JOB_NAME of its own";
