@@ -79,6 +79,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A job whose launchers were all signalled could not do without one of its disks](every-launcher-signalled.md)
 - [A cut that spread cost healthy hosts, and with them the checkpoint](evicted-process-loses-its-shards.md)
+- [Two ranks in different halo objects were told only once the whole job stood still](exchanges-in-different-orders.md)
 - [A failed local peer cost memory, addresses and seconds](failed-peers-memory.md)
 - [One death at the end of a loop ended the job](failure-between-loops.md)
 - [A failure while ranks were on their way counted together with the move](failure-in-drain.md)

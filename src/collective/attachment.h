@@ -23,6 +23,7 @@ class Attachment {
     uint64_t sequence = 0;  // the same at every member, and new at each `open`
     uint64_t started = 0;
     std::span<const Rank> neighbours;
+    bool is_behind = false;  // a neighbour has started a step that this member has not
   };
   virtual Steps steps() const { return {}; }
 };

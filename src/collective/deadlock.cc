@@ -1,5 +1,7 @@
 #include "collective/deadlock.h"
 
+#include <algorithm>
+
 #include "base/program_threads.h"
 #include "collective/gossip.h"
 
@@ -50,6 +52,31 @@ void require_not_held_up(Agent& agent, CallId call, CallId reached, Rank waiter,
               answer->author);
 }
 
+void for_each_halo(Groups& groups, FunctionRef<void(const Attachment::Steps&)> visit) {
+  for (const std::shared_ptr<Group>& group : groups.living_groups()) {
+    if (group->state().fault()) continue;
+    const std::lock_guard lock(group->attachments().mutex);
+    for (const auto& attachment : group->attachments().living) visit(attachment->steps());
+  }
+}
+
+// Behind one slow rank, most of a job waits in one exchange and is behind in another. So a member speaks of itself only
+// when two exchanges have been taken in both orders, and until then all that stand alike share a topic.
+void require_no_crossed_exchange(Agent& agent, const Attachment::Steps& own, const Attachment::Steps& other) {
+  if (!other.is_behind || other.sequence == own.sequence) return;
+  const CallId present{own.sequence, own.started};
+  const CallId next{other.sequence, other.started + 1};
+  const auto in_order = [&](CallId first, CallId second) {
+    return GossipTopic(agent, Gossip::kExchangesInOrder, first.sequence, first.number, second.sequence, second.number);
+  };
+  in_order(present, next).raise_to(1);
+  if (in_order(next, present).number() == 0) return;
+  held_up(agent, next, present.sequence, agent.self().rank).raise_to(present.number);
+  for (const Rank neighbour : other.neighbours)
+    if (std::ranges::count(own.neighbours, neighbour) > 0)
+      require_not_held_up(agent, present, {other.sequence, other.started}, neighbour, "another halo exchange");
+}
+
 void require_no_standstill(Groups& groups, Time began) {
   if (groups.standstill().includes(Standstill::Wait::kForMembers, began))
     fail(HALYARD_MISMATCH,
@@ -72,22 +99,21 @@ void require_no_deadlock(Groups& groups, CallId call, Time began) {
   const std::vector<OwnSequence> sequences = own_sequences(groups);
   answer_awaited_calls(agent, sequences, call, kNoRank);
   for (const auto& [reached, name] : sequences) require_not_held_up(agent, call, reached, kNoRank, name);
-  for (const std::shared_ptr<Group>& group : groups.living_groups()) {
-    if (group->state().fault()) continue;
-    const std::lock_guard lock(group->attachments().mutex);
-    for (const auto& attachment : group->attachments().living) {
-      const Attachment::Steps steps = attachment->steps();
-      for (const Rank neighbour : steps.neighbours)
-        require_not_held_up(agent, call, {steps.sequence, steps.started}, neighbour, "a halo exchange");
-    }
-  }
+  for_each_halo(groups, [&](const Attachment::Steps& steps) {
+    for (const Rank neighbour : steps.neighbours)
+      require_not_held_up(agent, call, {steps.sequence, steps.started}, neighbour, "a halo exchange");
+  });
 }
 
-void check_long_exchange(Group& group, CallId exchange, Time began) {
+void check_long_exchange(Group& group, const Attachment::Steps& exchange, Time began) {
   Agent& agent = group.agent();
-  if (may_look_for_deadlock(agent, began))
-    answer_awaited_calls(agent, own_sequences(group.groups()), exchange, agent.self().rank);
   try {
+    if (may_look_for_deadlock(agent, began)) {
+      answer_awaited_calls(agent, own_sequences(group.groups()), {exchange.sequence, exchange.started},
+                           agent.self().rank);
+      for_each_halo(group.groups(),
+                    [&](const Attachment::Steps& other) { require_no_crossed_exchange(agent, exchange, other); });
+    }
     require_no_standstill(group.groups(), began);
   } catch (const Error&) {
     break_for_deadlock(group);

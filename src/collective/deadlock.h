@@ -29,8 +29,8 @@ uint64_t sequence_of_recoveries(const GroupState& state, const Incarnations& inc
 
 // For a wait in a collective call or a recovery. Throws HALYARD_MISMATCH if it is deadlocked.
 void require_no_deadlock(Groups& groups, CallId call, Time began);
-// For a wait in a halo exchange. In a deadlock of two calls it is the member in the other that finds it.
-void check_long_exchange(Group& group, CallId exchange, Time began);
+// For a wait in a halo exchange. A deadlock with a call of another kind is found by the member in that call.
+void check_long_exchange(Group& group, const Attachment::Steps& exchange, Time began);
 
 // Breaks a group whose collective call this member has given up because of a deadlock.
 void break_for_deadlock(Group& group);

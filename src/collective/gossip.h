@@ -26,6 +26,7 @@ enum class Gossip : uint64_t {
   kDestroyed,                          // a group's opening: 1
   kCannotRecover,                      // a group's id, the incarnations and the round: the rank that has destroyed it
   kOrdinalInRecovery,                  // a group's name, how many newer ones have it, and the incarnations: its ordinal
+  kExchangesInOrder,                   // an exchange in which a member waits, and one that it has yet to start: 1
 };
 
 class GossipTopic {

@@ -179,7 +179,7 @@ Waits::Met Halo::await_counter(const halyard_condition& condition, const WaitRea
     return group_.agent().waits().wait_any({&condition, 1}, abort_check, reason, until, idle_work);
   };
   try {
-    return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, {sequence_, step_ + 1}, began); });
+    return wait_with_checks(wait, [&](Time began) { check_long_exchange(group_, steps(), began); });
   } catch (const Error& error) {
     throw_if_broken_by_deadlock(group_, error);
     throw;
@@ -200,14 +200,18 @@ void Halo::check_departures() const {
   }
 }
 
-void Halo::require_no_member_ahead() const {
+bool Halo::is_behind() const {
   const uint64_t started = step_ + is_started();
   const halyard_condition earlier = arrivals()[started % 2].at_least(started / 2 * send_order_.size());
-  if (peek_word(earlier.word, earlier.type) % kDepartureSignal <= earlier.value) return;
+  return peek_word(earlier.word, earlier.type) % kDepartureSignal > earlier.value;
+}
+
+void Halo::require_no_member_ahead() const {
+  if (!is_behind()) return;
   fail(HALYARD_MISMATCH,
        "this rank has ended its steps after {} exchanges, and a halo neighbour has started another; every member must "
        "make the same number of steps before it leaves the checkpoint loop",
-       started);
+       step_ + is_started());
 }
 
 void Halo::accept_strip(size_t index) {

@@ -38,7 +38,7 @@ class Halo final : public Attachment {
   void open(ControlExchange& control) override;
   void on_finalize() override;
   void require_no_member_ahead() const override;
-  Steps steps() const override { return {sequence_, step_ + is_started(), neighbours_}; }
+  Steps steps() const override { return {sequence_, step_ + is_started(), neighbours_, is_behind()}; }
 
   // Chooses the sections that later exchanges carry, which ends the reading of the inboxes. A neighbour that has
   // selected others makes the wait fail.
@@ -126,6 +126,7 @@ class Halo final : public Attachment {
   bool await_strips(bool block);
   Waits::Met await_counter(const halyard_condition& condition, const WaitReason& reason, IdleWork idle_work);
   void check_departures() const;
+  bool is_behind() const;
   bool complete(bool block);
   void accept_strip(size_t edge);
   Alternating<SignalCounter>& arrivals() const { return *reinterpret_cast<Alternating<SignalCounter>*>(block_.get()); }

@@ -238,6 +238,43 @@ TEST(OneThread, AnExchangeAgainstABarrierIsAMismatch) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Rank 2 polls, so the job never stands still.
+TEST(OneThread, ExchangesInDifferentOrdersAreAMismatch) {
+  join();
+  auto* cue = allocate<uint64_t>();
+  if (my_rank() == 2) {
+    const auto end = std::chrono::steady_clock::now() + 45s;
+    while (__atomic_load_n(cue, __ATOMIC_ACQUIRE) == 0 && std::chrono::steady_clock::now() < end)
+      std::this_thread::sleep_for(10ms);
+    EXPECT_NE(__atomic_load_n(cue, __ATOMIC_ACQUIRE), 0U) << "they were not told while this rank worked";
+  } else {
+    const halyard_group pair = make_group({0, 1});
+    const std::vector<halyard_edge> edges{{1 - my_rank(), 0, 0, 8, 8}};
+    Exchange first(pair, edges), second(pair, edges);
+    ASSERT_OK(first.step(0));
+    expect_deadlock(my_rank() == 0 ? first.step(1) : second.step(0));
+    ASSERT_OK(halyard_recover(pair));
+    EXPECT_OK(first.step(2));
+    EXPECT_OK(second.step(2));
+    if (my_rank() == 0) signal_to(2, cue);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+// Two pairs take the objects in opposite orders. In each, one rank waits for a late rank 4 or 5, and the other for it.
+TEST(OneThread, ExchangesThatOnlyStrangersOrderDifferentlyAreNoDeadlock) {
+  join();
+  const int side = my_rank() % 2;
+  std::vector<halyard_edge> line;
+  if (my_rank() >= 2) line.push_back({my_rank() - 2, 0, 1, 8, 8});
+  if (my_rank() < 4) line.push_back({my_rank() + 2, 1, 0, 8, 8});
+  Exchange first(HALYARD_WORLD, line), second(HALYARD_WORLD, line);
+  if (my_rank() >= 4) std::this_thread::sleep_for(7s);
+  EXPECT_OK((side == 0 ? first : second).step(0));
+  EXPECT_OK((side == 0 ? second : first).step(0));
+  EXPECT_OK(halyard_finalize());
+}
+
 // Each rank enters the barrier of the pair that it shares with the next.
 TEST(OneThread, ACycleOfThreeBarriersIsAMismatch) {
   join();

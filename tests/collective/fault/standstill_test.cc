@@ -36,7 +36,8 @@ TEST(Standstill, OfExchangesIsAMismatch) {
   join();
   std::array exchanges{Exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 8)),
                        Exchange(HALYARD_WORLD, torus(HALYARD_WORLD, 8))};
-  expect_standstill(exchanges[my_rank()].step(0));
+  // With a second thread, nothing but a standstill shows it.
+  std::thread([&] { expect_standstill(exchanges[my_rank()].step(0)); }).join();
   ASSERT_OK(halyard_recover(HALYARD_WORLD));
   EXPECT_OK(exchanges[0].step(1));
   EXPECT_OK(halyard_finalize());
