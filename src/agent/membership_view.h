@@ -30,6 +30,8 @@ class MembershipView {
 
   Endpoint endpoint(Rank rank) const;
   PeerStatus peer_status(Rank rank) const;
+  // The earliest that this process has known. In a replacement it need not be 0.
+  Incarnation first_incarnation(Rank rank) const { return first_endpoints_[rank].incarnation; }
   // Whether this is its rank's live incarnation, and this process has not stopped. The rank may be out of range.
   bool is_current(Identity process) const;
   // Every verdict so far, acknowledged or not, earliest first.

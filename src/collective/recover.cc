@@ -73,6 +73,8 @@ class Recovery {
   // Returns a nonce that the members share.
   uint64_t compare_set_ups(ControlExchange& control);
   void note_set_ups_differ();
+  std::vector<Identity> acknowledged_outsiders() const;
+  void inherit_outsiders(ControlExchange& control);
 
   Groups& groups_;
   Group& group_;
@@ -83,6 +85,7 @@ class Recovery {
   std::vector<Identity> seen_finalizing_;
   Time finalizing_since_ = kNever;
   Incarnations incarnations_;
+  std::vector<Identity> inherited_;  // see inherit_outsiders
   uint64_t round_ = 0;
   uint64_t opening_ = 0;
   bool reset_ = false;
@@ -126,6 +129,7 @@ void Recovery::run() {
   groups_.wait_until_idle();
   for (const Identity replacement : incarnations_.replacements())
     if (replacement != agent_.self()) agent_.fencing().acknowledge_failure(replacement);
+  for (const Identity outsider : inherited_) agent_.fencing().acknowledge_failure(outsider);
   agent_.completion().settle_reported_failures();
   group_.attachments().retired.clear();
   group_.attachments().destroys_differed = false;
@@ -260,18 +264,19 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   const uint64_t halos = group_.attachments().living.size();
   const uint64_t layout = heap_.layout();
   const Groups::Position position = groups_.position_of(group_);
-  std::array<uint64_t, 9> values{layout,
-                                 ~layout,
-                                 halos,
-                                 ~halos,
-                                 group_.is_unjoined(),
-                                 ~heap_.twins_freed(),
-                                 control.propose_nonce(),
-                                 position.newer,
-                                 position.may_have_an_older_ones_id ? ~position.newer : 0};
+  std::array<uint64_t, 10> values{layout,
+                                  ~layout,
+                                  halos,
+                                  ~halos,
+                                  group_.is_unjoined(),
+                                  ~heap_.twins_freed(),
+                                  control.propose_nonce(),
+                                  position.newer,
+                                  position.may_have_an_older_ones_id ? ~position.newer : 0,
+                                  !acknowledged_outsiders().empty()};
   control.maximum(values);
   const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce, most_newer,
-              least_newer] = values;
+              least_newer, any_outsiders] = values;
   if (most_newer > ~least_newer)
     fail(HALYARD_MISMATCH,
          "the members are recovering different groups of one list and tag, which they made after a failure; give each "
@@ -292,7 +297,36 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
          ~least_halos, most_halos, halos);
   }
   if (is_world) heap_.set_twins_freed(~least_twins_freed);
+  inherited_.clear();
+  if (any_new && any_outsiders) inherit_outsiders(control);
   return nonce;
+}
+
+// The replacements outside the group that this process's operations reach.
+std::vector<Identity> Recovery::acknowledged_outsiders() const {
+  std::vector<Identity> outsiders;
+  for (const Verdict& verdict : agent_.view().verdicts()) {
+    const Rank rank = verdict.process.rank;
+    if (group_.members().contains(rank)) continue;
+    if (const PeerStatus known = agent_.view().peer_status(rank); known.alive && !known.failure)
+      outsiders.push_back({rank, known.incarnation});
+  }
+  return outsiders;
+}
+
+// A new member may never recover a group with a rank that was replaced before it began. If all the older members reach
+// that replacement, it has finished its set-up. The new one never knew the predecessor, and so may reach it too.
+void Recovery::inherit_outsiders(ControlExchange& control) {
+  const bool is_new = group_.is_unjoined();
+  std::vector<uint64_t> least(agent_.size(), is_new ? 0 : UINT64_MAX);  // complements of incarnations
+  if (!is_new)
+    for (const auto [rank, incarnation] : acknowledged_outsiders()) least[rank] = ~uint64_t{incarnation};
+  constexpr size_t kMostAtOnce = Messages::kMaxBytes / sizeof(uint64_t);
+  for (size_t first = 0; first < least.size(); first += kMostAtOnce)
+    control.maximum(std::span(least).subspan(first, std::min(kMostAtOnce, least.size() - first)));
+  for (Rank rank = 0; is_new && rank < agent_.size(); ++rank)
+    if (const Incarnation first = agent_.view().first_incarnation(rank); first > 0 && first == ~least[rank])
+      inherited_.push_back({rank, first});
 }
 
 void Recovery::note_set_ups_differ() {

@@ -89,5 +89,32 @@ TEST(Outsider, FailsAQuietAfterACallThatItFailed) {
   outlive_the_outsider([&](uint64_t* word) { remote = word; }, go_on);
 }
 
+// Rank 0 is replaced and the world recovers. Then rank 3 is replaced, and only `own_group` recovers.
+void follow_the_outsiders_replacement(const std::vector<int>& own_group) {
+  const halyard_init_options resilient{.size = sizeof resilient, .set_up_despite_failure = 1};
+  const uint32_t incarnation = join(&resilient);
+  auto* word = allocate<uint64_t>();
+  const bool is_member = std::ranges::count(own_group, my_rank()) > 0;
+  const halyard_group own = is_member ? make_group(own_group) : nullptr;
+  if (incarnation == 0) lose(kOutsider, HALYARD_WORLD);
+  if (incarnation == 0 || my_rank() == kOutsider) {
+    ASSERT_OK(recover(HALYARD_WORLD));
+    lose(3, HALYARD_WORLD);
+  }
+  if (is_member) {
+    ASSERT_OK(recover(own));
+    uint64_t value = 1;
+    EXPECT_OK(halyard_get(kDefault, &value, word, sizeof value, kOutsider)) << "the outsider is out of reach";
+    EXPECT_EQ(value, 0U);
+    EXPECT_OK(halyard_quiet(kDefault));
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Outsider, ThatWasReplacedEarlierIsReachedByAReplacement) { follow_the_outsiders_replacement({2, 3}); }
+
+// A known bug.
+TEST(Outsider, ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor) { follow_the_outsiders_replacement({3}); }
+
 }  // namespace
 }  // namespace halyard::test
