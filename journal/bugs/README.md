@@ -34,6 +34,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Behind a full link, pings show a cut late, or show one that is not there](pings-behind-a-full-link.md)
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
 - [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
+- [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)

@@ -60,6 +60,7 @@ foreach(path shm tcp)
           FailsNoLaterWorkerOnceOneWasToldAndAnotherThreadHasRecovered)
     fault_test(Outsider.${case} ${path} 4 1)
   endforeach()
+  fault_test(Outsider.ThatWasReplacedEarlierIsReachedByAReplacement ${path} 4 2)
 endforeach()
 foreach(call RANGE 12)
   fault_test(SetUp/Call.IsNeverMadeByTheTopOfTheTree/${call} tcp 11 2)
@@ -165,6 +166,8 @@ foreach(test BarriersInDifferentGroupsAreAMismatch RecoveriesInDifferentOrdersAr
   fault_test(OneThread.${test} shm 2 0 HALYARD_STARTUP_TIMEOUT=5s)
 endforeach()
 fault_test(OneThread.AChainOfLongWaitsIsNoDeadlock shm 4 0 HALYARD_STARTUP_TIMEOUT=5s)
+fault_test(OneThread.ExchangesInDifferentOrdersAreAMismatch shm 3 0 HALYARD_STARTUP_TIMEOUT=5s)
+fault_test(OneThread.ExchangesThatOnlyStrangersOrderDifferentlyAreNoDeadlock shm 6 0 HALYARD_STARTUP_TIMEOUT=5s)
 fault_test(OneThread.ACycleOfThreeBarriersIsAMismatch shm 3 0 HALYARD_STARTUP_TIMEOUT=5s)
 fault_test(Standstill.ThroughAWaitForAWordIsAMismatch tcp 4 0 HALYARD_STARTUP_TIMEOUT=5s)
 fault_test(Standstill.OfExchangesIsAMismatch shm 2 0 HALYARD_STARTUP_TIMEOUT=5s)
@@ -176,6 +179,12 @@ halyard_known_bug(longer_deadlocks SHOWS "SIGALRM" ENV HALYARD_STARTUP_TIMEOUT=5
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Standstill.OfWaitsForWordsAloneIsAMismatch)
 halyard_known_bug(group_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TIMEOUT=8s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.RecoversAGroupThoughItSkipsOneThatOverlappedIt)
+halyard_known_bug(outsider_with_no_survivor SHOWS "the outsider is out of reach"
+                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 4 --restarts 2 -- $<TARGET_FILE:collective_fault_test>
+                          --gtest_filter=Outsider.ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor)
+halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has passed over a lost put" ENV HALYARD_PATHS=tcp
+                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:collective_fault_test>
+                          --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

@@ -8,7 +8,9 @@ namespace {
 
 constexpr int kVictim = 1;
 
-void lose_a_reply(const std::function<void(halyard_context)>& recover_and_quiet) {
+enum class Lost { kReply, kPut };
+
+void lose_a_reply(const std::function<void(halyard_context)>& recover_and_quiet, Lost lost = Lost::kReply) {
   const halyard_init_options resilient{.size = sizeof resilient, .set_up_despite_failure = 1};
   const uint32_t incarnation = join(&resilient);
   auto* pid = allocate<pid_t>(1);
@@ -23,7 +25,8 @@ void lose_a_reply(const std::function<void(halyard_context)>& recover_and_quiet)
     ASSERT_OK(halyard_get(context, &victim, pid, sizeof victim, kVictim));
     kill(victim, SIGSTOP);
     await_stopped(victim);
-    ASSERT_OK(halyard_get_nbi(context, &never_filled, pid, sizeof never_filled, kVictim));
+    ASSERT_OK(lost == Lost::kPut ? halyard_put(context, pid, &victim, sizeof victim, kVictim)
+                                 : halyard_get_nbi(context, &never_filled, pid, sizeof never_filled, kVictim));
     kill(victim, SIGKILL);
     recover_and_quiet(context);
   } else {
@@ -50,6 +53,15 @@ TEST(LostReply, FailsNoQuietOfTheThreadThatHasRecovered) {
     recover_after_the_error();
     EXPECT_OK(halyard_quiet(context));
   });
+}
+
+// A known bug.
+TEST(LostPut, FailsAQuietThoughAnotherThreadHasRecovered) {
+  const auto quiet_afterwards = [](halyard_context context) {
+    std::jthread(recover_after_the_error).join();
+    EXPECT_NE(halyard_quiet(context), HALYARD_OK) << "the quiet has passed over a lost put";
+  };
+  lose_a_reply(quiet_afterwards, Lost::kPut);
 }
 
 }  // namespace
