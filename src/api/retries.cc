@@ -20,9 +20,9 @@ struct Polls {
   // Once it is full, it forgets the conditions that the program has given up.
   bool has_room(Time present) {
     constexpr size_t kMostEntries = 65536;
+    constexpr Duration kGivenUp = 60s;
     if (entries.size() >= kMostEntries && present >= next_pruning) {
-      std::erase_if(entries,
-                    [&](const auto& entry) { return present - entry.second.last_try > thresholds::kLongWait; });
+      std::erase_if(entries, [&](const auto& entry) { return present - entry.second.last_try > kGivenUp; });
       next_pruning = present + thresholds::kLongWait;
     }
     return entries.size() < kMostEntries;

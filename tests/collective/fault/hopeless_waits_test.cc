@@ -95,6 +95,24 @@ TEST(Listed, PollsOfManyWordsLearnOfARecovery) {
   EXPECT_OK(halyard_finalize());
 }
 
+TEST(Listed, ASlowPassOverMoreWordsThanAreFollowedLearnsOfARecovery) {
+  constexpr int kWords = 70'000, kPoller = 0, kRecovering = 1;
+  join();
+  auto* words = allocate<uint64_t>(kWords);
+  halyard_sync(HALYARD_WORLD);
+  halyard_status status = HALYARD_OK;
+  for (int pass = 0; my_rank() == kPoller && pass < 10 && !status; ++pass) {
+    std::this_thread::sleep_for(1200ms);
+    for (int word = 0, met = 0; word < kWords && !status; ++word) {
+      const halyard_wait_options options{sizeof options, word == 0 ? &kRecovering : &kPoller, 1};
+      status = halyard_test(&words[word], HALYARD_EQ, 1, &options, &met, nullptr);
+    }
+  }
+  EXPECT_STATUS(status, my_rank() == kPoller ? HALYARD_PEER_FAILED : HALYARD_OK);
+  ASSERT_OK(halyard_recover(HALYARD_WORLD));
+  EXPECT_OK(halyard_finalize());
+}
+
 // Rank 1 recovers on a second thread, and its first goes on answering. No poll is unsatisfied for long.
 TEST(Listed, PollsThatAreAnsweredGoOnBesideARecovery) {
   join();
