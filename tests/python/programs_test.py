@@ -132,6 +132,15 @@ class Endings(unittest.TestCase):
             """)) as job:
             self.assertEqual((job.finish(), job.errors), (0, []), job)
 
+    def test_exit_may_be_kept_in_a_class(self):
+        with start(1, script("""
+            halyard.init()
+            class App:
+                leave = sys.exit
+            App().leave(0)
+            """)) as job:
+            self.assertEqual((job.finish(), job.errors), (0, []), job)
+
     def test_an_exit_with_the_error_that_main_returns_is_seen(self):
         with start(3, script("""
             def main():

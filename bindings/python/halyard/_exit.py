@@ -20,7 +20,6 @@ is_watching = False
 has_error = False  # such an exit is ending the program
 
 
-@functools.wraps(_original)
 def _exit(status: object = None, /) -> None:
     global _latest
     try:
@@ -31,7 +30,8 @@ def _exit(status: object = None, /) -> None:
         raise
 
 
-setattr(sys, "exit", _exit)  # now, since sys.exit(main()) looks it up before main can call init
+# Now, since sys.exit(main()) looks it up before main can call init. A plain function would become a method in a class.
+setattr(sys, "exit", functools.wraps(_original)(functools.partial(_exit)))
 
 
 def _is_error(leaving: SystemExit) -> bool:
