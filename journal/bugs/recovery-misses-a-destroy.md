@@ -10,7 +10,8 @@
 A member that finds a destroyer tells the rest, and so the replacements.
 
 **That failed a correct program,** as a tester who tried to break it found. A crash in a checkpoint loop's last barrier let some members through, who destroyed the group, and the rest got the mismatch.
-So a group that has finished a loop leaves no word, and its recovery waits for the destroyer's `halyard_finalize`, which says that the work is done. `collective.Destroyed.AGroupThatHasFinishedItsLoop*` shows it.
+So the word says how the work had ended at the destroyer. After a crash, a member passes over it if that one had finished a loop, or had met no error while this member's own call failed. It then waits for the destroyer's `halyard_finalize`,
+which says that the work is done. A first cure left no word after any loop: it missed loops that are written by hand, and hung a recovery that no crash had caused. `collective.Destroyed.AGroupThat*` shows all three.
 
 That tester also found that the finding outlived its group, and failed the recovery of the next with the same list and tag. It now counts the groups of that id which the member has destroyed since the opening.
 `collective.Alone.AGroupThatAllMadeAgain*` shows it.

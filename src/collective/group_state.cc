@@ -58,6 +58,7 @@ void GroupState::restore(const Incarnations& incarnations, uint64_t round, uint6
   round_ = round;
   if (const GroupState* const above = parent_) parent_repairs_ = above->repairs_;
   suspended_ = false;
+  has_failed_a_call_ = false;
   set_ups_differ_ = false;
   has_mismatch_ = false;
   verified_at_ = kNotVerified;  // so that the next check examines the group again
@@ -81,6 +82,7 @@ std::optional<Verdict> GroupState::find_fault() const {
 }
 
 void GroupState::throw_fault(const Verdict& verdict) const {
+  has_failed_a_call_ = true;
   agent_.view().check_not_evicted();
   if (verdict != Verdict{agent_.self(), HALYARD_CAUSE_RECOVERING}) throw agent_.view().error_for(verdict);
   throw Error(verdict, incarnations()

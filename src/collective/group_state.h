@@ -64,6 +64,10 @@ class GroupState {
   uint64_t destroyed_since_opening() const { return destroyed_since_opening_; }
   void note_destroyed() { ++destroyed_since_opening_; }
 
+  // Whether a call on the group has failed because it is broken, since it was last usable.
+  bool has_failed_a_call() const { return has_failed_a_call_; }
+  void set_has_failed_a_call(bool has) { has_failed_a_call_ = has; }
+
   // Breaks the group at every member, and returns the round in which they are to recover it.
   uint64_t request_recovery();
   // Breaks the group unless it is broken already. Without this, the other members would wait for this one for ever.
@@ -110,6 +114,7 @@ class GroupState {
   std::atomic<uint64_t> suspensions_{0};
   // How often the group has gone from broken to usable, by a recovery or because a new group has taken its id.
   std::atomic<uint64_t> repairs_{0};
+  mutable std::atomic<bool> has_failed_a_call_{false};
   std::atomic<uint64_t> opening_{0};
   std::atomic<uint64_t> destroyed_since_opening_{0};
   std::atomic<bool> set_ups_differ_{false};

@@ -11,7 +11,20 @@ GossipTopic who_has_destroyed(Agent& agent, const GroupState& state) {
   return {agent, Gossip::kWhoHasDestroyed, state.opening()};
 }
 
-GossipTopic destroyed(Agent& agent, const GroupState& state) { return {agent, Gossip::kDestroyed, state.opening()}; }
+// How the group's work had ended at the member that destroyed it.
+enum class Ending { kAfterAnError, kWell, kWithALoop };
+
+GossipTopic destroyed(Agent& agent, const GroupState& state, Ending ending) {
+  return {agent, Gossip::kDestroyed, state.opening(), ending};
+}
+
+// A crash may have held this member back in the last barrier, which the destroyer passed. Its work is then done, as the
+// destroyer's halyard_finalize will say.
+bool may_be_held_back(const GroupState& state, const Incarnations& incarnations, Ending ending) {
+  const std::optional<Incarnations> earlier = state.incarnations();
+  if (earlier && earlier->digest() == incarnations.digest()) return false;
+  return ending == Ending::kWithALoop || (ending == Ending::kWell && state.has_failed_a_call());
+}
 
 ProcessFlag recovers(Agent& agent, const GroupState& state, Rank rank) {
   return {agent, Gossip::kRecovers, rank, state.id()};
@@ -64,12 +77,13 @@ std::optional<Verdict> first_to_leave(const Agent& agent) {
   return found == verdicts.end() ? std::nullopt : std::optional(*found);
 }
 
-void leave_word_of_destruction(const Group& group) {
+void leave_word_of_destruction(const Group& group, bool has_ended_well) {
   Agent& agent = group.agent();
   if (!group.was_opened() || group.members().size() == 1) return;
-  // A failure may have held others back in that loop's last barrier. Their work is done, as halyard_finalize will say.
-  if (group.state().finished_loop() != 0) return;
-  agent.fencing().answer_when_asked(who_has_destroyed(agent, group.state()).id(), destroyed(agent, group.state()).id());
+  const GroupState& state = group.state();
+  Ending ending = has_ended_well ? Ending::kWell : Ending::kAfterAnError;
+  if (state.finished_loop() != 0) ending = Ending::kWithALoop;
+  agent.fencing().answer_when_asked(who_has_destroyed(agent, state).id(), destroyed(agent, state, ending).id());
 }
 
 void withdraw_word_of_destruction(Agent& agent, const GroupState& state) {
@@ -85,10 +99,14 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
     return static_cast<Rank>(*rank);
   if (!group.was_opened()) return std::nullopt;
   who_has_destroyed(agent, state).raise_to(1);
-  const std::optional<EpochBroadcast> answer = destroyed(agent, state).latest();
-  if (!answer || answer->author != incarnations.identity(answer->author.rank)) return std::nullopt;
-  finding.assign(answer->author.rank);
-  return answer->author.rank;
+  for (const Ending ending : {Ending::kAfterAnError, Ending::kWell, Ending::kWithALoop}) {
+    const std::optional<EpochBroadcast> answer = destroyed(agent, state, ending).latest();
+    if (!answer || answer->author != incarnations.identity(answer->author.rank)) continue;
+    if (may_be_held_back(state, incarnations, ending)) continue;
+    finding.assign(answer->author.rank);
+    return answer->author.rank;
+  }
+  return std::nullopt;
 }
 
 RecoveryFlag::~RecoveryFlag() {

@@ -153,6 +153,43 @@ TEST(Destroyed, AGroupThatHasFinishedItsLoopFailsNoMemberThatIsStillInIt) {
   EXPECT_OK(halyard_finalize());
 }
 
+// Rank 1 stands for a member that the crash held back in the last barrier of a loop that was written by hand.
+TEST(Destroyed, AGroupThatEndedWellAtItsDestroyerFailsNoMemberThatACrashHeldBack) {
+  const uint32_t incarnation = join(&kResilient);
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  if (incarnation == 0) lose(0, HALYARD_WORLD);
+  if (my_rank() != 2) {
+    EXPECT_STATUS(halyard_barrier(group), HALYARD_PEER_FAILED);
+    EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
+    EXPECT_EQ(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << last_message();
+  } else {
+    EXPECT_OK(halyard_group_destroy(group));
+    std::this_thread::sleep_for(3s);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+TEST(Destroyed, AGroupThatOnceFinishedALoopCannotBeRecovered) {
+  join(&kResilient);
+  auto* cue = allocate<uint64_t>();
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  halyard_checkpoint checkpoint = nullptr;
+  ASSERT_OK(halyard_checkpoint_create(group, nullptr, &checkpoint));
+  halyard_status status = HALYARD_OK;
+  for (uint64_t step = 0; halyard_checkpoint_loop(checkpoint, &status, &step);) status = halyard_barrier(group);
+  ASSERT_OK(halyard_checkpoint_destroy(checkpoint));
+  ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+  if (my_rank() == 0) {
+    EXPECT_STATUS(halyard_recover(group), HALYARD_MISMATCH);
+    EXPECT_THAT(last_message(), testing::HasSubstr("has destroyed it"));
+    signal_to(1, cue);
+  } else {
+    EXPECT_OK(halyard_group_destroy(group));
+    for (int turn = 0; turn < 2000 && std::atomic_ref(*cue).load() == 0; ++turn) std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
 // The arena has room for about twenty such groups.
 TEST(Destroyed, ABrokenGroupAndItsHaloObjectGiveTheirMemoryBack) {
   join();
