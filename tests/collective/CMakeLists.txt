@@ -188,6 +188,10 @@ halyard_known_bug(outsider_with_no_survivor SHOWS "the outsider is out of reach"
 halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has passed over a lost put" ENV HALYARD_PATHS=tcp
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:collective_fault_test>
                           --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)
+halyard_known_bug(child_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TIMEOUT=15s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Alone.TheChildOfADestroyedParentRecovers)
+halyard_known_bug(groups_paired_wrongly SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

@@ -56,6 +56,8 @@ halyard_known_bug(no_rank_left SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py NoRankLeft)
 halyard_known_bug(late_abort SHOWS "a rank was replaced after the abort"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py LateAbort)
+halyard_known_bug(stalled_event_log SHOWS "a replacement during the stall"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py StalledEventLog)
 halyard_known_bug(wrapped_quick_exit SOMETIMES SHOWS "rank [0-9] died"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py ReapedAtOnce)
 halyard_known_bug(unnamed_job_skipped_too_soon SHOWS "a sum has mixed two jobs"

@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from endings_test import RESTARTS, EndingsTest
-from harness import TimedOut, send_signal
+from harness import TimedOut, program, send_signal
 from launching import MEMBER, until
 
 
@@ -124,6 +124,20 @@ class LateAbort(AbortTest):
 
     def test_nor_if_the_caller_cannot_reach_the_other_launchers_either(self):
         self.abort_with_the_launcher_stopped("env", "HALYARD_STATUS_PORT=0")
+
+
+class StalledEventLog(EndingsTest):
+    """A known bug."""
+
+    def test_a_rank_is_replaced_while_the_disk_of_the_event_log_stalls(self):
+        stall, folder = self.folder / "stall", self.folder.resolve()
+        slow_disk = "env", f"LD_PRELOAD={program('../lib/libslow_disk.so')}", f"SLOW_FOLDER={folder}", f"STALL_FILE={stall}"
+        job = self.run_job(2, MEMBER, "steps", self.stop_file, options=[*RESTARTS, "--event-log", folder / "events"], before=slow_disk)
+        job.wait_for("is stepping", 2)
+        first = set(job.pids_of(1))
+        stall.touch()
+        job.signal_rank(1, signal.SIGKILL)
+        until(lambda: set(job.pids_of(1)) - first, "a replacement during the stall", 8)
 
 
 class ReapedAtOnce(EndingsTest):

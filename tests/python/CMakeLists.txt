@@ -27,7 +27,7 @@ python_program_tests(twins_test.py Twins TwinsAmongOthers)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
 python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
 
-foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut)
+foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsChangePlaces)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
 endforeach()
@@ -37,3 +37,5 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherInAClosedTwinsPlace)
 endforeach()
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)
+halyard_known_bug(python.RaisedSystemExit SHOWS "a job that hangs" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py RaisedSystemExit)

@@ -1,6 +1,7 @@
 """Open bugs that a short Python program shows, most of them mistakes that give a wrong result with status 0. See journal/bugs/."""
 import unittest
 
+from harness import until
 from programs_test import script, start
 
 
@@ -60,6 +61,53 @@ class LeapfrogLevelLeftOut(Case):
         self.assert_right_after_a_failure(
             "dict(even=levels[0])", "field.bind(levels[step % 2]); grid.exchange(); levels[1 - step % 2][1] += field.array[0]",
             set_up="grid = halyard.Grid(2, periodic=True); field = grid.add_field(levels[0], 1); grid.commit()", interval=6)
+
+
+class LikeFieldsChangePlaces(Case):
+    def test(self):
+        """The replacement skips work that left a grid open, and that moved the state from one of two like fields to the other."""
+        self.assert_right_or_refused("""
+            halyard.init(resilient=True)
+            def field_of(array):
+                grid = halyard.Grid(2, periodic=True)
+                field = grid.add_field(array, 1)
+                grid.commit()
+                return grid, field
+            levels = [np.ones(3, int), np.ones(3, int)]
+            (_, first), (grid, second) = map(field_of, levels)
+            if halyard.incarnation() == 0:
+                levels.reverse()
+                alone = halyard.Grid(1, group=halyard.Group([halyard.rank()]))
+                alone.add_field(np.zeros(3), 1)
+                alone.commit()
+            state = dict(now=levels[0])
+            checkpoint = halyard.Checkpoint(state, interval_steps=5)
+            def work(start):
+                for step in range(start, 10):
+                    checkpoint.step(step)
+                    checkpoint.wait()
+                    halyard.world.barrier()
+                    if (halyard.rank(), halyard.incarnation(), step) == (1, 0, 7):
+                        os._exit(9)
+                    grid.exchange()
+                    state["now"][1] += state["now"][0]
+            checkpoint.run(work)
+            print(state["now"][1])
+            """, "1024")
+
+
+class RaisedSystemExit(unittest.TestCase):
+    def test(self):
+        with start(3, script("""
+            halyard.init()
+            ready = halyard.signals()
+            print("begun")
+            if halyard.rank() == 1:
+                raise SystemExit(1)
+            halyard.wait(ready, "==", 1)
+            """), HALYARD_GRACE="0") as job:
+            job.wait_for("begun", 3)
+            until(lambda: job.launchers[0].exited, "the end of a job that hangs", 10)
 
 
 class CtrlCInMpi(unittest.TestCase):

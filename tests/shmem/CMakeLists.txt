@@ -6,7 +6,7 @@ endfunction()
 set(families rma atomic wait collective alltoall team heap lock thread)
 list(TRANSFORM families REPLACE ".+" "families/\\0.c" OUTPUT_VARIABLE sources)
 shmem_program(families families/main.c ${sources})
-foreach(program lifecycle victim recovering early_crash node_teams)
+foreach(program lifecycle victim recovering early_crash node_teams node_pointers)
   shmem_program(${program} programs/${program}.c)
 endforeach()
 
@@ -53,4 +53,6 @@ set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
 halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py SpreadNodeTeams)
+halyard_known_bug(shmem.NodePointersOnASpare SOMETIMES SHOWS "not so: shmem_ptr"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py NodePointersOnASpare)
 set_tests_properties(shmem.AddressLimit PROPERTIES LABELS unsanitized) # a sanitizer needs terabytes of address space

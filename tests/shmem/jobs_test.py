@@ -154,6 +154,19 @@ class SpreadNodeTeams(Case):
             job.await_exit(harness.HANG_SECONDS)
 
 
+class NodePointersOnASpare(Case):
+    def test_the_job_finishes(self):
+        command, client = ("run", "--restarts", 3), [test_program("shmem_node_pointers")]
+        with harness.Job(3, 6) as job:
+            job.launch_all(*command, program=client).await_matches("set up", 6)
+            spare = job.launch_spare("spare", None, *command, program=client)
+            spare.wait_for("waits as a spare")
+            job.launchers.pop(2).signal_all(signal.SIGKILL)
+            until(lambda: spare.exited or "not so" in spare.err, lambda: f"the spare's end: {spare}")
+            self.assertNotIn("not so", spare.err)
+            job.await_exit(harness.HANG_SECONDS)
+
+
 class Recovery(Case):
     def test_locks_and_teams_work_after_each_recovery(self):
         for path, settings in PATHS.items():

@@ -216,6 +216,16 @@ TEST_F(SymmetricLevels, ThatAllHaveSwappedAlikeStayWhereTheyAre) {
   EXPECT_EQ(theirs_, 1);
 }
 
+// An open bug: journal/bugs/followed-symmetric-levels.md.
+TEST_F(SymmetricLevels, DISABLED_ThatDifferAreNotMistakenOnceTheObjectHasBeenDestroyed) {
+  save();
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  restore();
+  ASSERT_OK(halyard_checkpoint_destroy(std::exchange(checkpoint_, nullptr)));
+  if (get_current() == HALYARD_MISMATCH) return;
+  EXPECT_EQ(theirs_, 1) << "another level was read";
+}
+
 TEST_F(Checkpoint, APointerDecidesWhatIsRestoredToAnArrayThatIsAlsoKeptByItsAddress) {
   std::array<uint64_t, 2> levels{1, 2};
   uint64_t* current = levels.data();

@@ -550,6 +550,45 @@ TEST(Replacement, RecoversAGroupThoughItSkipsOneThatOverlappedIt) {
   EXPECT_OK(halyard_finalize());
 }
 
+// The survivor's two groups have the ordinals 1 and 2, and the replacement's have 0 and 1.
+TEST(Replacement, ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly) {
+  const uint32_t incarnation = join();
+  const halyard_group earlier = incarnation == 0 ? make_group({0, 1}) : nullptr;
+  const std::array groups{make_group({0, 1}), make_group({0, 1})};
+  if (incarnation == 0) {
+    EXPECT_OK(halyard_group_destroy(earlier));
+    lose(1, HALYARD_WORLD);
+  }
+  ASSERT_OK(recover(HALYARD_WORLD));
+  const auto use = [&](int64_t index) {
+    int64_t sum = index;
+    if (recover(groups[index]) != HALYARD_OK || add_up(groups[index], sum) != HALYARD_OK) return;
+    EXPECT_EQ(sum, 2 * index) << "the groups were paired wrongly";
+  };
+  std::thread other(use, 1);
+  use(0);
+  other.join();
+  EXPECT_OK(halyard_finalize());
+}
+
+// Only rank 0 still has the first group when the parent is made, so the parent's id differs, and with it the child's.
+TEST(Alone, TheChildOfADestroyedParentRecovers) {
+  const uint32_t incarnation = join(&kResilient);
+  const std::vector<int> all = ranks_from(0, job_size());
+  const halyard_group first = make_group(all);
+  if (my_rank() != 0) {
+    EXPECT_OK(halyard_group_destroy(first));
+  }
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  const halyard_group parent = make_group(all);
+  halyard_group child = nullptr;
+  ASSERT_OK(halyard_group_create_within(parent, all.data(), all.size(), 1, &child));
+  EXPECT_OK(halyard_group_destroy(parent));
+  ASSERT_OK(recover(HALYARD_WORLD));
+  EXPECT_EQ(recover(child), HALYARD_OK) << "the ids differ";
+  EXPECT_OK(halyard_finalize());
+}
+
 // Rank 2's replacement is told of rank 1's earlier failure, and rank 3's may find rank 2 still missing.
 TEST(Replacement, ConnectsInItsSetUpWhoeverHasFailed) {
   const uint32_t incarnation = join();
