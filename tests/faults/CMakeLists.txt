@@ -77,3 +77,5 @@ halyard_known_bug(first_contact_across_a_whole_cut SHOWS "in vain for .rank.*aft
                           --stage connect --hosts 12 --partner 3 --lose all)
 halyard_known_bug(large_packets_behind_a_full_link SOMETIMES SHOWS "the answers are late"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> large-packets-behind-a-full-link)
+halyard_known_bug(cut_at_a_destruction SOMETIMES SHOWS "a healthy rank was replaced"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/run.py --halyard $<TARGET_FILE:halyard_command> cut-at-a-destruction)

@@ -6,7 +6,7 @@ import signal
 import time
 
 from check_job import NetworkJob
-from harness import Network, expect, send_signal
+from harness import Network, expect, send_signal, until
 from moving_job import MovingJob
 from scenarios.common import START_SECONDS, scenario
 
@@ -78,6 +78,20 @@ def apart(setting, one=4, other=7, hosts=8, ranks=16, groups=4, variant=""):
     job.await_exit(30)
     expect(job.output().count("incarnation 1 steps") == 1, f"a healthy rank was replaced:\n{job.output()}")
     return {"seconds_to_step_again": seconds, "ranks_replaced": job.output().count("replacing it")}
+
+
+@scenario()
+def cut_at_a_destruction(setting, variant="earlier-group"):
+    """A known bug. Two hosts are cut from each other as soon as their ranks have destroyed the groups that they shared."""
+    network = Network(8)
+    job = NetworkJob(setting, network, 8, 16)
+    client = setting.halyard.parents[1] / "tests/bin/faults_shots"
+    job.launch_all("run", "--restarts", 20, program=[client, 4, job.folder / "stop", variant])
+    until(lambda: job.output().count("incarnation 0 steps") == 16, "every rank's first step", START_SECONDS, interval=0.001)
+    network.drop(network.between([network[2]], [network[5]]), network.between([network[5]], [network[2]]))
+    time.sleep(6)  # past the verdicts that the cut could bring
+    expect("replacing it" not in job.output(), f"a healthy rank was replaced:\n{job.output()}")
+    return {}
 
 
 def _cut_last_group(setting, way, restarts, startup_seconds, groups=4):
