@@ -8,10 +8,13 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Beside MPI, an abort did not end the job](abort-beside-mpi.md)
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
+- [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
+- [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
+- [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
@@ -35,6 +38,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [What arrives over TCP can wait for 8 ms](progress-lags-by-8-ms.md)
 - [Ctrl-C in `init` or `finalize` ended the process without an exception](python-ctrl-c-in-set-up.md)
 - [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
+- [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
+- [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
@@ -42,6 +47,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A call that is waiting for its own disk is answered when the disk answers](restore-on-a-stalled-disk.md)
 - [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
 - [Forks that crashed once the static variables had moved](shmem-forks.md)
+- [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
 - [A library that gets no processor time is waited for](starved-library.md)
 - [Time levels that swap were restored into the wrong roles](swapped-levels.md)
 - [Hosts that return behind a cut start a second job](two-jobs-behind-a-cut.md)
@@ -78,7 +84,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Drains were promised the same room, or moved ranks that cannot be replaced](drains-share-room.md)
 - [One launcher reports the echo of a signal](echo-of-a-signal.md)
 - [The secret could silently be empty](empty-secret.md)
-- [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A job whose launchers were all signalled could not do without one of its disks](every-launcher-signalled.md)
 - [A cut that spread cost healthy hosts, and with them the checkpoint](evicted-process-loses-its-shards.md)
 - [Two ranks in different halo objects were told only once the whole job stood still](exchanges-in-different-orders.md)
@@ -122,8 +127,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A creation that a crash interrupted at one member passed for a destruction](interrupted-creation-looks-destroyed.md)
 - [A Python program with no standard output did not finalize](python-closed-stdout.md)
 - [An uncaught Python exception hung the job, if another thread of that rank was waiting](python-exception-beside-a-thread.md)
-- [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
-- [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
 - [A Python member's restore wiped the put of a member in C](python-restore-wipes-a-put.md)
 - [Launchers' notes of earlier jobs were never removed](notes-accumulate.md)
 - [A recovery by another thread changed the cells that a grid was unpacking](recovery-during-unpacking.md)
@@ -200,7 +203,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [OpenSHMEM calls in exit handlers](shmem-exit-handlers.md)
 - [shmem_global_exit lost buffered files](shmem-global-exit.md)
 - [Two hangs in OpenSHMEM's locks](shmem-locks.md)
-- [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
 - [SHOMS did not end on TCP](shoms-on-tcp.md)
 - [A fenced writer could strand a sleeper](sleeper-stranded-by-a-fenced-writer.md)
 - [The grace for a slow route never ended](slow-first-contact.md)
@@ -234,7 +236,5 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Status 0 from a job that never ran, failed, or lost its output](zero-from-launchers-that-did-not-know.md)
 - [A healthy group's quiets failed for ever, for a rank of another group](quiet-fails-for-an-outsider.md)
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
-- [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
-- [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
 - [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)

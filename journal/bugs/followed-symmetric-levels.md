@@ -2,6 +2,8 @@
 
 **Found by** a tester of the bindings.
 
+**Open.** In part: the check misses three cases, which still give a wrong result in silence.
+
 **How it showed.** Two arrays from `halyard_alloc` swapped at each step, both were given to `halyard_checkpoint_add_pointer`, and each rank read its neighbour's. A kill after an odd number of swaps gave 4,597 for 5,114, with status 0.
 
 **Cause.** That of [the same bug in Python](python-symmetric-levels.md), which was cured only there. A survivor had swapped and a replacement had not.
@@ -16,5 +18,5 @@ That fix had also taken Fortran for Python, and left it out.
 
 **Cost.** Such a program ends with an error at about every second failure. One load in each put, get and atomic, and five more words in a restore's first reduction.
 
-**Not seen.** Pointers that already differ when the object is first restored, an address from `halyard_pointer_to` that was kept, and a level that is named after the object has been destroyed.
-They are [mistakes with swapped levels](swapped-levels.md) that remain.
+**What the check does not see.** Pointers that already differ when the object is first restored, an address from `halyard_pointer_to` that was kept, and a level that is named after the object has been destroyed.
+They are [mistakes with swapped levels](swapped-levels.md) that remain. `known_bug.checkpoint.level_named_after_the_object` shows the last.

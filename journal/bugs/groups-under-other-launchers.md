@@ -10,7 +10,7 @@
 the group's machines. Another group's files alone would not show that: it may share the machine or the directory, and have saved first.
 A tester of the fixes showed that this missed a machine which had only gained ranks. So a note also has a digest of the ranks on its machine, and one that differs counts too.
 
-**Still open.** The group does not resume. A rank of another group would have to serve the files, but it may have ended, or not yet have named its directory, and no group may wait for another. That needs a process
+**Open.** In part: the group does not resume. A rank of another group would have to serve the files, but it may have ended, or not yet have named its directory, and no group may wait for another. That needs a process
 that outlives the ranks, which is what `halyard run` is. [Known defects](../../docs/semantics.md#known-defects) lists the cases in which the notes show nothing.
 
 **Tests.** `launch.Reordered`, and the known bug `groups_under_other_launchers`.

@@ -2,7 +2,7 @@
 
 **Found by** the review of `1ca4a8b`, which wrote the script.
 
-**Fixed in part.** It took 13 to 60 s (`full-link-large-packets-cut`, K77), and now takes 2 to 6 s.
+**Open.** In part: it took 13 to 60 s (`full-link-large-packets-cut`, K77), and now takes 2 to 6 s.
 
 **Cause.** A full queue that is limited in bytes also passes small packets and drops large ones, and that must evict nobody. So under congestion a lost large packet proves nothing.
 

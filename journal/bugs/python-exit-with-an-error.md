@@ -2,6 +2,8 @@
 
 **Found by** a tester of the clients.
 
+**Open.** In part: an exit that does not go through `sys.exit` can still hang the job.
+
 **How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended.
 
 **Cause.** An exit handler cannot see the status, so the rank finalized, and waited for the rest. A wait fails only when every other rank has finalized, and those that were left waited for each other.
@@ -15,4 +17,4 @@ The first fix wrapped it only in `init`, and so missed `sys.exit(main())`. It to
 
 **Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
 
-**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md).
+**What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md). `known_bug.python.RaisedSystemExit` shows it.

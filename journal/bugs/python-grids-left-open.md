@@ -2,6 +2,8 @@
 
 **Found by** a tester of the clients.
 
+**Open.** In part: one contrived case still binds the wrong field in silence.
+
 **How it showed.** Each shot of a program made a grid and a checkpoint object, and left the grid open. A replacement that skipped the first shot's job, or a new job that skipped the first shot, got `Mismatch`, and the checkpoint was of no use.
 
 **Cause.** The package kept every such grid, even after its job had ended. It put all their blocks into each array's name, and gave its table a row for each of their fields.
@@ -16,4 +18,4 @@ of fields are wholly alike. Otherwise it is known by its kind, by whether it was
 **Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it.
 
 **What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field cannot be told from one that is needed, as when both are bound to one array, the restore raises `Mismatch`. Both are errors, and `close` cures them.
-By reading, one case is silent: the lists differ, and of two like fields just one is in the state at first use, but not the same one in the two processes. The other is then bound.
+One case is silent: the lists differ, and of two like fields just one is in the state at first use, but not the same one in the two processes. The other is then bound. In `known_bug.python.LikeFieldsChangePlaces` that gives 112 and 37 for 1,024, with status 0. Without the grid that is left open, the result is right.

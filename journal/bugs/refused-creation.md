@@ -2,7 +2,9 @@
 
 **Found by:** not recorded. A developer who read the code found three of the first fix's four gaps.
 
-**Fixed, but for the part that no design can fix.** One member's `halyard_group_create` was refused, and it went on. Its next group of that list and tag met the others' first, and a broadcast on it returned
+**Open.** Only the part that no design can fix is left.
+
+**How it showed.** One member's `halyard_group_create` was refused, and it went on. Its next group of that list and tag met the others' first, and a broadcast on it returned
 `HALYARD_OK` with the data of the turn before.
 
 **Cause.** The refusal left no trace, and a member may repeat a refused creation alone.

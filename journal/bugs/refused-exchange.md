@@ -2,7 +2,9 @@
 
 **Found by:** not recorded.
 
-**Fixed, but for the part that no design can fix.** One member's `halyard_grid_exchange` or `halyard_halo_start` returned `HALYARD_INVALID_ARGUMENT`, and it went on to its next step. From then on its exchanges returned
+**Open.** Only the part that no design can fix is left.
+
+**How it showed.** One member's `halyard_grid_exchange` or `halyard_halo_start` returned `HALYARD_INVALID_ARGUMENT`, and it went on to its next step. From then on its exchanges returned
 `HALYARD_OK` with the cells of the step before, and its neighbours' with those of the step after. The mismatch came only at the end. [A refused creation of a group](refused-creation.md) did the like.
 
 **Cause.** As with [collective calls](refused-collective.md), the refusal left no trace. Counting it is not enough here, because a member may repeat a refused start alone.

@@ -16,4 +16,4 @@ then mark or remove files during the next restore. That would risk saved data fo
 **Launchers** write the event log and [their notes](two-jobs-behind-a-cut.md), and serve files, on their loop. With the event logs of three hosts stalled for 15 s, every answer came in time and no healthy rank was lost,
 but no rank was replaced until the stall had ended. One that outlasts `HALYARD_STARTUP_TIMEOUT` would fail the recovery.
 
-**Test.** `known_bug.checkpoint.restore_on_a_stalled_disk`.
+**Tests.** `known_bug.checkpoint.restore_on_a_stalled_disk`, and `known_bug.stalled_event_log` for the launcher. A full pipe does not stall it, since the log is opened not to block.

@@ -13,6 +13,6 @@
 **Tried.** A replacement's set-up was given the shared team that the job began with, and this program finished. But a tester of that fix showed one that had survived the same loss, and now died: it took `shmem_ptr` of each PE of
 that team, as OpenSHMEM allows. The two ask the same question and need opposite answers, so that part was undone. With a spare, the first finishes and the second does not, since `shmem_ptr` reaches no PE before the recovery.
 
-**Tests.** In `shmem.Recovery`, `test_replacements_that_are_spread_over_other_hosts_*` and `test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error`. `known_bug.shmem.SpreadNodeTeams` shows what is left.
+**Tests.** In `shmem.Recovery`, `test_replacements_that_are_spread_over_other_hosts_*` and `test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error`. `known_bug.shmem.SpreadNodeTeams` and, for the pointers on a spare, `known_bug.shmem.NodePointersOnASpare` show what is left.
 
 **Cost.** One more reduction in each recovery, and a gather if the teams differ.
