@@ -16,4 +16,4 @@
 
 **A cut at the very moment of the destruction** still evicts one of the two. A destruction sends a notice whose acknowledgement may be held for 40 ms, and data that meets a cut counts as a stall. `faults.apart_after_a_destroyed_group` at first cut
 as soon as the ranks stepped, and failed 4 runs of 12 on busy cores. It now waits 1.5 s before the cut. The notice as the cause is inferred from the code and from that wait.
-`known_bug.cut_at_a_destruction` cuts at once. It lost a rank in 4 runs of 4, and in none of 4 with no earlier group.
+`known_bug.cut_at_a_destruction` cuts at once. It lost a rank in 4 runs of 4, and in none of 4 with no earlier group. Nor did any of 12 in which the cut came 60 ms to 1 s later.

@@ -17,7 +17,7 @@ So such an error can still carry the number of a rank that lives on, but does no
 **Why a new cause.** Rank A has not heard X for 2.3 s, nor the rest of the job for 1 s. Either X has died and the rest have paused, or X has paused and A is cut off. The answer is due before A can know. "X has failed" is false in the
 second case. Excluding A ends a job of three or four hosts in the first, on one loss and one short pause.
 
-**Tests.** `UnheardVerdict.*`, `Unconfirmed.*`, and `audit.Blame` on real processes. In 12,000 simulated pairs of faults a live rank was named in 32 before.
+**Tests.** `UnheardVerdict.*`, `Unconfirmed.*`, and `audit.Blame` on real processes. In 12,000 simulated pairs of faults a live rank was named in 32 before. `known_bug.error_names_a_healthy_rank` shows what is left.
 
 **Cost.** A verdict is told up to 0.3 s later, but a silent rank's no later than 2.66 s into the silence. On a congested network nothing is held back, so the first error there is usually unconfirmed. If an eviction's round trip
 takes over 0.3 s, or a needed host pauses just then, the cut costs both of its ends.
