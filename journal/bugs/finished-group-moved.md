@@ -2,7 +2,7 @@
 
 **Found by** a tester of operations.
 
-**Open.** In part: a notice to a whole group that has destroyed a checkpoint in memory, or that is still at work after its loop on several hosts.
+**Open.** In part: a notice to a whole group that has destroyed a checkpoint in memory, or that is still at work after its loop on several hosts. And a finished group on one host is moved early even if its directory is shared.
 
 **How it showed.** One group had ended its loop and waited in `halyard_finalize`, while others worked. After a notice to its host, the replacements got `HALYARD_NO_CHECKPOINT` until no restarts were left, and no loss had been named.
 So it was after a drain, if the group had destroyed its object. And the drain of a host that had only such ranks never returned, since it waited for a checkpoint.
@@ -23,7 +23,7 @@ from those ranks, or they had nothing to hand over.
 
 **Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles`, `moves.NoticesOfAFinishedGroupsHosts` and `moves.NoticesOfAFinishedGroupsDisks`. `moves.NoticesThatGainNothingByHaste` failed with the first fix, and `moves.NoticesOfAFinishedGroupWithASharedDirectory` with the second.
 
-**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group on the host, even one whose directory is shared, since that is found out only by an object that is asked about a move. Or it takes local directories, and notices to as many ranks as the group has.
+**Cost.** The replacements repeat the steps since the last checkpoint, and the end of the body, unless the program skips loops that have ended. That now also happens to a job that would have ended in a notice's last 10 s, and a rank that still needs those ranks' memory then gets `HALYARD_PEER_FAILED`. That takes a whole group on the host, even one whose directory is shared, since that is found out only by an object that is asked about a move (`known_bug.finished_group_moved_early`). Or it takes local directories, and notices to as many ranks as the group has.
 This is kept, since without it every notice to such a group fails a job that goes on for longer. Ranks send one more kind of report.
 
 **What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.

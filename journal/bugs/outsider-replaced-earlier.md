@@ -8,7 +8,7 @@
 
 **Fix.** In a recovery with a new member, the older ones say which replacements outside the group they all reach. The new one acknowledges those whose predecessors it never knew.
 
-**Still open.** A group with no survivor has nobody to ask. To acknowledge such ranks unasked is not safe: nothing shows that they have finished their set-up, so a put could land before it. Recover a group that holds both.
+**Open.** In part: a group with no survivor has nobody to ask. To acknowledge such ranks unasked is not safe: nothing shows that they have finished their set-up, so a put could land before it. Recover a group that holds both.
 
 **Tests.** `collective.Outsider.ThatWasReplacedEarlierIsReachedByAReplacement`. The known bug `outsider_with_no_survivor`.
 

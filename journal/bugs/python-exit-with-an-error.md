@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: an exit that does not go through `sys.exit` can still hang the job.
+**Open.** In part: an exit that does not go through `sys.exit` can still hang the job, and one that was caught can fail it.
 
 **How it showed.** The ranks of a ring waited for each other's signals, and one called `sys.exit("bad input")`. Nobody got an error, and the job never ended.
 
@@ -18,3 +18,9 @@ The first fix wrapped it only in `init`, and so missed `sys.exit(main())`. It to
 **Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
 
 **What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md). `known_bug.python.RaisedSystemExit` shows it.
+
+**What the fix broke,** as a tester of it found. It is kept, since the hang was worse.
+
+- A `sys.exit` with an error is caught in a frame that has a `finally`, and the program then ends well by `exit(0)` or `raise SystemExit(0)`. The traceback looks like that of an uncaught one, so the rank resigns if another needs
+  2 s more, and the job fails (`known_bug.python.CaughtExit`). Ending by `sys.exit(0)` avoids it.
+- The frames of a caught one are kept, so a file that they left for Python to close stays unflushed until the program ends.

@@ -2,6 +2,8 @@
 
 **Found by** a tester of the core, by reading.
 
+**Open.**
+
 **How it shows.** Thread A puts to a rank, which dies before the put has landed. Thread B recovers a group that holds the rank. A then quiets for the first time, and gets `HALYARD_OK`.
 A quiet that was already waiting does fail, and so does one that has lost a reply.
 

@@ -39,3 +39,5 @@ halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=$
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)
 halyard_known_bug(python.RaisedSystemExit SHOWS "a job that hangs" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py RaisedSystemExit)
+halyard_known_bug(python.CaughtExit SOMETIMES SHOWS "a good end was taken for a failure" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CaughtExit)

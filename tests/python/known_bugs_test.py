@@ -110,6 +110,21 @@ class RaisedSystemExit(unittest.TestCase):
             until(lambda: job.launchers[0].exited, "the end of a job that hangs", 10)
 
 
+class CaughtExit(unittest.TestCase):
+    def test(self):
+        """Rank 0 is still writing the results when the other ends well."""
+        with start(2, script("""
+            halyard.init()
+            try:
+                time.sleep(5) if halyard.rank() == 0 else sys.exit("nothing to plot")
+            except SystemExit:
+                exit(0)
+            finally:
+                print("tidied up")
+            """)) as job:
+            self.assertEqual(job.finish(), 0, "a good end was taken for a failure")
+
+
 class CtrlCInMpi(unittest.TestCase):
     def test(self):
         """The communicator's Allgather waits for a mutex. Like MPI's, it goes on through a signal."""

@@ -26,3 +26,5 @@ halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
+halyard_known_bug(finished_group_moved_early SOMETIMES SHOWS "moved early for nothing"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfAOneHostGroupWithASharedDirectory)

@@ -488,6 +488,15 @@ class NoticesOfAFinishedGroupWithASharedDirectory(FinishedTest):
         self.assertTrue(job.ranks_on(3) + job.ranks_on(4) == [3, 4] or time.monotonic() - began > 24, job)
 
 
+class NoticeOfAOneHostGroupWithASharedDirectory(FinishedTest):
+    def test_leaves_its_ranks_to_the_last_moment(self):
+        job = self.finish_group_1(3, "000011", shared_disk=True)
+        began = time.monotonic()
+        job.launchers[2].process.terminate()
+        time.sleep(18)
+        self.assertTrue(sorted(job.ranks_on(2)) == [4, 5] or time.monotonic() - began > 24, "the ranks were moved early for nothing")
+
+
 class NoticeOfADestroyedCheckpoint(FinishedTest):
     def test(self):
         job = self.finish_group_1(3, "000011", "destroy=1")
