@@ -208,20 +208,7 @@ void Routes::map(Identity owner, const Fd& segment_file, uint32_t guard) {
     if (error.status() != HALYARD_NO_RESOURCES) throw;
     return fall_back_to_frames(owner.rank, "the address space is full");
   }
-  LocalPeer* peer = local_peers_.back().get();
-  if (peer->writer_guard().is_unkillable() && !core_.mapping_handle.is_userfaultfd()) avoid_direct_stores(owner.rank);
-  routes_[owner.rank].mapped = peer;
-}
-
-// If this process were stopped inside a direct store, nothing could fence it, and the owner would have to leave the
-// job. The segment stays mapped, for a program that asks for a pointer.
-void Routes::avoid_direct_stores(Rank rank) {
-  if (routes_[rank].direct.exchange(false) && !std::exchange(warned_of_fencing_, true))
-    std::fprintf(stderr,
-                 "halyard: warning: rank %d reaches rank %d more slowly, through a socket, since that rank could "
-                 "neither cut it off nor kill it if it failed; allow the userfaultfd system call, or run both as one "
-                 "user in one pid namespace\n",
-                 core_.self.rank, rank);
+  routes_[owner.rank].mapped = local_peers_.back().get();
 }
 
 void Routes::fall_back_to_frames(Rank rank, const std::string& cause) {

@@ -77,7 +77,6 @@ class Routes {
   };
 
   void fall_back_to_frames(Rank rank, const std::string& cause);
-  void avoid_direct_stores(Rank rank);
   LocalPeer* mapped_with(Rank rank, Address address);
   bool allows_direct(const Endpoint& endpoint) const;
   [[gnu::noinline]] LocalPeer* route_slowly(Context& context, Rank rank);
@@ -96,7 +95,6 @@ class Routes {
   std::map<Rank, int> holders_;  // likewise; zero for a rank that has been dropped, and not yet released
   std::atomic<bool> has_given_pointers_{false};
   bool warned_of_address_space_ = false;
-  bool warned_of_fencing_ = false;
   SparseArray<Route> routes_;  // by rank
   // None is freed before the agent ends, since a thread may have chosen a peer just before it failed.
   std::vector<std::unique_ptr<LocalPeer>> local_peers_;

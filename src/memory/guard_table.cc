@@ -20,15 +20,6 @@ namespace {
 // When the process started, in clock ticks since boot; 0 if it is gone or /proc will not say.
 uint64_t start_ticks_of(pid_t pid) { return kernel_status_of(pid).value_or(KernelStatus()).start_ticks; }
 
-// False if `stop_for_good` is sure to fail, as for a process of another user or in another pid namespace.
-bool may_kill(pid_t pid, uint64_t start_ticks) {
-  if (is_under_valgrind()) return true;  // it knows neither call, and would print a warning for each
-  if (start_ticks == 0) return false;
-  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
-  if (!process) return errno == EMFILE || errno == ENFILE;
-  return syscall(SYS_pidfd_send_signal, process.get(), 0, nullptr, 0) == 0;
-}
-
 // Kills the process, and returns true once it can never run user code again.
 bool stop_for_good(pid_t pid, uint64_t start_ticks) {
   const Fd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
@@ -54,9 +45,7 @@ std::optional<uint32_t> GuardTable::admit(Identity writer, pid_t pid) {
     fail(HALYARD_NO_RESOURCES, "more than {} processes have mapped this heap", Segment::kWriterGuards);
   // A guard is never reused, because a revoked writer may wake up and enter its own at any time.
   HALYARD_ASSERT(own_.writer_guard(guards_used_).is_open() && !own_.writer_guard(guards_used_).occupied());
-  const uint64_t start_ticks = start_ticks_of(pid);
-  writers_[writer] = {guards_used_, pid, start_ticks, {}};
-  if (!may_kill(pid, start_ticks)) own_.writer_guard(guards_used_).note_unkillable();
+  writers_[writer] = {guards_used_, pid, start_ticks_of(pid), {}};
   return guards_used_++;
 }
 

@@ -59,15 +59,11 @@ void MappingHandle::unblock(uint64_t address, size_t bytes) const {
   ioctl(descriptor_.get(), UFFDIO_WAKE, &range);  // the threads that blocked in a mapping which is now gone
 }
 
-// It is the kind that tries to read a request.
-bool MappingHandle::is_userfaultfd() const {
-  return descriptor_ && (ioctl(descriptor_.get(), UFFDIO_WAKE, nullptr) == 0 || errno == EFAULT);
-}
-
-// A userfaultfd is readable too, while a thread is blocked.
+// A userfaultfd is readable too, while a thread is blocked. It is the kind that tries to read a request.
 bool MappingHandle::has_exited(uint64_t address) const {
   pollfd exited{descriptor_.get(), POLLIN, 0};
-  if (is_userfaultfd()) return !write_protect(descriptor_, address, getpagesize()) && errno == ESRCH;
+  const bool is_pidfd = ioctl(descriptor_.get(), UFFDIO_WAKE, nullptr) != 0 && errno != EFAULT;
+  if (!is_pidfd) return !write_protect(descriptor_, address, getpagesize()) && errno == ESRCH;
   return poll(&exited, 1, 0) == 1 && (exited.revents & POLLIN) != 0;
 }
 

@@ -21,7 +21,6 @@ class MappingHandle {
   explicit MappingHandle(Fd received) : descriptor_(std::move(received)) {}
 
   const Fd& descriptor() const { return descriptor_; }
-  bool is_userfaultfd() const;
 
   // For the owner. The writer has mapped `bytes` of `file`, from `offset` on, at `address`. Returns true if it has
   // exited, or if from now on a thread of its that stores there blocks. One that loads may block too.

@@ -49,10 +49,6 @@ class alignas(kCacheLine) WriterGuard {
   void note_pointer_as_buffer() { pointer_is_buffer_.store(true); }
   bool has_pointer_as_buffer() const { return pointer_is_buffer_.load(); }
 
-  // The owner could not kill this writer. It says so before it hands out the guard.
-  void note_unkillable() { unkillable_.store(true); }
-  bool is_unkillable() const { return unkillable_.load(); }
-
   // Where the writer has mapped the segment. It says so before it first enters.
   void set_mapped_at(const void* address) { mapped_at_.store(reinterpret_cast<uintptr_t>(address)); }
   uint64_t mapped_at() const { return mapped_at_.load(); }
@@ -70,7 +66,6 @@ class alignas(kCacheLine) WriterGuard {
   std::atomic<bool> closed_;
   std::atomic<bool> has_pointer_;
   std::atomic<bool> pointer_is_buffer_;
-  std::atomic<bool> unkillable_;
   std::atomic<bool> cut_off_;
   std::atomic<bool> unmapped_;
   std::atomic<uint64_t> mapped_at_;

@@ -7,9 +7,7 @@ namespace halyard::shmem {
 namespace {
 
 void fence(halyard_context context) {
-  if (!ok(halyard_fence(context))) return;
-  const std::span<const int> ranks = this_pe().pointed_ranks.all();
-  if (!ranks.empty()) ok(halyard_quiet_ranks(context, ranks.data(), ranks.size()));
+  if (ok(halyard_fence(context))) this_pe().pointed_ranks.complete(context);
 }
 
 // The options only restrict how a context is used, and Halyard gains nothing from that, so they are ignored.

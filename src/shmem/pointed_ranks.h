@@ -8,6 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "halyard.h"
+
 namespace halyard::shmem {
 
 class PointedRanks {
@@ -20,15 +22,23 @@ class PointedRanks {
 
   void add(int rank) {
     if (contains(rank)) return;
+    complete(HALYARD_DEFAULT_CONTEXT, {&rank, 1});  // for a fence that came before the pointer
     const std::lock_guard lock(mutex_);
     if (contains(rank)) return;
     ranks_[count_] = rank;
     ++count_;  // pairs with the load in `all`
   }
 
-  std::span<const int> all() const { return {ranks_.data(), count_.load(std::memory_order_acquire)}; }
+  void complete(halyard_context context) const { complete(context, all()); }
 
  private:
+  // A fence involves no PE, so a failed one is left for a call that does.
+  static void complete(halyard_context context, std::span<const int> ranks) {
+    if (ranks.empty() || halyard_quiet_ranks(context, ranks.data(), ranks.size()) == HALYARD_OK) return;
+    for (const int& rank : ranks) halyard_quiet_ranks(context, &rank, 1);
+  }
+
+  std::span<const int> all() const { return {ranks_.data(), count_.load(std::memory_order_acquire)}; }
   bool contains(int rank) const { return std::ranges::count(all(), rank) != 0; }
 
   std::mutex mutex_;

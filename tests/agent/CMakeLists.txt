@@ -20,6 +20,7 @@ endif()
 
 set(open_bug $<TARGET_FILE:agent_test> --gtest_also_run_disabled_tests)
 halyard_known_bug(paused_writer_is_killed SHOWS "the writer was killed" COMMAND ${open_bug} --gtest_filter=*OpenBug.AWriterThatIsPaused*)
+halyard_known_bug(unkillable_writer SHOWS "neither cut off nor killed" COMMAND ${open_bug} --gtest_filter=*OpenBug.AnOwnerOutlives*)
 halyard_known_bug(starved_library SOMETIMES SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=*OpenBug.AStarvedPeer*)
 halyard_known_bug(no_descriptor_for_a_path SOMETIMES SHOWS "it has left the job" COMMAND ${open_bug} --gtest_filter=*OpenBug.*Descriptors)
 halyard_known_bug(failed_quiet_copies SHOWS "the whole put was copied" COMMAND ${open_bug} --gtest_filter=*OpenBug.AFailedQuiet*)

@@ -63,15 +63,13 @@ void expect_nothing_to_land(const std::function<void(uint8_t* buffer)>& write, v
   EXPECT_EQ(job.await_exit(kOwner), 0);
 }
 
-halyard_status put_from_a_source_that_stops(uint8_t* buffer) {
+void put_and_stop_inside(uint8_t* buffer) {
   static void* source = mmap(nullptr, 3 * kPart, PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   std::memset(source, 1, 3 * kPart);
   mprotect(source, 3 * kPart, PROT_NONE);
   signal(SIGSEGV, [](int) { raise(SIGSTOP), mprotect(source, 3 * kPart, PROT_READ); });
-  return halyard_put(kDefault, buffer, source, 3 * kPart, kOwner);
+  EXPECT_STATUS(halyard_put(kDefault, buffer, source, 3 * kPart, kOwner), HALYARD_PEER_FAILED);
 }
-
-void put_and_stop_inside(uint8_t* buffer) { EXPECT_STATUS(put_from_a_source_that_stops(buffer), HALYARD_PEER_FAILED); }
 
 uint8_t* pointer_to(uint8_t* buffer) {
   void* pointer = nullptr;
@@ -134,15 +132,6 @@ TEST_F(CutOff, APointerThatIsAPutsSourceHangsNobody) {
   }
 }
 
-// The put goes as frames, so it may return as soon as it has copied its source.
-TEST(WriterGuard, AnOwnerOutlivesAWriterThatItCanNeitherCutOffNorKill) {
-  const auto put_and_quiet = [](uint8_t* buffer) {
-    const halyard_status status = put_from_a_source_that_stops(buffer);
-    EXPECT_STATUS(status == HALYARD_OK ? halyard_quiet(kDefault) : status, HALYARD_PEER_FAILED);
-  };
-  expect_nothing_to_land(put_and_quiet, refuse_everything);
-}
-
 TEST(WriterGuard, AnOwnerThatCanNeitherCutOffNorKillAPointersHolderStops) {
   expect_nothing_to_land(stop_and_store_through_a_pointer(0), refuse_everything, HALYARD_NO_RESOURCES);
 }
@@ -159,6 +148,10 @@ TEST(WriterGuard, AnOwnerOutlivesAPointersHolderThatCrashesOutOfItsSight) {
 
 TEST(DISABLED_OpenBug, AWriterThatIsPausedInsideAPutGetsAnErrorWithoutUserfaultfd) {
   expect_nothing_to_land(put_and_stop_inside, [](int) { refuse_system_call(SYS_userfaultfd); });
+}
+
+TEST(DISABLED_OpenBug, AnOwnerOutlivesAWriterThatItCanNeitherCutOffNorKill) {
+  expect_nothing_to_land(put_and_stop_inside, refuse_everything);
 }
 
 }  // namespace

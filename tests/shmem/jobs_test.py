@@ -178,6 +178,9 @@ class Recovery(Case):
             job.await_exit(harness.HANG_SECONDS, success=False)
             self.assertIn("has not had this team since a recovery", "".join(each.err for each in job.launchers.values()))
 
+    def test_a_fence_does_not_fail_for_a_pe_that_the_caller_only_has_a_pointer_to(self):
+        self.ends(Job(3, "idle_pointer", options=["--restarts", "1"]), 0)
+
     def test_a_collective_on_a_team_that_a_replacement_lacks_is_an_error(self):
         job = Job(3, "node_teams", "later", options=["--restarts", "1"])
         self.assertNotEqual(job.status, 0)

@@ -130,10 +130,10 @@ TEST(a_fence_keeps_a_flag_in_the_heap_behind_static_data) {
 
 TEST(a_fence_keeps_a_store_through_a_pointer_behind_a_put) {
   long* word = shmem_calloc(1, sizeof *word);
-  long* theirs = shmem_ptr(word, right);
   for (long round = 1; round <= 20; ++round) {
     shmem_p(word, -1, right);
     shmem_fence();
+    long* theirs = shmem_ptr(word, right); /* the first comes after its fence */
     if (theirs)
       __atomic_store_n(theirs, round, __ATOMIC_RELEASE);
     else
