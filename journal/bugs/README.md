@@ -238,3 +238,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
+- [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)

@@ -194,6 +194,26 @@ class MachinesLeftBehind(Machines):
         job.power_off()
         self.assert_last_rank_is_told("ab")
 
+    def test_such_spares_of_which_only_one_had_marked_its_last_file_as_saved(self):
+        def step_of(path):
+            return int(path.stem.rpartition("-step-")[2])
+
+        job = self.endless(2, hosts("ab"))
+        job.await_save_after(20)
+        job.power_off()
+        last = min(max(map(step_of, self.files(disk))) for disk in "ab")
+        for path in self.folder.glob("[ab]/saved/*/*-step-*"):
+            if path.suffix in (".ckpt", ".tmp") and step_of(path) > last:
+                path.unlink()
+        for path in self.files("b"):
+            if step_of(path) == last:
+                path.rename(path.with_suffix(".tmp"))
+        job = self.endless(2, spares("ab") | hosts("cd"))
+        for disk in "ab":
+            self.await_note(job, disk)
+        job.power_off()
+        self.assert_last_rank_is_told("ab")
+
     def test_hosts_that_had_crashed_and_came_back_as_spares(self):
         job = self.endless(3, hosts("abc"))
         self.move_to_spares(job, "abc", "def", signal.SIGKILL)

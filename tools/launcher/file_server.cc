@@ -26,7 +26,7 @@ void find_variable(rendezvous::FileLocation& location) {
   }
 }
 
-// Returns nothing if none is saved, or if one is not outdated.
+// Returns nothing if one is not outdated. A file that is not marked as saved counts too, since another member's may be.
 std::optional<checkpoint::FileName> last_outdated_file(const Folder& folder, uint64_t lineage,
                                                        FunctionRef<bool(const checkpoint::FileName&)> is_outdated) {
   std::optional<checkpoint::FileName> last;
@@ -35,7 +35,7 @@ std::optional<checkpoint::FileName> last_outdated_file(const Folder& folder, uin
     const std::optional<checkpoint::FileName> file = checkpoint::FileName::parse(name);
     if (!file || file->run.lineage != lineage) continue;
     if (!is_outdated(*file)) return std::nullopt;
-    if (file->state != checkpoint::FileName::State::kWritten && (!last || order(*file) > order(*last))) last = file;
+    if (!last || order(*file) > order(*last)) last = file;
   }
   return last;
 }
