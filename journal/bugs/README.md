@@ -54,6 +54,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Two short pauses in turn cost healthy ranks](two-pauses-in-turn.md)
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
+- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 
 ## Fixed
 
@@ -183,7 +184,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Healthy ranks in namespaces of their own were declared failed](ranks-in-containers.md)
 - [A recovery accepted heaps that differed, and a free did not wait](recovery-heap-layout.md)
 - [Messages of abandoned recoveries stayed in the mailbox](recovery-messages-leak.md)
-- [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A call that one member refused, or that named no group, put it one call behind](refused-collective.md)
 - [Another user could stand between two ranks, at an address that both hosts have](relay-at-a-shared-address.md)
 - [A stranger could relay the rendezvous, and then read and change puts](rendezvous-relay.md)

@@ -23,5 +23,6 @@ Its newer groups of that name make way, and their children's ids follow (`Groups
 | When | Left to try |
 |---|---|
 | Two such groups are made alone, and are recovered at once by two threads, or the newer first. At once, one member's first was paired with another's second, and sums were wrong. A recovery now compares how many newer groups its members have, and refuses that (`collective.Alone.AGroupIsNotRecoveredWithAnothersNext`). | Renumbering there, in place of the error |
+| That comparison refuses a correct program, which used to recover: the survivors hold a newer, temporary group that the replacement never makes (`known_bug.like_groups_refused`). It was kept, since the wrong sum is worse. | Counting only the newer groups that were made alone would let a wrong pairing through again, if the survivors had opened both. |
 | The group is the child of one whose id differs, and which has been destroyed (`known_bug.child_ids_differ`) | Naming a child after its parent's name, and not its id |
 | A replacement skips the earlier group (`known_bug.group_ids_differ`). With two later groups, recovered by two threads, the comparison does not cover it, so they are paired wrongly, and a sum is wrong with `HALYARD_OK` (`known_bug.groups_paired_wrongly`). | Letting every replacement take a higher ordinal. One whose other thread has yet to make the newer group would then take that one's. |

@@ -192,6 +192,10 @@ halyard_known_bug(child_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TI
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Alone.TheChildOfADestroyedParentRecovers)
 halyard_known_bug(groups_paired_wrongly SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly)
+halyard_known_bug(like_groups_refused SOMETIMES SHOWS "recovering different groups" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne)
+halyard_known_bug(destroy_between_calls SHOWS "until the destroyer finalized" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=LeftOut.ACallThatIsNeverMadeShiftsNoLaterOne)
 halyard_known_bug(refused_creation SHOWS "turn 2 got 1" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

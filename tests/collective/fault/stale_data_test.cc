@@ -190,6 +190,34 @@ TEST(Destroyed, AGroupThatOnceFinishedALoopCannotBeRecovered) {
   EXPECT_OK(halyard_finalize());
 }
 
+// An open bug. Rank 1 has never entered the barrier that the crash fails.
+TEST(Destroyed, AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered) {
+  const uint32_t incarnation = join(&kResilient);
+  const halyard_group group = make_group(ranks_from(0, job_size()), 1);
+  if (incarnation == 0) lose(2, HALYARD_WORLD);
+  if (my_rank() == 1) {
+    EXPECT_OK(halyard_group_destroy(group));
+    std::this_thread::sleep_for(5s);
+  } else {
+    EXPECT_STATUS(halyard_barrier(group), HALYARD_PEER_FAILED);
+    EXPECT_STATUS(recover(group), HALYARD_MISMATCH);
+    EXPECT_NE(halyard_last_error()->cause, HALYARD_CAUSE_LEFT) << "it waited until the destroyer finalized";
+  }
+  EXPECT_OK(halyard_finalize());
+}
+
+// An open bug. The survivors have a newer group of the same list and tag, which the replacement never makes.
+TEST(Replacement, RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne) {
+  const uint32_t incarnation = join(&kResilient);
+  const std::vector<int> all = ranks_from(0, job_size());
+  ASSERT_OK(halyard_group_destroy(make_group(all)));
+  make_group(all);
+  const halyard_group newer = make_group(all);
+  if (incarnation == 0) lose(1, make_group(all));
+  EXPECT_OK(recover(newer));
+  EXPECT_OK(halyard_finalize());
+}
+
 // The arena has room for about twenty such groups.
 TEST(Destroyed, ABrokenGroupAndItsHaloObjectGiveTheirMemoryBack) {
   join();
