@@ -3,7 +3,7 @@
 **Found by** a tester of the core.
 
 **Open.** In part. After a crash, a member whose own call failed is not told if the destroyer had no call fail, or had finished a loop. It waits until that one finalizes, and is then told that it has (`known_bug.destroy_between_calls`).
-The destroyer's partners in the tree used to be told, so this is a step back for them. It was kept, since telling them failed correct programs. Left to try: comparing how many calls each has begun.
+The destroyer's partners in the tree used to be told, so this is a step back for them. It was kept, since telling them failed correct programs. A member that a crash did hold back still gets the mismatch if a call of the destroyer's failed after that barrier. Left to try, for both: comparing how many calls each has completed.
 
 **How it showed.** One member died, and another destroyed the group and went on with other work. The rest stayed in `halyard_recover` for as long as that lasted, where they are promised `HALYARD_MISMATCH` in 1 to 2 s.
 
