@@ -19,6 +19,8 @@ The two were timed in turn, five times each, on one virtual machine of 32 cores.
 The machine was noisy, so the seismic rows would hide a change of a third. Earlier series, at a9ecde3 and 4fb2717, gave 19 and 14% fewer steps in the first row, and 7 and 6% in the second. The halo object now
 [copies each strip twice more](bugs/kept-halo-pointers.md), which is the likely cause. The grid object, which the seismic example uses, does not.
 
+The same comparison, after the fixes of what the testers found, gave 10% fewer steps over shared memory (9,619 against 10,679) and 3% fewer over TCP (3,080 against 3,189). The ranges overlapped, and the seismic runs varied threefold.
+
 Not timed: anything between real machines, and one unbound rank on every core. There [ranks no longer move to cores of their own](bugs/move-undoes-affinity.md), which was worth about a tenth; `--bind` wins it back.
 
     halyard bench halo -n 8 --seconds 3 --json          # and with HALYARD_PATHS=tcp
@@ -40,8 +42,11 @@ Not timed: anything between real machines, and one unbound rank on every core. T
 - If every first host returns together, [those that are never needed exit with 1](bugs/second-job-shares-the-status.md).
 - `halyard_connect` [no longer outlasts blocked TCP](bugs/recovery-across-a-cut.md) while datagrams pass.
 - A group that loses every member [can lose checkpoints that look alike](bugs/like-objects-change-places.md), with an error.
+- In C and Fortran, a failure [in the middle of a swap](bugs/pointers-on-one-array.md), or [with symmetric levels that swap](bugs/followed-symmetric-levels.md), ends the job with an error, where the result was wrong.
+- Under another launcher, groups on local disks that come back in another order [are refused](bugs/groups-under-other-launchers.md), where they started again.
+- A Python rank that calls `sys.exit` with an error [counts as failed after 2 s](bugs/python-exit-with-an-error.md).
 
 ## Formats and protocols
 
 The handshake, the launchers' messages, the membership datagrams and the checkpoint files all changed. No process of this version works with one of 1ca4a8b, and that version's
-checkpoint files are refused by name and left alone. [The changelog](../CHANGELOG.md) has the changes of behaviour.
+checkpoint files are refused by name and left alone. Fortran programs must be built again. [The changelog](../CHANGELOG.md) has the changes of behaviour.

@@ -28,3 +28,5 @@ This is kept, since without it every notice to such a group fails a job that goe
 
 **What is left.** A checkpoint in memory that the program has destroyed is gone. If its whole group is then given notice, the replacements must skip that loop, as [the manual](../../docs/checkpoints.md#what-the-program-must-do) says. If they do not, the job fails, and the launcher names the loss: `known_bug.notice_of_a_destroyed_checkpoint`.
 So it may be for a group on several hosts that all have notice, if it is still at work after its loop for the whole 25 s.
+
+By reading, and not tried: only a rank's last living object says how small its group is, so an earlier one on local disks may be overlooked when several hosts have notice.
