@@ -55,6 +55,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 
 ## Fixed
 
@@ -237,5 +238,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A healthy group's quiets failed for ever, for a rank of another group](quiet-fails-for-an-outsider.md)
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
-- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)

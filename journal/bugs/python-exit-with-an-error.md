@@ -15,7 +15,7 @@ The first fix wrapped it only in `init`, and so missed `sys.exit(main())`. It to
 
 **Tests.** `python.Endings`.
 
-**Cost.** A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
+**Cost.** `sys.exit` can no longer be pickled. A rank that exits with an error more than 2 s before the others now counts as failed, as it does in C. The latest such exception that was caught is kept, with its frames.
 
 **What is left.** `raise SystemExit(1)`, the built-in `exit`, and a `sys.exit` that was imported by name before the package, or whose exception is caught and raised again, are not seen, outside `Checkpoint.run`. The rest is then [a deadlock of waits for words](deadlocks-that-cannot-be-known.md). `known_bug.python.RaisedSystemExit` shows it.
 

@@ -2,13 +2,15 @@
 
 **Found by** a tester of the fix for [writers that cannot be fenced](no-userfaultfd.md), which had made it common, and has been undone.
 
+**Open.** In part. A fence on a context of the program's own does not cover a PE's first pointer, if that is asked for afterwards (`known_bug.shmem.LatePointer`). Left to try: completing every context then.
+
 **How it showed.** Two PEs in containers of their own, on one host. One put, called `shmem_fence`, and stored a flag through a pointer. The other saw the flag with old data in 99% of rounds. Under `HALYARD_IMPAIR` it had always been so.
 
 **Cause.** The put went as frames, and a fence orders only what passes through the library. OpenSHMEM orders stores too.
 
 **Fix.** `shmem_fence` completes the context's operations with each PE that `shmem_ptr` has given a pointer to, and the first `shmem_ptr` for a PE completes the default context's. `halyard_fence` does not speak of stores, and is unchanged.
 
-**Tried.** The first cure missed a pointer that was asked for after the fence, and reported the failure of any such PE. That tester found both. A fence on another context still does not cover a pointer that comes after it.
+**Tried.** The first cure missed a pointer that was asked for after the fence, and reported the failure of any such PE. That tester found both.
 
 **Tests.** `a_fence_keeps_a_store_through_a_pointer_behind_a_put`, in `shmem.rma.impaired_shm`, and `test_a_fence_does_not_fail_*` in `shmem.Recovery`.
 
