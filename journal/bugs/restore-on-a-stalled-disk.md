@@ -13,7 +13,6 @@ lists, reads and tidies it; and the destruction, which waits for a file that is 
 **Why it is open.** No fix has been built. A restore uses the directory in over a dozen places, between collective calls. Each would need a thread that can be abandoned, and one that woke later could
 then mark or remove files during the next restore. That would risk saved data for the sake of an answer on which the caller cannot act, since its next restore needs the same disk.
 
-**Launchers** write the event log and [their notes](two-jobs-behind-a-cut.md), and serve files, on their loop. With the event logs of three hosts stalled for 15 s, every answer came in time and no healthy rank was lost,
-but no rank was replaced until the stall had ended. One that outlasts `HALYARD_STARTUP_TIMEOUT` would fail the recovery.
+**Launchers** write [their notes](two-jobs-behind-a-cut.md), and serve files, on their loop. [The event log](stalled-event-log.md) no longer is.
 
-**Tests.** `known_bug.checkpoint.restore_on_a_stalled_disk`, and `known_bug.stalled_event_log` for the launcher. A full pipe does not stall it, since the log is opened not to block.
+**Test.** `known_bug.checkpoint.restore_on_a_stalled_disk`.

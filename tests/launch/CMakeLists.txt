@@ -48,6 +48,9 @@ set_tests_properties(launch.Reordered PROPERTIES SKIP_RETURN_CODE 77)
 halyard_known_bug(groups_under_other_launchers SHOWS "give the machines in their earlier order"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/other_launchers_test.py ReorderedResume)
 
+halyard_python_tests(launch unwatched_test.py StalledEventLog)
+set_tests_properties(launch.StalledEventLog PROPERTIES LABELS unsanitized) # a sanitizer's library must be loaded first
+
 halyard_known_bug(only_rendezvous_lost_at_once SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/beginnings_test.py OnlyRendezvous)
 halyard_known_bug(late_answer_in_init SHOWS "the answer was late"
@@ -56,8 +59,6 @@ halyard_known_bug(no_rank_left SHOWS "the job has ended with a spare free"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py NoRankLeft)
 halyard_known_bug(late_abort SHOWS "a rank was replaced after the abort"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py LateAbort)
-halyard_known_bug(stalled_event_log SHOWS "a replacement during the stall"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py StalledEventLog)
 halyard_known_bug(wrapped_quick_exit SOMETIMES SHOWS "rank [0-9] died"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/unwatched_test.py ReapedAtOnce)
 halyard_known_bug(unnamed_job_skipped_too_soon SHOWS "a sum has mixed two jobs"

@@ -127,8 +127,6 @@ class LateAbort(AbortTest):
 
 
 class StalledEventLog(EndingsTest):
-    """A known bug."""
-
     def test_a_rank_is_replaced_while_the_disk_of_the_event_log_stalls(self):
         stall, folder = self.folder / "stall", self.folder.resolve()
         slow_disk = "env", f"LD_PRELOAD={program('../lib/libslow_disk.so')}", f"SLOW_FOLDER={folder}", f"STALL_FILE={stall}"
@@ -138,6 +136,10 @@ class StalledEventLog(EndingsTest):
         stall.touch()
         job.signal_rank(1, signal.SIGKILL)
         until(lambda: set(job.pids_of(1)) - first, "a replacement during the stall", 8)
+        stall.unlink()
+        self.stop_file.touch()
+        self.assertEqual(job.wait(), 0, job)
+        self.assertRegex((folder / "events").read_text(), r"(?s) verdict 1 0 .* joined 1 1\n.* succeeded\n\S+ ended 0\n$")
 
 
 class ReapedAtOnce(EndingsTest):
