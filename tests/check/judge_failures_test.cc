@@ -101,6 +101,7 @@ TEST_F(JudgeAnswers, AMemberThatWaitsForTheDiskOfItsRecordsIsToldByItsNextCall) 
   records.logs[2].disk_waits = {{11, 15.19}};
   EXPECT_THAT(findings(), IsEmpty());
   EXPECT_NEAR(judge(records, terms).answers[0].slowest, 2.2, 1e-9);
+  EXPECT_EQ(judge_with_and_without_waits(records, terms).excused.size(), 1);
 }
 
 TEST_F(JudgeAnswers, AWaitForTheDiskExcusesNoOtherTimeAndNoOtherProcess) {
@@ -156,6 +157,9 @@ TEST_F(JudgeAnswers, FindsAnotherGroupHeldUp) {
   EXPECT_THAT(findings(), ElementsAre("Apart"));
   records.logs[0].disk_waits = {{10, 12.2}};
   records.logs[3].disk_waits = {{9, 10.4}};
+  EXPECT_THAT(findings(), ElementsAre("Apart"));
+  records.logs[3].disk_waits = {{10, 10.6}};
+  records.logs[4].disk_waits = {{10, 10.65}};
   EXPECT_THAT(findings(), ElementsAre("Apart"));
   records.logs[3].disk_waits = {{10, 12.2}};
   EXPECT_THAT(findings(), IsEmpty());

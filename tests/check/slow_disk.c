@@ -1,4 +1,5 @@
-/* Preloaded, it holds up every write to a file in the folder SLOW_FOLDER, for as long as the file STALL_FILE exists. */
+/* Preloaded, it holds up every write to a file in the folder SLOW_FOLDER, for as long as the file STALL_FILE exists.
+ * With SPIN set, the writer stays runnable meanwhile, as a starved one does. */
 #define _GNU_SOURCE
 #include <limits.h>
 #include <stdio.h>
@@ -15,6 +16,7 @@ static int is_slow(int descriptor) {
 }
 
 ssize_t write(int descriptor, const void* data, size_t bytes) {
-  while (access(getenv("STALL_FILE"), F_OK) == 0 && is_slow(descriptor)) usleep(10000);
+  while (access(getenv("STALL_FILE"), F_OK) == 0 && is_slow(descriptor))
+    if (!getenv("SPIN")) usleep(10000);
   return syscall(SYS_write, descriptor, data, bytes);
 }

@@ -18,19 +18,34 @@ class SlowDisk(LaunchTest):
     def times_of(self, kind, rank="*"):
         return [event["time"] for event in self.lines(f"{rank}-*.events") if event["kind"] == kind]
 
-    def late_ranks(self):
+    def late_ranks(self, listed="complaints"):
         judged = subprocess.run([HALYARD, "check", "--json", "--judge", self.folder], capture_output=True, text=True)
-        complaints = json.loads(judged.stdout)["complaints"]
+        complaints = json.loads(judged.stdout)[listed]
         for complaint in complaints:
             self.assertRegex(complaint, r"^Answer: .* was told after")
         return {int(complaint.partition("rank ")[2].split()[0]) for complaint in complaints}
 
-    def test_a_wait_for_the_records_is_not_taken_for_a_late_answer(self):
-        records, stall = self.folder.resolve() / "records", self.folder / "stall"
-        job = self.start(["env", f"LD_PRELOAD={program('../lib/libslow_disk.so')}", f"SLOW_FOLDER={records}",
+    def start_check(self, records, stall, *environment):
+        job = self.start(["env", *environment, f"LD_PRELOAD={program('../lib/libslow_disk.so')}", f"SLOW_FOLDER={records}",
                           f"STALL_FILE={stall}", HALYARD, "check", "-n", 3, "--load", "stencil", "--strip-bytes", "4K",
                           "--state-bytes", "64K", "--faults", "outside", "--seconds", 200, "--records", records])
         until(lambda: len(self.times_of("resumed")) == 3, "the ranks to run")
+        return job
+
+    def test_time_in_which_a_process_could_run_is_no_wait_for_the_disk(self):
+        records, stall = self.folder.resolve() / "records", self.folder / "stall"
+        job = self.start_check(records, stall, "SPIN=1")
+        stall.touch()
+        began = time.time()
+        time.sleep(2)
+        stall.unlink()
+        (records / "stop").touch()
+        self.expect(job, 0)
+        self.assertFalse([wait for wait in self.lines("*.waits") if wait["began"] < began + 0.5 < began + 1.5 < wait["ended"]])
+
+    def test_a_wait_for_the_records_is_not_taken_for_a_late_answer(self):
+        records, stall = self.folder.resolve() / "records", self.folder / "stall"
+        job = self.start_check(records, stall)
         stall.touch()
         time.sleep(1)
         victim, at = job.pids_of(2), time.time()
@@ -50,6 +65,7 @@ class SlowDisk(LaunchTest):
         self.assertTrue(all(waits.values()), waits)
         prompt = {rank for rank in held if told[rank] < waits[rank][-1]["ended"] + RETURN_SECONDS}
         self.assertFalse(prompt & self.late_ranks())
+        self.assertLessEqual(prompt, self.late_ranks("excused"))
         for file in records.glob("*.waits"):
             file.unlink()
         self.assertLessEqual(held, self.late_ranks())

@@ -18,6 +18,7 @@ def report_of(output):
 
 def expect_clean(report):
     expect(report["violations"] == 0 and report["false_failures"] == 0, "\n".join(report["complaints"]))
+    expect(not report["excused"], "\n".join(["late, behind a wait for the disk of the records:", *report["excused"]]))
     expect(report["puts"] > 0, "there was no load")
     return report
 
@@ -29,6 +30,12 @@ class NetworkJob(Job):
         super().__init__(hosts, ranks, network[:hosts], Path(tempfile.mkdtemp(dir=setting.folder)), setting.halyard,
                          environment, start_new_session=True)
         self.network = network
+        self.records = Path(tempfile.mkdtemp(dir=setting.records))
+
+    def judge(self):
+        judged = subprocess.run([self.halyard, "check", "--json", "--judge", self.folder, self.records],
+                                stdout=subprocess.PIPE, text=True)
+        return report_of(judged.stdout)
 
     def machines_of(self, hosts):
         return [self.machines[host] for host in hosts]
@@ -51,7 +58,7 @@ class CheckJob(NetworkJob):
 
     def start_host(self, host):
         """On an empty disk."""
-        self._records[host] = Path(tempfile.mkdtemp(prefix=f"host{host}-", dir=self.folder))
+        self._records[host] = Path(tempfile.mkdtemp(prefix=f"host{host}-", dir=self.records))
         options = [f"--{name}={value}" for name, value in self.options.items()]
         self.launch(host, "check", "--json", "--records", self._records[host], *options)
 
@@ -92,11 +99,6 @@ class CheckJob(NetworkJob):
         if not running:
             idle = self._idle_ranks()
             raise Failed("\n".join([f"the job is not running: ranks {idle[:20]}", *self.judge()["complaints"]]))
-
-    def judge(self):
-        judged = subprocess.run([self.halyard, "check", "--json", "--judge", self.folder],
-                                stdout=subprocess.PIPE, text=True)
-        return report_of(judged.stdout)
 
     def finish(self, stop=True, success=True):
         """Ends the job, and returns the judge's report on all its records together."""

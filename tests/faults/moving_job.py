@@ -2,13 +2,12 @@
 
 import json
 import signal
-import subprocess
 import tempfile
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from check_job import NetworkJob, expect_clean, report_of
+from check_job import NetworkJob, expect_clean
 from harness import Failed, TimedOut, expect, send_signal, until
 
 RUNNING_SECONDS = 70  # longer than the start-up deadline, so that the library gives up first
@@ -57,7 +56,7 @@ class MovingJob(NetworkJob):
             self._off.remove(machine)
             self.network[machine].reset_connections()
             self.network[machine].plug(True)
-        records = Path(tempfile.mkdtemp(prefix=f"machine{machine}-", dir=self.folder))
+        records = Path(tempfile.mkdtemp(prefix=f"machine{machine}-", dir=self.records))
         self._records.setdefault(machine, []).append(records)
         role = ["--spare"] if index is None else ["--host-index", index]
         self.start(machine, self.network[machine],
@@ -144,10 +143,6 @@ class MovingJob(NetworkJob):
     def last_words(self):
         return "\n".join(f"machine {machine}: {line[:200]}" for machine, launcher in self.launchers.items()
                          for line in launcher.out.splitlines()[-3:])
-
-    def judge(self):
-        judged = subprocess.run([self.halyard, "check", "--json", "--judge", self.folder], stdout=subprocess.PIPE, text=True)
-        return report_of(judged.stdout)
 
     def stop(self):
         for machine in self.busy_machines():

@@ -17,6 +17,8 @@ from harness import Failed, enter_private_namespaces
 from scenarios import SCENARIOS
 
 DEFAULT_HALYARD = Path(__file__).resolve().parents[2] / "build/bin/halyard"
+MEMORY = Path("/dev/shm")
+ROOM_FOR_RECORDS = 4 << 30
 
 
 @dataclass
@@ -24,7 +26,13 @@ class Setting:
     halyard: Path
     seed: int
     rng: random.Random
-    folder: Path  # for records and logs; kept if the scenario fails
+    folder: Path  # for logs and checkpoints; kept if the scenario fails
+    records: Path  # of `halyard check`; moved into the folder at the end
+
+
+def place_for_records(folder):
+    """In memory if there is room, since a worker that waits for a busy disk makes no call, and would be told late."""
+    return MEMORY if MEMORY.is_dir() and shutil.disk_usage(MEMORY).free > ROOM_FOR_RECORDS else folder
 
 
 def parse_arguments():
@@ -46,10 +54,13 @@ def main():
     if SCENARIOS[name].isolated:
         enter_private_namespaces()
     folder = Path(tempfile.mkdtemp(prefix=f"halyard-{name}-"))
+    records = Path(tempfile.mkdtemp(prefix="records-of-check-", dir=place_for_records(folder)))
     try:
-        report = SCENARIOS[name](Setting(halyard.resolve(), seed, random.Random(seed), folder), **options)
+        report = SCENARIOS[name](Setting(halyard.resolve(), seed, random.Random(seed), folder, records), **options)
     except Failed as failure:
         sys.exit(f"FAILED: {failure}\nThe records and logs are in {folder}")
+    finally:
+        shutil.move(records, folder / "records")
     shutil.rmtree(folder)
     print(json.dumps(report))
 

@@ -1,12 +1,23 @@
 #include "check/call_recorder.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
+
+#include "base/proc.h"
 
 namespace halyard::check {
 namespace {
 
 // A verdict usually comes more than this before its answer is due, so a shorter wait for the disk needs no excuse.
 constexpr double kLongWaitSeconds = 0.5;
+// The time spent running is read this often, at most, and so a wait may be recorded as this much too short.
+constexpr double kReadingSeconds = 0.1;
+
+// For how long this thread has been running, or waiting for a core.
+double runnable_seconds() {
+  const ThreadTimes times = times_of(gettid()).value_or(ThreadTimes{});
+  return in_seconds(times.ran + times.waited);
+}
 
 std::filesystem::path path_of(const Workload& workload, int rank, UnixTime began, std::string_view extension) {
   return workload.records / fmt::format("{}-{:.0f}.{}", rank, began * 1e6, extension);
@@ -70,6 +81,10 @@ bool CallRecorder::finds_stop_file() {
 void CallRecorder::use_disk(FunctionRef<void()> use) {
   page_->on_disk = true;
   const UnixTime began = unix_now();
+  if (began - runnable_read_at_ > kReadingSeconds) {
+    runnable_ = runnable_seconds();
+    runnable_read_at_ = began;
+  }
   if (const std::optional<DiskWait> earlier = std::exchange(unrecorded_wait_, std::nullopt)) waits_.append(*earlier);
   use();
   note_if_long(began);
@@ -79,8 +94,16 @@ void CallRecorder::use_disk(FunctionRef<void()> use) {
 void CallRecorder::note_if_long(UnixTime began) {
   const UnixTime ended = unix_now();
   if (ended - began <= kLongWaitSeconds) return;
-  waits_.append(DiskWait{began, ended});
-  if (const UnixTime later = unix_now(); later - ended > kLongWaitSeconds) unrecorded_wait_ = {ended, later};
+  if (const std::optional<DiskWait> wait = long_wait_since(began)) waits_.append(*wait);
+  unrecorded_wait_ = long_wait_since(ended);
+}
+
+// A process that is starved of processor time has no excuse.
+std::optional<DiskWait> CallRecorder::long_wait_since(UnixTime began) {
+  const double before = std::exchange(runnable_, runnable_seconds());
+  const UnixTime ended = unix_now() - (runnable_ - before);
+  if (ended - began <= kLongWaitSeconds) return std::nullopt;
+  return DiskWait{began, ended};
 }
 
 void CallRecorder::report(ApiCall call) {

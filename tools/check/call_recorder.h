@@ -40,12 +40,15 @@ class CallRecorder {
   // Records a long wait in `use`, so that the judge does not charge it to the library.
   void use_disk(FunctionRef<void()> use);
   void note_if_long(UnixTime began);
+  std::optional<DiskWait> long_wait_since(UnixTime began);
 
   const std::filesystem::path stop_file_;
   RecordFile events_;
   RecordFile traffic_;
   RecordFile waits_;
   std::optional<DiskWait> unrecorded_wait_;  // that of recording the one before
+  double runnable_ = 0;                      // the seconds for which the thread had been runnable, when last read
+  UnixTime runnable_read_at_ = 0;
   WorkerPage page_;
 };
 

@@ -66,16 +66,18 @@ LaunchHooks Injector::hooks() {
 void Injector::run() {
   const std::optional<UnixTime> origin = await_origin();
   if (!origin) return;
-  back_at_ = unix_now();  // long after the origin, if this host is a replacement
+  const UnixTime began = unix_now();  // long after the origin, if this host is a replacement
   for (const Step& step : schedule_) {
-    const auto is_missed = [&] { return *origin + step.at < back_at_ - kMostLateness; };
-    if (is_missed()) continue;
+    if (*origin + step.at < began - kMostLateness) continue;
     if (out_of_restarts_ || !sleep_until(*origin + step.at)) break;
     if (step.during == Step::During::kRecovery) await_recovery(step.rank);
     if (step.during == Step::During::kRestore) await_restore(step.rank);
     if (step.during == Step::During::kSave) await([&] { return pages_.at(step.rank)->saving.load(); }, kBriefPhase);
     await_disk(step.rank, *origin + workload_.seconds);
-    if (is_missed()) continue;
+    if (*origin + step.at < back_at_ - kMostLateness) {
+      fmt::print(stderr, "halyard: a {} is left out, since the disk of the records stalled\n", step.name);
+      continue;
+    }
     carry_out(step);
     if (step.order == Order::kCompute) await_order_taken(step.rank);
   }

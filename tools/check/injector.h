@@ -52,7 +52,7 @@ class Injector {
   std::map<int, int64_t> restarts_used_;  // by the faults so far: by rank, or all under 0 if the job is one group
   bool out_of_restarts_ = false;
   std::vector<Step> schedule_;
-  UnixTime back_at_ = 0;  // when it began, or a disk last let it go on after a long wait
+  UnixTime back_at_ = 0;  // when a disk last let it go on after a long wait
   std::map<int, WorkerPage> pages_;
   RecordFile faults_;
   std::multimap<UnixTime, Paused> paused_;

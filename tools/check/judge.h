@@ -39,6 +39,7 @@ struct Judgement {
   uint64_t disk_errors = 0;                   // summed over the ranks
   uint64_t apart_checks = 0;
   std::vector<Violation> violations;
+  std::vector<Violation> excused;  // violations but for the waits for the disk of the records
   std::vector<std::string> false_failures;
   std::vector<Answer> answers;
 };
@@ -54,6 +55,8 @@ struct JudgeOptions {
 
 // The records may be those of some hosts only, and may lack their traffic.
 Judgement judge(const Records& records, const JudgeOptions& options);
+// The same, and it also finds what the waits for the disk have excused. They are taken out of the records.
+Judgement judge_with_and_without_waits(Records& records, const JudgeOptions& options);
 
 // Its parts, each in a file of that name.
 void judge_data(const Records& records, Judgement& judgement);

@@ -37,6 +37,8 @@ class ApartJudge {
   bool has_majority(UnixTime from, UnixTime to) const;
   // Whether nothing excuses the group in that time. The fault `apart_from` does not count.
   bool is_healthy(UnixTime from, UnixTime to, const Fault* apart_from = nullptr) const;
+  // The end of that time by a clock that stands still while some member waits for the disk of its records.
+  UnixTime end_after_disk_waits(UnixTime from, UnixTime to) const;
   bool worked(UnixTime from, UnixTime to) const;
   bool is_whole_on_record() const;
   void violate(std::string_view what) {
@@ -74,13 +76,25 @@ bool ApartJudge::is_healthy(UnixTime from, UnixTime to, const Fault* apart_from)
   const auto excuses = [&](const Fault& fault) {
     return &fault != apart_from && fault.at < to && fault.until + kAnswerSeconds > from && harms_group(fault);
   };
-  const auto was_away = [&](const ProcessLog* log) {
-    return log->waited_for_disk(from, to) || std::ranges::any_of(log->events, [&](const Event& event) {
-             return event.kind == Kind::kComputed && event.began < to && event.time > from;
-           });
+  const auto computed = [&](const ProcessLog* log) {
+    return std::ranges::any_of(log->events, [&](const Event& event) {
+      return event.kind == Kind::kComputed && event.began < to && event.time > from;
+    });
   };
-  return std::ranges::none_of(records_.faults, excuses) && std::ranges::none_of(group_, was_away) &&
+  return std::ranges::none_of(records_.faults, excuses) && std::ranges::none_of(group_, computed) &&
          has_majority(from, to);
+}
+
+UnixTime ApartJudge::end_after_disk_waits(UnixTime from, UnixTime to) const {
+  std::vector<DiskWait> waits;
+  for (const ProcessLog* log : group_) waits.insert(waits.end(), log->disk_waits.begin(), log->disk_waits.end());
+  std::ranges::sort(waits, {}, &DiskWait::began);
+  for (const DiskWait& wait : waits) {
+    if (wait.began >= to || wait.ended <= from) continue;
+    to += wait.ended - std::max(wait.began, from);
+    from = wait.ended;
+  }
+  return to;
 }
 
 bool ApartJudge::is_whole_on_record() const {
@@ -108,6 +122,7 @@ void ApartJudge::judge_work_during(const Fault& fault) {
   UnixTime from = fault.at + kFirstWindowStart;
   UnixTime to = fault.at + kFirstWindowEnd;
   do {
+    to = end_after_disk_waits(from, to);
     const bool running = std::ranges::count_if(group_, [&](const ProcessLog* log) {
                            return is_alive(records_, *log, from) && is_working(*log, from - kFirstWindowStart);
                          }) == joined_.group.size();
@@ -124,7 +139,7 @@ void ApartJudge::judge_work_during(const Fault& fault) {
 // Only the loss of one process counts, since its own host replaces it. A lost host may have to wait for a spare.
 void ApartJudge::judge_recovery_from(const Fault& fault) {
   if (!joined_.recovers || !fault.process || !must_fail(fault) || !harms_group(fault) || !is_whole_on_record()) return;
-  const UnixTime deadline = fault.at + kAnswerSeconds + kRecoverySeconds;
+  const UnixTime deadline = end_after_disk_waits(fault.at, fault.at + kAnswerSeconds + kRecoverySeconds);
   const auto is_elsewhere = [&](const Fault& other) {
     return must_fail(other) && !harms_group(other) && other.at < deadline && other.until > fault.at;
   };

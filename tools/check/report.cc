@@ -23,6 +23,13 @@ std::vector<std::string> complaints(const Judgement& judgement) {
   return lines;
 }
 
+std::vector<std::string> excuses(const Judgement& judgement) {
+  std::vector<std::string> lines;
+  for (const Violation& violation : judgement.excused)
+    if (lines.size() < kMostComplaints) lines.push_back(violation.promise + ": " + violation.text);
+  return lines;
+}
+
 double slowest_answer(const Judgement& judgement) {
   double slowest = 0;
   for (const Answer& answer : judgement.answers) slowest = std::max(slowest, answer.slowest);
@@ -106,6 +113,7 @@ std::string report_as_text(const Records& records, const JudgeOptions& options, 
     for (const auto& [origin, count] : judgement.restores) text += fmt::format(" {} {}", origin, count);
     text += '\n';
   }
+  for (const std::string& line : excuses(judgement)) text += "Excused by the disk of the records: " + line + '\n';
   for (const std::string& line : complaints(judgement)) text += line + '\n';
   return text + fmt::format("{} puts ({:.2f} GB), {} faults, {} violations, {} false failures\n", judgement.puts,
                             judgement.bytes / 1e9, records.faults.size(), judgement.violations.size(),
@@ -134,6 +142,7 @@ std::string report_as_json(const Records& records, const JudgeOptions& options, 
               {"apart_checks", judgement.apart_checks},
               {"processes", records.logs.size()},
               {"counters", counters},
+              {"excused", excuses(judgement)},
               {"complaints", complaints(judgement)}};
   Json details = Json::array();
   for (const Answer& answer : judgement.answers) details.push_back(json_of(answer));

@@ -27,8 +27,8 @@ struct Outcome {
 };
 
 Outcome judge_and_report(const Options& options, const std::vector<fs::path>& places) {
-  const Records records = load_records(places);
-  const Judgement judgement = judge(records, options.judging);
+  Records records = load_records(places);
+  const Judgement judgement = judge_with_and_without_waits(records, options.judging);
   return {judgement.violations.empty() && judgement.false_failures.empty(),
           std::ranges::any_of(records.faults, &Fault::out_of_restarts),
           (options.json ? report_as_json : report_as_text)(records, options.judging, judgement)};

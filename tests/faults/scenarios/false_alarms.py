@@ -56,7 +56,7 @@ def calm(setting, cause="loss", seconds=30, hosts=8, ranks=64, cores=4, rate=10)
     report = job.finish(stop="faults" not in options)
     expect(report["processes"] == ranks, f"ranks were replaced: {report}")
     if cause == "compute-60s":
-        expect(any('"computed"' in path.read_text() for path in job.folder.rglob("*.events")), "nobody computed")
+        expect(any('"computed"' in path.read_text() for path in job.records.rglob("*.events")), "nobody computed")
     return {**report, "calm_seconds": seconds}
 
 

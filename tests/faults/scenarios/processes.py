@@ -28,7 +28,7 @@ def _stop_after(puts, process, records):
 def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair="", rate=40, groups=2, puts=0,
              load="puts"):
     """`halyard check` by itself, with the kills and pauses that need no privilege. It can stop at so many puts."""
-    records, log = setting.folder / "records", setting.folder / "log"
+    records, log = setting.records / "records", setting.folder / "log"
     options = {"ranks": ranks, "seconds": seconds, "seed": setting.seed, "rate": rate, "groups": groups,
                "load": load, "records": records, **({"faults": faults} if faults else {})}
     command = [*_without_privilege(setting.halyard), "check", "--json", *(f"--{k}={v}" for k, v in options.items())]
@@ -38,6 +38,7 @@ def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair=""
             _stop_after(puts, check, records)
     report = expect_clean(report_of(log.read_text()))
     expect(check.returncode == 0, f"it ended with status {check.returncode}:\n{log.read_text()[-2000:]}")
+    expect("is left out" not in log.read_text(), "a fault was left out")
     expect(report["faults"] > 0 or faults == "none", "no fault was injected")
     expect(report["counters"]["retransmits"] > 0 or "drop" not in impair, "nothing was dropped")
     expect(report["puts"] >= puts and report["strips"] >= puts // 100, f"too few puts: {report}")
@@ -48,7 +49,7 @@ def one_host(setting, ranks=8, seconds=42, faults="", paths="shm,tcp", impair=""
 def doctored(setting):
     """The records of a real run pass, and fail once one bit or one line of them is changed."""
     one_host(setting, ranks=4, groups=1, seconds=3, faults="kill")
-    records = setting.folder / "records"
+    records = setting.records / "records"
 
     def status_with(path, content):
         sound = path.read_bytes()
