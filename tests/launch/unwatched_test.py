@@ -139,7 +139,7 @@ class StalledEventLog(EndingsTest):
         stall.unlink()
         self.stop_file.touch()
         self.assertEqual(job.wait(), 0, job)
-        self.assertRegex((folder / "events").read_text(), r"(?s) verdict 1 0 .* joined 1 1\n.* succeeded\n\S+ ended 0\n$")
+        self.assertRegex((folder / "events").read_text(), r"(?s) rank 1 was killed .* joined 1 1\n.* succeeded\n\S+ ended 0\n$")
 
 
 class ReapedAtOnce(EndingsTest):
