@@ -62,6 +62,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 
 - [An admission with no address crashed its readers](admission-with-no-address.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
+- [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

@@ -2,6 +2,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -239,6 +240,26 @@ class Input(EndingsTest):
         self.assertEqual(launchers[0].out.count("read the model\n"), 2, launchers[0])
         launchers = self.move_rank_0(self.job(), launchers, other)
         launchers[0].wait_for("read the model\n")
+
+    def replace_rank_0_after_writing(self, text, reader="cat"):
+        model = self.folder / "model"
+        model.write_text("1\n")
+        job = self.run_job(*self.job(reader)[1:], options=RESTARTS, streams={"stdin": self.enterContext(open(model))}, GRACE="0")
+        job.wait_for("is stepping", 3)
+        model.write_text(text)
+        job.signal_rank(0, signal.SIGKILL)
+        return job
+
+    def test_a_replacement_does_not_read_a_file_that_has_changed(self):
+        for text in "2\n", "1\n2\n", "":
+            job = self.replace_rank_0_after_writing(text)
+            self.assertNotEqual(job.wait(), 0, job)
+            self.assertIn("rank 0 needs the job's standard input", job.err)
+            self.assertEqual(re.findall("read .*", job.out), ["read 1"])
+
+    def test_a_file_that_is_written_again_with_the_same_bytes_or_is_not_read_stops_no_replacement(self):
+        for text, reader in ("1\n", "cat"), ("2\n", "echo 1"):
+            self.replace_rank_0_after_writing(text, reader).wait_for("read 1\n", 2)
 
     def test_a_rank_that_enlarges_its_pipe_reads_each_byte_of_a_long_input_once(self):
         reader = "import fcntl, sys; fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, 1 << 20); print(len(sys.stdin.buffer.read()))"

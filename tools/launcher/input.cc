@@ -25,10 +25,7 @@ Input::Input(Loop& loop, const JobOptions& options, Handlers handlers)
     : loop_(loop), options_(options), handlers_(std::move(handlers)), is_original_(options.hosts == 1), pause_(loop) {
   struct stat facts {};
   fstat(STDIN_FILENO, &facts);
-  if (S_ISREG(facts.st_mode)) {
-    file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
-    file_bytes_ = std::max<off_t>(facts.st_size - *file_offset_, 0);
-  }
+  if (S_ISREG(facts.st_mode)) file_offset_ = lseek(STDIN_FILENO, 0, SEEK_CUR);
   is_relayed_ = is_terminal_ || (options.restarts > 0 && (S_ISFIFO(facts.st_mode) || S_ISSOCK(facts.st_mode)));
 }
 
@@ -37,9 +34,20 @@ int Input::open_for_rank_0() {
   pause_.cancel();
   consume_what_was_taken();
   if (is_original_ && is_relayed_) return dropped_ ? open_trap() : open_relay();
-  if (is_original_) return open_file();
+  if (is_original_) return is_as_first_read() ? open_file() : open_trap();
   if (copy_.kind == InputCopy::Kind::kWhole) return open_copy();
   return copy_.kind == InputCopy::Kind::kDigest && digest_of_file() == copy_.digest ? open_file() : open_trap();
+}
+
+// A file that has changed is not replaced by a copy, since rank 0 may have read it before the change or after it.
+bool Input::is_as_first_read() {
+  struct stat facts {};
+  if (!file_offset_ || options_.restarts == 0 || fstat(STDIN_FILENO, &facts) != 0) return true;
+  const uint64_t contents = file_bytes() <= kMostInputCopied ? digest_of_file().value_or(0)
+                                                             : mix(facts.st_mtim.tv_sec, facts.st_mtim.tv_nsec);
+  const uint64_t mark = mix(contents, facts.st_size);
+  if (!first_mark_) first_mark_ = mark;
+  return mark == *first_mark_;
 }
 
 int Input::open_file() {
@@ -85,8 +93,8 @@ const InputCopy& Input::make_copy() {
   if (struct stat facts{}; fstat(STDIN_FILENO, &facts) == 0 && is_null_device(facts))
     copy_.kind = InputCopy::Kind::kWhole;
   if (!file_offset_ || options_.restarts == 0) return copy_;
-  if (is_small(file_bytes_)) {
-    Bytes bytes(file_bytes_);
+  if (const size_t size = file_bytes(); is_small(size)) {
+    Bytes bytes(size);
     if (pread(STDIN_FILENO, bytes.data(), bytes.size(), *file_offset_) == std::ssize(bytes))
       copy_ = {.kind = InputCopy::Kind::kWhole, .bytes = std::move(bytes)};
   } else if (const std::optional<uint64_t> sum = digest_of_file()) {
@@ -99,12 +107,18 @@ void Input::keep_copy(InputCopy copy) {
   if (copy.kind > copy_.kind) copy_ = std::move(copy);
 }
 
+size_t Input::file_bytes() const {
+  struct stat facts {};
+  return file_offset_ && fstat(STDIN_FILENO, &facts) == 0 ? std::max<off_t>(facts.st_size - *file_offset_, 0) : 0;
+}
+
 std::optional<uint64_t> Input::digest_of_file() const {
-  if (!file_offset_ || file_bytes_ > kMostInputCompared) return std::nullopt;
+  const size_t size = file_bytes();
+  if (!file_offset_ || size > kMostInputCompared) return std::nullopt;
   uint64_t sum = 0;
   Bytes piece;
-  for (size_t done = 0; done < file_bytes_; done += piece.size()) {
-    piece.resize(std::min(kMiB, file_bytes_ - done));
+  for (size_t done = 0; done < size; done += piece.size()) {
+    piece.resize(std::min(kMiB, size - done));
     if (pread(STDIN_FILENO, piece.data(), piece.size(), *file_offset_ + static_cast<off_t>(done)) != std::ssize(piece))
       return std::nullopt;
     sum = mix(sum, digest(piece));

@@ -1,9 +1,10 @@
 // Rank 0's standard input. A replacement of rank 0 reads what its predecessor read, or fails. It never gets another
 // input.
 //
-// A file is read from the same place again. A terminal is relayed, because a rank leads a process group of its own, and
-// only the launcher's may read there. So is a pipe in a job that replaces ranks, and what was relayed is kept. So that
-// all this also works on another machine, every launcher gets a copy of an input that is small and has ended.
+// A file is read from the same place again, unless it has changed. A terminal is relayed, because a rank leads a
+// process group of its own, and only the launcher's may read there. So is a pipe in a job that replaces ranks, and what
+// was relayed is kept. So that all this also works on another machine, every launcher gets a copy of an input that is
+// small and has ended.
 //
 // A pipe loses only the bytes that the rank has read, since the next command of a script may want the rest.
 #pragma once
@@ -37,11 +38,13 @@ class Input {
   const InputCopy& copy() const { return copy_; }
 
  private:
+  bool is_as_first_read();
   int open_file();
   int open_copy();
   int open_relay();
   int open_trap();
   int set_trap(const Pipe& pipe);
+  size_t file_bytes() const;  // from the offset on
   std::optional<uint64_t> digest_of_file() const;
   bool is_small(size_t bytes) const;
   void feed();
@@ -55,8 +58,8 @@ class Input {
   const JobOptions& options_;
   Handlers handlers_;
   bool is_original_;
-  std::optional<off_t> file_offset_;  // where the input stood at the start, if it is a file
-  size_t file_bytes_ = 0;             // from there on
+  std::optional<off_t> file_offset_;    // where the input stood at the start, if it is a file
+  std::optional<uint64_t> first_mark_;  // of that file, when rank 0 first got it
   const bool is_terminal_ = isatty(STDIN_FILENO);
   bool is_relayed_ = false;
   InputCopy copy_;

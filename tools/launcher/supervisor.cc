@@ -460,7 +460,7 @@ void Supervisor::end_job(JobId job) {
 
 void Supervisor::on_input_unavailable() {
   const std::string fault =
-      "needs the job's standard input, which cannot be had here; have the program open a file instead";
+      "needs the job's standard input, which cannot be had here or has changed; have the program open a file instead";
   RankProcess* process = parts_.ranks.find(0);
   if (!process) return parts_.shutdown.end({.rank = 0, .text = "rank 0 " + fault}, Tell::kEveryHost);
   kill_for_good(*process, fault);
