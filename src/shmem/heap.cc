@@ -70,7 +70,7 @@ void* pointer_to(const void* memory, int rank) {
   void* pointer = nullptr;
   const halyard_status status = halyard_pointer_to(memory, rank, &pointer);
   if (status == HALYARD_INVALID_ARGUMENT || !ok(status)) return nullptr;
-  if (pointer && rank != pe.rank) pe.pointed_ranks.add(rank);
+  if (pointer && rank != pe.rank) pe.pointed_ranks.add(rank, pe.teams);
   return pointer;
 }
 

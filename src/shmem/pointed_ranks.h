@@ -8,7 +8,7 @@
 #include <span>
 #include <vector>
 
-#include "halyard.h"
+#include "shmem/team.h"
 
 namespace halyard::shmem {
 
@@ -18,20 +18,28 @@ class PointedRanks {
   void reset(int job_size) {
     ranks_.assign(job_size, 0);
     count_ = 0;
+    is_ready_ = std::vector<std::atomic<bool>>(job_size);
   }
 
-  void add(int rank) {
-    if (contains(rank)) return;
-    complete(HALYARD_DEFAULT_CONTEXT, {&rank, 1});  // for a fence that came before the pointer
+  // The rank is listed first. So each fence either sees it, or followed puts that are completed here.
+  void add(int rank, Teams& teams) {
+    if (is_ready_[rank].load(std::memory_order_acquire)) return;
+    list(rank);
+    complete(HALYARD_DEFAULT_CONTEXT, {&rank, 1});
+    teams.for_each_context([&](halyard_context context) { complete(context, {&rank, 1}); });
+    is_ready_[rank].store(true, std::memory_order_release);  // pairs with the load above
+  }
+
+  void complete(halyard_context context) const { complete(context, all()); }
+
+ private:
+  void list(int rank) {
     const std::lock_guard lock(mutex_);
     if (contains(rank)) return;
     ranks_[count_] = rank;
     ++count_;  // pairs with the load in `all`
   }
 
-  void complete(halyard_context context) const { complete(context, all()); }
-
- private:
   // A fence involves no PE, so a failed one is left for a call that does.
   static void complete(halyard_context context, std::span<const int> ranks) {
     if (ranks.empty() || halyard_quiet_ranks(context, ranks.data(), ranks.size()) == HALYARD_OK) return;
@@ -44,6 +52,7 @@ class PointedRanks {
   std::mutex mutex_;
   std::vector<int> ranks_;
   std::atomic<size_t> count_{0};
+  std::vector<std::atomic<bool>> is_ready_;  // by rank: what was fenced before it was listed is complete
 };
 
 }  // namespace halyard::shmem

@@ -148,11 +148,24 @@ Context& Teams::add(halyard_context context, shmem_team_t team) {
 }
 
 void Teams::remove(const Context* context) {
+  std::shared_lock destroying(destroying_);
   std::unique_lock lock(mutex_);
   const auto removed = contexts_.extract(context);
   lock.unlock();
   if (!removed) fatal("shmem_ctx_destroy was given a context that another thread is destroying");
-  ok(halyard_context_destroy(context->context));
+  const halyard_status status = halyard_context_destroy(context->context);
+  destroying.unlock();  // an error may run exit handlers
+  ok(status);
+}
+
+void Teams::for_each_context(const std::function<void(halyard_context)>& visit) {
+  const std::lock_guard keep(destroying_);
+  std::vector<halyard_context> all;
+  {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [context, owner] : contexts_) all.push_back(context->context);
+  }
+  for (const halyard_context context : all) visit(context);
 }
 
 void Teams::destroy_contexts(const Team* team) {

@@ -1,11 +1,13 @@
 // Teams, active sets and contexts. Each team and each active set has a Halyard group for its collectives.
 #pragma once
 
+#include <functional>
 #include <list>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <shared_mutex>
 #include <tuple>
 #include <vector>
 
@@ -87,6 +89,8 @@ class Teams {
   void remove(const Context* context);
   // Those of one team, or all of them.
   void destroy_contexts(const Team* team = nullptr);
+  // Visits the program's own contexts. None is being destroyed meanwhile.
+  void for_each_context(const std::function<void(halyard_context)>& visit);
 
   // Collective, in a recovery. Finds the teams that some member lacks, whose collectives would wait for it for ever.
   halyard_status compare();
@@ -94,6 +98,7 @@ class Teams {
   void renew(uint64_t epoch);
 
  private:
+  std::shared_mutex destroying_;  // shared by the threads that destroy contexts, and taken before `mutex_`
   std::mutex mutex_;
   uint64_t epoch_ = 0;
   std::unique_ptr<Team> world_;

@@ -6,7 +6,7 @@ endfunction()
 set(families rma atomic wait collective alltoall team heap lock thread)
 list(TRANSFORM families REPLACE ".+" "families/\\0.c" OUTPUT_VARIABLE sources)
 shmem_program(families families/main.c ${sources})
-foreach(program lifecycle victim recovering early_crash node_teams idle_pointer late_pointer node_pointers)
+foreach(program lifecycle victim recovering early_crash node_teams idle_pointer late_pointer late_pointer_threads node_pointers)
   shmem_program(${program} programs/${program}.c)
 endforeach()
 
@@ -51,8 +51,8 @@ halyard_job_test(shmem.alltoall.relayed RANKS 67 COMMAND $<TARGET_FILE:shmem_fam
 set_tests_properties(shmem.alltoall.relayed PROPERTIES PROCESSORS 8)
 
 halyard_python_tests(shmem jobs_test.py Lifecycle AddressLimit Failure Recovery)
-halyard_known_bug(shmem.LatePointer SOMETIMES SHOWS "not so: store_came_last" ENV HALYARD_IMPAIR=delay=100ms
-                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:shmem_late_pointer>)
+halyard_job_test(shmem.LatePointer RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer>)
+halyard_job_test(shmem.LatePointerAmongThreads RANKS 2 ENV HALYARD_IMPAIR=delay=100ms COMMAND $<TARGET_FILE:shmem_late_pointer_threads>)
 halyard_known_bug(shmem.SpreadNodeTeams SHOWS "ended with status"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/jobs_test.py SpreadNodeTeams)
 halyard_known_bug(shmem.NodePointersOnASpare SOMETIMES SHOWS "not so: shmem_ptr"

@@ -1,4 +1,4 @@
-/* An open bug: the first pointer to a PE is asked for after a fence on a context of the program's own. */
+/* The first pointer to a PE is asked for after a fence on a context of the program's own. */
 #include "shmem/check.h"
 
 int main(void) {
