@@ -1,6 +1,7 @@
 // The calls of halyard/memory.h that allocate, free and register symmetric memory.
 #include "api/boundary.h"
 #include "api/process.h"
+#include "checkpoint/symmetric_levels.h"
 #include "halyard/memory.h"
 
 using namespace halyard;
@@ -10,6 +11,7 @@ halyard_status halyard_alloc(size_t bytes, size_t alignment, void** memory) {
     Process& self = process();
     self.groups().world().check_arguments(CollectiveCall::kAlloc, [&] { required(memory, "memory"); });
     *memory = self.heap().allocate(bytes, alignment);
+    checkpoint::SymmetricLevels::forget(*memory, bytes);
   });
 }
 

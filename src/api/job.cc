@@ -76,6 +76,7 @@ halyard_status halyard_pointer_to(const void* memory, int rank, void** pointer) 
     void*& result = required(pointer, "pointer");
     checkpoint::SymmetricLevels::note_named(memory, 1);
     result = agent.routes().pointer_to(checked_rank(agent, rank), agent.regions().symmetric_address_of(memory, 1));
+    if (result && static_cast<Rank>(rank) != agent.self().rank) checkpoint::SymmetricLevels::note_pointer(memory);
   });
 }
 

@@ -9,6 +9,7 @@
 
 #include "api/boundary.h"
 #include "base/start_up.h"
+#include "checkpoint/symmetric_levels.h"
 #include "collective/finalize_barrier.h"
 #include "collective/grace_period.h"
 #include "collective/recover.h"
@@ -190,6 +191,7 @@ halyard_status halyard_init(const halyard_init_options* given) {
     if (running_process) fail(HALYARD_INVALID_ARGUMENT, "halyard_init has already been called");
     std::optional<Starting> starting(std::in_place);
     reserve_standard_descriptors();
+    checkpoint::SymmetricLevels::forget_all();
 
     const halyard_init_options options = given ? complete(*given) : halyard_init_options{sizeof(options)};
     Settings settings = Settings::from_environment();

@@ -96,17 +96,18 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
 Restore::Summary Restore::open_session(const Timings& timings) {
   const bool is_first_member = group_.members().self() == 0;
   std::vector<uint64_t> machines = machines_of(group_);
-  Summary summary{.history = store_.history,
-                  .timings = timings,
-                  .token = is_first_member ? std::random_device()() : 0,
-                  .twin = store_.twins.proposed_number(),
-                  .wants_to_move = group_.agent().bootstrap().move_requested(),
-                  .largest_state = store_.memory.bytes(),
-                  .complement_of_room = ~store_.receive_pool.room(),
-                  .options = Unanimous(digest_of(store_.options)),
-                  .earlier_loops = Unanimous(store_.earlier_loops),
-                  .machines = Unanimous(digest(std::as_bytes(std::span(machines)))),
-                  .levels = store_.symmetric_levels.report(group_.agent().regions())};
+  Summary summary{
+      .history = store_.history,
+      .timings = timings,
+      .token = is_first_member ? std::random_device()() : 0,
+      .twin = store_.twins.proposed_number(),
+      .wants_to_move = group_.agent().bootstrap().move_requested(),
+      .largest_state = store_.memory.bytes(),
+      .complement_of_room = ~store_.receive_pool.room(),
+      .options = Unanimous(digest_of(store_.options)),
+      .earlier_loops = Unanimous(store_.earlier_loops),
+      .machines = Unanimous(digest(std::as_bytes(std::span(machines)))),
+      .levels = store_.symmetric_levels.report(group_.agent().regions(), group_.agent().self().incarnation != 0)};
   const auto& newest = store_.pending && store_.pending->is_complete ? store_.pending : store_.stable;
   if (newest) summary.proposals.complement_of_oldest = ~newest->label.id;
   if (store_.stable) summary.proposals.newest_stable = store_.stable->label.id;

@@ -6,7 +6,7 @@ halyard_job_test(checkpoint.calls.alone RANKS 1 COMMAND $<TARGET_FILE:checkpoint
 halyard_job_test(checkpoint.calls.shm RANKS 11 COMMAND $<TARGET_FILE:checkpoint_job_test>)
 halyard_job_test(checkpoint.calls.impaired_tcp RANKS 4 COMMAND $<TARGET_FILE:checkpoint_job_test>
                  ENV HALYARD_PATHS=tcp HALYARD_IMPAIR=drop=0.01,dup=0.01,jitter=300us,reset=0.001)
-halyard_known_bug(checkpoint.level_named_after_the_object SHOWS "another level was read"
+halyard_known_bug(checkpoint.levels_swapped_before_any_object SHOWS "another level was read"
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_job_test>
                           --gtest_also_run_disabled_tests --gtest_filter=SymmetricLevels.DISABLED_*)
 
@@ -27,6 +27,14 @@ add_executable(checkpoint_moves_workload moves_workload.cc)
 target_link_libraries(checkpoint_moves_workload PRIVATE halyard)
 halyard_known_bug(checkpoint.absent_machines SHOWS "it resumed from an old step"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/files_test.py AbsentMachines)
+
+add_executable(checkpoint_swapping swapping.c)
+target_link_libraries(checkpoint_swapping PRIVATE halyard)
+halyard_python_tests(checkpoint swapping_test.py Swapping)
+halyard_known_bug(checkpoint.swapped_symmetric_levels SOMETIMES SHOWS "not false : the job did not finish"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/swapping_test.py SwappedSymmetricLevels)
+halyard_known_bug(checkpoint.pointers_on_one_array SOMETIMES SHOWS "not false : the job did not finish"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/swapping_test.py PointersOnOneArray)
 
 add_executable(checkpoint_evicted evicted.c)
 target_link_libraries(checkpoint_evicted PRIVATE halyard)

@@ -154,12 +154,15 @@ class SymmetricLevels : public Checkpoint {
     EXPECT_OK(halyard_free(levels_));
   }
 
-  void save() {
+  void follow() {
     create();
     ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "current", &current_, 8));
     ASSERT_OK(halyard_checkpoint_add_pointer(checkpoint_, "previous", &previous_, 8));
     *current_ = 1, *previous_ = 2;
     EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_NO_CHECKPOINT);
+  }
+  void save() {
+    follow();
     EXPECT_OK(get_current());
     ASSERT_OK(halyard_checkpoint_save(checkpoint_, 1));
     ASSERT_OK(halyard_checkpoint_wait(checkpoint_));
@@ -168,6 +171,12 @@ class SymmetricLevels : public Checkpoint {
     ASSERT_OK(halyard_checkpoint_restore(checkpoint_, &step_));
     EXPECT_EQ(*current_, 1);
     EXPECT_EQ(*previous_, 2);
+  }
+  void differ_and_destroy() {
+    save();
+    if (my_rank() % 2 == 0) std::swap(current_, previous_);
+    restore();
+    ASSERT_OK(halyard_checkpoint_destroy(std::exchange(checkpoint_, nullptr)));
   }
   halyard_status get_current() { return halyard_get(kDefault, &theirs_, current_, 8, (my_rank() + 1) % job_size()); }
 
@@ -216,12 +225,59 @@ TEST_F(SymmetricLevels, ThatAllHaveSwappedAlikeStayWhereTheyAre) {
   EXPECT_EQ(theirs_, 1);
 }
 
-// An open bug: journal/bugs/followed-symmetric-levels.md.
-TEST_F(SymmetricLevels, DISABLED_ThatDifferAreNotMistakenOnceTheObjectHasBeenDestroyed) {
+TEST_F(SymmetricLevels, ThatDifferAreNotMistakenOnceTheObjectHasBeenDestroyed) {
   save();
   if (my_rank() % 2 == 0) std::swap(current_, previous_);
   restore();
   ASSERT_OK(halyard_checkpoint_destroy(std::exchange(checkpoint_, nullptr)));
+  if (get_current() == HALYARD_MISMATCH) return;
+  EXPECT_EQ(theirs_, 1) << "another level was read";
+}
+
+TEST_F(SymmetricLevels, ThatDifferStillDoSoInTheNextObject) {
+  differ_and_destroy();
+  follow();
+  EXPECT_STATUS(get_current(), HALYARD_MISMATCH);
+}
+
+TEST_F(SymmetricLevels, ThatTheNextObjectFindsAlikeCanBeNamedAgain) {
+  differ_and_destroy();
+  current_ = &levels_[0], previous_ = &levels_[1];
+  follow();
+  EXPECT_OK(get_current());
+}
+
+TEST_F(SymmetricLevels, ThatDifferedAreForgottenWhenTheirMemoryIsAllocatedAgain) {
+  differ_and_destroy();
+  ASSERT_OK(halyard_free(levels_));
+  ASSERT_EQ(allocate<uint64_t>(3), levels_);
+  EXPECT_OK(get_current());
+}
+
+TEST_F(SymmetricLevels, ThatDifferFailTheRestoreIfAMemberHasAPointerToAPeersLevel) {
+  save();
+  void* kept = nullptr;
+  ASSERT_OK(halyard_pointer_to(&levels_[2], (my_rank() + 1) % job_size(), &kept));
+  if (!kept) GTEST_SKIP() << "the ranks share no memory";
+  ASSERT_OK(halyard_pointer_to(current_, my_rank(), &kept));
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  restore();  // neither pointer leads to a peer's level
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  restore();
+  if (my_rank() == 1) {
+    ASSERT_OK(halyard_pointer_to(previous_, 0, &kept));
+  }
+  restore();
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  EXPECT_STATUS(halyard_checkpoint_restore(checkpoint_, &step_), HALYARD_MISMATCH);
+  interrupt();
+}
+
+// An open bug: journal/bugs/followed-symmetric-levels.md.
+TEST_F(SymmetricLevels, DISABLED_ThatSwappedBeforeAnyObjectFollowedThemAreNotMistaken) {
+  if (my_rank() % 2 == 0) std::swap(current_, previous_);
+  follow();
+  ASSERT_OK(halyard_sync(group_));
   if (get_current() == HALYARD_MISMATCH) return;
   EXPECT_EQ(theirs_, 1) << "another level was read";
 }
