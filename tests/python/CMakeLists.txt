@@ -23,11 +23,12 @@ function(python_program_tests file)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
 python_program_tests(state_test.py Restores GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
+python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
 python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
 
-foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsChangePlaces)
+foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind LeapfrogLevelLeftOut LikeFieldsFromOneLine)
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
 endforeach()

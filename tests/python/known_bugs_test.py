@@ -63,18 +63,19 @@ class LeapfrogLevelLeftOut(Case):
             set_up="grid = halyard.Grid(2, periodic=True); field = grid.add_field(levels[0], 1); grid.commit()", interval=6)
 
 
-class LikeFieldsChangePlaces(Case):
-    def test(self):
+class LikeFields(Case):
+    def assert_right_after_skipped_work(self, make_grids):
         """The replacement skips work that left a grid open, and that moved the state from one of two like fields to the other."""
-        self.assert_right_or_refused("""
+        self.assert_right_or_refused(f"""
             halyard.init(resilient=True)
-            def field_of(array):
+            def field_of(array, is_used=True):
                 grid = halyard.Grid(2, periodic=True)
                 field = grid.add_field(array, 1)
-                grid.commit()
+                if is_used:
+                    grid.commit()
                 return grid, field
             levels = [np.ones(3, int), np.ones(3, int)]
-            (_, first), (grid, second) = map(field_of, levels)
+            (_, first), (grid, second), *_ = {make_grids}
             if halyard.incarnation() == 0:
                 levels.reverse()
                 alone = halyard.Grid(1, group=halyard.Group([halyard.rank()]))
@@ -94,6 +95,23 @@ class LikeFieldsChangePlaces(Case):
             checkpoint.run(work)
             print(state["now"][1])
             """, "1024")
+
+
+class LikeFieldsChangePlaces(LikeFields):
+    """These must pass. They share their program with the bug that is left, below."""
+
+    def test(self):
+        self.assert_right_after_skipped_work("map(field_of, levels)")
+
+    def test_beside_a_third_like_field_from_elsewhere(self):
+        self.assert_right_after_skipped_work(
+            "[*map(field_of, levels)] + [field_of(np.ones(3, int), False) for _ in range(1 - halyard.incarnation())]")
+
+
+class LikeFieldsFromOneLine(LikeFields):
+    def test(self):
+        self.assert_right_after_skipped_work(
+            "map(field_of, levels + [np.ones(3, int)] * (1 - halyard.incarnation()), [True, True, False])")
 
 
 class RaisedSystemExit(unittest.TestCase):

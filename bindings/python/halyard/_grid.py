@@ -2,6 +2,9 @@
 from __future__ import annotations
 
 import dataclasses
+import sys
+import traceback
+import zlib
 from typing import Any, Callable, Literal, Sequence, Tuple, Union
 
 import numpy as np
@@ -172,6 +175,7 @@ class Field:
 
     def __init__(self, grid: Grid, index: int, array: Array, widths: list[tuple[int, int]]) -> None:
         self._grid, self._index, self._array, self._widths = grid, index, array, widths
+        self._made_at = _place_in_the_code()
         self._binds = 0
         self._was_held = self._was_asked = False  # its present array, by the program
         self._observers: list[Callable[[Field], None]] = []  # of its exchanges
@@ -223,6 +227,16 @@ class Field:
 
     def _slices(self, low: Sequence[int], high: Sequence[int]) -> Slices:
         return tuple(slice(ghost + start, ghost + stop) for (ghost, _), start, stop in zip(self._widths, low, high))
+
+
+def _place_in_the_code() -> int:
+    """A digest of the calls that have led here. Once the program has been edited, no line stands for another."""
+    digest = 0
+    for frame, line in traceback.walk_stack(sys._getframe(1)):
+        code = frame.f_code
+        lines = code.co_linetable if sys.version_info >= (3, 10) else code.co_lnotab
+        digest = zlib.crc32(ascii((code.co_name, (line or 0) - code.co_firstlineno)).encode() + code.co_code + lines, digest)
+    return digest
 
 
 def _field_type(dtype: np.dtype[Any]) -> int:

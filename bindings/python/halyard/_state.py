@@ -25,6 +25,7 @@ from ._mistakes import LeftOutLevel
 from ._places import NOWHERE, place_of
 
 _NONE = -1
+_KEY_SHIFT = 31  # a key is a digest, above a position
 _FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
 
@@ -39,7 +40,7 @@ class State:
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
-        self._keys: list[tuple[int, int]] = []  # by which the table names them
+        self._keys: list[tuple[int, int, int]] = []  # by which the table names them
         self._levels: dict[Field, LeftOutLevel] = {}
         self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
         self._require_distinct(self._present())
@@ -54,7 +55,8 @@ class State:
         for field in fields:
             field._observers.append(self._on_exchange)
         # An entry's row: whether it is in a cycle, its block and offset, and its place in symmetric memory.
-        # A row for each field that is bound to an entry: its first key, the entry, its offset there, and its second key.
+        # A row for each field that is bound to an entry: its first key, its third key with the entry, its offset there, and
+        # its second key.
         spans = [_memory(array) for array in arrays]
         self._keys = _keys_of(fields, spans)
         bound = len(self._bound_fields(spans))
@@ -91,7 +93,8 @@ class State:
 
     def _bound_fields(self, spans: list[tuple[int, int]]) -> list[tuple[int, int, int, int]]:
         places = (_place(field._array, spans) for field in self._fields)
-        return [(first, *place, second) for (first, second), place in zip(self._keys, places) if place[0] != _NONE]
+        return [(first, third | entry, offset, second)
+                for (first, second, third), (entry, offset) in zip(self._keys, places) if entry != _NONE]
 
     def begin_step(self, step: int) -> None:
         self.follow()
@@ -176,11 +179,13 @@ class State:
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
-        for first, index, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
+        for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
+            index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
             found = ([field for field, keys in zip(self._fields, self._keys) if keys[1] == second] or
                      [field for field, keys in zip(self._fields, self._keys) if keys[0] == first])
-            if len(found) != 1:
+            from_its_line = [field for field, keys in zip(self._fields, self._keys) if keys[2] == third_and_entry - index]
+            if len(found) != 1 or from_its_line not in ([], found):
                 raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
             found[0]._move(self._entries[key], offset)
@@ -230,22 +235,24 @@ def _layout(key: str, array: Any) -> tuple[tuple[int, ...], Any, np.dtype[Any], 
     return array.shape, "C" if array.flags.c_contiguous else "F", array.dtype, isinstance(array, np.ma.MaskedArray)
 
 
-def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
-    """Two keys for each field, by which another process can find it. That one may have skipped work that has ended.
+def _keys_of(fields: list[Field], spans: list[tuple[int, int]]) -> list[tuple[int, int, int]]:
+    """Three keys for each field, by which another process can find it. That one may have skipped work that has ended.
 
     The first holds for a process that has as many like fields in the state, or outside it. The second, which prevails,
-    holds for one whose whole list of fields is alike.
+    holds for one whose whole list of fields is alike. The third holds for one in which the same lines of code have made
+    as many like fields. It binds nothing, but a restore fails if it names another field than the others do.
     """
     def digest(value: object) -> int:
-        return zlib.crc32(str(value).encode()) << 31
+        return zlib.crc32(str(value).encode()) << _KEY_SHIFT
 
     kinds = [f"{[*map(int, field._grid.shape)]} {field._index} {field._layout[0]} {field._layout[2]}" for field in fields]
     roles = [(kind, _place(field._array, spans)[0] != _NONE) for kind, field in zip(kinds, fields)]
-    counts, earlier, whole = Counter(roles), Counter[object](), digest(kinds)
+    origins = [f"{kind} {field._made_at}" for kind, field in zip(kinds, fields)]
+    counts, earlier, whole = Counter[object]([*roles, *origins]), Counter[object](), digest(kinds)
     keys = []
-    for index, role in enumerate(roles):
-        keys.append((digest((role, counts[role])) | earlier[role], whole | index))
-        earlier[role] += 1
+    for index, (role, origin) in enumerate(zip(roles, origins)):
+        keys.append((digest((role, counts[role])) | earlier[role], whole | index, digest((origin, counts[origin], earlier[origin]))))
+        earlier.update((role, origin))
     return keys
 
 
