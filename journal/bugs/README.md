@@ -15,6 +15,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A job that has only machines which had crashed resumes from an old step](files-on-absent-machines.md)
 - [A move of a group that had finished its loop failed the job](finished-group-moved.md)
 - [In C and Fortran, symmetric levels were restored into other places at different members](followed-symmetric-levels.md)
+- [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
@@ -55,7 +56,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Under a launcher that leaves no sign, each process is a job of one](unknown-launcher-makes-jobs-of-one.md)
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
-- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 
 ## Fixed
@@ -181,6 +181,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A Python restore wrote into the wrong arrays](python-restore-aliases.md)
 - [Python took unfinished work, or another program's, for its own](python-run-and-program-name.md)
 - [Reading a halo's strip after finalize crashed Python](python-strips-after-finalize.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 - [Symmetric levels that swap were restored into other places at different ranks](python-symmetric-levels.md)
 - [Python's wait_all forgot what it had seen](python-wait-all.md)
 - [Python members could no longer share a group with members in C](python-with-c.md)
@@ -240,5 +241,4 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [Status 0 from a job that never ran, failed, or lost its output](zero-from-launchers-that-did-not-know.md)
 - [A healthy group's quiets failed for ever, for a rank of another group](quiet-fails-for-an-outsider.md)
 - [A rank that polled many words never learnt that their writer was recovering](polls-miss-a-recovery.md)
-- [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A job resumed from an old step, though both of its machines had a note](note-beside-an-unmarked-file.md)

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the bindings.
 
-**Open.** In part: the check misses three cases, which still give a wrong result in silence.
+**Open.** In part: a program that names such levels ends with an error, and does not finish (`known_bug.checkpoint.swapped_symmetric_levels`). One case cannot be told from a right program, and is still silent.
 
 **How it showed.** Two arrays from `halyard_alloc` swapped at each step, both were given to `halyard_checkpoint_add_pointer`, and each rank read its neighbour's. A kill after an odd number of swaps gave 4,597 for 5,114, with status 0.
 
@@ -10,13 +10,24 @@
 
 **Fix.** A restore compares where the members' pointers lead. If they have come to differ, a call that names one of those arrays at a peer gives `HALYARD_MISMATCH`. A program that names none goes on, and is right.
 
+That first check missed three cases.
+
+| Missed | Now |
+|---|---|
+| A level is named after the object has been destroyed | The finding belongs to the process. It lasts until a restore finds the members alike, or the memory is allocated again. |
+| A peer's level is reached through a kept `halyard_pointer_to` | No call sees that, so the restore itself fails at every member, if the levels differ and any member has asked for such a pointer. |
+| The pointers differ already at the object's first restore | That counts as a difference if an earlier object found one, or if an earlier object followed them at some member and none did at a replacement. |
+
 **Tried.** The first fix set the pointers back to their first arrays, so that such a program could finish. A tester of that fix broke it twice, with wrong results from programs that had been right:
 one swapped structs that also held a pointer to each level's first owned cell, and in one a replacement had skipped a shot that left the levels swapped. The library cannot see what else swaps, so it now writes to no pointer.
 That fix had also taken Fortran for Python, and left it out.
 
-**Tests.** `fortran.arguments`, and `SymmetricLevels.*` in `checkpoint.calls`.
+**Tests.** `fortran.arguments`, `SymmetricLevels.*` in `checkpoint.calls`, and `checkpoint.Swapping`, which gave 252,840 for 392,960 without the last of those.
 
-**Cost.** Such a program ends with an error at about every second failure. One load in each put, get and atomic, and five more words in a restore's first reduction.
+**Cost.** Such a program ends with an error at about every second failure. One load in each put, get and atomic, nine more words in a restore's first reduction, and a lock in `halyard_pointer_to` and `halyard_alloc`.
+Two kinds of program were right by luck, and now get the error too, if a failure has parted their levels: one that sets its pointers back after the object's end and names a level before its next restore, and one that asked for a pointer to a peer's level and no longer uses it.
+Each makes the same calls as a wrong one, and a wrong result is the worse bug.
 
-**What the check does not see.** Pointers that already differ when the object is first restored, an address from `halyard_pointer_to` that was kept, and a level that is named after the object has been destroyed.
-They are [mistakes with swapped levels](swapped-levels.md) that remain. `known_bug.checkpoint.level_named_after_the_object` shows the last.
+**What the check cannot see.** Swaps that a replacement skips, and that came before any object followed the pointers. The members then add pointers that lead to different places, and name them.
+A right program in which even ranks begin with one array and odd ranks with the other makes the very same calls, as `ThatWereAddedInAnotherOrderAreJudgedByWhereTheyAreNow` does. `known_bug.checkpoint.levels_swapped_before_any_object` shows it.
+Nor does it see a pointer to other memory from which the program computes the address of a peer's level.

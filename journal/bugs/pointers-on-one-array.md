@@ -2,6 +2,8 @@
 
 **Found by** a tester of the bindings.
 
+**Open.** In part: the result is no longer wrong, but the job ends with an error where it should finish (`known_bug.checkpoint.pointers_on_one_array`).
+
 **How it showed.** `spare => old; old => now; now => new`, an exchange, and `new => spare`. A kill failed the exchange while `now` and `new` were one array. The result was 91,412 for 116,384, with status 0.
 
 **Cause.** A restore copied each level to where its pointer led, and the later overwrote the earlier.

@@ -2,7 +2,7 @@
 
 **Found by** a tester of the clients.
 
-**Open.** In part: one contrived case still binds the wrong field in silence.
+**Open.** In part: one contrived case, which cannot be told from a right program, still binds the wrong field in silence.
 
 **How it showed.** Each shot of a program made a grid and a checkpoint object, and left the grid open. A replacement that skipped the first shot's job, or a new job that skipped the first shot, got `Mismatch`, and the checkpoint was of no use.
 
@@ -11,11 +11,16 @@
 **Fix.** A new job forgets the grids. The names hold no blocks, since [the library compares those](files-of-other-layouts.md) as a set. The table has a fixed room, and names only the fields that are bound to the state. A field is known by its position, as before, if the two processes' lists
 of fields are wholly alike. Otherwise it is known by its kind, by whether it was in the state at the checkpoint's first use, and by its position among those that share both. If that does not give just one field, the restore raises `Mismatch`.
 
+That still bound the wrong field if the lists differed, and of two like fields just one was in the state at first use, but not the same one in the two processes: 112 and 37 for 1,024, with status 0.
+So a field is also known by the lines of code that made it, and its position among the like fields from those lines. If they made as many in both processes, and this names another field, the restore raises `Mismatch`.
+It does not bind that one, since a right program could have made two other fields there.
+
 **Tried.** Like fields were first counted from the newest. A tester of that fix had a replacement make a second grid earlier than its predecessor had: the wrong field was bound, and the result was wrong. They were then known by their very entry, which skipped work may have swapped.
 
-**Test.** `python.GridsLeftOpen`, and `python.Restores` for the second grid.
+**Test.** `python.GridsLeftOpen`, `python.Restores` for the second grid, and `python.LikeFieldsChangePlaces`.
 
-**Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it.
+**Cost.** 8 KiB more in each checkpoint, and earlier files are refused. A program that binds over 128 more fields to its state after the checkpoint's first use may be told to bind them before it. `add_field` takes a digest of its callers.
 
 **What is left.** As in C, files are refused to a job whose open grids have another set of blocks. If a skipped grid's field cannot be told from one that is needed, as when both are bound to one array, the restore raises `Mismatch`. Both are errors, and `close` cures them.
-One case is silent: the lists differ, and of two like fields just one is in the state at first use, but not the same one in the two processes. The other is then bound. In `known_bug.python.LikeFieldsChangePlaces` that gives 112 and 37 for 1,024, with status 0. Without the grid that is left open, the result is right.
+One case is silent. The same lines made `a`, `b` and `c`, with `b` in the state, and in the replacement they made two fields, with the first in the state. If it skipped `a`, as a program with a second grid in each shot does, the first is `b`.
+If it skipped `c` and a swap, the second is. Both make the same calls from the same place, so no rule serves both, and the plain one is served. `known_bug.python.LikeFieldsFromOneLine` shows the other.
