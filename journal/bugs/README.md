@@ -57,12 +57,14 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A wrapped rank that called `_exit(0)` counted as dead](wrapped-quick-exit.md)
 - [After a crash, a recovery did not learn that a member had destroyed the group](recovery-misses-a-destroy.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
+- [A store through `shmem_ptr` passed a fence](store-passes-a-fence.md)
 
 ## Fixed
 
 - [An admission with no address crashed its readers](admission-with-no-address.md)
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
+- [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

@@ -59,9 +59,8 @@ bool PartitionReports::lacks_quorum(HostIndex host, Time now) const {
 // is too costly to find, so this follows the greedy rule: take the party that is most to blame, drop the pairs that it
 // explains, and repeat. Whichever of the two is taken first loses, unless it was a close call and the witnesses point
 // to the other.
-Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
+PartitionReports::Choice PartitionReports::choose(Rank one, Rank other, History history, Time now) const {
   const bool among_hosts = view_.host_of(one) != view_.host_of(other);
-  if (among_hosts && vector_.has_fallen_silent(view_.host_of(other), now)) return other;
   const auto party_of = [&](Rank rank) { return among_hosts ? view_.host_of(rank) : static_cast<uint32_t>(rank); };
   std::map<uint32_t, std::set<uint32_t>> broken;
   const auto add_pair = [&](uint32_t a, uint32_t b) { broken[a].insert(b), broken[b].insert(a); };
@@ -71,7 +70,8 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
         both_alive(report.reporter, report.target, now - timing_.recent))
       add_pair(parties.lower, parties.higher);
   for (const auto& [parties, report] : settled_)
-    if (among_hosts) add_pair(parties.lower, parties.higher);
+    if (among_hosts && (history == History::kAll || !is_whole(parties.lower) || !is_whole(parties.higher)))
+      add_pair(parties.lower, parties.higher);
 
   const auto blame = [&](const auto& entry) {
     const auto& [party, unreachable] = entry;
@@ -88,11 +88,21 @@ Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
   for (;;) {
     const auto worst = std::ranges::max_element(broken, {}, blame);
     HALYARD_ASSERT(worst != broken.end());
-    if (worst->first == party_of(one)) return overrules(other, one) ? other : one;
-    if (worst->first == party_of(other)) return overrules(one, other) ? one : other;
+    if (worst->first == party_of(one) || worst->first == party_of(other)) {
+      const auto [first, second] = worst->first == party_of(one) ? std::pair(one, other) : std::pair(other, one);
+      return {overrules(second, first) ? second : first, worst->second.size() == broken.at(party_of(second)).size()};
+    }
     for (const uint32_t explained : worst->second) broken.at(explained).erase(worst->first);
     broken.erase(worst);
   }
+}
+
+// Once the evicted have been replaced, their pair may have healed, or its host may be another machine. So it only
+// settles what the other pairs leave open.
+Rank PartitionReports::loser(Rank one, Rank other, Time now) const {
+  if (view_.host_of(one) != view_.host_of(other) && vector_.has_fallen_silent(view_.host_of(other), now)) return other;
+  const Choice choice = choose(one, other, History::kUnreplaced, now);
+  return choice.in_as_many_pairs ? choose(one, other, History::kAll, now).loser : choice.loser;
 }
 
 std::vector<Rank> PartitionReports::accusers_of(Rank rank) const {

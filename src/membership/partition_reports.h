@@ -67,6 +67,14 @@ class PartitionReports {
     Tick made;
   };
 
+  enum class History { kUnreplaced, kAll };  // which of `settled_` count
+  struct Choice {
+    Rank loser;
+    bool in_as_many_pairs;  // as the other end
+  };
+
+  Choice choose(Rank one, Rank other, History history, Time now) const;
+  bool is_whole(HostIndex host) const { return view_.living_on(host) == std::ssize(view_.ranks_on(host)); }
   void note(Rank reporter, Rank target, Tick made);
   void note_witnesses(const MissedWitnesses& missed);
   bool misses_clearly_more(HostIndex one, HostIndex other, int times) const;

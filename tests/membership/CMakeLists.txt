@@ -40,5 +40,4 @@ halyard_known_bug(healthy_end_is_evicted SHOWS "the majority did not go on" COMM
 halyard_known_bug(second_cut_under_congestion SHOWS "the answer is late" COMMAND ${open_bug} --gtest_filter=OpenBug.*ASecondCut*)
 halyard_known_bug(pause_that_stops_every_clock SHOWS "acts beside its replacement" COMMAND ${open_bug} --gtest_filter=OpenBug.*ClocksAllStoodStill*)
 halyard_known_bug(error_names_a_healthy_rank SHOWS "a healthy rank was named" COMMAND ${open_bug} --gtest_filter=OpenBug.*NoUnconfirmedError*)
-halyard_known_bug(healed_host_is_blamed SHOWS "the healed host was blamed" COMMAND ${open_bug} --gtest_filter=OpenBug.*HasHealed*)
 halyard_known_bug(two_pauses_in_turn SHOWS "a healthy rank was lost" COMMAND ${open_bug} --gtest_filter=OpenBug.*TwoShortPauses*)

@@ -49,33 +49,6 @@ TEST(OpenBug, DISABLED_TwoShortPausesInTurnCostNoRank) {
   }
 }
 
-// Each cut has one host in all of its broken pairs, which is the one that should go.
-TEST(OpenBug, DISABLED_AHostThatHasHealedIsNotBlamedForTheNextCut) {
-  Trial trial(1, even_placement(7, 1));
-  World& world = trial.world;
-  trial.start_job();
-  const auto cut_off = [&](Machine host, Machine one, Machine other) {
-    world.is_cut = [=](Machine from, Machine to) {
-      return (from == host && (to == one || to == other)) || (to == host && (from == one || from == other));
-    };
-  };
-  for (const Rank rank : {2, 3}) world.start_flow(world.processes[6], world.processes[rank]);
-  world.run_for(500ms);
-  cut_off(6, 2, 3);
-  world.run_for(3500ms);
-  ASSERT_FALSE(world.processes[6].in_job());
-  world.is_cut = [](Machine, Machine) { return false; };
-  Process& healed = world.start_replacement(6, 0, world.first_endpoints());
-  world.run_for(700ms);
-  ASSERT_TRUE(healed.in_job());
-  world.start_flow(world.processes[0], healed);
-  world.start_flow(world.processes[0], world.processes[1]);
-  world.run_for(300ms);
-  cut_off(0, 6, 1);
-  world.run_for(4s);
-  EXPECT_TRUE(healed.in_job()) << "the healed host was blamed";
-}
-
 // The machine is paused with all its clocks, so the process wakes at the time at which it stopped.
 TEST(OpenBug, DISABLED_AProcessWhoseClocksAllStoodStillDoesNotActAfterItsReplacement) {
   Trial trial(1, even_placement(3, 1));

@@ -161,6 +161,64 @@ TEST(SlowlySpreadingCut, EvictsTheCommonHostAndNotOneFromEachPair) {
   for (Rank rank : {0, 2, 3}) EXPECT_EQ(world.processes[rank].out.has_value(), rank == 0) << "rank " << rank;
 }
 
+// Each cut has one host in all of its broken pairs, which is the one that should go.
+TEST(HealedHost, IsNotBlamedForTheNextCut) {
+  Trial trial(1, even_placement(7, 1));
+  World& world = trial.world;
+  trial.start_job();
+  const auto cut_off = [&](Machine host, Machine one, Machine other) {
+    world.is_cut = [=](Machine from, Machine to) {
+      return (from == host && (to == one || to == other)) || (to == host && (from == one || from == other));
+    };
+  };
+  for (const Rank rank : {2, 3}) world.start_flow(world.processes[6], world.processes[rank]);
+  world.run_for(500ms);
+  cut_off(6, 2, 3);
+  world.run_for(3500ms);
+  ASSERT_FALSE(world.processes[6].in_job());
+  world.is_cut = [](Machine, Machine) { return false; };
+  Process& healed = world.start_replacement(6, 0, world.first_endpoints());
+  world.run_for(700ms);
+  ASSERT_TRUE(healed.in_job());
+  world.start_flow(world.processes[0], healed);
+  world.start_flow(world.processes[0], world.processes[1]);
+  world.run_for(300ms);
+  cut_off(0, 6, 1);
+  world.run_for(4s);
+  EXPECT_TRUE(healed.in_job()) << "the healed host was blamed";
+}
+
+// As the outside check met it: heartbeats pass, and each host in turn loses all its data.
+TEST(HealedHost, KeepsItsNewRanksWhenTheNextHostLosesItsData) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    Trial trial(seed, even_placement(3 + seed % 3, 2));
+    World& world = trial.world;
+    trial.start_job();
+    Processes holders = trial.everyone();
+    const auto lose_data_of = [&](Machine host) {
+      for (Process* one : holders)
+        for (Process* other : holders)
+          if (one->machine() == host && other->machine() != host) world.start_flow(*one, *other);
+      world.run_for(300ms);
+      for (Rank one = 0; one < trial.size(); ++one)
+        for (Rank other = one; other < trial.size(); ++other)
+          if ((holders[one]->machine() == host) != (holders[other]->machine() == host))
+            world.black_holes.emplace(one, other);
+      world.run_for(3500ms);
+      world.black_holes.clear();
+    };
+    lose_data_of(2);
+    for (const Rank rank : {4, 5}) {
+      ASSERT_FALSE(holders[rank]->in_job());
+      holders[rank] = &world.start_replacement(rank, 0, world.first_endpoints());
+    }
+    world.run_for(700ms);
+    lose_data_of(0);
+    for (const Process* process : holders)
+      EXPECT_EQ(process->in_job(), process->machine() != 0) << "rank " << process->rank << ", seed " << seed;
+  }
+}
+
 // Host 0 is in more broken pairs than host 10, but two of those are explained by hosts that are in still more.
 TEST(PartitionReports, EvictTheFewHostsThatExplainAllTheBrokenPairs) {
   std::vector<Endpoint> endpoints(20);
