@@ -12,7 +12,20 @@ and no checkpoint in memory could have outlived that anyway.
 as if it had seen their predecessors exit. The test below passed. But then, on four machines made of namespaces and with each rank in a group of its own, ranks 0 and 1 were killed, and host 2 was cut off 0.5 s later.
 Rank 2 had heard of both exits, so it was a majority by itself, and its lease never ran out. It was still stepping 55 s later, beside its replacement. That is worse than a job that ends, so the change was dropped.
 
-**What a fix needs.** The launchers cannot tell that case from a lost host. So a rank whose majority rests on exits would need a lease from a majority of the launchers too. That changes the rules of membership, and a group that
-now outlives the other hosts would stop. That has not been tried.
+**A second attempt.** A rank whose majority rested on exits also needed a lease of 8 s, which its launcher renewed each second by asking a majority of the launchers. The spare waited 9 s, and the rest was as before.
+The test below passed. On four machines made of namespaces, with each rank in a group of its own, ranks 0 and 1 were then killed, and:
+
+| | As it is | With the launchers' lease |
+|---|---|---|
+| Host 2 loses its power at the same moment | No rank steps again. | All three step again after 44 s. |
+| Host 2 is cut off 0.5 s later | Rank 2 steps on. | Rank 2 stops after 8 s, well before its replacement begins. |
+| Hosts 0 and 1 lose their power 0.5 s later | Rank 2 steps on. | **Rank 2 is lost** after 8 s, and no rank steps again. |
+| Launcher 2 alone is stopped for 10 s, while the replacements take 15 s to start | Rank 2 steps on. | **Rank 2 is lost** after 8 s, and is replaced. |
+
+So it saves a job that has lost all its memory anyway, and loses a healthy rank with its state. It was not kept.
+
+**Why no fix keeps the other promises.** Host 2 receives the same in the second row as in the third. In the third it holds all the living ranks, so it must go on (P43), and therefore it goes on in the second. Hosts 0 and 1 and
+the spare receive the same in the first row as in the second, if host 2 is mute from the crashes on and hears for 0.5 s more. There a replacement would run beside rank 2, so they may start none in the first either.
+Only something that can switch host 2 off could tell them apart. A job with a checkpoint directory can be started again.
 
 **Test.** `known_bug.no_rank_left`.
