@@ -16,13 +16,39 @@ Its newer groups of that name make way, and their children's ids follow (`Groups
 
 **Cost.** Such a recovery takes a second longer.
 
+## The second fix
+
+**Found by** testers who tried to break the first. Each case needs groups with the same list and tag whose lives overlap.
+
+| When | It showed as |
+|---|---|
+| A replacement skipped a destroyed group | A recovery that hung, or ended with a false `HALYARD_MISMATCH` |
+| And threads recovered two later ones at once | One member's first was paired with another's second, and a sum was wrong with `HALYARD_OK`. |
+| The group was the child of a destroyed one whose id differed | The hang, or with threads the wrong sum |
+| The survivors held a newer, temporary group | A false `HALYARD_MISMATCH`, from an earlier check against the wrong sum |
+
+**Fix** (`collective/like_groups.h`).
+
+- A replacement takes a higher ordinal too, if it has as many older and newer groups as the member that published it. The child of a parent that was destroyed unopened takes a higher name in the same way.
+- Each process counts the like groups that it has made. With the number of newer ones, that shows whether a recovery could have met another group's.
+- If so, and every member has one thread, they mean the same group, since they must recover their groups in the same order. They are refused only if both numbers show a mistake.
+- With threads, they compare again for up to 5 s, while the other threads' recoveries renumber the groups. If the doubt lasts, all get `HALYARD_MISMATCH`, and so does a like group's recovery that has met nobody for 5 s.
+- A group can now be renumbered while another thread recovers it. The round of its former id is superseded, so that its messages do not reach the group that has the id next.
+
+**An attempt that failed.** At first a replacement took an ordinal whenever the numbers of older and newer groups agreed. A random program then paired wrongly: the replacement still had an older group, and the survivors a newer one.
+
+**Tests.** `collective.LikeGroups.*`, `collective.Alone.TheChildOfADestroyedParentRecovers`, and the three `collective.Replacement.*` that were known bugs. Of 1,200 random programs with up to six like groups, which members destroy at
+different times, skip, hold, and recover in order or by threads, 51 gave a wrong sum before and 212 an error. Now none gives a wrong sum, and 55 an error. None of them kept a last group that others had destroyed.
+
+**Cost.** 48 more bytes in a recovery's first all-reduce, and 8 in a creation's. 5 of those programs used to succeed, and now get the error. Each has threads, and survivors that come to the recovery with a
+temporary like group, which [the rules](../../docs/recovery.md#a-failure-during-set-up) tell them to destroy first. Its calls are those of a program whose replacement has skipped a group, up to the moment of the pairing.
+
 ## What remains
 
-**Open.** A tester who tried to break the fix found these. Each needs groups with the same list and tag whose lives overlap, and a tag for each avoids them. The recovery ends with a false `HALYARD_MISMATCH`, or hangs while any rank is running.
+**Open.** Only for a replacement that skips a group, though it is told to repeat them all. A tag for each group avoids it.
 
-| When | Left to try |
-|---|---|
-| Two such groups are made alone, and are recovered at once by two threads, or the newer first. At once, one member's first was paired with another's second, and sums were wrong. A recovery now compares how many newer groups its members have, and refuses that (`collective.Alone.AGroupIsNotRecoveredWithAnothersNext`). | Renumbering there, in place of the error |
-| That comparison refuses a correct program, which used to recover: the survivors hold a newer, temporary group that the replacement never makes (`known_bug.like_groups_refused`). It was kept, since the wrong sum is worse. | Counting only the newer groups that were made alone would let a wrong pairing through again, if the survivors had opened both. |
-| The group is the child of one whose id differs, and which has been destroyed (`known_bug.child_ids_differ`) | Naming a child after its parent's name, and not its id |
-| A replacement skips the earlier group (`known_bug.group_ids_differ`). With two later groups, recovered by two threads, the comparison does not cover it, so they are paired wrongly, and a sum is wrong with `HALYARD_OK` (`known_bug.groups_paired_wrongly`). | Letting every replacement take a higher ordinal. One whose other thread has yet to make the newer group would then take that one's. |
+**It also keeps a later one, which the survivors have destroyed.** Threads can then still pair two groups wrongly (`known_bug.skipped_and_kept_groups`). No fix is possible. The survivors make four like groups, destroy the first and the
+last, and recover the second. The replacement makes three, and recovers its second. If it has skipped the first, that is another group, and the threads that would show it may be late by any time. If it has left out the last, and destroys the
+first later, it is the same group, and the program keeps every rule. So the recovery must succeed.
+
+**Or a survivor still holds the skipped group, or a temporary one.** The recovery may then end with `HALYARD_MISMATCH`, or wait while any rank is running. The members differ in both their ordinals and their positions, so nothing is left to match them by.

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/digest.h"
+#include "base/program_threads.h"
 #include "collective/creation_barrier.h"
 #include "collective/gossip.h"
 #include "collective/grace_period.h"
@@ -17,8 +18,11 @@ Groups::Groups(Agent& agent) : agent_(agent), arena_(agent.regions().region(Addr
   std::vector<Rank> everyone(agent.size());
   std::iota(everyone.begin(), everyone.end(), 0);
   const Members& members = *intern(Members(agent, std::move(everyone)));
+  Living world = draft(members, 0, nullptr);
+  world.numbering.family = mix(members.digest());
+  world.numbering.name = group_name(world.numbering.family, 0, nullptr);  // the program may make one with that list
   world_ =
-      &make(members, 0, members.digest(), agent.self().incarnation == 0 ? std::optional(Incarnations()) : std::nullopt);
+      &make(members, std::move(world), agent.self().incarnation == 0 ? std::optional(Incarnations()) : std::nullopt);
 }
 
 Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* parent, const void* variable) {
@@ -27,11 +31,11 @@ Group& Groups::create(std::vector<Rank> ranks, uint64_t tag, const GroupState* p
   const Members& members = *list;
   // A group with a parent breaks with that parent, so it adds nothing that could outlive a lost rank.
   if (!parent && members.size() < world_->members().size() && !has_subgroup_.exchange(true)) note_first_subgroup();
-  const uint64_t name = mix(members.digest(), tag, parent ? parent->id() : 0);
+  const Living living = draft(members, tag, parent);
   const std::vector<Rank> partners = members.partners();
-  Group& group = make(members, tag, name, incarnations_for(members), parent);
+  Group& group = make(members, living, incarnations_for(members), parent);
   agent_.routes().hold(partners);
-  refused_creations_.note_creation(tag, name, variable);
+  refused_creations_.note_creation(tag, living.numbering.name, variable);
   return group;
 }
 
@@ -66,6 +70,7 @@ void Groups::destroy(Group* group) {
   if (!living_.contains(group)) fail(HALYARD_INVALID_ARGUMENT, "another thread has just destroyed that group");
   if (!group->attachments().living.empty()) fail(HALYARD_INVALID_ARGUMENT, "destroy the group's halo objects first");
   const std::vector<Rank> partners = group->members().partners();
+  note_destruction(living_.at(group).numbering);
   const auto entry = living_.extract(group);
   lock.unlock();
   drop_partners(partners);
@@ -74,6 +79,15 @@ void Groups::destroy(Group* group) {
   leave_word_of_destruction(*group, has_ended_well);
   group->state().note_destroyed();
   forget_old_states(group->state().id());
+}
+
+void Groups::note_destruction(const Numbering& numbering) {
+  serials_.push_back({numbering.family, numbering.serial});
+  if (serials_.size() > thresholds::kRememberedGroups) serials_.pop_front();
+  for (auto& [key, living] : living_) {
+    if (living.numbering.family == numbering.family) living.is_in_doubt = false;
+    if (living.numbering.is_child_of(numbering)) living.numbering.is_orphan = !numbering.is_agreed;
+  }
 }
 
 // A plain state is needed only to refuse a recovery in halyard_finalize, and a recovery can ask instead. That is
@@ -177,21 +191,44 @@ std::vector<std::shared_ptr<GroupState>> Groups::states() {
   return all;
 }
 
-Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
-                    const std::optional<Incarnations>& incarnations, const GroupState* parent) {
-  const uint64_t own_ordinal = next_ordinal(name, &Living::own_ordinal);
-  uint64_t ordinal = incarnations ? next_ordinal(name, &Living::ordinal) : predecessors_ordinal(name, own_ordinal);
+Groups::Living Groups::draft(const Members& members, uint64_t tag, const GroupState* parent) {
+  const std::lock_guard lock(mutex_);
+  const auto found = std::ranges::find(living_, parent, [](const auto& entry) { return &entry.first->state(); });
+  if (parent && found == living_.end()) fail(HALYARD_INVALID_ARGUMENT, "another thread has just destroyed the parent");
+  const Numbering* const above = parent ? &found->second.numbering : nullptr;
+  Living result{nullptr, tag, {}, 0};
+  Numbering& own = result.numbering;
+  own.family = mix(members.digest(), tag, above ? above->family : 0);
+  own.name = group_name(members.digest(), tag, above);
+  if (above) own.lineage = above->lineage;
+  own.lineage.push_back(made_++);
+  for (const auto [family, serial] : serials_)
+    if (family == own.family) own.serial = std::max(own.serial, serial + 1);
+  for (const auto& [key, living] : living_) {
+    if (living.numbering.family == own.family) own.serial = std::max(own.serial, living.numbering.serial + 1);
+    if (living.numbering.name != own.name) continue;
+    own.ordinal = std::max(own.ordinal, living.numbering.ordinal + 1);
+    result.own_ordinal = std::max(result.own_ordinal, living.own_ordinal + 1);
+  }
+  return result;
+}
+
+Group& Groups::make(const Members& members, Living living, const std::optional<Incarnations>& incarnations,
+                    const GroupState* parent) {
+  Numbering& own = living.numbering;
+  if (!incarnations) own.ordinal = predecessors_ordinal(own.name, living.own_ordinal);
   std::shared_ptr<Group> group;
   const bool may_go_alone = world_ ? may_set_up_alone(*world_) : agent_.settings().set_up_despite_failure;
-  const bool opened = incarnations && try_collectively(agent_, may_go_alone, [&] {
-                        group = open(members, tag, name, own_ordinal, ordinal, *incarnations, parent);
-                      });
+  const bool opened = incarnations && try_collectively(agent_, may_go_alone,
+                                                       [&] { group = open(members, living, *incarnations, parent); });
   if (opened)
     group->note_opened();
   else
     group = std::make_shared<Group>(*this, arena_, members, !world_);
-  const bool may_be_low = !opened && follows_destroyed_group(name, ordinal);
-  if (!opened) group->attach_state(state_of(members, name, ordinal, parent));
+  own.is_agreed = opened;
+  own.may_be_low = !opened && follows_destroyed_group(own.name, own.ordinal);
+  own.may_skip = !opened && agent_.self().incarnation > 0;
+  if (!opened) group->attach_state(state_of(members, own.name, own.ordinal, parent));
   GroupState& state = group->state();
   if (incarnations && !opened) {
     // A failure interrupted the creation. Recording the incarnations keeps that failure as the group's fault, and shows
@@ -202,12 +239,16 @@ Group& Groups::make(const Members& members, uint64_t tag, uint64_t name,
   if (!opened) withdraw_word_of_destruction(agent_, state);  // this group may stand in for that one
   state.set_finished_loop(0);                                // an earlier group may have had this id
   const std::lock_guard lock(mutex_);
-  living_.emplace(group.get(), Living{group, tag, name, ordinal, own_ordinal, may_be_low});
+  living.group = group;
+  living_.emplace(group.get(), std::move(living));
   return *group;
 }
 
-std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64_t name, uint64_t own_ordinal,
-                                    uint64_t& ordinal, const Incarnations& incarnations, const GroupState* parent) {
+std::shared_ptr<Group> Groups::open(const Members& members, Living& living, const Incarnations& incarnations,
+                                    const GroupState* parent) {
+  const uint64_t tag = living.tag;
+  const uint64_t name = living.numbering.name;
+  uint64_t& ordinal = living.numbering.ordinal;
   // The world has no deadline here: its members cannot disagree about it, and start-up has its own.
   CreationBarrier creation_barrier(agent_, name, world_ ? now() + agent_.settings().startup_timeout : kNever);
   const auto abort_check = [&] {
@@ -229,8 +270,8 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64
   try {
     // Members destroy groups at different times, so their lowest free ordinals may differ. They take the highest.
     const RefusedCreations::Record refusals = refused_creations_.record(tag, members);
-    std::array<uint64_t, 4> proposal{ordinal, fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
-                                     refusals.recent.used};
+    std::array<uint64_t, 5> proposal{ordinal, fault ? agent_.self().rank + 1U : 0, control.propose_nonce(),
+                                     refusals.recent.used, living.numbering.serial};
     creation_barrier.enter(control, proposal);
     throw_if_any_failed(fault, static_cast<Rank>(proposal[1]) - 1, "halyard_group_create");
     if (const auto rank = proposal[3] == 0 ? std::nullopt : find_member_gone_on(control, agent_.self(), refusals)) {
@@ -241,7 +282,8 @@ std::shared_ptr<Group> Groups::open(const Members& members, uint64_t tag, uint64
            *rank);
     }
     ordinal = proposal[0];
-    publish_ordinal(control, members, name, own_ordinal, ordinal);
+    living.numbering.serial = proposal[4];
+    publish_ordinal(control, members, name, living.own_ordinal, ordinal);
     group->channels().open(control);
 
     // An earlier group may have had this id. Starting from its last round keeps its recovery requests from breaking
@@ -304,94 +346,144 @@ std::optional<Incarnations> Groups::incarnations_for(const Members& members) {
   return newest;
 }
 
-uint64_t Groups::next_ordinal(uint64_t name, uint64_t Living::*kind) const {
-  const std::lock_guard lock(mutex_);
-  uint64_t next = 0;
-  for (const auto& [key, living] : living_)
-    if (living.name == name) next = std::max(next, living.*kind + 1);
-  return next;
-}
-
 uint64_t Groups::predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const {
   uint64_t ordinal =
       GossipTopic(agent_, Gossip::kOrdinal, name, agent_.self().rank, own_ordinal).value().value_or(own_ordinal);
   const std::lock_guard lock(mutex_);
-  const auto has_it = [&](const auto& entry) { return entry.second.name == name && entry.second.ordinal == ordinal; };
+  const auto has_it = [&](const auto& entry) {
+    return entry.second.numbering.name == name && entry.second.numbering.ordinal == ordinal;
+  };
   while (std::ranges::any_of(living_, has_it)) ++ordinal;
   return ordinal;
 }
 
 bool Groups::follows_destroyed_group(uint64_t name, uint64_t ordinal) const {
   const std::lock_guard lock(mutex_);
-  const auto does = [&](const auto& entry) { return entry.second.name == name && entry.second.may_be_low; };
+  const auto does = [&](const auto& entry) {
+    return entry.second.numbering.name == name && entry.second.numbering.may_be_low;
+  };
   return states_.contains(mix(name, ordinal)) || std::ranges::any_of(living_, does);
 }
 
+std::vector<Numbering> Groups::family_of(const Group& group) const {
+  const uint64_t wanted = living_.at(&group).numbering.family;
+  std::vector<Numbering> family;
+  for (const auto& [key, living] : living_) {
+    if (living.numbering.family != wanted) continue;
+    family.push_back(living.numbering);
+    family.back().is_broken = key->state().fault().has_value();
+  }
+  return family;
+}
+
 // Members may differ in the older groups of a name that they still have, but they have made the same newer ones.
-std::optional<uint64_t> Groups::find_higher_ordinal(const Group& group, const Incarnations& incarnations) const {
+std::vector<Numbering> Groups::find_higher_id(const Group& group, const Incarnations& incarnations) const {
   std::unique_lock lock(mutex_);
-  const auto found = living_.find(&group);
-  if (found == living_.end()) return std::nullopt;
-  const Living own = found->second;
-  const auto is_newer = [&](const auto& entry) {
-    return entry.second.name == own.name && entry.second.ordinal > own.ordinal;
-  };
-  const auto was_opened = [&](const auto& entry) { return is_newer(entry) && entry.first->was_opened(); };
-  const GossipTopic topic(agent_, Gossip::kOrdinalInRecovery, own.name, std::ranges::count_if(living_, is_newer),
-                          incarnations.digest());
-  const uint64_t highest = topic.number();
+  if (!living_.contains(&group)) return {};
+  const Numbering own = living_.at(&group).numbering;
+  const std::vector<Numbering> family = family_of(group);
+  const Position in_name = position_in_name(family, own);
+  const GossipTopic ordinals(agent_, Gossip::kOrdinalInRecovery, own.name, in_name.newer, incarnations.digest());
+  const OrdinalOffer offer = OrdinalOffer::unpack(ordinals.number());
   // If these members have recovered the group of that ordinal already, that is where the number came from.
-  const auto other = states_.find(mix(own.name, highest));
+  const auto other = states_.find(mix(own.name, offer.ordinal));
   const std::optional<Incarnations> opened_by = other == states_.end() ? std::nullopt : other->second->incarnations();
   const bool is_stale = opened_by && other->second->round() != 0 && opened_by->digest() == incarnations.digest();
-  if (highest > own.ordinal && own.may_be_low && !group.was_opened() && !is_stale &&
-      std::ranges::none_of(living_, was_opened))
-    return highest;
   lock.unlock();
-  topic.raise_to(own.ordinal);
-  return std::nullopt;
+
+  const Position in_family = position_in_family(family, own);
+  const GossipTopic names(agent_, Gossip::kNameInRecovery, own.family, in_family.older, in_family.newer,
+                          incarnations.digest());
+  if (const uint64_t name = names.number(); own.is_orphan && name > own.name)
+    if (auto changed = with_higher_name(family, own, name); !changed.empty()) return changed;
+  if (has_raised_name(own)) names.raise_to(own.name);
+
+  const bool has_threads = family.size() > 1 && !has_one_program_thread();
+  if (!is_stale && is_to_be_taken(offer, own, in_name, has_threads))
+    return with_higher_ordinal(family, own, offer.ordinal);
+  if (own.ordinal != 0) ordinals.raise_to(OrdinalOffer{own.ordinal, in_name.older, own.serial, has_threads}.pack());
+  return {};
 }
 
-Groups::Position Groups::position_of(const Group& group) const {
-  const std::lock_guard lock(mutex_);
-  Position position;
-  const auto found = living_.find(&group);
-  if (found == living_.end()) return position;
-  for (const auto& [other, living] : living_) {
-    if (living.name != found->second.name) continue;
-    position.newer += living.ordinal > found->second.ordinal;
-    position.may_have_an_older_ones_id |=
-        living.ordinal < found->second.ordinal && living.may_be_low && !other->was_opened() && !group.was_opened();
+// An attempt under a former id has sent messages, which must not pass for those of the group that has the id next.
+void Groups::reconcile_id(const Group& group, const Incarnations& incarnations) {
+  const std::lock_guard only(renumbering_mutex_);
+  std::vector<Numbering> changed = find_higher_id(group, incarnations);
+  std::vector<uint64_t> former_ids;
+  {
+    const std::lock_guard lock(mutex_);
+    renumber(std::move(changed), former_ids);
   }
-  return position;
+  for (const uint64_t id : former_ids)
+    if (const std::optional<EpochBroadcast> request = agent_.view().latest_epoch(id))
+      agent_.fencing().broadcast_epoch(id, request->round + 1);
 }
 
-void Groups::raise_ordinal(const Group& group, uint64_t ordinal) {
-  const std::lock_guard lock(mutex_);
-  Living& living = living_.at(&group);
-  rename(living, living.name, ordinal);
-}
-
-// Newer groups make way, and children follow, since their names come from their parent's id.
-void Groups::rename(Living& living, uint64_t name, uint64_t ordinal) {
-  for (auto& [key, newer] : living_)
-    if (name == living.name && newer.name == name && newer.ordinal > living.ordinal && newer.ordinal <= ordinal)
-      rename(newer, name, newer.ordinal + ordinal - living.ordinal);
-  GroupState& state = living.group->state();
-  const uint64_t id = mix(name, ordinal);
-  auto own = states_.extract(state.id());
-  if (auto destroyed = states_.extract(id)) {
-    destroyed.mapped()->set_id(destroyed.key() = own.key());
-    states_.insert(std::move(destroyed));
+// Children follow, since their names come from their parent's id. A destroyed group's state changes places.
+void Groups::renumber(std::vector<Numbering> changed, std::vector<uint64_t>& former_ids) {
+  for (size_t next = 0; next < changed.size(); ++next) {
+    const Numbering numbering = changed[next];
+    for (auto& [key, living] : living_) {
+      if (living.numbering.is_child_of(numbering) && !living.numbering.is_agreed) {
+        changed.push_back(living.numbering);
+        changed.back().name = group_name(key->members().digest(), living.tag, &numbering);
+      }
+      if (living.numbering.lineage != numbering.lineage) continue;
+      GroupState& state = key->state();
+      const uint64_t id = group_id(numbering);
+      former_ids.push_back(group_id(living.numbering));
+      living.numbering = numbering;
+      living.group->channels().name(id);
+      auto own = states_.extract(state.id());
+      if (auto other = states_.extract(id)) {
+        other.mapped()->set_id(other.key() = own.key());
+        states_.insert(std::move(other));
+      }
+      state.set_id(own.key() = id);
+      states_.insert(std::move(own));
+    }
   }
-  state.set_id(own.key() = id);
-  states_.insert(std::move(own));
-  living.group->channels().name(id);
-  living.name = name;
-  living.ordinal = ordinal;
-  for (auto& [key, child] : living_)
-    if (key->state().parent() == &state && !key->was_opened())
-      rename(child, mix(key->members().digest(), child.tag, id), child.ordinal);
+}
+
+std::optional<uint64_t> Groups::request_recovery(const Group& group, uint64_t id) {
+  const std::lock_guard only(renumbering_mutex_);
+  return group.state().id() == id ? std::optional(group.state().request_recovery()) : std::nullopt;
+}
+
+// Threads matter only where they have several groups to choose from.
+PairingEvidence Groups::evidence_for(const Group& group) const {
+  std::unique_lock lock(mutex_);
+  if (!living_.contains(&group)) return {};
+  const Numbering own = living_.at(&group).numbering;
+  const std::vector<Numbering> family = family_of(group);
+  lock.unlock();
+  return pairing_evidence(family, own, family.size() > 1 && !has_one_program_thread());
+}
+
+bool Groups::pin_id(const Group& group, uint64_t id) {
+  const std::scoped_lock lock(renumbering_mutex_, mutex_);
+  if (group.state().id() != id) return false;
+  if (const auto found = living_.find(&group); found != living_.end()) found->second.numbering.is_agreed = true;
+  return true;
+}
+
+void Groups::unpin_id(const Group& group) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = living_.find(&group); found != living_.end())
+    found->second.numbering.is_agreed = group.was_opened();
+}
+
+bool Groups::is_family_in_doubt(const Group& group) const {
+  const std::lock_guard lock(mutex_);
+  return living_.contains(&group) && living_.at(&group).is_in_doubt;
+}
+
+void Groups::set_family_in_doubt(const Group& group, bool is) {
+  const std::lock_guard lock(mutex_);
+  if (!living_.contains(&group)) return;
+  const uint64_t family = living_.at(&group).numbering.family;
+  for (auto& [key, living] : living_)
+    if (living.numbering.family == family) living.is_in_doubt = is;
 }
 
 std::shared_ptr<GroupState> Groups::state_of(const Members& members, uint64_t name, uint64_t ordinal,

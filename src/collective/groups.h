@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "collective/group.h"
+#include "collective/like_groups.h"
 #include "collective/refused_creations.h"
 #include "collective/standstill.h"
 
@@ -35,16 +36,19 @@ class Groups {
   // Throws if the program must recover that one first.
   void check_living_parent(const GroupState& state) const;
 
-  // For a recovery that has waited long. Members that made a group alone have not agreed on its ordinal, so this
-  // publishes this member's, or returns another's that it is to take.
-  std::optional<uint64_t> find_higher_ordinal(const Group& group, const Incarnations& incarnations) const;
-  void raise_ordinal(const Group& group, uint64_t ordinal);
-  // Among this process's groups of the same name.
-  struct Position {
-    uint64_t newer = 0;
-    bool may_have_an_older_ones_id = false;  // the id that other members gave that one
-  };
-  Position position_of(const Group& group) const;
+  // These serve the recovery of a group whose members may not have agreed on its id (see like_groups.h).
+  //
+  // Publishes the group's id, or takes a higher one from another member, which may change those of like groups too.
+  void reconcile_id(const Group& group, const Incarnations& incarnations);
+  // Returns the round in which to recover the group, or nothing if it no longer has that id.
+  std::optional<uint64_t> request_recovery(const Group& group, uint64_t id);
+  PairingEvidence evidence_for(const Group& group) const;
+  // Keeps the group's id from changing. Returns false if it is no longer that one.
+  bool pin_id(const Group& group, uint64_t id);
+  void unpin_id(const Group& group);
+  // Whether the latest recovery in the group's family could not tell which of its groups the members meant.
+  bool is_family_in_doubt(const Group& group) const;
+  void set_family_in_doubt(const Group& group, bool is);
 
   // halyard_connect, which is a set-up call: where those go ahead alone, it leaves out the ranks that are missing.
   void connect(std::span<const Rank> ranks);
@@ -82,17 +86,22 @@ class Groups {
   struct Living {
     std::shared_ptr<Group> group;
     uint64_t tag;
-    uint64_t name;         // a hash of its list, tag and parent
-    uint64_t ordinal;      // among the groups of that name
-    uint64_t own_ordinal;  // what that would have been, had this process made all of them alone
-    bool may_be_low;       // it was made alone, after one of its name had been destroyed that others may still have had
+    Numbering numbering;
+    uint64_t own_ordinal;  // what its ordinal would have been, had this process made all of its name alone
+    bool is_in_doubt = false;
+  };
+  struct Destroyed {
+    uint64_t family;
+    uint64_t serial;
   };
 
+  // Numbers a new group as far as this process can by itself.
+  Living draft(const Members& members, uint64_t tag, const GroupState* parent);
   // If `incarnations` is empty, the group is made with no communication, and starts broken.
-  Group& make(const Members& members, uint64_t tag, uint64_t name, const std::optional<Incarnations>& incarnations,
+  Group& make(const Members& members, Living living, const std::optional<Incarnations>& incarnations,
               const GroupState* parent = nullptr);
-  std::shared_ptr<Group> open(const Members& members, uint64_t tag, uint64_t name, uint64_t own_ordinal,
-                              uint64_t& ordinal, const Incarnations& incarnations, const GroupState* parent);
+  std::shared_ptr<Group> open(const Members& members, Living& living, const Incarnations& incarnations,
+                              const GroupState* parent);
   void publish_ordinal(ControlExchange& control, const Members& members, uint64_t name, uint64_t own_ordinal,
                        uint64_t agreed);
   void note_first_subgroup();
@@ -100,10 +109,13 @@ class Groups {
   void forget_old_states(uint64_t destroyed_id);
   std::shared_ptr<const Members> intern(Members&& members);
   std::optional<Incarnations> incarnations_for(const Members& members);
-  uint64_t next_ordinal(uint64_t name, uint64_t Living::*kind) const;
   uint64_t predecessors_ordinal(uint64_t name, uint64_t own_ordinal) const;
   bool follows_destroyed_group(uint64_t name, uint64_t ordinal) const;
-  void rename(Living& living, uint64_t name, uint64_t ordinal);  // with the mutex held
+  std::vector<Numbering> find_higher_id(const Group& group, const Incarnations& incarnations) const;
+  // These are called with the mutex held.
+  std::vector<Numbering> family_of(const Group& group) const;
+  void note_destruction(const Numbering& numbering);
+  void renumber(std::vector<Numbering> changed, std::vector<uint64_t>& former_ids);
   std::shared_ptr<GroupState> state_of(const Members& members, uint64_t name, uint64_t ordinal,
                                        const GroupState* parent);
 
@@ -120,7 +132,10 @@ class Groups {
   // because a replacement may ask to recover a group that the other members have destroyed. Plain ones go in the end.
   std::map<uint64_t, std::shared_ptr<GroupState>> states_;
   std::deque<uint64_t> destroyed_;  // the ids of the latest, oldest first
+  std::deque<Destroyed> serials_;   // of the latest that were destroyed, oldest first
   std::map<const Group*, Living> living_;
+  uint64_t made_ = 0;
+  std::mutex renumbering_mutex_;  // taken before `mutex_`; no attempt to recover begins under an id that is changing
   std::optional<Identity> overdue_;
   Group* world_ = nullptr;
 };

@@ -26,22 +26,22 @@ bool may_be_held_back(const GroupState& state, const Incarnations& incarnations,
   return ending == Ending::kWithALoop || (ending == Ending::kWell && state.has_failed_a_call());
 }
 
-ProcessFlag recovers(Agent& agent, const GroupState& state, Rank rank) {
-  return {agent, Gossip::kRecovers, rank, state.id()};
-}
+ProcessFlag recovers(Agent& agent, uint64_t id, Rank rank) { return {agent, Gossip::kRecovers, rank, id}; }
 
 // Once one wait has been found to depend on a recovering member, every listed wait in the group is ended in its name.
 // Otherwise the news would cross a large grid one neighbour at a time, and every member would have to answer.
 std::optional<Rank> awaited_recoverer(Agent& agent, const GroupState& state) {
   const std::optional<uint32_t> rank = GossipTopic(agent, Gossip::kRecoveryIsAwaited, state.id()).value();
-  return rank && recovers(agent, state, static_cast<Rank>(*rank)).is_set() ? std::optional<Rank>(*rank) : std::nullopt;
+  return rank && recovers(agent, state.id(), static_cast<Rank>(*rank)).is_set() ? std::optional<Rank>(*rank)
+                                                                                : std::nullopt;
 }
 
 std::optional<Rank> find_recoverer(Agent& agent, const GroupState& state, std::span<const Rank> listed) {
   if (const std::optional<Rank> known = awaited_recoverer(agent, state)) return known;
   const uint64_t requested = agent.view().latest_epoch(state.id()).value_or(EpochBroadcast()).round;
   GossipTopic(agent, Gossip::kWhoRecovers, state.id()).raise_to(std::max(requested, state.round() + 1));
-  const auto found = std::ranges::find_if(listed, [&](Rank rank) { return recovers(agent, state, rank).is_set(); });
+  const auto found =
+      std::ranges::find_if(listed, [&](Rank rank) { return recovers(agent, state.id(), rank).is_set(); });
   if (found == listed.end()) return std::nullopt;
   GossipTopic(agent, Gossip::kRecoveryIsAwaited, state.id()).assign(*found);
   return *found;
@@ -110,13 +110,13 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
 }
 
 RecoveryFlag::~RecoveryFlag() {
-  capture_error([&] { recovers(agent_, state_, agent_.self().rank).set(false); });
+  capture_error([&] { recovers(agent_, id_, agent_.self().rank).set(false); });
 }
 
 void RecoveryFlag::answer() const {
   if (GossipTopic(agent_, Gossip::kWhoRecovers, state_.id()).number() > state_.round() &&
       !awaited_recoverer(agent_, state_))
-    recovers(agent_, state_, agent_.self().rank).set(true);
+    recovers(agent_, id_, agent_.self().rank).set(true);
 }
 
 void require_none_recovering(Groups& groups, std::span<const Rank> listed) {

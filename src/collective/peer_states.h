@@ -32,7 +32,7 @@ std::optional<Rank> find_destroyer(const Group& group, const Incarnations& incar
 // Lives as long as a call of halyard_recover.
 class RecoveryFlag {
  public:
-  RecoveryFlag(Agent& agent, const GroupState& state) : agent_(agent), state_(state) {}
+  RecoveryFlag(Agent& agent, const GroupState& state) : agent_(agent), state_(state), id_(state.id()) {}
   RecoveryFlag(const RecoveryFlag&) = delete;
   ~RecoveryFlag();
 
@@ -42,6 +42,7 @@ class RecoveryFlag {
  private:
   Agent& agent_;
   const GroupState& state_;
+  const uint64_t id_;  // another thread may renumber the group
 };
 
 // For a long wait. Throws HALYARD_PEER_FAILED if a listed rank is recovering a group that this process is in.

@@ -7,6 +7,8 @@
 #include "collective/recover.h"
 
 #include <algorithm>
+#include <bit>
+#include <thread>
 
 #include "base/digest.h"
 #include "collective/deadlock.h"
@@ -49,15 +51,28 @@ void require_replaceable(Agent& agent, const Members& members) {
               HALYARD_TIMED_OUT);
 }
 
-// Other members know the group by this ordinal, so the recovery must begin again under another id.
-struct Renumbered {
-  uint64_t ordinal;
-};
+[[noreturn]] void fail_paired_wrongly() {
+  fail(HALYARD_MISMATCH,
+       "the members may be recovering different groups of one list and tag, since they do not all have the same ones; "
+       "give each group a tag of its own");
+}
+
+template <typename Words>
+Words maxima_of(ControlExchange& control, const Words& own) {
+  auto words = std::bit_cast<std::array<uint64_t, sizeof(Words) / sizeof(uint64_t)>>(own);
+  control.maximum(words);
+  return std::bit_cast<Words>(words);
+}
+
+// Other members know the group by another id, so the recovery must begin again under that.
+struct Renumbered {};
 
 class Recovery {
  public:
   Recovery(Groups& groups, Group& group, Heap& heap)
       : groups_(groups), group_(group), agent_(group.agent()), state_(group.state()), heap_(heap) {}
+  Recovery(const Recovery&) = delete;
+  ~Recovery() { groups_.unpin_id(group_); }
 
   void run();
 
@@ -65,6 +80,7 @@ class Recovery {
   struct Superseded {};  // another member has requested a higher round
 
   void await_replacements();
+  uint64_t request_recovery();
   void attempt();
   void check_attempt() const;
   void check_long_attempt(Time began);
@@ -72,6 +88,7 @@ class Recovery {
   void discard_earlier_attempts(ControlExchange& control);
   // Returns a nonce that the members share.
   uint64_t compare_set_ups(ControlExchange& control);
+  void require_same_group(ControlExchange& control, PairingEvidence evidence);
   void note_set_ups_differ();
   std::vector<Identity> acknowledged_outsiders() const;
   void inherit_outsiders(ControlExchange& control);
@@ -81,6 +98,7 @@ class Recovery {
   Agent& agent_;
   GroupState& state_;
   Heap& heap_;
+  const uint64_t id_ = state_.id();
   const RecoveryFlag flag_{agent_, state_};
   std::vector<Identity> seen_finalizing_;
   Time finalizing_since_ = kNever;
@@ -95,7 +113,7 @@ class Recovery {
 void Recovery::run() {
   state_.suspend();
   state_.set_parent(groups_.effective_parent(state_));
-  state_.request_recovery();
+  request_recovery();
   group_.wait_until_idle();
   const std::lock_guard lock(group_.attachments().mutex);
   await_replacements();
@@ -139,6 +157,7 @@ void Recovery::run() {
   if (!group_.is_unjoined()) groups_.note_caught_up();
   state_.restore(incarnations_, round_, opening_);
   group_.note_opened();
+  groups_.set_family_in_doubt(group_, false);
   agent_.bootstrap().report_recovered();
 }
 
@@ -174,12 +193,19 @@ void Recovery::await_replacements() {
   }
 }
 
+uint64_t Recovery::request_recovery() {
+  const std::optional<uint64_t> round = groups_.request_recovery(group_, id_);
+  if (!round) throw Renumbered();
+  return *round;
+}
+
 void Recovery::attempt() {
-  round_ = state_.request_recovery();
+  groups_.unpin_id(group_);
+  round_ = request_recovery();
   const auto abort_check = [this] { check_attempt(); };
   const auto long_wait_check = [this](Time began) { check_long_attempt(began); };
-  ControlExchange control(agent_, group_.members(), incarnations_, mix(state_.id(), round_), abort_check,
-                          Activity::kRecovery, LongWaitCheck(long_wait_check));
+  ControlExchange control(agent_, group_.members(), incarnations_, mix(id_, round_), abort_check, Activity::kRecovery,
+                          LongWaitCheck(long_wait_check));
   discard_earlier_attempts(control);
   opening_ = compare_set_ups(control);
   // Every member has now fenced the failed processes and drained its writes, so no earlier write can still land.
@@ -193,6 +219,7 @@ void Recovery::attempt() {
 }
 
 void Recovery::check_attempt() const {
+  if (state_.id() != id_) throw Renumbered();
   require_job_not_over(agent_);
   incarnations_.check(agent_, group_.members());
   flag_.answer();
@@ -206,15 +233,15 @@ void Recovery::check_attempt() const {
                                         "set-ups differ, and has called halyard_finalize",
                                         refusal->author.rank));
   }
-  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(state_.id());
+  if (const std::optional<EpochBroadcast> broadcast = agent_.view().latest_epoch(id_);
       broadcast && broadcast->round > round_)
     throw Superseded();
 }
 
 // What is found here stops this member alone, so the round is closed.
 void Recovery::check_long_attempt(Time began) {
-  if (const std::optional<uint64_t> ordinal = groups_.find_higher_ordinal(group_, incarnations_))
-    throw Renumbered{*ordinal};
+  groups_.reconcile_id(group_, incarnations_);
+  if (state_.id() != id_) throw Renumbered();
   try {
     // A replacement that has this group refuses first, which says more. It is given one more period to do so.
     if (!seen_finalizing_.empty()) fail_finalized(seen_finalizing_.front());
@@ -223,6 +250,8 @@ void Recovery::check_long_attempt(Time began) {
     require_none_finalizing();
     if (const std::optional<Rank> rank = find_destroyer(group_, incarnations_, round_))
       fail(HALYARD_MISMATCH, "the group cannot recover, because rank {} has destroyed it", *rank);
+    // The thread that this one waits for may be the one that was refused.
+    if (now() - began >= thresholds::kPairingInDoubt && groups_.is_family_in_doubt(group_)) fail_paired_wrongly();
     require_no_deadlock(groups_, {sequence_of_recoveries(state_, incarnations_), round_}, began);
   } catch (const Error& error) {
     if (error.status() == HALYARD_MISMATCH) is_stopped_alone_ = true;
@@ -263,24 +292,16 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   // The maximum of the complements is the complement of the minimum, so one all-reduce gives both.
   const uint64_t halos = group_.attachments().living.size();
   const uint64_t layout = heap_.layout();
-  const Groups::Position position = groups_.position_of(group_);
-  std::array<uint64_t, 10> values{layout,
-                                  ~layout,
-                                  halos,
-                                  ~halos,
-                                  group_.is_unjoined(),
-                                  ~heap_.twins_freed(),
-                                  control.propose_nonce(),
-                                  position.newer,
-                                  position.may_have_an_older_ones_id ? ~position.newer : 0,
-                                  !acknowledged_outsiders().empty()};
-  control.maximum(values);
-  const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce, most_newer,
-              least_newer, any_outsiders] = values;
-  if (most_newer > ~least_newer)
-    fail(HALYARD_MISMATCH,
-         "the members are recovering different groups of one list and tag, which they made after a failure; give each "
-         "group a tag of its own");
+  struct {
+    std::array<uint64_t, 8> set_up;
+    PairingEvidence pairing;
+  } values{{layout, ~layout, halos, ~halos, group_.is_unjoined(), ~heap_.twins_freed(), control.propose_nonce(),
+            !acknowledged_outsiders().empty()},
+           groups_.evidence_for(group_)};
+  values = maxima_of(control, values);
+  const auto [most_layout, least_layout, most_halos, least_halos, any_new, least_twins_freed, nonce, any_outsiders] =
+      values.set_up;
+  require_same_group(control, values.pairing);
 
   // Layouts are compared only when no other thread can be allocating, and be further on at some members than at others.
   // That is so if the world is broken, as it is while it recovers or while a replacement is joining.
@@ -300,6 +321,25 @@ uint64_t Recovery::compare_set_ups(ControlExchange& control) {
   inherited_.clear();
   if (any_new && any_outsiders) inherit_outsiders(control);
   return nonce;
+}
+
+// A doubt ends when another thread has recovered the older group, or has found that the ids differ.
+void Recovery::require_same_group(ControlExchange& control, PairingEvidence evidence) {
+  struct Words {
+    PairingEvidence evidence;
+    uint64_t is_overdue;
+  } words{evidence, false};
+  const Time deadline = now() + thresholds::kPairingInDoubt;
+  while (judge_pairing(words.evidence) == Pairing::kInDoubt && !words.is_overdue) {
+    std::this_thread::sleep_for(thresholds::kPairingCheckPeriod);
+    groups_.reconcile_id(group_, incarnations_);
+    check_attempt();
+    words = maxima_of(control, Words{groups_.evidence_for(group_), now() >= deadline});
+  }
+  const Pairing pairing = judge_pairing(words.evidence);
+  if (pairing == Pairing::kInDoubt) groups_.set_family_in_doubt(group_, true);
+  if (pairing != Pairing::kRight) fail_paired_wrongly();
+  if (!groups_.pin_id(group_, id_)) throw Renumbered();
 }
 
 // The replacements outside the group that this process's operations reach.
@@ -347,8 +387,8 @@ void recover(Groups& groups, Group& group, Heap& heap) {
     try {
       Recovery(groups, group, heap).run();
       break;
-    } catch (const Renumbered& renumbered) {
-      groups.raise_ordinal(group, renumbered.ordinal);
+    } catch (const Renumbered&) {
+      // The loop begins again.
     }
   }
   bootstrap.report_milestone(Milestone::kRecovered, 0);

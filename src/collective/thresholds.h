@@ -45,6 +45,11 @@ constexpr Duration kDeadlockedWait = 10s;
 // A wait is part of a standstill only when it has had time to end in those other ways.
 constexpr Duration kShortestStandstill = 2 * kAbandonedWait;
 
+// How long a recovery that may have met a like group's waits for the other threads' recoveries, which can settle that.
+constexpr Duration kPairingInDoubt = 5s;
+// How often it looks. It sees no failure in between, so this counts against the 3 s.
+constexpr Duration kPairingCheckPeriod = 50ms;
+
 // How many destroyed groups a process remembers, though nothing had happened to them. Each takes a few hundred bytes.
 constexpr size_t kRememberedGroups = 128;
 

@@ -149,6 +149,14 @@ fault_test(Alone.GroupsRecoverThoughAReplacementStillHasAnEarlierOne tcp 11 1)
 fault_test(Alone.AGroupThatAllMadeAgainIsNotTakenForTheOneThatWasDestroyed shm 3 1)
 fault_test(Alone.AGroupThatOneMemberMadeAgainIsNotTakenForDestroyed shm 3 1)
 fault_test(Alone.AGroupIsNotRecoveredWithAnothersNext shm 3 1)
+fault_test(Alone.TheChildOfADestroyedParentRecovers shm 3 1 HALYARD_STARTUP_TIMEOUT=15s)
+fault_test(Replacement.RecoversAGroupThoughItSkipsOneThatOverlappedIt shm 2 1 HALYARD_STARTUP_TIMEOUT=8s)
+fault_test(Replacement.ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly shm 2 1)
+fault_test(Replacement.RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne shm 2 1)
+foreach(test ThatWereMadeAloneAreRecoveredByThreads KeepTheirChildrenApartInAReplacementThatSkipsOne
+             AreNotPairedWronglyBesideATemporaryOne AreRefusedIfTheSurvivorsHoldOneThatTheReplacementSkips)
+  fault_test(LikeGroups.${test} shm 3 1)
+endforeach()
 fault_test(Replacement.ConnectsInItsSetUpWhoeverHasFailed shm 4 3)
 fault_test(Survivor.CatchesUpOnceARecoveryHasSaidThatItIsBehind shm 3 1)
 
@@ -180,20 +188,14 @@ foreach(way RANGE 4)
 endforeach()
 halyard_known_bug(longer_deadlocks SHOWS "SIGALRM" ENV HALYARD_STARTUP_TIMEOUT=5s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Standstill.OfWaitsForWordsAloneIsAMismatch)
-halyard_known_bug(group_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TIMEOUT=8s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.RecoversAGroupThoughItSkipsOneThatOverlappedIt)
 halyard_known_bug(outsider_with_no_survivor SHOWS "the outsider is out of reach"
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 4 --restarts 2 -- $<TARGET_FILE:collective_fault_test>
                           --gtest_filter=Outsider.ThatWasReplacedEarlierIsReachedByAGroupWithNoSurvivor)
 halyard_known_bug(quiet_after_another_threads_recovery SHOWS "the quiet has passed over a lost put" ENV HALYARD_PATHS=tcp
                   COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 -- $<TARGET_FILE:collective_fault_test>
                           --gtest_filter=LostPut.FailsAQuietThoughAnotherThreadHasRecovered)
-halyard_known_bug(child_ids_differ SHOWS "the ids differ" ENV HALYARD_STARTUP_TIMEOUT=15s COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Alone.TheChildOfADestroyedParentRecovers)
-halyard_known_bug(groups_paired_wrongly SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly)
-halyard_known_bug(like_groups_refused SOMETIMES SHOWS "recovering different groups" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
-                  $<TARGET_FILE:collective_fault_test> --gtest_filter=Replacement.RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne)
+halyard_known_bug(skipped_and_kept_groups SOMETIMES SHOWS "paired wrongly" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --restarts 1 --
+                  $<TARGET_FILE:collective_fault_test> --gtest_filter=LikeGroups.AreNotPairedWronglyByAReplacementThatSkipsOneAndKeepsAnother)
 halyard_known_bug(destroy_between_calls SHOWS "until the destroyer finalized" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 3 --restarts 1 --
                   $<TARGET_FILE:collective_fault_test> --gtest_filter=Destroyed.AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered)
 halyard_known_bug(left_out_collective SHOWS "WRONG at rank" COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 --

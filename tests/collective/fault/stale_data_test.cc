@@ -206,7 +206,7 @@ TEST(Destroyed, AGroupThatAMemberGaveUpBetweenCallsCannotBeRecovered) {
   EXPECT_OK(halyard_finalize());
 }
 
-// An open bug. The survivors have a newer group of the same list and tag, which the replacement never makes.
+// The survivors have a newer group of the same list and tag, which the replacement never makes.
 TEST(Replacement, RecoversTheNewerOfTwoLikeGroupsBesideATemporaryOne) {
   const uint32_t incarnation = join(&kResilient);
   const std::vector<int> all = ranks_from(0, job_size());
@@ -590,7 +590,8 @@ TEST(Replacement, ThatSkipsAGroupDoesNotPairTwoLaterOnesWrongly) {
   ASSERT_OK(recover(HALYARD_WORLD));
   const auto use = [&](int64_t index) {
     int64_t sum = index;
-    if (recover(groups[index]) != HALYARD_OK || add_up(groups[index], sum) != HALYARD_OK) return;
+    ASSERT_OK(recover(groups[index]));
+    ASSERT_OK(add_up(groups[index], sum));
     EXPECT_EQ(sum, 2 * index) << "the groups were paired wrongly";
   };
   std::thread other(use, 1);
