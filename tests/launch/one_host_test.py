@@ -260,6 +260,14 @@ class Restarting(LaunchTest):
         job.process.terminate()
         self.expect(job, 143)
 
+    def test_a_wrappers_next_command_is_not_taken_for_the_replacement(self):
+        job = self.stepping(1, "sh", "-c", f'"$@"; [ -e {self.stop_file} ] || "$@" | sed -u "s/^/the next: /"', "wrapper")
+        os.kill(next(pid for pid in job.pids_of(2) if Path(f"/proc/{pid}/exe").resolve() == Path(MEMBER).resolve()), signal.SIGKILL)
+        job.wait_for("rank 2 died inside its wrapper; replacing it")
+        job.wait_for("is stepping", 8)
+        self.finishes(job)
+        self.assertNotIn("the next: ", job.out)
+
     def test_all_the_ranks_can_be_replaced_at_once(self):
         job = self.stepping(4)
         pids = [pid for rank in range(4) for pid in job.pids_of(rank)]

@@ -161,6 +161,9 @@ void Supervisor::release_machines_left_by(Rank rank) {
 
 void Supervisor::on_endpoint(RankProcess& process, const Report& report) {
   const Rank rank = process.rank();
+  // The wrapper has gone on to its next command, which is no replacement for the one that failed.
+  if (process.member_failure() && parts_.admissions.replaces_ranks() && parts_.admissions.in_job(rank))
+    return process.kill();
   if (parts_.admissions.is_misplaced(rank, report.job_key))
     return kill_for_good(
         process, "was started again, but is not known to be meant for the program's present job; see HALYARD_JOB_NAME");
