@@ -65,6 +65,8 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A launcher replaced no rank while the disk of its event log stalled](stalled-event-log.md)
 - [A replacement of rank 0 read an input file that had been rewritten](input-file-rewritten.md)
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
+- [With `--mixed`, a rank that moved was run with another host's command](mixed-commands-moved.md)
+- [A wrapper's next command was let in as the replacement of its first](wrappers-next-command.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

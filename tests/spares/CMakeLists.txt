@@ -2,9 +2,9 @@ halyard_unit_tests(spares SHARDS 4) # four minutes in all under ThreadSanitizer
 target_link_libraries(spares_test PRIVATE halyard_launcher)
 
 halyard_python_tests(spares spares_test.py Seismic Takeover YieldingToSpare Returning LongCuts Guests Draining SlowHosts
-                     SlowHostsSwitchedOff)
+                     SlowHostsSwitchedOff MixedCommands)
 set_tests_properties(spares.Seismic spares.Takeover spares.YieldingToSpare spares.Returning spares.Guests spares.Draining spares.SlowHosts
-                     spares.LongCuts spares.SlowHostsSwitchedOff
+                     spares.LongCuts spares.SlowHostsSwitchedOff spares.MixedCommands
                      PROPERTIES SKIP_RETURN_CODE 77)
 set_tests_properties(spares.Seismic PROPERTIES LABELS unsanitized)  # the solver is too slow there
 

@@ -404,6 +404,39 @@ class Guests(ClusterTest):
         self.assertCountEqual(map(int, re.findall(r"rank (\d+) has finished", job.output())), [0, 1, 2, 3, 8, 9, 10, 11])
 
 
+class MixedCommands(ClusterTest):
+    def start(self, machine, role):
+        """Machines from 5 on are spares."""
+        self.job.program = ["env", f"ROLE={role}", *self.usual]
+        self.job.start_host(machine) if machine < 5 else self.job.start_spare(machine)
+
+    def setUp(self):
+        self.usual = self.cluster(running=False, options=["--mixed"]).program
+        for machine, role in enumerate(("sea", "air", "sea", "air", "ice")):
+            self.start(machine, role)
+        self.job.await_stepping()
+
+    def test_guests_go_only_to_hosts_with_their_command(self):
+        self.assertIn("no spare is free", self.job.drain(4).stdout)
+        self.assertEqual(self.job.drain(1).returncode, 0)
+        self.settled()
+        self.assertEqual(self.job.ranks_on(3), [2, 3, 6, 7])
+        self.job.finish()
+
+    def test_a_spare_with_another_hosts_command_is_passed_over(self):
+        self.start(5, "sea")
+        self.job.launchers[5].wait_for("waits as a spare")
+        self.job.power_off(4)
+        time.sleep(4)
+        self.start(6, "ice")
+        self.settled()
+        self.assertEqual(self.takers_of(4), [6])
+        self.job.power_off(2)
+        self.settled()
+        self.assertEqual(self.takers_of(2), [5])
+        self.job.finish()
+
+
 class SlowHosts(ClusterTest):
     def test_a_slow_machine_is_moved_and_a_host_with_more_work_is_not(self):
         job = self.cluster(running=False, options=["--mixed"])

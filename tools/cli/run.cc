@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/digest.h"
 #include "cli/commands.h"
 #include "cli/options.h"
 
@@ -32,6 +33,8 @@ void add_run_command(CLI::App& app, int& exit_status, std::span<char*> command_l
     // CLI11's own copy of the words will not do, since it takes one such as "[a,b]" for a list.
     const std::span<char*> words = command_line.last(std::ranges::count(run->parse_order(), program));
     if (!*mixed) options->work = describe_work(*run, {"--tag-output"});
+    for (const std::string_view word : *mixed ? words : std::span<char*>())
+      options->command = mix(options->command, digest(std::as_bytes(std::span(word))));
     exit_status = launch(*options, {words.begin(), words.end()});
   });
 }

@@ -37,6 +37,7 @@ struct JobOptions {
   std::string event_log;    // a file to append to; none if empty
   // What the job is to do, in any words. Hosts that differ in this are not of one job, and do not meet.
   std::string work;
+  uint64_t command = 0;  // with --mixed, a digest of this host's own program and arguments
 
   // Where the ranks do not divide evenly, the first hosts take one more each.
   RankRange block_of(HostIndex host) const;

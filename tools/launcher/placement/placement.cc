@@ -62,7 +62,8 @@ void Placement::apply(const Change& change) {
   reserve(change.departures);
   for (const auto& [host, holder] : change.holders) {
     if (host >= host_count()) continue;
-    holders_[host] = holder;
+    const uint64_t first_command = std::exchange(holders_[host], holder).command;
+    holders_[host].command = first_command;
     holders_[host].since = version_;
     reserve(std::array{Departure{.host = host}});
   }

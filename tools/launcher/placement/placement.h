@@ -32,6 +32,9 @@ struct Holder {
   Version since = kFirstVersion;  // the version in which the index last changed hands
   uint64_t hub_port = 0;          // where this launcher can serve a backup hub; zero if it cannot
   IpAddress hub_address{};
+  // A digest of the command that the index was first started with, which differs only with --mixed. In a spare's offer
+  // it is that of its own.
+  uint64_t command = 0;
 };
 
 struct HolderChange {

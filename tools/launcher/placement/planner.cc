@@ -1,6 +1,7 @@
 #include "launcher/placement/planner.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "launcher/thresholds.h"
 
@@ -43,6 +44,14 @@ class Planner {
   bool wants_holder(HostIndex host) const {
     return host < placement_.host_count() && !will_be_held(host) && !survey_.given_up.contains(host);
   }
+  uint64_t command_of(HostIndex host) const { return placement_.holder(host).command; }
+  // A launcher starts every rank with its own command. One that no index began with is taken to be meant for any.
+  bool suits(const Standby& spare, HostIndex host) const {
+    if (spare.as_holder.command == command_of(host)) return true;
+    for (HostIndex other = 0; other < placement_.host_count(); ++other)
+      if (spare.as_holder.command == command_of(other)) return false;
+    return true;
+  }
 
   // A spare takes the index that it prefers if that has no holder. Otherwise an index whose ranks are not running comes
   // before one whose ranks are guests elsewhere. A spare of last resort is used only when no other is left.
@@ -57,7 +66,8 @@ class Planner {
       std::vector<const Standby*> unassigned;
       for (const Standby& spare : survey_.spares) {
         if ((spare.last_resort != 0) != last_resort || placement_.index_of(spare.as_holder.token)) continue;
-        if (wants_holder(spare.preferred) && !placement_.ranks_on(spare.preferred).empty())
+        if (wants_holder(spare.preferred) && !placement_.ranks_on(spare.preferred).empty() &&
+            suits(spare, spare.preferred))
           holders_[spare.preferred] = spare.as_holder;
         else
           unassigned.push_back(&spare);
@@ -65,8 +75,10 @@ class Planner {
       for (const HostIndex host : unheld) {
         if (unassigned.empty()) break;
         if (!wants_holder(host)) continue;
-        auto spare = std::ranges::find(unassigned, host, &Standby::preferred);
-        if (spare == unassigned.end()) spare = unassigned.begin();
+        const auto spare = std::ranges::max_element(unassigned, {}, [&](const Standby* each) {
+          return std::tuple(suits(*each, host), each->as_holder.command == command_of(host), each->preferred == host);
+        });
+        if (!suits(**spare, host)) continue;
         holders_[host] = (*spare)->as_holder;
         unassigned.erase(spare);
       }
@@ -102,8 +114,8 @@ class Planner {
     return room;
   }
 
-  // Each rank goes to the host with the fewest ranks. Of those, it takes the one that is farthest from its home, since
-  // hosts with neighbouring indices tend to fail together.
+  // Each rank goes to the host with the fewest ranks, among those with its command. Of those, it takes the one that is
+  // farthest from its home, since hosts with neighbouring indices tend to fail together.
   void spread_over_survivors() {
     const HostIndex hosts = placement_.host_count();
     std::map<HostIndex, uint64_t> room = room_for_guests();
@@ -113,12 +125,14 @@ class Planner {
       if (!wants_holder(host) || !(left || survey_.overdue.contains(host))) continue;
       const auto cost = [&](const auto& entry) {
         const HostIndex survivor = entry.first;
-        return std::pair(placement_.ranks_on(survivor).size() + added[survivor],
-                         (survivor + hosts - (host + hosts / 2) % hosts) % hosts);
+        return std::tuple(command_of(survivor) != command_of(host),
+                          placement_.ranks_on(survivor).size() + added[survivor],
+                          (survivor + hosts - (host + hosts / 2) % hosts) % hosts);
       };
       for (const Rank rank : placement_.ranks_on(host)) {
         if (moves_.contains(rank) || room.empty()) continue;
         const auto best = std::ranges::min_element(room, {}, cost);
+        if (command_of(best->first) != command_of(host)) break;
         moves_[rank] = best->first;
         ++added[best->first];
         if (--best->second == 0) room.erase(best);
