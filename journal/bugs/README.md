@@ -67,6 +67,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A host that had healed was blamed for the next host's cut](healed-host-is-blamed.md)
 - [With `--mixed`, a rank that moved was run with another host's command](mixed-commands-moved.md)
 - [A wrapper's next command was let in as the replacement of its first](wrappers-next-command.md)
+- [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

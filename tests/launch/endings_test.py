@@ -225,10 +225,16 @@ class Input(EndingsTest):
         launchers = [self.host(index, *job, options=RESTARTS, streams=streams if index == 0 else None) for index in range(3)]
         return launchers, self.enterContext(open(self.folder / "other"))
 
-    def move_rank_0(self, job, launchers, spares_input):
+    def move_rank_0(self, job, launchers, spares_input, must_be_forced=False):
         self.stepping(launchers)
         spare = self.waiting_spare(*job, options=RESTARTS, streams={"stdin": spares_input}, GRACE="0")
-        self.drain(0)
+        if must_be_forced:
+            self.expect(self.start([HALYARD, "drain", 0], SECRET=self.secret), 1, "standard input")
+            self.assertFalse(any(launcher.exited for launcher in launchers))
+            self.assertNotIn("draining", launchers[0].err)
+            launchers[0].process.terminate()
+        else:
+            self.drain(0)
         return [spare, *launchers[1:]]
 
     def test_a_replacement_reads_a_pipe_again_here_and_on_a_spare(self):
@@ -285,14 +291,14 @@ class Input(EndingsTest):
             self.expect(job, 0)
             self.assertEqual(job.out, "rank a\nb1000000\n")
 
-    def move_with_a_pipe_that_has_not_ended(self, reader):
+    def move_with_a_pipe_that_has_not_ended(self, reader, must_be_forced=False):
         launchers, other = self.start_with_input(self.job(reader), stdin=subprocess.PIPE)
         self.enterContext(launchers[0].process.stdin).write(b"the model\n")
         launchers[0].process.stdin.flush()
-        return self.move_rank_0(self.job(reader), launchers, other)
+        return self.move_rank_0(self.job(reader), launchers, other, must_be_forced)
 
     def test_a_replacement_that_reads_an_input_which_cannot_be_had_fails_the_job(self):
-        launchers = self.move_with_a_pipe_that_has_not_ended("head -1")
+        launchers = self.move_with_a_pipe_that_has_not_ended("head -1", must_be_forced=True)
         self.expect(launchers, 1, "rank 0 needs the job's standard input")
 
     def test_one_that_does_not_read_it_runs_on(self):
@@ -305,7 +311,8 @@ class Input(EndingsTest):
         with open(self.folder / "large", "wb") as file:
             file.truncate(30 << 20)
         launchers, other = self.start_with_input(self.job("wc -c"), stdin=self.enterContext(open(self.folder / "large")))
-        return self.move_rank_0(self.job("wc -c"), launchers, self.enterContext(open(self.folder / "large")) if same else other)
+        return self.move_rank_0(self.job("wc -c"), launchers, self.enterContext(open(self.folder / "large")) if same else other,
+                                must_be_forced=not same)
 
     def test_a_file_that_is_too_large_to_copy_is_taken_from_a_spare_that_has_the_same(self):
         self.move_with_a_large_file(same=True)[0].wait_for(f"read {30 << 20}\n")

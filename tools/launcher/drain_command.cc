@@ -80,7 +80,8 @@ std::string_view refusal_for(DrainState state) {
   switch (state) {
     case DrainState::kNoRoom:
       return "either no spare is free and the other hosts have no room for its ranks, so start one with halyard run "
-             "--spare; or every other host is leaving too, so try again when they have moved";
+             "--spare; or every other host is leaving too, so try again when they have moved; or they need a command "
+             "or a standard input that the machine which would take them lacks";
     case DrainState::kNoRestarts:
       return "ranks can move only in a job on several hosts that was started with --restarts, and only in the "
              "program's first job or one with a HALYARD_JOB_NAME of its own";

@@ -103,6 +103,22 @@ const InputCopy& Input::make_copy() {
   return copy_;
 }
 
+uint64_t Input::digest_if_large() const {
+  return is_small(file_bytes()) || (options_.restarts == 0 && !options_.spare) ? 0 : digest_of_file().value_or(0);
+}
+
+uint64_t Input::needed_elsewhere() const {
+  if (copy_.kind == InputCopy::Kind::kWhole || !has_been_read()) return 0;
+  return copy_.kind == InputCopy::Kind::kDigest ? copy_.digest : ~uint64_t{0};
+}
+
+bool Input::has_been_read() const {
+  if (file_offset_) return lseek(STDIN_FILENO, 0, SEEK_CUR) != *file_offset_;
+  int unread = 0;
+  if (!is_original_ || !is_relayed_ || !pipe_ || ioctl(pipe_->read.get(), FIONREAD, &unread) != 0) return false;
+  return dropped_ || fed_ > static_cast<size_t>(unread);
+}
+
 void Input::keep_copy(InputCopy copy) {
   if (copy.kind > copy_.kind) copy_ = std::move(copy);
 }

@@ -36,9 +36,15 @@ class Input {
   // On the other hosts, the copy stands in for this launcher's own input.
   void keep_copy(InputCopy copy);
   const InputCopy& copy() const { return copy_; }
+  // Of this launcher's own input, if that is a file which is compared and not copied. Otherwise zero.
+  uint64_t digest_if_large() const;
+  // Zero if rank 0 has read nothing here, or any launcher could give it the same. Otherwise the `digest_if_large` of
+  // one that could.
+  uint64_t needed_elsewhere() const;
 
  private:
   bool is_as_first_read();
+  bool has_been_read() const;
   int open_file();
   int open_copy();
   int open_relay();

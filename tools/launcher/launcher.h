@@ -73,6 +73,7 @@ class Launcher final : rendezvous::Rendezvous::Listener, PmiServer::Listener, pl
   bool has_members() override { return admissions_.any_member() || admissions_.awaits_first_job(); }
   bool any_rank_missing() override { return missing_ranks_.any_missing(); }
   placement::Capacity capacity() override { return takeover_.capacity(); }
+  uint64_t needed_input() override { return admissions_.owns(0) ? input_.needed_elsewhere() : 0; }
 
   Self self_;
   Spawner spawner_;

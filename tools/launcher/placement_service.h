@@ -13,7 +13,7 @@ class PlacementService {
                    std::function<void()> on_change);
 
   // This launcher has joined a job, and reaches the other hosts from `address`. Returns its entry as a holder.
-  placement::Holder begin(const IpAddress& address, bool founder);
+  placement::Holder begin(const IpAddress& address, bool founder, uint64_t input);
   void found(std::vector<placement::Holder> holders);
   // Backup hubs are not called until the ranks have met, or each would send every host the table of endpoints too.
   void allow_backup_hubs();

@@ -39,7 +39,7 @@ void Takeover::begin(const IpAddress& address, bool founder) {
     parts_.spawner.set_variable("HALYARD_IP_VERSION", "6");
 
   if (self_.options.hosts > 1) {
-    const placement::Holder holder = parts_.placement.begin(address, founder);
+    const placement::Holder holder = parts_.placement.begin(address, founder, parts_.input.digest_if_large());
     if (founder)
       parts_.rendezvous.contribute(
           Topic::kLaunchers,

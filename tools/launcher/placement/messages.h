@@ -87,7 +87,10 @@ struct HostReport {
   std::vector<Rank> released;  // guests that it has stopped, so that they can go home
   uint8_t leaving = 0;         // it has stopped all its ranks, and gives up its index
   Departure departure;         // that it wants to have; an Answer with its id says that there is no room
-  HALYARD_FIELDS(failed_hosts, has_members, capacity, questions, released, leaving, departure)
+  // Unless it is zero, rank 0 runs there and has read an input that only a holder with this `input` could give it
+  // again.
+  uint64_t needed_input = 0;
+  HALYARD_FIELDS(failed_hosts, has_members, capacity, questions, released, leaving, departure, needed_input)
 };
 
 // The answer to a Prepare.

@@ -111,7 +111,8 @@ HostReport Node::report(const Placement& placement) {
                     .questions = questions_,
                     .released = released_,
                     .leaving = leaving_,
-                    .departure = wanted_departure()};
+                    .departure = wanted_departure(),
+                    .needed_input = host_.needed_input()};
   for (const FailedHost& failed : host_.failed_hosts(placement)) report.failed_hosts.push_back(failed.host);
   report.capacity = host_.capacity();
   if (retired_) report.capacity.most_guests = 0;

@@ -20,6 +20,7 @@ class Node {
     virtual bool has_members() = 0;
     virtual bool any_rank_missing() = 0;
     virtual Capacity capacity() = 0;
+    virtual uint64_t needed_input() { return 0; }  // as in HostReport
 
    protected:
     ~Host() = default;

@@ -194,6 +194,10 @@ bool has_room_for(const Placement& placement, const Survey& survey, const Depart
   };
   const Placement staying = outcome_with({.host = departure.host});
   const Placement leaving = outcome_with(departure);
+  if (const auto report = survey.reports.find(departure.host); report != survey.reports.end())
+    if (const uint64_t input = report->second.needed_input;
+        input != 0 && leaving.holder(leaving.host_of(0)).input != input)
+      return false;
   if (needs_spare) return count_indices_without_holder(leaving) <= count_indices_without_holder(staying);
   return count_ranks_without_holder(leaving) <= count_ranks_without_holder(staying) &&
          (leaving.held(departure.host) || leaving.ranks_on(departure.host).empty());

@@ -1,0 +1,16 @@
+# A drain of host 0 ended a job whose rank 0 had read an input that could not be copied
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** Rank 0 had read from a pipe that was still open, or from a file of 20 MB on four hosts. `halyard drain 0` reported success. The replacement was given up as soon as it read, and the job ended, with its checkpoint in memory.
+
+**Cause.** Nothing that plans a move knew of [the input](replacement-reads-another-input.md).
+
+**Fix.** The host of rank 0 reports whether that rank has read an input of which the others have no copy, and each launcher gives the digest of its own, if that is a large file. A drain, or a move of a slow host,
+has room only if the machine that would take rank 0 has the same. Otherwise it is refused, and disturbs nothing.
+
+**Tests.** In `launch.Input`, the two cases whose replacement cannot have the input now demand that the drain is refused. They then send SIGTERM, and demand the same error as before.
+
+**Cost.** Each launcher whose input is a large file reads it once at the start. The drain is refused even if the program's replacements would not have read, which no launcher can know; SIGTERM still moves it.
+
+**Not seen.** A rank that maps its input, or opens `/dev/stdin` anew, leaves the file's offset alone, and so counts as having read nothing. A guest that goes home is not asked.
