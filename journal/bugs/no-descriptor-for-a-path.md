@@ -11,7 +11,18 @@
 **Cost.** In those microseconds another thread's `open` can succeed where it would have failed, with a number above the soft limit, and a child that is forked just then keeps the raised limit. Pings do it up to 400 times a second
 while the shortage lasts. The limit is not left raised, since `select` breaks on such numbers.
 
-**What is left:** the hard limit, and a new peer on the same host, whose handshake passes more descriptors. A put that has returned must land, and one from a peer must be taken. Neither can without a socket, and nothing tells the library whether the program will ever free one. Waiting
-longer turns the peers' answers into a hang. A descriptor held in reserve does not help: the program's next `open` takes it between the library's `close` and its `socket`, and a limit that is lowered takes it too.
+**What is left:** the hard limit, and a new peer on the same host, whose handshake passes more descriptors. A put that has returned must land, and one from a peer must be taken. Neither can without a socket, and nothing tells the library whether the program will ever free one.
+
+**Attempts,** each with a rank whose hard limit is used up, and which calls a new peer or is called by one.
+
+- Waiting for 10 s in place of 1. The test below passed, since its shortage lasts 2.5 s. But when the shortage did not end, the quiet of a healthy peer that had put to the rank was answered after 10.0 s, against 1.0 s. A wait that keeps the 3 s
+  would only move the limit.
+- Keeping four unconnected TCP sockets in reserve. The test passed, and the rank could call a peer. But one that was called still left after a second, since `accept` always makes a new descriptor. It also takes four descriptors
+  from every process, and only puts the shortage off by four calls.
+
+Neither was kept. Closing a reserve to make room for `accept` was not built: the program's next `open` can take that number first, and in the test it is above the lowered limit.
+
+**Why some limit must stay.** For the first 3 s, a shortage that will end is the same to the library as one that will not. In the second case a peer's put can never land, so the peer is due an error by then, and the only error that ends a put
+is that its target has failed.
 
 **Test.** `known_bug.no_descriptor_for_a_path`.

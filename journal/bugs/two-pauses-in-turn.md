@@ -21,7 +21,17 @@ runs. In the second its calls are due their answer 3 s after the heartbeat, whic
 **An attempt.** With a lease of 3.3 s, and 3.4 s for its proof, none of the 40 seeds of the test lost a rank. But the second run was then answered 3.1 to 3.3 s after the pause began, and every takeover waited 0.3 s more. So it was not kept.
 
 If whole machines pause, and lose what is sent to them meanwhile, each side has missed the other since the first pause. That looks like a crash during a pause, which is due its answer as soon. It costs ranks
-at overlaps of up to 0.6 s, since a verdict must be given early enough to spread.
+at overlaps of up to 0.8 s in the simulator, since a verdict must be given early enough to spread.
+
+**Two attempts for whole machines.** A process that woke did not count its pause, or 0.4 s of it, as remote peers' silence. Five simulated hosts paused in two turns, 40 times at each overlap. In 120 other runs one host crashed, and the rest paused up to 1 s later.
+
+| Not counted | Ranks are lost at overlaps of up to | The crash is answered by |
+|---|--:|--:|
+| nothing, as it is | 0.8 s | 2.9 s |
+| the whole pause | 0.4 s | **3.8 s,** and late in every run |
+| 0.4 s | 0.4 s | 2.9 s |
+
+Neither cures it, since the lease still runs out. The second passed the membership tests, but was not kept either. It only narrows the window, and each stall of the observers for 0.6 s puts a true verdict off by 0.4 s, of the 0.7 s that it has to spread.
 
 **Tests.** `known_bug.two_pauses_in_turn`, in the simulator. `Waking.TwoPausesInTurnCostARankOnlyWhenACutThatLooksTheSameIsDueItsAnswer` plays both runs, and fails with the longer lease.
 The audit's parts of *puts* each have one such round.
