@@ -22,7 +22,7 @@ function(python_program_tests file)
   list(TRANSFORM ARGN PREPEND python.)
   set_tests_properties(${ARGN} PROPERTIES LABELS unsanitized ENVIRONMENT_MODIFICATION PYTHON=set:${HALYARD_PYTHON})
 endfunction()
-python_program_tests(state_test.py Restores GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
+python_program_tests(state_test.py Restores SwappedEntries GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
 python_program_tests(twins_test.py Twins TwinsAmongOthers)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
@@ -36,6 +36,8 @@ foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherInAClosedTwinsPlace)
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()
+halyard_known_bug(python.ChosenAfterTheStep SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/state_test.py ChosenAfterTheStep)
 halyard_known_bug(python.CtrlCInMpi SHOWS "no exception was raised" ENV PYTHON=${HALYARD_PYTHON}
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py CtrlCInMpi)
 halyard_known_bug(python.RaisedSystemExit SHOWS "a job that hangs" ENV PYTHON=${HALYARD_PYTHON}

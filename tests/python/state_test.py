@@ -127,6 +127,10 @@ class Restores(WithFolder):
             "state.update(m=state['m'] * state['m'], u=state['u'] + 1)",
             "state['m'][0, 1], state['u'][0], getattr(state['u'], 'unit', None)"), ["16 4.0 Pa"] * 2)
 
+    def test_two_views_of_the_same_bytes_stay_in_place(self):
+        self.assertEqual(self.results_after_a_failure("u = np.zeros((2, 2), int); state = dict(u=u, flat=u.reshape(-1))",
+                                                      "u[1, 1] += 1", "u[1, 1], state['flat'][3], state['u'] is u"), ["4 4 True"] * 2)
+
     def test_a_state_that_changes_in_place_may_be_a_read_only_mapping(self):
         self.assertEqual(self.results_after_a_failure("state = types.MappingProxyType(dict(u=np.zeros(1, int)))",
                                                       "state['u'][0] += 1", "state['u'][0]"), ["4"] * 2)
@@ -196,6 +200,67 @@ class Restores(WithFolder):
             halyard.finalize()
             print(inbox.sum(), outbox.sum())
             """)), ["28.0 28.0"] * 2)
+
+
+class PrivateLevels(unittest.TestCase):
+    """Two levels swap in the state, and the program has other ways to them too. Step 5 is restored."""
+
+    def assert_right(self, before_the_step="pass", exchange="fa.bind(state['u']); grid.exchange(fa)", u="state['u']",
+                     new="state['new']", swap="state.update(u=state['new'], new=state['u'])", crashes=(6, 7)):
+        for crash in crashes:
+            with self.subTest(crash), start(2, script(f"""
+                halyard.init(resilient=True)
+                grid = halyard.Grid(2, periodic=True)
+                levels = a, b = np.array([0, 1, 0]), np.zeros(3, int)
+                fields = fa, fb = grid.add_field(a, 1), grid.add_field(b, 1)
+                grid.commit()
+                state, own = dict(u=a, new=b), [a, b]
+                checkpoint = halyard.Checkpoint(state, interval_steps=5)
+                def work(first):
+                    for step in range(first, 9):
+                        {before_the_step}
+                        checkpoint.step(step)
+                        checkpoint.wait()
+                        halyard.world.barrier()
+                        if (halyard.rank(), halyard.incarnation(), step) == (1, 0, {crash}):
+                            os._exit(9)
+                        {exchange}
+                        {new}[1] = {u}[0] + 2 * {u}[1] + step
+                        {swap}
+                checkpoint.run(work)
+                print(state["u"][1])
+                """), restarts=1) as job:
+                self.assertEqual((job.finish(), job.lines), (0, ["24599"] * 2), "a wrong result in silence")
+
+
+class SwappedEntries(PrivateLevels):
+    BY_STEP = "state.update(u=levels[step % 2], new=levels[1 - step % 2])"
+
+    def test_may_be_chosen_by_the_steps_number(self):
+        self.assert_right(self.BY_STEP, crashes=(3, 6, 7))
+
+    def test_also_if_the_program_binds_before_the_step_or_never(self):
+        self.assert_right(f"{self.BY_STEP}; fa.bind(state['u'])", "grid.exchange(fa)")
+        self.assert_right(self.BY_STEP, "grid.exchange(fields[step % 2])")
+
+    def test_may_each_have_a_field_that_is_never_bound(self):
+        self.assert_right(exchange="grid.exchange(fa if state['u'] is a else fb)")
+        self.assert_right(exchange="grid.exchange(fields[step % 2])")
+
+    def test_may_be_swapped_once_before_the_first_step(self):
+        self.assert_right("if step == 0: state['new'][1] = state['u'][1]; state['u'][1] = 7; state.update(u=state['new'], new=state['u'])",
+                          crashes=(2, 3, 6))
+
+    def test_may_follow_variables_that_swap_with_them(self):
+        for exchange in "grid.exchange()", "fa.bind(own[0]); grid.exchange(fa)":
+            self.assert_right(exchange=exchange, u="own[0]", new="own[1]", swap="own.reverse(); state.update(u=own[0], new=own[1])")
+
+
+class ChosenAfterTheStep(PrivateLevels):
+    """An open bug: journal/bugs/python-private-levels.md."""
+
+    def test(self):
+        self.assert_right(exchange=f"{SwappedEntries.BY_STEP}; grid.exchange()", crashes=[6])
 
 
 class SwapsWithNoSurvivor(WithFolder):

@@ -6,6 +6,10 @@ with a table that says what the entries were at the save. An entry whose array h
 and now, gets the values copied back. Peers name a symmetric array by its place, so an entry also gets back the very
 symmetric array that it had at the save, if the state still holds that. Any other entry is given its new array. A field
 that was bound to an entry at the save is bound to it again.
+
+Private arrays that have swapped stay with their present entries, since the program may swap other variables in step with
+them. There are two exceptions. Levels whose own fields take turns go back to the entries that they had at the save. And if
+the program itself puts levels back there before its next step, their values go with the entries.
 """
 from __future__ import annotations
 
@@ -25,6 +29,8 @@ from ._mistakes import LeftOutLevel
 from ._places import NOWHERE, place_of
 
 _NONE = -1
+# The mark of an entry that is in a cycle. An earlier format had only the first bit.
+_IN_CYCLE, _KEEPS_ITS_ARRAY, _AT_A_STEP, _AT_THE_START, _HOME_SHIFT = 1, 2, 4, 8, 4
 _KEY_SHIFT = 31  # a key is a digest, above a position
 _FIELD_ROWS = 256  # the table's room for fields, which must not depend on the grids that earlier work has left open
 _ma: Any = np.ma  # which has no type hints
@@ -36,7 +42,14 @@ class State:
         self._layouts = {key: _layout(key, array) for key, array in entries.items()}
         self._classes = {key: type(array) for key, array in entries.items()}
         self._followed: list[Array] = []  # the entries, as they were at the latest `follow`
-        self._originals: dict[tuple[int, int], tuple[int, Array]] = {}  # by their memory, until they leave the state
+        self._originals: dict[tuple[int, int], list[tuple[int, Array]]] = {}  # by their memory, until they leave the state
+        self._step: int | None = None
+        self._began_unswapped = False  # nothing swapped the entries before step 0
+        self._exchanged_in: dict[Field, int] = {}  # the latest step
+        # From a restore until the next step, for each level that it left in another array than at the save: that one's first
+        # entry, and the present one. And the fields that it bound to such a level, with their offsets.
+        self._displaced: dict[str, tuple[int, Array]] = {}
+        self._displaced_fields: list[tuple[Field, int, str, int]] = []
         self.turns = _places.Turns()
         self._pointed_at: list[Array] = []
         self._fields: list[Field] = []
@@ -48,13 +61,14 @@ class State:
     def begin(self, fields: list[Field]) -> Iterator[tuple[str, Any, int]]:
         """Takes the present arrays for the originals. Yields each part's name, the address of its pointer, and its size."""
         arrays = self._present()
-        self._originals = {_memory(array): (index, array) for index, array in enumerate(arrays)}
-        for array in arrays:
+        self._originals = {}
+        for index, array in enumerate(arrays):
+            self._originals.setdefault(_memory(array), []).append((index, array))
             _places.adopt(array)
         self._fields, self._levels = fields, {field: LeftOutLevel() for field in fields}
         for field in fields:
             field._observers.append(self._on_exchange)
-        # An entry's row: whether it is in a cycle, its block and offset, and its place in symmetric memory.
+        # An entry's row: what `_cycle_marks` gives, its block and offset, and its place in symmetric memory.
         # A row for each field that is bound to an entry: its first key, its third key with the entry, its offset there, and
         # its second key.
         spans = [_memory(array) for array in arrays]
@@ -69,7 +83,7 @@ class State:
         for index, (name, part) in enumerate(zip([*names, "the entries' and fields' places"], self._pointed_at)):
             yield name, self._pointers + index, part.nbytes
 
-    def follow(self) -> None:
+    def follow(self, occasion: int = 0) -> None:
         """Points the library at the arrays that the state holds now, for a save."""
         arrays, bindings = self._present(), [field._binds for field in self._fields]
         has_changed = not self._pointed_at or not _same(arrays, self._followed)
@@ -77,9 +91,10 @@ class State:
             self._require_distinct(arrays)
             self._followed, self._spans = arrays, [_memory(array) for array in arrays]
             self._originals = {span: self._originals[span] for span in self._spans if span in self._originals}
-            self._table[:len(arrays), 0] = self._in_cycles(self._spans)
+            self._marks = self._cycle_marks()
             self._table[:len(arrays), 3] = [place_of(array) for array in arrays]
             self._table[:len(arrays), 1:3] = np.reshape(_overlaps(self._spans), (-1, 2))
+        self._table[:len(arrays), 0] = [mark and mark | occasion for mark in self._marks]
         if has_changed or bindings != self._bindings:
             bound, rows = self._bound_fields(self._spans), self._table[len(arrays):]
             if len(bound) > len(rows):
@@ -96,8 +111,48 @@ class State:
         return [(first, third | entry, offset, second)
                 for (first, second, third), (entry, offset) in zip(self._keys, places) if entry != _NONE]
 
+    def _cycle_marks(self) -> list[int]:
+        """0 for an entry that is in no cycle. Any other's mark says which entry its array began in."""
+        homes, in_cycles = self._homes(self._spans), self._in_cycles(self._spans)
+        latest: dict[int, int] = {}  # by entry, the latest step that exchanged a field which has never left its array
+        for field in self._fields:
+            if not field._has_moved and (entry := _place(field._array, self._spans)[0]) != _NONE:
+                latest[entry] = max(latest.get(entry, _NONE), self._exchanged_in.get(field, _NONE))
+        marks = []
+        for entry, home in enumerate(homes):
+            cycle = [entry]
+            while in_cycles[entry] and homes[cycle[-1]] != entry:
+                cycle.append(homes[cycle[-1]])
+            steps = {latest.get(each) for each in cycle}
+            fields_take_turns = None not in steps and len(steps) > 1
+            marks.append(_IN_CYCLE | _KEEPS_ITS_ARRAY * fields_take_turns | home << _HOME_SHIFT if in_cycles[entry] else 0)
+        return marks
+
+    def _follow_displaced_levels(self) -> None:
+        if not self._displaced:
+            return
+        displaced, fields, self._displaced, self._displaced_fields = self._displaced, self._displaced_fields, {}, []
+        present: list[Any] = [self._entries.get(key) for key in displaced]
+        if not all(_fits(array, self._layouts[key]) for key, array in zip(displaced, present)):
+            return
+        if not all(home in dict(self._originals.get(_memory(array), [])) for (home, _), array in zip(displaced.values(), present)):
+            return
+        if sorted(map(_memory, present)) != sorted(_memory(array) for _, array in displaced.values()):
+            return
+        for array, value in zip(present, [restored.copy() for _, restored in displaced.values()]):
+            np.asarray(array)[...] = np.asarray(value)
+            if isinstance(array, np.ma.MaskedArray):
+                _set_mask(array, _ma.getmaskarray(value))
+        for field, binds, key, offset in fields:
+            if field._binds == binds:
+                field._move(self._entries[key], offset)
+
     def begin_step(self, step: int) -> None:
-        self.follow()
+        self._follow_displaced_levels()
+        self.follow(_AT_A_STEP)
+        if self._step is None:
+            self._began_unswapped = step == 0 and self._homes(self._spans) == list(range(len(self._spans)))
+        self._step = step
         self.turns.on_step(self._table[:len(self._layouts), 3].tolist())
         for field, level in self._levels.items():
             level.on_step(field, step)
@@ -108,13 +163,15 @@ class State:
 
     def _on_exchange(self, field: Field) -> None:
         if self._pointed_at and self._followed:  # a step has begun
+            self._exchanged_in[field] = self._step or 0
             is_in_state = any(field._array is entry for entry in self._followed) or _place(field._array, self._spans)[0] != _NONE
             self._levels[field].on_exchange(field, is_in_state, self._followed)
 
     def prepare_restore(self, *, as_copies: bool) -> None:
         """Points the library at new arrays. With ``as_copies`` they hold the state, for the library to read first."""
+        self._displaced, self._displaced_fields, self._exchanged_in = {}, [], {}
         if as_copies:
-            self.follow()
+            self.follow(_AT_THE_START)
             parts = [np.array(part, order="K") for part in self._pointed_at]
         else:
             parts = [np.empty(shape, dtype, order) for shape, order, dtype, _ in self._layouts.values()]
@@ -143,8 +200,14 @@ class State:
             if place not in (NOWHERE, places[index]) and place in places and _fits(present[other := places.index(place)], layout):
                 for each in present, spans, places:
                     each[index], each[other] = each[other], each[index]
-        in_place = [bool(now and table[index, 0] and table[self._originals[span][0], 0])
-                    for index, (now, span) in enumerate(zip(self._in_cycles(spans), spans))]
+        marks = table[:count, 0].tolist()
+        for index, mark in enumerate(marks):
+            if mark & _KEEPS_ITS_ARRAY and mark >> _HOME_SHIFT in (homes := self._homes(spans)):
+                other, in_cycles = homes.index(mark >> _HOME_SHIFT), self._in_cycles(spans)
+                if all(in_cycles[each] and marks[each] and places[each] == wanted[each] == NOWHERE for each in (index, other)):
+                    for each in present, spans:
+                        each[index], each[other] = each[other], each[index]
+        in_place = [bool(now and mark and marks[home]) for now, mark, home in zip(self._in_cycles(spans), marks, self._homes(spans))]
         for index, (first, size) in enumerate(spans):  # a new array could not stand in for a symmetric one
             is_alone = sum(start < first + size and first < start + length for start, length in spans) == 1
             in_place[index] |= is_alone and wanted[index] == places[index] != NOWHERE
@@ -179,6 +242,12 @@ class State:
                 self._entries[key] = array
         for key in self._entries.keys() - self._layouts.keys():
             del self._entries[key]
+        homes = self._homes([_memory(array) for array in self._present()])
+        for key, mark, home, place, is_kept in zip(self._layouts, table[:count, 0].tolist(), homes, places, in_place):
+            # After any other save, a swap before the next step may be part of the work.
+            is_before_a_step = mark & _AT_A_STEP or (mark & _AT_THE_START and self._began_unswapped)
+            if is_kept and place == NOWHERE and is_before_a_step and mark >> _HOME_SHIFT != home:
+                self._displaced[key] = mark >> _HOME_SHIFT, self._entries[key]
         for first, third_and_entry, offset, second in table[count:][table[count:, 1] != _NONE].tolist():
             index = third_and_entry % (1 << _KEY_SHIFT)
             key = list(self._layouts)[index]
@@ -189,6 +258,8 @@ class State:
                 raise mismatch(f"at the save, {key!r} was the array of a field that this process cannot identify; make the same "
                                "grids in every process, and close each when its work ends")
             found[0]._move(self._entries[key], offset)
+            if key in self._displaced:
+                self._displaced_fields.append((found[0], found[0]._binds, key, offset))
         self.release()
 
     def release(self) -> None:
@@ -209,9 +280,18 @@ class State:
         if len(set(map(id, arrays))) < len(arrays):
             raise ValueError("two of the state's entries are the same array, so a restore could not give both back")
 
+    def _homes(self, spans: list[tuple[int, int]]) -> list[int]:
+        """For each entry, the one that its memory began in. Several views of the same bytes are taken in their order."""
+        homes, earlier = [], Counter[object]()
+        for index, span in enumerate(spans):
+            firsts = [first for first, _ in self._originals.get(span, [])] or [_NONE]
+            homes.append(index if index in firsts else firsts[min(earlier[span], len(firsts) - 1)])
+            earlier[span] += 1
+        return homes
+
     def _in_cycles(self, spans: list[tuple[int, int]]) -> list[bool]:
         """For each entry, whether it is one of a set that holds just its own original arrays, in any order."""
-        homes = [self._originals[span][0] if span in self._originals else _NONE for span in spans]
+        homes = self._homes(spans)
         found = []
         for first, at in enumerate(homes):
             for _ in homes:
