@@ -99,6 +99,42 @@ Description halyard_fortran_describe_polymorphic(const void* container, int rank
   return made;
 }
 
+Description describe_own(const Descriptor* own, int rank, CFI_type_t type, size_t element_bytes) {
+  const Dimension* dimensions = (const Dimension*)(own + 1);
+  Description made = {.array = {.base_addr = own->base,
+                                .elem_len = element_bytes,
+                                .rank = (CFI_rank_t)rank,
+                                .attribute = ATTRIBUTE_OF_A_DESCRIPTION,
+                                .type = type}};
+  for (int i = 0; i < rank; i++) {
+    made.array.dim[i].extent = 1;  // so that one with no address is not taken for an empty one
+    if (!own->base) continue;
+    const CFI_index_t extent = (CFI_index_t)(dimensions[i].upper - dimensions[i].lower + 1);
+    made.array.dim[i] = (CFI_dim_t){.extent = extent < 0 ? 0 : extent,
+                                    .sm = dimensions[i].stride * (own->span ? own->span : element_bytes)};
+  }
+  return made;
+}
+
+#ifdef GENERICS_OVERLAP
+typedef struct {
+  char* address;
+  DynamicType dynamic;
+} PolymorphicScalar;
+
+Description __halyard_descriptions_MOD_described_scalar(const PolymorphicScalar* scalar);
+
+Description describe_typed(const Descriptor* container, int rank) {
+  if (!container->base) return describe_own(container, rank, CFI_type_struct, 1);
+  const DynamicType* dynamic = (const DynamicType*)((const Dimension*)(container + 1) + rank);
+  const Description first =
+      __halyard_descriptions_MOD_described_scalar(&(PolymorphicScalar){container->base, *dynamic});
+  Description made = describe_own(container, rank, first.array.type, first.array.elem_len);
+  if (container->element_bytes > first.array.elem_len) made.elements = MISPLACED;
+  return made;
+}
+#endif
+
 static void* identity(void* address) { return address; }
 
 typedef void* Identity(void*);

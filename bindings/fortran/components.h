@@ -24,6 +24,8 @@ typedef struct {
   uint64_t span;
 } Descriptor;
 
+enum { DESCRIBES_INTEGERS = 1 };  // its type
+
 enum { DESCRIPTION_WORDS = 104 };  // as in halyard_descriptions.F90; some compilers allow 31 dimensions
 
 // Stands in for an array's descriptor, and says more.
@@ -38,6 +40,9 @@ typedef struct {
 
 // `container` is what a class(*) dummy of that rank is given. A section of a component is MISPLACED.
 Description halyard_fortran_describe_polymorphic(const void* container, int rank);
+// As that, with the array's own type. A part of each element is MISPLACED, unless it has come through a pointer.
+Description describe_typed(const Descriptor* container, int rank);
+Description describe_own(const Descriptor* own, int rank, CFI_type_t type, size_t element_bytes);
 // Or NULL, if `array` is the compiler's own.
 const Description* description_of(const CFI_cdesc_t* array);
 // Gives HALYARD_OK, or a refusal.

@@ -1,4 +1,6 @@
 // Turns the Fortran module's arguments into the grid object's descriptions.
+#include "grids.h"
+
 #include <halyard.h>
 #include <stdlib.h>
 #include <string.h>
@@ -227,4 +229,12 @@ void halyard_fortran_grid_add_field(const halyard_grid* grid, const CFI_cdesc_t*
 
 void halyard_fortran_grid_bind(const halyard_grid* grid, int field, const CFI_cdesc_t* array, int* stat) {
   halyard_fortran_report(bind_field(*grid, field, array), stat);
+}
+
+void halyard_fortran_grid_bind_any(const halyard_grid* grid, const CFI_cdesc_t* field, const CFI_cdesc_t* array,
+                                   int* stat) {
+  if (field->rank == 0 && field->type == CFI_type_int)
+    halyard_fortran_grid_bind(grid, *(const int*)field->base_addr, array, stat);
+  else
+    halyard_fortran_report(refuse(HALYARD_INVALID_ARGUMENT, "a field's number must be one default integer"), stat);
 }

@@ -6,6 +6,7 @@
 ! own descriptor. halyard_descriptions.F90 says how data of any type reaches C in the other calls.
 module halyard
   use halyard_checkpoints
+  use halyard_fields
   use halyard_grids
   use halyard_groups
   use halyard_halos

@@ -7,8 +7,8 @@ module halyard_grids
   implicit none
   private
 
-  public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_add_field, halyard_grid_commit
-  public :: halyard_grid_bind, halyard_grid_start, halyard_grid_wait, halyard_grid_test, halyard_grid_exchange
+  public :: halyard_grid_create, halyard_grid_destroy, halyard_grid_block, halyard_grid_commit
+  public :: halyard_grid_start, halyard_grid_wait, halyard_grid_test, halyard_grid_exchange
   public :: halyard_grid_regions, grid_handle
 
   integer, parameter, public :: HALYARD_PLACE_BY_HOST = 0, HALYARD_PLACE_LAST_FASTEST = 1, &
@@ -35,32 +35,6 @@ module halyard_grids
   type, public :: halyard_box
     integer(c_int64_t) :: first(3), last(3)
   end type
-
-  interface
-    ! The grid keeps the address of `array`, so that must be a target or a pointer. `ghost` is one width, one for each
-    ! axis, or an array (side, axis). An array that is longer than the block with its ghost cells needs `lower_bounds`:
-    ! its lowest index along each axis, counted so that the block's first cell has index 1.
-    subroutine halyard_grid_add_field(grid, array, ghost, name, fill, lower_bounds, field, stat) &
-        bind(c, name='halyard_fortran_grid_add_field')
-      import
-      type(halyard_grid), intent(in) :: grid
-      type(*), intent(inout), target :: array(..)
-      type(*), intent(in) :: ghost(..)
-      character(*, c_char), intent(in), optional :: name
-      integer(c_int), intent(in), optional :: fill
-      type(*), intent(in), optional :: lower_bounds(..)
-      integer(c_int), intent(out), optional :: field
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
-
-    subroutine halyard_grid_bind(grid, field, array, stat) bind(c, name='halyard_fortran_grid_bind')
-      import
-      type(halyard_grid), intent(in) :: grid
-      integer(c_int), value :: field
-      type(*), intent(inout), target :: array(..)
-      integer(c_int), intent(out), optional :: stat
-    end subroutine
-  end interface
 
   ! A third argument by position, and nothing after it, could be a `stat`. It would be taken for the member.
   interface halyard_grid_block

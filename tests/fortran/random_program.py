@@ -128,6 +128,9 @@ class Field:
         self.ghost, self.stride = random.randint(1, 2), 1 if swaps else random.randint(1, 2)
         self.axes = range(1, len(self.cells) + 1)
         self.array = self.box(lambda axis: (1 - self.ghost, f"n({axis}) + {self.ghost}"))
+        # A part of each element is a field only through a pointer.
+        self.point = f"{self.name}_part => {self.array}" if self.container.suffix else ""
+        self.array = f"{self.name}_part" if self.container.suffix else self.array
 
     def box(self, bounds, name=None):
         subscripts = ("({0}) * {2}:({1}) * {2}:{2}".format(*bounds(axis), self.stride) for axis in self.axes)
@@ -144,6 +147,7 @@ class Field:
         attribute = "pointer" if self.levels == "pointers" else "allocatable, target"
         return f"""{self.container.definition}
             {self.container.type}, {attribute}, dimension({deferred}) :: {self.name}, {self.name}_next, {self.name}_spare
+            {self.element}, pointer :: {self.name}_part({deferred})
             integer :: {self.name}_whole({listed(self.cells)})"""
 
     def find_block(self):
@@ -164,6 +168,7 @@ class Field:
             allocate ({name}_next, source={name})
             {name}_whole = reshape([(mod(i * i, 31), i=1, {math.prod(self.cells)})], [{listed(self.cells)}])
             {self.owned()} = {self.part_of(name + '_whole')}
+            {self.point}
             call halyard_grid_add_field({grid}, {self.array}, {self.ghost})
             call halyard_grid_commit({grid})
             {keep}"""
@@ -178,6 +183,7 @@ class Field:
                 3 * int({self.owned(axis, 1)}), 31)""" for axis in self.axes)
         return f"""
             {self.find_block()}
+            {self.point}
             call halyard_grid_bind({grid}, 1, {self.array}, stat)
             if (stat == HALYARD_OK) call halyard_grid_exchange({grid}, stat=stat)
             if (stat /= HALYARD_OK) return
