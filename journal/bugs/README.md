@@ -18,6 +18,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [In C and Fortran, a failure in the middle of a swap restored two levels into one array](pointers-on-one-array.md)
 - [A forgotten bind exchanged the wrong array](forgotten-bind.md)
 - [A checkpoint saved the address of an allocatable component](fortran-allocatable-component.md)
+- [A component of an allocatable array, given as a field, moved the program's array or named another component](fortran-component-moves-the-array.md)
 - [A section of a pointer to a component sent the wrong elements](fortran-section-of-a-pointer.md)
 - [Members that made a group alone gave it different ids](groups-made-alone-differ-in-id.md)
 - [Under other launchers, groups that came back on each other's machines began again in silence](groups-under-other-launchers.md)
@@ -41,6 +42,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A quiet passes over a lost put once another thread has recovered](quiet-after-another-threads-recovery.md)
 - [`sys.exit` with an error at one Python rank hung a job of three or more](python-exit-with-an-error.md)
 - [A Python checkpoint depended on every grid that had not been closed](python-grids-left-open.md)
+- [A Python restore left swapped private levels in other arrays than at the save](python-private-levels.md)
 - [A patient first contact waits for 60 s across a cut](recovery-across-a-cut.md)
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)

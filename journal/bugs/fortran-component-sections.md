@@ -7,8 +7,8 @@ and restored freed memory in the same way (`fortran-component-checkpoint`).
 
 **Cause.** For an ordinary Fortran procedure gfortran copies a section of a component, of `%re` or of a substring to a temporary, and frees it afterwards.
 
-**Fix.** Every call that keeps an address is now a `bind(c)` interface to a C function, which gets the caller's own descriptor. Such a section is
-a strided field, and a checkpoint refuses it as not contiguous. An array that is not allocated is refused too. The calls that send data were at first
+**Fix.** Every call that keeps an address is now a `bind(c)` interface to a C function, which gets the caller's own descriptor. Such a section was
+then a strided field ([it now needs a pointer](fortran-component-moves-the-array.md)), and a checkpoint refuses it as not contiguous. An array that is not allocated is refused too. The calls that send data were at first
 changed likewise, which [caused another bug](fortran-section-of-a-pointer.md).
 
 **Tried.** A `class(*)` dummy gets the strides right and the address wrong: that of the structure, not of the component. A `bind(c)` procedure written
