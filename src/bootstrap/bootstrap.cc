@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <poll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -96,6 +97,16 @@ void refuse_cleared_environment() {
   send_packet(control, bytes_of(Report{.kind = Report::Kind::kAlone}));
 }
 
+// Open MPI's mpirun passes on the variables of a launcher that started it, but closes their descriptor.
+bool has_inherited_pmi_variables() {
+  static const bool kIsInherited = std::getenv("PMIX_RANK") && std::getenv("OMPI_COMM_WORLD_SIZE") && [] {
+    int domain = 0;
+    socklen_t size = sizeof domain;
+    return getsockopt(launcher_variable("PMI_FD"), SOL_SOCKET, SO_DOMAIN, &domain, &size) != 0 || domain != AF_UNIX;
+  }();
+  return kIsInherited;
+}
+
 bool has_started_open_mpi() {
   const std::unique_ptr<void, int (*)(void*)> library(dlopen("libmpi.so.40", RTLD_LAZY | RTLD_NOLOAD), dlclose);
   void* initialized = library ? dlsym(library.get(), "MPI_Initialized") : nullptr;
@@ -156,8 +167,13 @@ std::unique_ptr<Bootstrap> Bootstrap::open(const Settings& settings, const halya
   refuse_open_mpi_singleton(options);
   if (options && options->allgather) return open_gathered(settings, std::make_shared<Callback>(*options));
   if (std::getenv("HALYARD_LAUNCHER_FD")) return open_launched(settings, launcher_variable("HALYARD_LAUNCHER_FD"));
-  if (std::getenv("PMI_FD")) return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
-  if (std::getenv("PMIX_RANK")) return open_gathered(settings, pmix_session());
+  if (std::getenv("PMI_FD") && !has_inherited_pmi_variables())
+    return open_gathered(settings, pmi_session(now() + settings.startup_timeout));
+  if (std::getenv("PMIX_RANK")) {
+    // The variable may be left from a step of one task, inside which another launcher has started several.
+    if (pmix_session()->size() == 1 && !std::getenv("OMPI_COMM_WORLD_SIZE")) refuse_other_launchers();
+    return open_gathered(settings, pmix_session());
+  }
   refuse_other_launchers();
   refuse_cleared_environment();
   return open_gathered(settings, std::make_shared<Alone>());

@@ -93,6 +93,16 @@ class OpenMpi(UnderAnotherLauncher, LaunchTest):
         """Two of them at once would race to make one folder in /tmp."""
         return super().mpirun(ranks, "--mca", "orte_tmpdir_base", self.folder, *program, **settings)
 
+    def test_the_variables_of_an_outer_launcher_are_passed_over(self):
+        job = self.mpirun(2, "env", "PMI_FD=77", "PMI_RANK=0", "PMI_SIZE=1", MEMBER)
+        self.expect(job, 0)
+        self.assertIn("rank 1 of 2", job.out)
+
+    def test_its_own_make_no_jobs_of_one_of_an_inner_launchers_tasks(self):
+        job = self.mpirun(1, "env", "-u", "OMPI_COMM_WORLD_SIZE", "SLURM_STEP_NUM_TASKS=3", MEMBER)
+        self.assertNotEqual(job.wait(), 0)
+        self.assertIn("--mpi=pmix", job.err)
+
 
 class Mpich(UnderAnotherLauncher, LaunchTest):
     LAUNCHER = [*SHARED_MEMORY_ONLY, "mpiexec.mpich", "-localhost", "127.0.0.1"]
