@@ -98,6 +98,8 @@ void FileService::keep(const rendezvous::KeepRun& record) {
   if (record.members > 0) std::tie(known.location, known.members) = std::tie(record.location, record.members);
 }
 
+void FileService::expect_early_spares() { early_spares_due_ = now() + kTimeForEarlySpares; }
+
 void FileService::ask_for_runs() { rendezvous_.send_to(placement::kAnyHolder, rendezvous::WantRuns{}); }
 
 // A drained launcher ends once the replacements have saved the same step again, and will not hear how far they get.
@@ -174,7 +176,8 @@ void FileService::review_listings() {
 bool FileService::ask_again_or_answer(Listing& listing) {
   const Duration waited = now() - listing.began;
   const std::vector<HostIndex> hosts = unanswered(listing);
-  const bool awaits_spares = listing.answer.may_grow && waited < kTimeForSpares;
+  const bool awaits_spares =
+      listing.answer.may_grow && (waited < kTimeForSpares || (listing.files.empty() && now() < early_spares_due_));
   const bool awaits_leavers = std::ranges::any_of(left_shards_.keepers_of_files(), [&](Token keeper) {
     return !listing.answered.contains(keeper) && self_.placement && !self_.placement->index_of(keeper);
   });

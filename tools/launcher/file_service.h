@@ -20,6 +20,8 @@ class FileService {
   void keep(const RunRecord& run) { keep(rendezvous::KeepRun{run}); }
   // So that it can note which of this machine's files are out of date.
   void ask_for_runs();
+  // The job has just begun.
+  void expect_early_spares();
 
  private:
   struct Listing {
@@ -65,6 +67,7 @@ class FileService {
   std::map<uint64_t, Listing> listings_;
   std::vector<Search> searches_;
   std::deque<Fetch> fetches_;  // the first is under way
+  Time early_spares_due_{};
   Timer listing_timer_;
   Timer search_timer_;
   Timer chunk_timer_;

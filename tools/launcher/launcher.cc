@@ -145,7 +145,7 @@ void Launcher::on_begin(const IpAddress& address, bool founder) {
   output_.events().record("met");
   self_.came_as_spare = !founder;
   drains_.begin();
-  if (!founder) files_.ask_for_runs();
+  founder ? files_.expect_early_spares() : files_.ask_for_runs();
   takeover_.begin(address, founder);
 }
 

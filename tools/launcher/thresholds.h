@@ -148,6 +148,12 @@ constexpr size_t kMostInputCompared = 1024 * kMiB;
 // not known, get a few periods to answer, and the hosts as long as it takes to replace one that has failed.
 constexpr Duration kFileQueryPeriod = 200ms;
 constexpr Duration kTimeForSpares = 400ms;
+// A spare that was started before the hosts may call this long after they have met: its backoff, and a lookup of their
+// address that was under way. Until then nobody is told that there are no files.
+constexpr Duration kTimeForEarlySpares = 2s;
+// For how long, as a part of the start-up timeout, a spare goes on trying a program that does not reach halyard_init,
+// while the other hosts could run its ranks.
+constexpr int kPartsOfStartUpForUnfitSpare = 6;
 constexpr Duration kFileListTimeout = 10s;
 // How long a launcher's offer of left shards is counted on, if it is not repeated.
 constexpr Duration kOfferLifetime = 5s;
