@@ -70,6 +70,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [With `--mixed`, a rank that moved was run with another host's command](mixed-commands-moved.md)
 - [A wrapper's next command was let in as the replacement of its first](wrappers-next-command.md)
 - [A drain of host 0 ended a job whose rank 0 had read an input that could not be copied](drain-loses-the-input.md)
+- [A group began again at step 0, though the spare with its files had been started first](early-spare-unheard.md)
+- [One broken spare ended a job that would have lived with none](broken-spare-ends-the-job.md)
+- [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

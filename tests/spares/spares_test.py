@@ -156,13 +156,29 @@ class Takeover(ClusterTest):
 
 
 class YieldingToSpare(ClusterTest):
-    def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
-        job = self.cluster(running=False)
+    def job_with_a_broken_spare(self, **keywords):
+        job = self.cluster(running=False, **keywords)
         job.program = ["sh", "-c", '[ -z "$BROKEN" ] && exec "$@"', "wrapper", *job.program]
         job.environment["BROKEN"] = "yes"
         job.start_spare(5)
         del job.environment["BROKEN"]
         job.start_all().await_stepping()
+        return job
+
+    def test_with_no_other_spare_it_leaves_its_ranks_to_the_hosts(self):
+        job = self.job_with_a_broken_spare()
+        self.assertEqual(job.drain(1).returncode, 0, job)
+        self.assertEqual(job.launchers[5].wait(), 1, job)
+        self.settled()
+        self.assertNotRegex(job.everything_said(), r"restored \d+ lost")
+        job.finish()
+
+    def test_a_drain_fails_if_the_job_does_before_the_ranks_are_back(self):
+        job = self.job_with_a_broken_spare(options=["--max-guests", 0], STARTUP_TIMEOUT="8s")
+        self.assertNotEqual(job.drain(1).returncode, 0, job)
+
+    def test_a_spare_on_which_the_program_cannot_run_gives_way_to_the_next(self):
+        job = self.job_with_a_broken_spare()
         job.power_off(1)
         job.launchers[5].wait_for("in place of host 1")
         job.start_spare(6)

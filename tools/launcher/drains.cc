@@ -95,7 +95,7 @@ void Drains::begin_move(DrainReason reason) {
   make_move(reason == DrainReason::kSignal    ? Move::Kind::kNotice
             : reason == DrainReason::kCommand ? Move::Kind::kAnywhere
                                               : Move::Kind::kToSpare);
-  if (reason == DrainReason::kUnreliable) move_->hurry();
+  if (reason == DrainReason::kUnreliable || is_unfit_) move_->hurry();
   if (reason == DrainReason::kSignal) move_->set_deadline(signal_deadline_);
   review();
 }
@@ -137,6 +137,12 @@ bool Drains::leave_on(int signal) {
 
 void Drains::yield_to_spare() {
   if (can_move() && !reason_) on_request(self_.token, {DrainReason::kUnreliable, held_since_});
+}
+
+void Drains::leave_as_unfit() {
+  if (!can_move() || reason_) return;
+  is_unfit_ = true;
+  begin_move(DrainReason::kCommand);
 }
 
 // If the cut between two hosts lasts, a replacement here will get no further than its predecessor. So the host yields
@@ -218,14 +224,21 @@ void Drains::stay_while_needed() {
 void Drains::finish_leaving() {
   if (!leaving_) return;
   const auto [host, reason, deadline] = *std::exchange(leaving_, std::nullopt);
-  tell_askers(host, DrainState::kMoved);
-  if (commands_.erase(host) != 0) mailbox_.set_state(host, DrainState::kMoved);
+  const std::optional<Ending>& ending = parts_.shutdown.ending();
+  const DrainState state = ending && ending->exit_status != 0 ? DrainState::kNotRunning : DrainState::kMoved;
+  tell_askers(host, state);
+  if (commands_.erase(host) != 0) mailbox_.set_state(host, state);
   const std::string how = describe_departure();
   parts_.left_shards.withdraw_offers();
   if (reason == DrainReason::kSignal) {
     const std::string text = fmt::format("host {} was ended by {}; its ranks left{}", host, signal_name(signal_), how);
     parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + signal_, .text = text}, Tell::kNobody);
-  } else {
+  } else if (is_unfit_) {
+    parts_.shutdown.end(
+        {.kind = Ending::Kind::kAbort,
+         .text = fmt::format("the program cannot start here, so the ranks of host {} have gone elsewhere", host)},
+        Tell::kNobody);
+  } else if (state == DrainState::kMoved) {
     parts_.output.say(fmt::format("host {} is drained; its ranks left{}", host, how));
     parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 0}, Tell::kNobody);
   }
@@ -290,9 +303,10 @@ void Drains::advance_move() {
   if (reason_ && move_->is_reserved() && !std::exchange(is_announced_, true)) {
     answer_askers(DrainState::kAccepted);
     parts_.output.say(fmt::format("draining host {}, {}", host_,
-                                  reason_ == DrainReason::kCommand ? "as halyard drain asked"
-                                  : reason_ == DrainReason::kSlow  ? "since it holds the job back"
-                                                                   : "since its ranks cannot stay in the job"));
+                                  is_unfit_                          ? "since the program cannot start here"
+                                  : reason_ == DrainReason::kCommand ? "as halyard drain asked"
+                                  : reason_ == DrainReason::kSlow    ? "since it holds the job back"
+                                                                     : "since its ranks cannot stay in the job"));
   }
   switch (outcome) {
     case Move::Outcome::kCommitted:
@@ -324,6 +338,7 @@ void Drains::refuse(DrainState state) {
   if (!reason_ && state != DrainState::kNoRoom) next_move_of_guests_ = now() + kConsentTimeout;
   answer_askers(state);
   reason_.reset();
+  is_unfit_ = false;
   end_move();
 }
 

@@ -36,6 +36,8 @@ class Drains {
   bool leave_on(int signal);
   // The ranks here cannot stay in the job, so this drains the host if a spare is free to take over its index.
   void yield_to_spare();
+  // The program cannot start here. If the ranks have anywhere else to go, this launcher gives them up, and ends.
+  void leave_as_unfit();
   // `note_cut_off`: a rank here was evicted as unreachable. `note_joining`: a replacement here has begun to ask to
   // join. Either leads to `yield_to_spare` if the host seems to stay cut off from the job.
   void note_cut_off();
@@ -106,6 +108,7 @@ class Drains {
   placement::Version held_since_ = placement::kNoVersion;  // the version in which this launcher got its host index
   uint32_t question_id_ = kNoMove;
   bool is_resilient_ = false;
+  bool is_unfit_ = false;    // the present move is that of `leave_as_unfit`
   std::set<Rank> restored_;  // some process of each has restored a checkpoint object here
   std::set<Rank> bound_;     // as in Move::Parts
   std::optional<Move> move_;

@@ -65,6 +65,7 @@ class Restarts {
     Failure first;
     Failure last;
     unsigned attempts = 0;  // that failed before joining
+    Time began = now();
   };
   const History* history_of(Rank rank) const;
 

@@ -413,7 +413,10 @@ void Supervisor::on_start_failed(Rank rank, std::string reason) {
 void Supervisor::replace(Rank rank, const Failure& failure) {
   parts_.restarts.replace(rank, failure);
   const Restarts::History* history = parts_.restarts.history_of(rank);
-  if (history && history->attempts >= kAttemptsBeforeYielding) parts_.drains.yield_to_spare();
+  if (!history || history->attempts < kAttemptsBeforeYielding) return;
+  const bool is_unfit = self_.came_as_spare && !failure.reached_init && !parts_.admissions.any_member() &&
+                        now() - history->began > self_.settings.startup_timeout / kPartsOfStartUpForUnfitSpare;
+  is_unfit ? parts_.drains.leave_as_unfit() : parts_.drains.yield_to_spare();
 }
 
 // After a cut, this news can come before that of a takeover. What became of the ranks here would then not matter.
