@@ -89,6 +89,10 @@ HALYARD_API halyard_status halyard_checkpoint_add_pointer(halyard_checkpoint che
  * among them by the step's number. A field that is bound to memory which was never added makes the next save fail. The
  * loop fails if a step exchanges other levels after a restore than it did before. */
 HALYARD_API halyard_status halyard_checkpoint_add_grid(halyard_checkpoint checkpoint, halyard_grid grid);
+/* For a binding that adds an object's memory only at its first use. It calls this at once after making each object,
+ * with a text that is equal for objects whose memory will be alike. If every member is replaced, one such object then
+ * does not get the state of another because the replacements have made a third in another place. */
+HALYARD_API halyard_status halyard_checkpoint_set_shape(halyard_checkpoint checkpoint, const char* shape);
 /* For a binding that restores into copies of the program's arrays. A restore calls `function` on the caller's thread,
  * when it has written this member's state and before it returns at any member, and so before any member's next put.
  * A restore that a failure interrupts may call it too. It must make no call that needs another member. */

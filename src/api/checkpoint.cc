@@ -126,6 +126,10 @@ halyard_status halyard_checkpoint_add_grid(halyard_checkpoint handle, halyard_gr
       [&] { add_grid(object(handle).checkpoint, [grid]() -> const Grid& { return object_of<Grid>(grid); }); });
 }
 
+halyard_status halyard_checkpoint_set_shape(halyard_checkpoint checkpoint, const char* shape) {
+  return guarded([&] { object(checkpoint).checkpoint.set_shape(&required(shape, "shape")); });
+}
+
 halyard_status halyard_checkpoint_on_restore(halyard_checkpoint checkpoint, void (*function)()) {
   return guarded([&] { object(checkpoint).checkpoint.set_restore_observer(function); });
 }

@@ -12,7 +12,7 @@ namespace halyard {
 
 // Where a checkpoint object stood among its process's. See checkpoint/twins.h.
 struct BirthOrder {
-  enum class HasTwins : uint32_t { kNo, kPerhaps, kYes };
+  enum class HasTwins : uint16_t { kNo, kPerhaps, kYes };
   static constexpr uint32_t kAny = UINT32_MAX;
   auto operator<=>(const BirthOrder&) const = default;
 
@@ -22,7 +22,8 @@ struct BirthOrder {
   // The same, with the places of its possible twins, when the first was restored. It is 0 if a twin was made after
   // that.
   uint32_t opening = 0;
-  uint32_t first = kAny;  // the position of that first, unless all those have proved to be twins
+  uint32_t first = kAny;           // the position of that first, unless all those have proved to be twins
+  uint16_t position_in_shape = 0;  // as `position`, among those of its shape; it wraps around
   HasTwins has_twins = HasTwins::kNo;
 };
 

@@ -38,6 +38,7 @@ class Checkpoint {
   // The list to which the program adds memory. Throws once the first restore has fixed the layout.
   KeptMemory& memory_to_add_to();
   void add_pointer(std::string_view name, const void* pointer, size_t bytes);
+  void set_shape(std::string_view shape) { store_.twins.set_shape(digest(std::as_bytes(std::span(shape)))); }
   void note_added() const { store_.twins.note_memory(store_.memory); }
   // `check` runs before each snapshot, and throws if the kept memory is not the whole state.
   void add_check(std::function<void(const KeptMemory&)> check) { checks_.push_back(std::move(check)); }

@@ -21,6 +21,7 @@ struct Census {
   struct Family {
     uint32_t made = 0;
     uint32_t destroyed = 0;
+    std::map<uint64_t, uint16_t> made_by_shape;
     Objects living;
     bool had_unused = false;  // some object was destroyed before any restore had shown its kind
 
@@ -82,6 +83,11 @@ Twins::~Twins() {
   all.living.erase(position_);
 }
 
+void Twins::set_shape(uint64_t shape) {
+  const std::lock_guard lock(census().mutex);
+  if (!position_in_shape_) position_in_shape_ = census().families.at(family_).made_by_shape[shape]++;
+}
+
 void Twins::note_memory(const KeptMemory& memory) const {
   const std::lock_guard lock(census().mutex);
   census().families.at(family_).living.at(position_)->outline = memory.outline();
@@ -124,6 +130,7 @@ BirthOrder Twins::birth_order() const {
           .history = all.history_at_last,
           .opening = proved == all.restored ? opening.history : 0,
           .first = proved == opening.possible_twins.size() ? BirthOrder::kAny : opening.first,
+          .position_in_shape = position_in_shape_.value_or(0),
           .has_twins = all.restored > 1 ? kYes
                        : may_have_twins ? kPerhaps
                                         : kNo};
@@ -142,7 +149,9 @@ Twins::Match Twins::matches(const BirthOrder& order) const {
   const bool are_positions_same = order.has_twins == BirthOrder::HasTwins::kPerhaps
                                       ? is_same_opening || order.position == opening.first
                                       : order.history == opening.history || (is_same_opening && is_same_first);
-  return are_positions_same ? if_at(order.position) : Match::kUnknown;
+  const bool do_counts_agree =
+      !position_in_shape_ || (order.position == position_) == (order.position_in_shape == position_in_shape_);
+  return are_positions_same && do_counts_agree ? if_at(order.position) : Match::kUnknown;
 }
 
 }  // namespace halyard::checkpoint

@@ -3,7 +3,8 @@
 // While any member survives, its calls say which one a replacement is restoring. If none does, only the order in which
 // the objects were made can say so, and only if the replacement has left none out. A twin that might be another gets no
 // checkpoint, since a loss that is reported is better than a wrong state. Until an object is restored, more memory may
-// be added to it, so it is a *possible twin* of any whose memory begins as its own does.
+// be added to it, so it is a *possible twin* of any whose memory begins as its own does. A binding that adds the memory
+// late can give the object's *shape* when it is made, which shows a twin that has changed places with another object.
 #pragma once
 
 #include "bootstrap/left_part.h"
@@ -19,6 +20,8 @@ class Twins {
   Twins(const Twins&) = delete;
   ~Twins();
 
+  // As in halyard_checkpoint_set_shape. Only the first call counts.
+  void set_shape(uint64_t shape);
   // After each addition to the object's memory.
   void note_memory(const KeptMemory& memory) const;
   // Before the first restore, when the memory is final. Twins are of one `kind`.
@@ -37,6 +40,7 @@ class Twins {
  private:
   const uint64_t family_;
   uint32_t position_ = 0;
+  std::optional<uint16_t> position_in_shape_;
   uint64_t kind_ = 0;
   uint32_t proposed_number_ = 0;
 };

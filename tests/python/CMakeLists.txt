@@ -24,7 +24,7 @@ function(python_program_tests file)
 endfunction()
 python_program_tests(state_test.py Restores SwappedEntries GridsLeftOpen RandomPrograms Mistakes SwapsWithNoSurvivor)
 python_program_tests(known_bugs_test.py LikeFieldsChangePlaces)
-python_program_tests(twins_test.py Twins TwinsAmongOthers)
+python_program_tests(twins_test.py Twins TwinsAmongOthers OtherInAClosedTwinsPlace)
 python_program_tests(levels_test.py SymmetricLevels ForgottenBinds)
 python_program_tests(programs_test.py Endings Interrupts Recovery Starting Installing)
 
@@ -32,7 +32,7 @@ foreach(class SwappedWithoutAGrid LeftOutWithoutAGrid SwappedWithoutABind Leapfr
   halyard_known_bug(python.${class} SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/known_bugs_test.py ${class})
 endforeach()
-foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherInAClosedTwinsPlace)
+foreach(class SkippedOnlyObject TwinsInAnotherOrder OtherWithNoShapeInATwinsPlace)
   halyard_known_bug(python.${class} SOMETIMES SHOWS "a wrong result in silence" ENV PYTHON=${HALYARD_PYTHON}
                     COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/twins_test.py ${class})
 endforeach()

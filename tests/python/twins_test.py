@@ -107,6 +107,11 @@ class TwinsAmongOthers(Case):
     def test_one_that_has_no_memory_yet_may_stand_beside_them(self):
         self.assertEqual(self.repeated(f"x, a, b = {self.OTHER}, make(0), make(1); {{0}}(0, a); {{0}}(1, b); {{0}}(2, x)"), ["1", "2", "3"])
 
+    def test_two_others_may_change_places_around_them(self):
+        others = self.OTHER, self.OTHER.replace("v=", "w=")
+        self.assertEqual(self.outcomes("x, a, b, y = {}, make(0), make(1), {}; save(0, a); save(1, b)".format(*others),
+                                       "y, a, b, x = {1}, make(0), make(1), {0}; restore(0, a); restore(1, b)".format(*others)), ["1", "2"])
+
     def test_one_that_was_finished_and_closed_need_not_be_restored(self):
         self.assertEqual(self.outcomes("a, b = make(0), make(1); save(0, a).close(); save(1, b)", "a, b = make(0), make(1); restore(1, b)"),
                          ["2"])
@@ -131,10 +136,20 @@ class TwinsInAnotherOrder(Case):
 
 
 class OtherInAClosedTwinsPlace(Case):
+    BEFORE = ""
+
     def test(self):
         other = TwinsAmongOthers.OTHER
-        self.assertNotEqual(self.outcomes(f"x, a, b = {other}, make(0), make(1); x.close(); save(0, a); save(1, b)",
-                                          f"a, b, x = make(0), make(1), {other}; a.close(); restore(1, b)"), ["1"], "a wrong result in silence")
+        for x_closed, a_closed in ("x.close()", "a.close()"), ("pass", "pass"):
+            outcomes = self.outcomes(f"{self.BEFORE}x, a, b = {other}, make(0), make(1); {x_closed}; save(0, a); save(1, b)",
+                                     f"{self.BEFORE}a, b, x = make(0), make(1), {other}; {a_closed}; restore(1, b)")
+            self.assertNotEqual(outcomes, ["1"], "a wrong result in silence")
+            self.assertEqual(outcomes, ["unknown"])
+
+
+class OtherWithNoShapeInATwinsPlace(OtherInAClosedTwinsPlace):
+    """The calls are those of a C program that gives each object its memory only just before its restore."""
+    BEFORE = "halyard._library.lib.halyard_checkpoint_set_shape = lambda *_: 0; "
 
 
 if __name__ == "__main__":

@@ -73,6 +73,7 @@ class Checkpoint:
                         redundancy=choose("redundancy", redundancy, _REDUNDANCIES))
         self._handle = result_of("halyard_checkpoint", lib.halyard_checkpoint_create, group._handle, options)
         _checkpoints.add(self)
+        check(lib.halyard_checkpoint_set_shape(self._handle, c_string(repr(self._state.names()))))
         errors: list[BaseException] = []
         self._restore_errors = errors  # the callback must not refer to this object, or the state would outlive it
         self._on_restore = ffi.callback("void(void)", self._state.restore_symmetric_arrays,

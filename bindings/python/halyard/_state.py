@@ -58,6 +58,12 @@ class State:
         self._bindings: list[int] = []  # how often each field had been bound at the latest `follow`
         self._require_distinct(self._present())
 
+    def names(self) -> list[str]:
+        """Of the entries and their masks, with their types. They never change."""
+        names = [f"{key}: {dtype}{list(shape)}{'' if order == 'C' else ' F'}"
+                 for key, (shape, order, dtype, _) in self._layouts.items()]
+        return names + [f"the mask of {key}" for key, (*_, is_masked) in self._layouts.items() if is_masked]
+
     def begin(self, fields: list[Field]) -> Iterator[tuple[str, Any, int]]:
         """Takes the present arrays for the originals. Yields each part's name, the address of its pointer, and its size."""
         arrays = self._present()
@@ -75,9 +81,7 @@ class State:
         self._keys = _keys_of(fields, spans)
         bound = len(self._bound_fields(spans))
         self._table = np.zeros((len(arrays) + _FIELD_ROWS * (1 + 2 * bound // _FIELD_ROWS), 4), np.int64)
-        names = [f"{key}: {dtype}{list(shape)}{'' if order == 'C' else ' F'}"
-                 for key, (shape, order, dtype, _) in self._layouts.items()]
-        names += [f"the mask of {key}" for key, (*_, is_masked) in self._layouts.items() if is_masked]
+        names = self.names()
         self._pointers = ffi.new("void*[]", len(names) + 1)
         self.follow()
         for index, (name, part) in enumerate(zip([*names, "the entries' and fields' places"], self._pointed_at)):

@@ -30,6 +30,9 @@ struct Program {
     }
     return has(kMake, kinds.size() - 1);
   }
+  ptrdiff_t place_among_twins(size_t object) const {
+    return std::ranges::count(kinds.substr(0, object), kinds[object]);
+  }
   std::string text() const {
     std::string all = kinds;
     for (const auto [verb, object] : calls) all += fmt::format(" {}{}", static_cast<char>(verb), object);
@@ -55,10 +58,13 @@ void extend(Program& program, size_t most_destroyed, std::vector<Program>& all) 
   }
 }
 
-// One process, with a family of its own. If it `is_lazy`, it adds an object's memory at its restore, as Python does.
+// When an object is given its memory. Python does the last.
+enum class Adding { kAtOnce, kLate, kLateWithShape };
+
+// One process, with a family of its own.
 class Process {
  public:
-  Process(const Program& program, bool is_lazy) : objects_(program.kinds.size()) {
+  Process(const Program& program, Adding adding) : objects_(program.kinds.size()) {
     static uint64_t families = 0;
     const uint64_t family = ++families;
     for (const auto [verb, object] : program.calls) {
@@ -67,7 +73,9 @@ class Process {
       memory.add({&kind, 1}, {});
       if (verb == Program::kDestroy) objects_[object].reset();
       if (verb == Program::kMake) objects_[object] = std::make_unique<Twins>(family);
-      if (verb == (is_lazy ? Program::kRestore : Program::kMake)) objects_[object]->note_memory(memory);
+      if (verb == Program::kMake && adding == Adding::kLateWithShape) objects_[object]->set_shape(kind);
+      if (verb == (adding == Adding::kAtOnce ? Program::kMake : Program::kRestore))
+        objects_[object]->note_memory(memory);
       if (verb == Program::kRestore) objects_[object]->set_kind(family << 8 | kind, memory);
     }
   }
@@ -81,32 +89,35 @@ class Process {
 
 using Pairing = void (*)(bool is_same_program, bool is_same_object, Twins::Match match);
 
-void pair_all(const std::string& kinds, bool is_lazy, Pairing judge) {
-  Program empty{kinds, {}};
+void pair_all(std::initializer_list<const char*> all_kinds, Adding adding, Pairing judge) {
   std::vector<Program> programs;
-  extend(empty, 1, programs);
+  for (const char* kinds : all_kinds) {
+    Program empty{kinds, {}};
+    extend(empty, 1, programs);
+  }
   std::vector<Process> processes;
-  for (const Program& program : programs) processes.emplace_back(program, is_lazy);
+  for (const Program& program : programs) processes.emplace_back(program, adding);
   for (size_t before = 0; before < programs.size(); ++before)
-    for (size_t left = 0; left < kinds.size(); ++left) {
+    for (size_t left = 0; left < programs[before].kinds.size(); ++left) {
       if (!processes[before].restored(left)) continue;
       const BirthOrder order = processes[before].restored(left)->birth_order();
       for (size_t after = 0; after < programs.size(); ++after)
-        for (size_t object = 0; object < kinds.size(); ++object) {
+        for (size_t object = 0; object < programs[after].kinds.size(); ++object) {
           const Twins* twin = processes[after].restored(object);
-          if (!twin || kinds[object] != kinds[left]) continue;
-          judge(before == after, left == object, twin->matches(order));
+          if (!twin || programs[after].kinds[object] != programs[before].kinds[left]) continue;
+          judge(before == after, programs[before].place_among_twins(left) == programs[after].place_among_twins(object),
+                twin->matches(order));
           ASSERT_FALSE(testing::Test::HasFailure())
               << "object " << left << " of " << programs[before].text() << ", and object " << object << " of "
-              << programs[after].text() << (is_lazy ? ", lazily" : "");
+              << programs[after].text() << ", adding in way " << static_cast<int>(adding);
         }
     }
 }
 
 void pair_all(Pairing judge) {
   for (const char* kinds : {"aa", "aaa", "aab", "aba", "baa"})
-    for (const bool is_lazy : {false, true})
-      if (!testing::Test::HasFailure()) pair_all(kinds, is_lazy, judge);
+    for (const Adding adding : {Adding::kAtOnce, Adding::kLate, Adding::kLateWithShape})
+      if (!testing::Test::HasFailure()) pair_all({kinds}, adding, judge);
 }
 
 TEST(TwinsMadeInOrder, NeverGetEachOthersState) {
@@ -118,6 +129,12 @@ TEST(TwinsMadeInOrder, NeverGetEachOthersState) {
 TEST(TwinsMadeInOrder, GetTheirOwnIfTheReplacementRepeatsThePredecessorsCalls) {
   pair_all([](bool is_same_program, bool is_same_object, Twins::Match match) {
     EXPECT_TRUE(!is_same_program || match == (is_same_object ? Twins::Match::kYes : Twins::Match::kNo));
+  });
+}
+
+TEST(TwinsWithAShape, NeverGetEachOthersStateWhereverAnotherObjectIsMade) {
+  pair_all({"aab", "aba", "baa"}, Adding::kLateWithShape, [](bool, bool is_same_object, Twins::Match match) {
+    EXPECT_TRUE(is_same_object || match != Twins::Match::kYes);
   });
 }
 
