@@ -58,6 +58,9 @@ struct FileQuery {
     kRecord,    // every launcher is to keep `run`, whose files other disks may have if `members` is set; no answer
     kRecall,    // the answer has the RunRecord with the key of `run`, if there is one
     kListLeft,  // the answer has an OfferedPart for each that is left of the rank and object of `part`
+    // An object has been destroyed whose `members` are not known to share `directory` with other machines; no answer.
+    // If they ran on one, `search` is a probe, and the generation of `part` is 0 or one that was written only there.
+    kFinished,
   };
 
   // Where other machines look. A probe asks only whether ranks there would find the files by the program's own path.

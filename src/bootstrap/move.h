@@ -32,7 +32,6 @@ struct MoveAnswer {
   uint8_t stands_still = 0;    // some object has saved for the move, and makes no more steps
   uint8_t save_is_coming = 0;  // some object has yet to, and is making steps
   uint8_t is_idle = 0;         // some object has yet to, and is making none; or the process is finishing its work
-  uint64_t fewest_members = UINT64_MAX;  // of the groups that have no directory which all their members see
 
   bool operator==(const MoveAnswer&) const = default;
 };

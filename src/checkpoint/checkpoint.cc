@@ -45,6 +45,7 @@ void Checkpoint::close() {
   stop();
   interrupted_saves_.clear();
   note_writer_.reset();
+  if (session_) announce_finished_files(*session_, store_);
   if (session_ && capture_error([&] { store_.receive_pool.quarantine_at_end(watch_last_writes(*session_)); }))
     store_.receive_pool.quarantine_at_end([] { return false; });
   Completion& completion = group_.agent().completion();

@@ -136,7 +136,6 @@ class ConsentReporter {
       sum.stands_still |= one->stands_still;
       sum.save_is_coming |= one->save_is_coming;
       sum.is_idle |= one->is_idle;
-      all.fewest_members = stopped.fewest_members = std::min(all.fewest_members, one->fewest_members);
     }
     if (all.stands_still || all.save_is_coming || all.is_idle) return all;
     stopped.safety = std::max(stopped.safety, all.safety);
@@ -223,7 +222,6 @@ std::optional<MoveAnswer> MoveConsent::answer(const MoveQuestion& question) {
   if (!start_.session) return MoveAnswer{.safety = phase_ == Phase::kStopped ? MoveSafety::kSafe : MoveSafety::kNotNow};
   note_steps();
   MoveAnswer answer;
-  if (!start_.has_shared_directory) answer.fewest_members = start_.session->machines().size();
   const bool may_begin_to_step = start_.is_in_loop && now() - stepped_at_ < kShortestIdleTime;
   const bool has_steps_to_save = phase_ == Phase::kStepping && (start_.is_stepped || may_begin_to_step);
   const Duration patience = std::max(kShortestIdleTime, kIdleTimeInSteps * longest_step_);

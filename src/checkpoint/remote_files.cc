@@ -24,6 +24,12 @@ uint64_t key_of_run(const Store& store, uint64_t kind) {
   return mix(kind, digest(std::as_bytes(std::span(store.options.name))), store.namesakes);
 }
 
+FileQuery::Search probe_for(const Options& options) {
+  return options.directory_was_relative ? FileQuery::Search::kProbeRelative : FileQuery::Search::kProbeAbsolute;
+}
+
+bool is_of(const Session& session, GenerationId id) { return id == generation_id(sequence_of(id), session.token()); }
+
 // A launcher that runs answers every query, if only to say that a machine did not.
 FileAnswer await_answer(const Session& session, const Fd& socket, Fd& contents,
                         Duration limit = kLauncherAnswerTimeout) {
@@ -68,6 +74,18 @@ void record_run(const Session& session, const Store& store) {
   capture_error([&] { session.group().agent().bootstrap().query_files(bytes_of(query)); });
 }
 
+void announce_finished_files(const Session& session, const Store& store) {
+  Bootstrap& bootstrap = session.group().agent().bootstrap();
+  const GenerationId newest = store.history.in_directory;
+  if (!bootstrap.replaces_ranks() || newest == kNoGeneration || session.machines().empty()) return;
+  if (store.directory_is_shared && !session.is_on_one_machine()) return;
+  FileQuery query = query_about(store.options, FileQuery::Kind::kFinished);
+  query.members = session.group().members().size();
+  if (session.is_on_one_machine()) query.search = probe_for(store.options);
+  if (is_of(session, newest)) query.part.generation = newest;
+  capture_error([&] { bootstrap.query_files(bytes_of(query)); });
+}
+
 void record_refusal(Bootstrap& bootstrap, const Store& store, const Run& run) {
   const FileQuery query{
       .kind = FileQuery::Kind::kRecord,
@@ -100,12 +118,11 @@ RemoteList list_remote_files(const Session& session, const Options& options, Fil
 }
 
 bool is_seen_elsewhere(const Session& session, const Options& options) {
-  const auto search =
-      options.directory_was_relative ? FileQuery::Search::kProbeRelative : FileQuery::Search::kProbeAbsolute;
-  return std::ranges::any_of(list_remote_files(session, options, search).files, [&](const RemoteFile& file) {
-    const std::optional<FileName> name = FileName::parse(file.name.view());
-    return name && name->id == generation_id(sequence_of(name->id), session.token());
-  });
+  return std::ranges::any_of(list_remote_files(session, options, probe_for(options)).files,
+                             [&](const RemoteFile& file) {
+                               const std::optional<FileName> name = FileName::parse(file.name.view());
+                               return name && is_of(session, name->id);
+                             });
 }
 
 std::vector<OfferedPart> list_left_parts(const Session& session, const LeftPart& like) {

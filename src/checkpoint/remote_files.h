@@ -10,6 +10,8 @@ namespace halyard::checkpoint {
 
 // Lets this machine's launcher find the directory's files for others.
 void announce_directory(Bootstrap& bootstrap, const Options& options);
+// The object is being destroyed, so the launcher must know by itself whether a move would leave its files behind.
+void announce_finished_files(const Session& session, const Store& store);
 
 // Has the launchers keep the run's lineage and progress, and asks for what they have kept. Only the last throws.
 void record_run(const Session& session, const Store& store);

@@ -13,6 +13,7 @@
 //   first_step_ms  the time from each restore until the first step
 //   finish=FILE    once it exists, group 1 ends its loop and finalizes
 //   destroy=1      the object is destroyed when its loop has ended
+//   common=1       the ranks of groups 1 and 2 first run a loop together, in memory, and keep its object to the end
 //   mpi=1          it speaks PMI, as MPI_Init does
 //
 // It prints the lines that checkpoint_workload does.
@@ -86,6 +87,7 @@ class Workload {
       must(halyard_group_create(&rank, 1, 1, &alone_));
       must(halyard_checkpoint_create(alone_, &named, &later_));
     }
+    if (number("common") != 0 && group_number_ != 0) run_common_loop(shape);
     if (number("table") == 0) return;
     must(halyard_checkpoint_create(group_, nullptr, &table_));
     must(halyard_checkpoint_add(table_, "table", &table_word_, sizeof table_word_));
@@ -107,6 +109,24 @@ class Workload {
   }
 
  private:
+  // Replacements skip it, since it has ended.
+  void run_common_loop(const std::string& shape) {
+    uint32_t incarnation = 0;
+    must(halyard_incarnation(&incarnation));
+    if (incarnation > 0) return;
+    std::vector<int> members;
+    for (int each = 0; each < std::ssize(shape); ++each)
+      if (shape[each] != '0') members.push_back(each);
+    halyard_group group = nullptr;
+    halyard_checkpoint common = nullptr;
+    must(halyard_group_create(members.data(), members.size(), 2, &group));
+    must(halyard_checkpoint_create(group, nullptr, &common));
+    uint64_t step = 0;
+    halyard_status status = HALYARD_OK;
+    while (halyard_checkpoint_loop(common, &status, &step)) status = halyard_checkpoint_save(common, 1);
+    must(status);
+  }
+
   halyard_status restore_table() {
     uint64_t step = 0;
     const halyard_status status = halyard_checkpoint_restore(table_, &step);

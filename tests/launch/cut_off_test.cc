@@ -66,8 +66,8 @@ class SilencedHost final : rendezvous::Rendezvous::Listener,
   Shutdown shutdown{loop, self, ranks, output, rendezvous, [](const Ending&) {}};
   Restarts restarts{loop, self, {ranks, output, admissions, service, rendezvous, shutdown, {}}};
   MissingRanks missing_ranks{loop, self, {ranks, output, admissions, restarts, shutdown, rendezvous}};
-  LeftShards left_shards{loop, self, rendezvous, [](const LeftPart&) {}};
-  Drains drains{loop, self, {ranks, output, pmi, admissions, rendezvous, service, shutdown, restarts, left_shards}};
+  FileService files{loop, self, rendezvous};
+  Drains drains{loop, self, {ranks, output, pmi, admissions, rendezvous, service, shutdown, restarts, files}};
 
  private:
   void on_remark(std::string_view text) override { remarks += text; }

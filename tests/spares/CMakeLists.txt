@@ -15,7 +15,9 @@ halyard_known_bug(two_jobs_behind_a_cut SHOWS "a second job has started"
 
 set(move_tests GuestsGoHome SlowGroups Notices Refusals UnaskedMoves Levels OtherMoments SilentHosts DrainInSetUp
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
-               NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory)
+               NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
+               NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
+               NoticesOfTheDisksOfAnObjectThatIsNotTheLast)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})
@@ -26,5 +28,3 @@ halyard_known_bug(drain_in_set_up SOMETIMES SHOWS "the group was moved away from
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py DrainBeforeARecovery)
 halyard_known_bug(notice_of_a_destroyed_checkpoint SOMETIMES SHOWS "finished work fails the job"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfADestroyedCheckpoint)
-halyard_known_bug(finished_group_moved_early SOMETIMES SHOWS "moved early for nothing"
-                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/moves_test.py NoticeOfAOneHostGroupWithASharedDirectory)

@@ -448,6 +448,20 @@ class NoticeOfAFinishedGroupsFiles(FinishedTest):
         self.end_well()
 
 
+class NoticeOfTheFilesOfAnObjectThatIsNotTheLast(FinishedTest):
+    def test_leaves_time_to_serve_them(self):
+        self.finish_group_1(3, "002211", "common=1", local_disks=True)
+        self.give_notice(2)
+        self.end_well()
+
+
+class NoticesOfTheDisksOfAnObjectThatIsNotTheLast(FinishedTest):
+    def test_leave_time_to_serve_them(self):
+        self.finish_group_1(5, "00211", "common=1", spares=[5, 6], local_disks=True)
+        self.give_notice(3, 4)
+        self.end_well()
+
+
 class NoticesOfAFinishedGroupsHosts(FinishedTest):
     LOCAL_DISKS = False
 
@@ -495,6 +509,9 @@ class NoticeOfAOneHostGroupWithASharedDirectory(FinishedTest):
         job.launchers[2].process.terminate()
         time.sleep(18)
         self.assertTrue(sorted(job.ranks_on(2)) == [4, 5] or time.monotonic() - began > 24, "the ranks were moved early for nothing")
+        self.assertEqual(job.launchers[2].wait(), 143, job)
+        job.await_matches(r"(?m)^\d+ done", 4)
+        self.end_well()
 
 
 class NoticeOfADestroyedCheckpoint(FinishedTest):

@@ -109,9 +109,10 @@ void Drains::begin_move_of_guests() {
 
 void Drains::make_move(Move::Kind kind) {
   is_committed_ = false;
-  move_.emplace(self_,
-                Move::Parts{parts_.ranks, parts_.admissions, parts_.placement, bound_, [this] { review_soon(); }}, kind,
-                question_id_);
+  move_.emplace(
+      self_,
+      Move::Parts{parts_.ranks, parts_.admissions, parts_.placement, parts_.files, bound_, [this] { review_soon(); }},
+      kind, question_id_);
 }
 
 // Only SIGTERM is a notice that leaves time for a checkpoint.
@@ -198,7 +199,7 @@ void Drains::on_index_lost(HostIndex host) {
   cut_off_at_ = kLongAgo;
   if (reason == DrainReason::kSignal || reason == DrainReason::kCommand) {
     leaving_ = {host, *reason, had_only_files_ ? kNever : now() + self_.settings.startup_timeout};
-    if (!parts_.left_shards.empty())
+    if (!parts_.files.left_shards().empty())
       parts_.output.say(
           fmt::format("this machine is no longer host {}, and stays while its ranks' replacements may need it", host));
     parts_.placement.retire();
@@ -214,9 +215,9 @@ void Drains::on_index_lost(HostIndex host) {
 // Ranks that had consented could do without this machine. Those that had yet to restore have said no such thing.
 void Drains::stay_while_needed() {
   if (!leaving_) return;
-  const Time own_deadline = parts_.left_shards.awaits_first_restore() ? kNever : leaving_->deadline;
+  const Time own_deadline = parts_.files.left_shards().awaits_first_restore() ? kNever : leaving_->deadline;
   const Time deadline = std::min({own_deadline, signal_deadline_, parts_.shutdown.exit_deadline()});
-  if (parts_.left_shards.empty() || now() >= deadline) return finish_leaving();
+  if (parts_.files.left_shards().empty() || now() >= deadline) return finish_leaving();
   tell_askers(leaving_->host, DrainState::kHandingOver);
   leaving_timer_.set(kRoundInterval, [this] { stay_while_needed(); });
 }
@@ -229,7 +230,7 @@ void Drains::finish_leaving() {
   tell_askers(host, state);
   if (commands_.erase(host) != 0) mailbox_.set_state(host, state);
   const std::string how = describe_departure();
-  parts_.left_shards.withdraw_offers();
+  parts_.files.left_shards().withdraw_offers();
   if (reason == DrainReason::kSignal) {
     const std::string text = fmt::format("host {} was ended by {}; its ranks left{}", host, signal_name(signal_), how);
     parts_.shutdown.end({.kind = Ending::Kind::kAbort, .exit_status = 128 + signal_, .text = text}, Tell::kNobody);
@@ -245,13 +246,13 @@ void Drains::finish_leaving() {
 }
 
 std::string Drains::describe_departure() const {
-  if (unsafe_.empty() && signal_ != 0 && parts_.left_shards.awaits_first_restore())
+  if (unsafe_.empty() && signal_ != 0 && parts_.files.left_shards().awaits_first_restore())
     return ", and their replacements had yet to look for checkpoint files here";
   if (unsafe_.empty()) return left_at_checkpoint_ ? " at a checkpoint" : "";
   const std::string ranks = name_some("rank", unsafe_, unsafe_.size());
-  if (is_unsafe_kept_ && parts_.left_shards.empty())
+  if (is_unsafe_kept_ && parts_.files.left_shards().empty())
     return fmt::format(", and what {} had saved was handed over", ranks);
-  if (is_unsafe_kept_ && parts_.left_shards.has_only_files())
+  if (is_unsafe_kept_ && parts_.files.left_shards().has_only_files())
     return fmt::format(", and what {} had saved is in this machine's checkpoint directory, and may be nowhere else",
                        ranks);
   return fmt::format(", and what {} had saved {} lost with them", ranks, were_all_asked_ ? "is" : "may be");
@@ -355,10 +356,12 @@ void Drains::stop_ranks() {
   if (had_only_files_)  // whether or not they live to hand over
     for (const Rank rank : bound_) stay_for_files_of(rank);
   founders_ = stopping_ = move_->ranks();
-  for (const Rank rank : stopping_)  // one that has destroyed its objects hands nothing over
-    if (const RankProcess* process = parts_.ranks.find(rank);
-        reason_ && process && process->uses_files && process->has_checkpointed() && !process->keeps_checkpoints())
+  for (const Rank rank : stopping_) {  // objects that have been destroyed hand nothing over
+    const RankProcess* process = parts_.ranks.find(rank);
+    if (!reason_ || !process || !process->uses_files || !process->has_checkpointed()) continue;
+    if (!process->keeps_checkpoints() || (process->move_answer().is_idle && !parts_.files.finished_files().empty()))
       stay_for_files_of(rank);
+  }
   std::erase_if(founders_, [&](Rank rank) {
     return !parts_.ranks.find(rank) || !parts_.admissions.joined(rank) ||
            parts_.admissions.rank_table()->endpoints()[rank].incarnation != 0;
@@ -374,8 +377,8 @@ void Drains::stop_ranks() {
 }
 
 void Drains::stay_for_files_of(Rank rank) {
-  parts_.left_shards.keep({.rank = rank, .incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation},
-                          {});
+  parts_.files.left_shards().keep(
+      {.rank = rank, .incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation}, {});
 }
 
 // They are ended together, so that none sees another fail. A program that keeps its own checkpoints gets the launcher's
@@ -388,7 +391,7 @@ void Drains::end_ranks_once_handed_over() {
   });
   if (!is_done && now() < hand_over_deadline_) return;
   is_unsafe_kept_ =
-      is_done && std::ranges::all_of(unsafe_, [&](Rank rank) { return parts_.left_shards.has_part_of(rank); });
+      is_done && std::ranges::all_of(unsafe_, [&](Rank rank) { return parts_.files.left_shards().has_part_of(rank); });
   hand_over_deadline_ = kNever;
   for (const Rank rank : stopping_) {
     RankProcess* process = parts_.ranks.find(rank);
@@ -415,12 +418,12 @@ void Drains::follow_stopped_ranks() {
   for (const Rank rank : stopping_)
     if (is_leaving && is_resilient_ && !restored_.contains(rank)) stay_for_files_of(rank);
   if (!std::exchange(is_offered_, true)) {
-    parts_.left_shards.offer_to_everyone();
+    parts_.files.left_shards().offer_to_everyone();
     parts_.rendezvous.send_to(placement::kEveryone, parts_.admissions.seen_exits(stopping_));
   }
   if (is_leaving) {
     stopped_at_ = now();
-    if (!parts_.left_shards.empty()) tell_askers(host_, DrainState::kHandingOver);
+    if (!parts_.files.left_shards().empty()) tell_askers(host_, DrainState::kHandingOver);
     if (!founders_.empty())
       parts_.rendezvous.send_to(placement::kEveryone,
                                 rendezvous::LeftBeforeCheckpoints{parts_.admissions.rank_table()->job(), founders_});

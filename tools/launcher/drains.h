@@ -5,7 +5,6 @@
 #pragma once
 
 #include "launcher/drain_mailbox.h"
-#include "launcher/left_shards.h"
 #include "launcher/move.h"
 
 namespace halyard::launcher {
@@ -23,7 +22,7 @@ class Drains {
     PlacementService& placement;
     Shutdown& shutdown;
     Restarts& restarts;
-    LeftShards& left_shards;
+    FileService& files;
   };
 
   Drains(Loop& loop, const Self& self, const Parts& parts);

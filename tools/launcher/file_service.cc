@@ -82,6 +82,16 @@ void FileService::on_query(const Fd& socket) {
     case FileQuery::Kind::kListLeft:
       searches_.push_back({keep_for_query(socket), query.part});
       return review_searches();
+    case FileQuery::Kind::kFinished:
+      return finished_files_.note(query);
+  }
+}
+
+void FileService::probe_finished_files() {
+  const uint32_t own_id = launcher_id_of(self_.token);
+  for (const FileQuery& probe : finished_files_.take_probes()) {
+    start_listing({}, probe, bytes_of(own_id));
+    listings_.at(queries_).own_probe = probe;
   }
 }
 
@@ -158,6 +168,7 @@ void FileService::on_list(Token from, const rendezvous::FileList& list) {
   if (found == listings_.end()) return;
   Listing& listing = found->second;
   listing.answered.insert(from);
+  if (listing.own_probe) return finished_files_.on_list(*listing.own_probe, from, list.files);
   if (!list.error.empty())
     (list.is_spare ? listing.answer.warning : listing.answer.error) = decltype(FileAnswer::error)(list.error);
   for (const RemoteFile& file : list.files) {
@@ -186,6 +197,7 @@ bool FileService::ask_again_or_answer(Listing& listing) {
     for (const HostIndex host : hosts) rendezvous_.send_to(self_.placement->holder(host).token, listing.request);
     return false;
   }
+  if (listing.own_probe) return true;
   const auto describe = [&](const std::vector<HostIndex>& silent) {
     return decltype(FileAnswer::silence)(fmt::format("{} did not say which checkpoints are in {} there",
                                                      name_some("host", silent, silent.size()),

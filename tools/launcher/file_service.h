@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "launcher/file_server.h"
+#include "launcher/finished_files.h"
 
 namespace halyard::launcher {
 
@@ -14,6 +15,9 @@ class FileService {
 
   void on_query(const Fd& socket);
   LeftShards& left_shards() { return left_shards_; }
+  const FinishedFiles& finished_files() const { return finished_files_; }
+  // Begins to find out which other machines see those, unless it has begun already.
+  void probe_finished_files();
 
   // A launcher that joins a running job is given the records that it has missed.
   std::vector<RunRecord> runs() const;
@@ -32,6 +36,7 @@ class FileService {
     std::set<Token> answered{};
     std::map<std::pair<int32_t, std::string>, RemoteFile> files{};  // machines that share a disk give the same
     FileAnswer answer{};
+    std::optional<FileQuery> own_probe{};  // of finished files; it has no socket
   };
   struct Search {
     Fd socket;
@@ -61,6 +66,7 @@ class FileService {
   rendezvous::Rendezvous& rendezvous_;
   LeftShards left_shards_;
   FileServer server_;
+  FinishedFiles finished_files_{self_};
   std::map<uint64_t, rendezvous::KeepRun> runs_;  // by key
   uint64_t superseded_by_ = 0;                    // the generation that was last noted
   uint64_t queries_ = 0;

@@ -32,9 +32,8 @@ Launcher::Launcher(const JobOptions& options, const Settings& settings, const st
       takeover_(loop_, self_,
                 {spawner_, input_, ranks_, output_, admissions_, rendezvous_, placement_, shutdown_, restarts_,
                  missing_ranks_, files_, [this](const AbortNotice& notice) { supervisor_.on_abort_notice(notice); }}),
-      drains_(
-          loop_, self_,
-          {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, files_.left_shards()}),
+      drains_(loop_, self_,
+              {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, files_}),
       slow_hosts_(loop_, self_, {ranks_, output_, admissions_, rendezvous_, placement_, drains_}),
       supervisor_(loop_, self_,
                   {ranks_, output_, pmi_, admissions_, rendezvous_, placement_, shutdown_, restarts_, missing_ranks_,

@@ -149,6 +149,7 @@ Move::Outcome Move::advance_notice() {
     is_worth_waiting |= safety == MoveSafety::kAfterSave || safety == MoveSafety::kNotNow;
   }
   if (now() >= deadline_) return Outcome::kCommitted;
+  if (answers_.sum.is_idle) parts_.files.probe_finished_files();
   if (!answers_.is_complete) return Outcome::kPending;
   if (is_worth_waiting) return is_job_leaving() ? Outcome::kCommitted : Outcome::kPending;
   const bool is_in_order = is_reserved() || !answers_.any_checkpoints || now() - began_at_ >= kLeavingTimeout;
@@ -163,11 +164,12 @@ bool Move::must_leave_time_to_hand_over() const {
     const RankProcess* process = parts_.ranks.find(rank);
     if (!process) return false;
     const bool is_unsafe = std::ranges::count(answers_.unsafe, rank) > 0;
-    if (process->keeps_checkpoints()) return is_unsafe;
-    // It has no object left to say whether the rest of its group is among the other leavers.
-    const bool may_be_last = process->is_finalizing() && leavers_.size() > ranks_.size() &&
-                             leavers_.size() >= process->move_answer().fewest_members;
-    return process->uses_files && (is_unsafe || may_be_last);
+    if (process->keeps_checkpoints() && is_unsafe) return true;
+    // No object is left to say whether the rest of such a group is among the other leavers.
+    const FinishedFiles& files = parts_.files.finished_files();
+    const bool may_be_last = leavers_.size() > ranks_.size() && files.may_go_with(leavers_.size());
+    if (process->is_finalizing()) return process->uses_files && (files.are_only_here() || may_be_last);
+    return process->uses_files && is_unsafe && files.are_only_here();
   };
   if (std::ranges::none_of(ranks_, gains)) return false;
   const placement::Placement& placement = *self_.placement;

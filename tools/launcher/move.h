@@ -9,6 +9,7 @@
 // It goes back to the first step whenever a rank says that it is not safe for now. Only a notice has a deadline.
 #pragma once
 
+#include "launcher/file_service.h"
 #include "launcher/restarts.h"
 
 namespace halyard::launcher {
@@ -20,6 +21,7 @@ class Move {
     LocalRanks& ranks;
     Admissions& admissions;
     PlacementService& placement;
+    FileService& files;
     const std::set<Rank>& bound;  // ranks whose checkpoints may be on this host alone, by their latest processes' word
     std::function<void()> on_news;  // `advance` has something to do
   };
