@@ -52,7 +52,9 @@ struct RunRecord {
 
 struct FileQuery {
   enum class Kind : uint32_t {
-    kUse = 1,   // this rank uses `directory`; it gets no answer
+    // This rank uses `directory`; no answer. If its group runs on one machine, `part` has its rank and `file` its
+    // member.
+    kUse = 1,
     kList,      // the answer has a RemoteFile for each file; the packet goes on with the ids of launchers not to ask
     kFetch,     // the answer has the contents of `file`
     kRecord,    // every launcher is to keep `run`, whose files other disks may have if `members` is set; no answer

@@ -32,6 +32,9 @@ struct LeftPart {
   static constexpr uint64_t kOnDisk = 0;
   // A process that was moved before its first restore may have been about to read an earlier job's files.
   static constexpr uint64_t kUnknownObject = 0;
+  // The `twin` of such a part, if the files are known to be there. A replacement needs them until it has named some
+  // directory, whatever else it does.
+  static constexpr uint32_t kKnownFiles = 1;
 
   // What it is fetched by, with no directory.
   std::string name() const { return fmt::format("{}-{:x}-{:x}", rank, object, generation); }

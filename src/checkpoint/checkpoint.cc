@@ -32,7 +32,7 @@ Checkpoint::Checkpoint(Group& group, Options options, DescribeBlocks describe_bl
   store_.namesakes = name_claim_.namesakes();
   // With a directory, the machine that it left may have had an earlier job's files.
   store_.history.knows_past |= store_.options.directory.empty() && was_moved_in_set_up(group.agent());
-  announce_directory(group.agent().bootstrap(), store_.options);
+  announce_directory(group, store_.options, consent_.hand_over().has_only_folder());
 }
 
 Checkpoint::~Checkpoint() {

@@ -19,6 +19,8 @@ class HandOver {
   HandOver(const HandOver&) = delete;
   ~HandOver();
 
+  // Whether it has a directory, and its group ran on this machine alone when it was made.
+  bool has_only_folder() const { return !only_folder_.empty(); }
   void on_restored(const Store& store, const Session& session);
   // Before the vote. The generation's snapshot and shards no longer change. It throws if it should leave them, and
   // cannot.

@@ -57,8 +57,12 @@ std::vector<Record> records_in(const Fd& contents) {
 
 }  // namespace
 
-void announce_directory(Bootstrap& bootstrap, const Options& options) {
-  if (!options.directory.empty()) bootstrap.query_files(bytes_of(query_about(options, FileQuery::Kind::kUse)));
+void announce_directory(const Group& group, const Options& options, bool is_on_one_machine) {
+  if (options.directory.empty()) return;
+  FileQuery query = query_about(options, FileQuery::Kind::kUse);
+  query.file.member = group.members().self();
+  if (is_on_one_machine) query.part.rank = group.agent().self().rank;
+  group.agent().bootstrap().query_files(bytes_of(query));
 }
 
 void record_run(const Session& session, const Store& store) {

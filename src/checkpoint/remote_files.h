@@ -9,7 +9,7 @@
 namespace halyard::checkpoint {
 
 // Lets this machine's launcher find the directory's files for others.
-void announce_directory(Bootstrap& bootstrap, const Options& options);
+void announce_directory(const Group& group, const Options& options, bool is_on_one_machine);
 // The object is being destroyed, so the launcher must know by itself whether a move would leave its files behind.
 void announce_finished_files(const Session& session, const Store& store);
 

@@ -75,6 +75,7 @@ class Workload {
       if (shape[each] == shape[rank]) members.push_back(each);
     if (std::ssize(members) < ranks) must(halyard_group_create(members.data(), members.size(), 0, &group_));
     if (number("recover") != 0 && incarnation > 0) must(halyard_recover(group_));
+    if (number("recover") != 0 && incarnation > 0) std::printf("%d has recovered\n", rank);
     if (number("recover") != 0) await_gate();
     const halyard_checkpoint_options options{.size = sizeof options,
                                              .directory = std::getenv("DISK"),

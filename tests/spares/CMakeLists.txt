@@ -17,7 +17,7 @@ set(move_tests GuestsGoHome SlowGroups Notices Refusals UnaskedMoves Levels Othe
                DrainsOfFinishedGroups NoticeOfAFinishedGroup NoticeOfAFinishedGroupsFiles NoticesOfAFinishedGroupsHosts
                NoticesOfAFinishedGroupsDisks NoticesThatGainNothingByHaste NoticesOfAFinishedGroupWithASharedDirectory
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
-               NoticesOfTheDisksOfAnObjectThatIsNotTheLast)
+               NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand)
 halyard_python_tests(moves moves_test.py ${move_tests})
 set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})

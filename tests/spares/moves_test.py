@@ -1,5 +1,6 @@
 """Nothing that the launchers choose to do makes a saved checkpoint unrestorable. The program is checkpoint/moves_workload.cc."""
 import re
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import spares_test
 from harness import Network, Started, enter_private_namespaces, send_signal, test_program, until
+from second_job_test import NOTES
 
 
 class MoveTest(spares_test.ClusterTest):
@@ -611,7 +613,45 @@ class DrainInSetUp(ResumptionTest):
         job.finish()
 
 
+class DrainOfTheSameCommand(ResumptionTest):
+    """Its replacements recover, and wait at their gate, before they name their directory."""
+
+    def cluster(self, **keywords):
+        job = super().cluster(**keywords)
+        self.latest.unlink(missing_ok=True)
+        self.latest.symlink_to(job.folder)
+        job.stop_file = self.latest / "stop"
+        return job
+
+    def drain_second_job(self, between):
+        NOTES.mkdir(mode=0o700, exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=700", "none", NOTES], check=True)
+        self.latest = Path(self.enterContext(tempfile.TemporaryDirectory())) / "latest"
+        arguments, prefix = ("shape=001122", "recover=1", f"gate={self.latest}/gate"), self.lasting_disks()
+        job = self.start(3, 6, *arguments, prefix=prefix, stepping=False)
+        (job.folder / "gate").touch()
+        job.await_stepping()
+        job.finish()
+        between(prefix(2)[-1])
+        job = self.start(3, 6, *arguments, prefix=prefix, stepping=False, spares=[5])
+        job.await_matches("has joined", 6)
+        drain = self.begin_drain(2)
+        job.await_matches("has recovered", 2)
+        return drain
+
+    def test_waits_for_them_since_an_earlier_job_has_left_files_on_that_machine(self):
+        drain = self.drain_second_job(lambda disk: None)
+        time.sleep(2)
+        DrainInSetUp.expect_resumption(self, drain)
+
+    def test_but_not_if_those_have_been_removed(self):
+        drain = self.drain_second_job(lambda disk: shutil.rmtree(disk / "checkpoints"))
+        self.assertEqual((drain.wait(), self.job.launchers[2].wait()), (0, 0), self.job)
+
+
 class DrainBeforeARecovery(ResumptionTest):
+    """The earlier job had other arguments."""
+
     def test_replacements_find_the_files_though_they_recover_before_they_name_their_directory(self):
         job = self.resume(spares=[5], more=["recover=1"])
         self.begin_drain(2)

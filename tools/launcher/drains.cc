@@ -376,9 +376,9 @@ void Drains::stop_ranks() {
   follow_stopped_ranks();
 }
 
-void Drains::stay_for_files_of(Rank rank) {
-  parts_.files.left_shards().keep(
-      {.rank = rank, .incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation}, {});
+void Drains::stay_for_files_of(Rank rank, uint32_t twin) {
+  const Incarnation incarnation = parts_.admissions.rank_table()->endpoints()[rank].incarnation;
+  parts_.files.left_shards().keep({.rank = rank, .incarnation = incarnation, .twin = twin}, {});
 }
 
 // They are ended together, so that none sees another fail. A program that keeps its own checkpoints gets the launcher's
@@ -415,8 +415,11 @@ void Drains::follow_stopped_ranks() {
   if (stopped_at_ != kNever || (stopping_.empty() && !is_leaving)) return;
   if (std::ranges::any_of(stopping_, [&](Rank rank) { return parts_.ranks.find(rank); })) return;
   killer_.cancel();
-  for (const Rank rank : stopping_)
-    if (is_leaving && is_resilient_ && !restored_.contains(rank)) stay_for_files_of(rank);
+  for (const Rank rank : stopping_) {
+    if (!is_leaving || !is_resilient_) continue;
+    if (!restored_.contains(rank)) stay_for_files_of(rank);
+    if (parts_.files.folder_notes().shows_unclaimed_files(rank)) stay_for_files_of(rank, LeftPart::kKnownFiles);
+  }
   if (!std::exchange(is_offered_, true)) {
     parts_.files.left_shards().offer_to_everyone();
     parts_.rendezvous.send_to(placement::kEveryone, parts_.admissions.seen_exits(stopping_));

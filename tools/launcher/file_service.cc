@@ -55,17 +55,25 @@ FileService::FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& r
   });
 }
 
-void FileService::on_query(const Fd& socket) {
+bool FileService::on_query(const Fd& socket) {
   FileQuery query;
   Bytes packet(sizeof query + self_.options.ranks * sizeof(uint32_t));
   const ssize_t bytes = recv(socket.get(), packet.data(), packet.size(), MSG_DONTWAIT);
-  if (bytes < static_cast<ssize_t>(sizeof query)) return;
+  if (bytes < static_cast<ssize_t>(sizeof query)) return false;
   copy_bytes(ByteView(packet).first(sizeof query), writable_bytes_of(query));
+  serve(socket, query, ByteView(packet).first(bytes).subspan(sizeof query));
+  return query.kind == FileQuery::Kind::kUse;
+}
+
+void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest) {
   switch (query.kind) {
     case FileQuery::Kind::kUse:
+      if (query.part.rank != kNoRank)
+        folder_notes_.add(query.part.rank,
+                          checkpoint_folder(query.directory.view(), query.name.view(), query.file.member));
       return server_.note_directory(query.directory.view());
     case FileQuery::Kind::kList:
-      return start_listing(socket, query, ByteView(packet).first(bytes).subspan(sizeof query));
+      return start_listing(socket, query, rest);
     case FileQuery::Kind::kFetch:
       if (const Fd* left = left_shards_.find(query.name.view()); left && query.directory.view().empty())
         return send_answer(socket, {}, *left);

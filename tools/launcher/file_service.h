@@ -13,8 +13,10 @@ class FileService {
  public:
   FileService(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous);
 
-  void on_query(const Fd& socket);
+  // Returns whether the process has named a directory in which it keeps checkpoints.
+  bool on_query(const Fd& socket);
   LeftShards& left_shards() { return left_shards_; }
+  const rendezvous::FolderNotes& folder_notes() const { return folder_notes_; }
   const FinishedFiles& finished_files() const { return finished_files_; }
   // Begins to find out which other machines see those, unless it has begun already.
   void probe_finished_files();
@@ -49,6 +51,7 @@ class FileService {
     Fd contents;
   };
 
+  void serve(const Fd& socket, const FileQuery& query, ByteView rest);
   void keep(const rendezvous::KeepRun& record);
   void note_superseded(const LeftPart& successor);
   void recall(const Fd& socket, uint64_t key) const;
@@ -67,6 +70,7 @@ class FileService {
   LeftShards left_shards_;
   FileServer server_;
   FinishedFiles finished_files_{self_};
+  rendezvous::FolderNotes folder_notes_{self_};
   std::map<uint64_t, rendezvous::KeepRun> runs_;  // by key
   uint64_t superseded_by_ = 0;                    // the generation that was last noted
   uint64_t queries_ = 0;

@@ -93,6 +93,7 @@ class RankProcess {
   bool aborting = false;         // and waiting for an answer
   bool irreplaceable = false;    // a replacement would have the same fault
   bool uses_files = false;       // it has named a checkpoint directory, or asked about files
+  bool named_directory = false;  // the former
   bool was_member = false;       // it had joined the job when it exited
   std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own
 

@@ -118,8 +118,11 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       return parts_.missing_ranks.note_awaiting();
     case Report::Kind::kFileQuery:
       process.uses_files = true;
-      return parts_.files.on_query(attachment);
+      process.named_directory |= parts_.files.on_query(attachment);
+      return;
     case Report::Kind::kTakenOver:
+      if (report.part.object == LeftPart::kUnknownObject && process.named_directory)
+        release_machines_left_by(rank, LeftPart::kKnownFiles);
       return parts_.files.left_shards().note_taken_over(report.part);
     case Report::Kind::kFinalizing:
       if (const RankTable* table = parts_.admissions.rank_table())
@@ -129,6 +132,7 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
       if (!process.uses_files) release_machines_left_by(rank);
       return;
     case Report::Kind::kDependencyLost:
+      release_machines_left_by(rank, LeftPart::kKnownFiles);
       return release_machines_left_by(rank);
     case Report::Kind::kResilient:
       return parts_.drains.note_resilient();
@@ -154,9 +158,10 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
 }
 
 // Those that stay only in case the rank's process should want an earlier job's files.
-void Supervisor::release_machines_left_by(Rank rank) {
+void Supervisor::release_machines_left_by(Rank rank, uint32_t twin) {
   if (const RankTable* table = parts_.admissions.rank_table())
-    parts_.files.left_shards().note_taken_over({.rank = rank, .incarnation = table->endpoints()[rank].incarnation});
+    parts_.files.left_shards().note_taken_over(
+        {.rank = rank, .incarnation = table->endpoints()[rank].incarnation, .twin = twin});
 }
 
 void Supervisor::on_endpoint(RankProcess& process, const Report& report) {

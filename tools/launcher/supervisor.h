@@ -56,7 +56,7 @@ class Supervisor final : public LocalRanks::Listener {
   void review_waits();
 
  private:
-  void release_machines_left_by(Rank rank);
+  void release_machines_left_by(Rank rank, uint32_t twin = 0);
   void on_endpoint(RankProcess& process, const Report& report);
   void announce_founder();
   void on_joined(Rank rank, const Endpoint& endpoint);

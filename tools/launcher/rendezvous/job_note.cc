@@ -5,11 +5,14 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <climits>
 #include <cstring>
 #include <map>
 
+#include "base/digest.h"
 #include "base/error.h"
 #include "base/private_files.h"
+#include "bootstrap/checkpoint_file_name.h"
 #include "path/secret.h"
 
 namespace halyard::launcher::rendezvous {
@@ -20,6 +23,10 @@ constexpr size_t kLongestNote = 64 * kKiB;
 // many later ones have been written.
 constexpr Duration kShortestLifeOfNote = std::chrono::days(30);
 constexpr size_t kNotesAlwaysKept = 64;
+
+std::filesystem::path own_folder_in(const std::filesystem::path& place) {
+  return place / fmt::format("halyard-{}", geteuid());
+}
 
 // The notes' names would let others test guesses at the secret.
 Folder closed_to_others(Folder folder) {
@@ -52,8 +59,7 @@ bool Successors::are_majority() const {
   return 2 * votes > total_votes;
 }
 
-JobNote::JobNote(const Self& self, const std::filesystem::path& place)
-    : self_(self), folder_(place / fmt::format("halyard-{}", geteuid())) {
+JobNote::JobNote(const Self& self, const std::filesystem::path& place) : self_(self), folder_(own_folder_in(place)) {
   const JobOptions& options = self.options;
   if (options.hosts == 1 || options.spare || options.restarts == 0) return;
   std::error_code no_directory;
@@ -105,6 +111,41 @@ void JobNote::keep(Bytes bytes) try {
   if (std::exchange(kept_, std::move(bytes)).empty()) remove_old_notes(folder, name_.size());
 } catch (const std::system_error&) {
   return;  // it is tried again at the next change
+}
+
+// The next job may have another secret and rendezvous, and this machine another part in it.
+FolderNotes::FolderNotes(const Self& self, const std::filesystem::path& place) : folder_(own_folder_in(place)) {
+  const JobOptions& options = self.options;
+  if (options.hosts == 1 || options.restarts == 0 || options.work.empty()) return;
+  std::error_code no_directory;
+  const std::string job =
+      fmt::format("{} {}\n{}", options.ranks, std::filesystem::current_path(no_directory).native(), options.work);
+  command_ = digest(std::as_bytes(std::span(job)));
+}
+
+std::string FolderNotes::name_for(Rank rank) const { return fmt::format("{:016x}", mix(command_.value_or(0), rank)); }
+
+void FolderNotes::add(Rank rank, const std::filesystem::path& folder) try {
+  const bool is_first = added_.empty();
+  if (!command_ || std::exchange(added_[rank], folder) == folder) return;
+  const Folder notes = closed_to_others(Folder::make_own(folder_));
+  const std::string name = name_for(rank);
+  unlinkat(notes.get(), name.c_str(), 0);
+  require_success(symlinkat(folder.c_str(), notes.get(), name.c_str()));
+  if (is_first) remove_old_notes(notes, name.size());
+} catch (const std::system_error&) {
+  return;
+}
+
+bool FolderNotes::shows_unclaimed_files(Rank rank) const try {
+  if (!command_ || added_.contains(rank)) return false;
+  const Folder notes = closed_to_others(Folder::reach_own(folder_));
+  std::string folder(PATH_MAX, '\0');
+  folder.resize(
+      require_success(static_cast<int>(readlinkat(notes.get(), name_for(rank).c_str(), folder.data(), folder.size()))));
+  return std::ranges::any_of(list_privately(folder), checkpoint::is_named_as_checkpoint);
+} catch (const std::system_error&) {
+  return false;
 }
 
 }  // namespace halyard::launcher::rendezvous

@@ -1,10 +1,13 @@
 // A note on this machine's disk that the job has moved to spares, and may outlive all of its first hosts. If those are
 // started again behind a cut from the spares, nothing else keeps them from beginning a second job.
 //
+// A note of another kind says where the same command kept a group's only files.
+//
 // A job can run without its notes, so no failure to read or write one is an error.
 #pragma once
 
 #include <filesystem>
+#include <map>
 
 #include "launcher/self.h"
 
@@ -47,6 +50,24 @@ class JobNote {
   std::string name_;  // empty if this launcher could never begin a job that outlives it
   Bytes kept_;
   Successors inherited_;
+};
+
+// Until a process names its checkpoint directory, nothing else shows that a move would take it away from an earlier
+// job's files. Each note is a link to the folder that a rank last named, if its group ran on this machine alone.
+class FolderNotes {
+ public:
+  explicit FolderNotes(const Self& self, const std::filesystem::path& place = "/var/tmp");
+
+  void add(Rank rank, const std::filesystem::path& folder);
+  // Whether that rank of an earlier job has left checkpoints here, and has named no such folder in this one.
+  bool shows_unclaimed_files(Rank rank) const;
+
+ private:
+  std::string name_for(Rank rank) const;
+
+  std::filesystem::path folder_;
+  std::optional<uint64_t> command_;  // empty if no rank can be moved, or each host has its own command
+  std::map<Rank, std::filesystem::path> added_;
 };
 
 }  // namespace halyard::launcher::rendezvous
