@@ -70,7 +70,7 @@ class DirectoryRestore {
   void mention_files_passed_over();
   void check_rank_notes(Outcome outcome);
   Outcome restore_newest();
-  bool restore_the_one_before();
+  bool restore_an_earlier_one();
   bool has_gone_on_elsewhere();
   std::optional<Member> member_without_file();
   Outcome restore_with_late_spares();
@@ -124,7 +124,7 @@ bool DirectoryRestore::run() {
          "job with the machines that ran last too, as hosts or spares, or remove the *.left files to resume from here",
          store_.options.directory.c_str(), last_saved_->step);
   }
-  if (!is_out_of_date() && restore_the_one_before()) return true;
+  if (!is_out_of_date() && restore_an_earlier_one()) return true;
   store_.missing_step = is_out_of_date() ? history_.progress - history_.step_offset : last_saved_->step;
   // Whatever is saved from now on begins a lineage, so these files stay for a job that can reach the rest of them.
   begin_run();
@@ -151,9 +151,11 @@ DirectoryRestore::Outcome DirectoryRestore::restore_with_late_spares() {
   return outcome;
 }
 
-bool DirectoryRestore::restore_the_one_before() {
-  const std::optional<FileName> before = newest_below(last_saved_->position(), true);
-  if (!before || !restore(*before)) return false;
+// There are more than two if a backup has been copied in.
+bool DirectoryRestore::restore_an_earlier_one() {
+  std::optional<FileName> before = newest_below(last_saved_->position(), true);
+  while (before && !restore(*before)) before = newest_below(before->position(), true);
+  if (!before) return false;
   warn(fmt::format("files of the checkpoint of step {} in {} are missing or damaged, so the one of step {} is restored",
                    last_saved_->step, store_.options.directory.c_str(), before->step));
   return true;

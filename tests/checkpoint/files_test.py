@@ -288,6 +288,20 @@ class OneDirectory(Test):
         (self.folder / "away").rename(away)
         self.assertEqual(self.job(3, **SHORT).finish().first_restores(), {(30, "directory")})
 
+    def test_a_backup_that_is_copied_in_beside_damaged_checkpoints_is_restored(self):
+        self.job(3, **SHORT).finish()
+        shutil.copytree(self.folder / "a/saved", self.folder / "backup")
+        longer = SHORT | {"steps": 75}
+        self.job(3, **longer).finish()
+        for step in 60, 70:
+            os.truncate(self.file(1, step), 4096)
+        self.assert_fails(self.job(3, **longer), "no checkpoint.*step 70")
+        shutil.copytree(self.folder / "backup", self.folder / "a/saved", dirs_exist_ok=True)
+        job = self.job(3, **SHORT | {"steps": 55}).finish()
+        self.assertEqual(job.first_restores(), {(30, "directory")})
+        self.assertRegex(job.launchers["a"].err, "step 70 in .* are missing or damaged, so the one of step 30")
+        self.assertEqual(self.job(3, **longer).finish().first_restores(), {(50, "directory")})
+
     def test_a_failed_read_is_an_error_and_changes_nothing(self):
         self.job(3, **SHORT).finish()
         before, unreadable = self.files(), self.file(1, 30)
