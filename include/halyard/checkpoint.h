@@ -113,7 +113,8 @@ HALYARD_API int halyard_checkpoint_loop(halyard_checkpoint checkpoint, halyard_s
  * checkpoint is due it copies that state, and the saving goes on in the background. If a host is being drained, which
  * moves its ranks to other hosts, the call saves at once, and returns HALYARD_PEER_FAILED when that host's ranks have
  * gone, or HALYARD_OK if the drain is called off. The first call must be for the step that the loop or the restore
- * gave.
+ * gave. If any member keeps symmetric memory, no member copies until all have made the call, or returns until all have
+ * copied. So it is with halyard_checkpoint_save.
  *
  * HALYARD_NO_RESOURCES at every member means that an earlier checkpoint could not be written to the directory. It was
  * saved in memory, the older files are whole, and the program may go on. At one member it means a lack of memory, and

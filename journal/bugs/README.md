@@ -9,6 +9,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
+- [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)
 - [A failed quiet copies gigabytes before it answers](failed-quiet-copies-gigabytes.md)
@@ -73,6 +74,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A group began again at step 0, though the spare with its files had been started first](early-spare-unheard.md)
 - [One broken spare ended a job that would have lived with none](broken-spare-ends-the-job.md)
 - [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
+- [A backup that was copied in beside damaged checkpoints was never tried](backup-never-tried.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

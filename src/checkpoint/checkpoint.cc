@@ -109,6 +109,7 @@ std::optional<uint64_t> Checkpoint::restore() {
   is_open_ = true;
   hosts_survived_.reset();
   redundancy_.most_held = restored.most_held;
+  is_symmetric_ = restored.is_symmetric && group_.members().size() > 1;
   usual_shard_map_ = std::make_shared<ShardMap>(session->machines(), redundancy_);
   consent_.hand_over().on_restored(store_, *session);
   consent_.on_restored(
@@ -382,6 +383,7 @@ void Checkpoint::end_session() {
   deadline_.reset();
   is_odd_poll_ = false;
   poll_.reset();
+  snapshot_barrier_.reset();
   if (capture_error([&] { finish_save(); }) && save_) interrupted_saves_.push_back(std::move(save_));
   std::erase_if(interrupted_saves_, [](const std::unique_ptr<Save>& save) { return save->is_done(); });
 }
@@ -439,7 +441,8 @@ void Checkpoint::take_snapshot(uint64_t step, const std::vector<bool>& leaving) 
   for (const auto& check : checks_) check(memory);
   const Label label{.step = step, .bytes = memory.bytes(), .layout = memory.layout_digest()};
   Generation generation = Generation::with_snapshot(label, store_.private_pool);
-  memory.copy_to(generation.state());
+  const auto copy = [&] { memory.copy_to(generation.state()); };
+  is_symmetric_ ? snapshot_barrier_.around(session_, copy) : copy();
   pointers_have_overlapped_ = pointers_have_overlapped_ || memory.pointers_overlap();
   snapshot_time_ = thread_processor_time() - began;
   latest_step_ = step;

@@ -10,6 +10,7 @@
 #include "checkpoint/replay_check.h"
 #include "checkpoint/restore.h"
 #include "checkpoint/save.h"
+#include "checkpoint/snapshot_barrier.h"
 
 namespace halyard::checkpoint {
 
@@ -162,6 +163,8 @@ class Checkpoint {
   std::unique_ptr<PollDeadline> deadline_;
   std::unique_ptr<PollDeadline> earlier_deadline_;
   bool is_odd_poll_ = false;
+  bool is_symmetric_ = false;  // as in Restored
+  SnapshotBarrier snapshot_barrier_;
   std::unique_ptr<Save> save_;
   std::vector<std::unique_ptr<Save>> interrupted_saves_;  // whose threads may still be writing a file
   std::unique_ptr<BackgroundTask> note_writer_;

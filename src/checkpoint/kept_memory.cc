@@ -125,6 +125,13 @@ bool KeptMemory::contains(const std::byte* address) const {
   return std::ranges::any_of(spans(), [&](ByteSpan span) { return distance_into(span, address) < span.size(); });
 }
 
+bool KeptMemory::began_in(ByteSpan memory) const {
+  return !memory.empty() && std::ranges::any_of(parts_, [&](const Part& part) {
+    return distance_into(memory, part.memory.data()) < memory.size() ||
+           distance_into(part.memory, memory.data()) < part.memory.size();
+  });
+}
+
 std::optional<size_t> KeptMemory::fixed_offset_of(const std::byte* address) const {
   if (!parts_.empty() && parts_.back().pointer) return std::nullopt;
   size_t offset = 0;

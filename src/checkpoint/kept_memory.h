@@ -31,6 +31,8 @@ class KeptMemory {
   // Throws HALYARD_MISMATCH unless a state of that size and layout is one of this memory.
   void require_fit(uint64_t bytes, uint64_t layout_digest) const;
   bool contains(const std::byte* address) const;
+  // Whether some part overlaps `memory`. One that follows a pointer counts where it was when it was added.
+  bool began_in(ByteSpan memory) const;
   // Where `address` lies in the packed state, if it is kept. It is empty too if any part follows a pointer, since the
   // place of an address then changes from step to step.
   std::optional<size_t> fixed_offset_of(const std::byte* address) const;

@@ -20,6 +20,12 @@ std::vector<uint64_t> machines_of(const Group& group) {
   return machines;
 }
 
+bool is_symmetric(const KeptMemory& memory, const Regions& regions) {
+  for (uint32_t index = 0; index < regions.count(); ++index)
+    if (index != Address::kArena && memory.began_in(regions.region(index))) return true;
+  return false;
+}
+
 class Restore {
  public:
   Restore(Store& store, Session& session, std::optional<Error> earlier_error)
@@ -39,6 +45,7 @@ class Restore {
     uint64_t token = 0;
     uint64_t twin = 0;  // as proposed
     uint64_t wants_to_move = 0;
+    uint64_t is_symmetric = 0;
     uint64_t largest_state = 0;
     uint64_t complement_of_room = 0;  // ~bytes that a member has for shards
     Unanimous options;
@@ -90,7 +97,7 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
   // A member holds the shards of two checkpoints while it saves.
   const uint64_t most_held =
       ~summary.complement_of_room / 2 * kPartsOfState / std::max<uint64_t>(summary.largest_state, 1);
-  return {origin, summary.timings, std::move(leaving), most_held};
+  return {origin, summary.timings, std::move(leaving), most_held, summary.is_symmetric != 0};
 }
 
 Restore::Summary Restore::open_session(const Timings& timings) {
@@ -102,6 +109,7 @@ Restore::Summary Restore::open_session(const Timings& timings) {
       .token = is_first_member ? std::random_device()() : 0,
       .twin = store_.twins.proposed_number(),
       .wants_to_move = group_.agent().bootstrap().move_requested(),
+      .is_symmetric = is_symmetric(store_.memory, group_.agent().regions()),
       .largest_state = store_.memory.bytes(),
       .complement_of_room = ~store_.receive_pool.room(),
       .options = Unanimous(digest_of(store_.options)),

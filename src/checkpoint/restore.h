@@ -17,6 +17,7 @@ struct Restored {
   Timings timings;            // merged
   std::vector<bool> leaving;  // as for ShardMap
   uint64_t most_held;         // as in Redundancy
+  bool is_symmetric;          // peers can write to some member's kept memory
 };
 
 // Collective. Opens `session`. If a checkpoint is found, it becomes `store.stable`, and `apply` is called with its

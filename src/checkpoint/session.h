@@ -29,6 +29,8 @@ enum class Topic : uint64_t {
   kAbandoned,
   kVote,
   kExchanged,
+  kBeforeCopy,
+  kAfterCopy,
   kCount
 };
 

@@ -25,9 +25,10 @@ enum class Gossip : uint64_t {
   kWhoHasDestroyed,                    // a group's opening: 1
   kDestroyed,                          // a group's opening, and how its work had ended: 1
   kCannotRecover,                      // a group's id, the incarnations and the round: the rank that has destroyed it
-  kOrdinalInRecovery,  // a group's name, how many newer ones have it, and the incarnations: an OrdinalOffer
-  kExchangesInOrder,   // an exchange in which a member waits, and one that it has yet to start: 1
-  kNameInRecovery,     // a group's family, its position there, and the incarnations: its name
+  kOrdinalInRecovery,     // a group's name, how many newer ones have it, and the incarnations: an OrdinalOffer
+  kExchangesInOrder,      // an exchange in which a member waits, and one that it has yet to start: 1
+  kNameInRecovery,        // a group's family, its position there, and the incarnations: its name
+  kSnapshotIsNotAwaited,  // a checkpoint object's session: the snapshot
 };
 
 class GossipTopic {

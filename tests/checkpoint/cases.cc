@@ -172,11 +172,57 @@ void ends_early() {
   must(halyard_alloc(sizeof *arrived, 0, reinterpret_cast<void**>(&arrived)));
   Loop loop;
   loop.add_state(1);
+  if (setting("symmetric")) must(halyard_checkpoint_add(loop.handle, "arrived", arrived, sizeof *arrived));
   loop.run(rank == 0 ? 100 : count("steps"), [&](uint64_t step) {
     if (!setting("ring")) return HALYARD_OK;
     const halyard_status status = halyard_put_signal(HALYARD_DEFAULT_CONTEXT, arrived, arrived, 0, arrived, 1,
                                                      HALYARD_SIGNAL_ADD, (rank + 1) % ranks);
     return status != HALYARD_OK ? status : halyard_wait(arrived, HALYARD_GE, step + 1, nullptr, nullptr);
+  });
+}
+
+// Each step adds to the next rank's kept tally. Rank 1 is late for each save, and rank 2 fails between two. With
+// `quiet` no barrier ends the step, and it is rank 1's add that is late.
+void tallies() {
+  uint64_t* tally = nullptr;
+  must(halyard_alloc(sizeof *tally, 0, reinterpret_cast<void**>(&tally)));
+  Loop loop;
+  must(setting("by_pointer") ? halyard_checkpoint_add_pointer(loop.handle, "tally", &tally, sizeof *tally)
+                             : halyard_checkpoint_add(loop.handle, "tally", tally, sizeof *tally));
+  const uint64_t steps = count("steps");
+  loop.run(steps, [&](uint64_t step) {
+    const auto linger = [&] {
+      std::this_thread::sleep_for(milliseconds(rank == 1 && step % 10 == 9 ? count("late_ms", 50) : 0));
+    };
+    if (rank == 2 && incarnation == 0 && step == 25) halyard_checkpoint_wait(loop.handle), raise(SIGKILL);
+    if (setting("quiet")) linger();
+    halyard_status status = halyard_atomic(HALYARD_DEFAULT_CONTEXT, HALYARD_ATOMIC_ADD, tally, sizeof *tally, 1, 0,
+                                           nullptr, (rank + 1) % ranks);
+    if (status != HALYARD_OK) return status;
+    if (setting("quiet") && step + 1 < steps) return halyard_quiet(HALYARD_DEFAULT_CONTEXT);
+    status = halyard_barrier(HALYARD_WORLD);
+    linger();
+    return status;
+  });
+  if (*tally != steps) std::printf("%d WRONG tally %lu\n", rank, *tally);
+}
+
+// Each rank makes a step's call only when the rank before it has made that step. With `polls` no standstill shows.
+void pipeline() {
+  uint64_t* words = nullptr;
+  must(halyard_alloc(2 * sizeof *words, 0, reinterpret_cast<void**>(&words)));
+  const auto await_step = [&](uint64_t step) {
+    if (rank == 0 || step == count("steps")) return HALYARD_OK;
+    while (setting("polls") && __atomic_load_n(words, __ATOMIC_ACQUIRE) <= step) usleep(1000);
+    return halyard_wait(words, HALYARD_GE, step + 1, nullptr, nullptr);
+  };
+  Loop loop;
+  must(halyard_checkpoint_add(loop.handle, "word", words + 1, sizeof *words));
+  loop.run(count("steps"), [&](uint64_t step) {
+    const halyard_status status = rank + 1 == ranks ? HALYARD_OK
+                                                    : halyard_put_signal(HALYARD_DEFAULT_CONTEXT, words, words, 0,
+                                                                         words, step + 1, HALYARD_SIGNAL_SET, rank + 1);
+    return status != HALYARD_OK ? status : await_step(step + 1);
   });
 }
 
@@ -249,6 +295,8 @@ int main(int argc, char** argv) {
                                                 {"late_object", late_object},
                                                 {"slows_down", slows_down},
                                                 {"ends_early", ends_early},
+                                                {"tallies", tallies},
+                                                {"pipeline", pipeline},
                                                 {"short_of_memory", short_of_memory},
                                                 {"last_save", last_save},
                                                 {"two_loops", two_loops}};

@@ -30,6 +30,37 @@ class Loops(Test):
         self.assert_fails(job, "no checkpoint")
 
 
+class SymmetricState(Test):
+    def test_no_write_of_a_neighbours_next_step_is_saved(self):
+        for more in {}, {"by_pointer": 1}:
+            self.job(4, restarts=1, case="tallies", every=10, steps=40, **more).finish()
+
+    def test_nor_is_one_of_its_last_step_left_out(self):
+        self.job(4, restarts=1, case="tallies", every=10, steps=40, quiet=1).finish()
+
+    def test_a_member_that_ends_early_is_still_told(self):
+        job = self.job(3, case="ends_early", every=10, steps=150, symmetric=1)
+        job.await_exit(120, success=False)
+        self.assertIn("[ranks disagree]", "".join(error for _, error in job.events("error")))
+
+
+class SymmetricPipelines(Test):
+    def expect_an_end(self, timeout, **more):
+        job = self.job(3, case="pipeline", every=10, steps=200, environment={"HALYARD_STARTUP_TIMEOUT": timeout}, **more).finish()
+        self.assertIn("has waited in vain", job.launchers["a"].err)
+
+    def test_one_whose_members_cannot_meet_at_a_save_goes_on_with_a_warning(self):
+        self.expect_an_end("1000s")
+
+    def test_so_does_one_that_polls(self):
+        self.expect_an_end("8s", polls=1)
+
+
+class LateForASnapshot(Test):
+    def test(self):
+        self.job(4, restarts=1, case="tallies", every=10, steps=28, late_ms=9000, environment={"HALYARD_STARTUP_TIMEOUT": "8s"}).finish()
+
+
 class ShortOfMemory(Test):
     def test_a_program_that_ignores_the_error_does_not_recover_for_ever(self):
         job = self.job(2, case="short_of_memory", every=10, ignore=1)

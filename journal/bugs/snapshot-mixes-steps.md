@@ -1,0 +1,20 @@
+# A checkpoint of symmetric memory mixed two steps
+
+**Found by** a tester of the core.
+
+**Open.** In part: members that cannot meet at a save go on without that, with a warning.
+
+**How it showed.** Each step added to a neighbour's kept symmetric array, and ended with a barrier. After one kill the tally was 1,001 for 1,000, with status 0. It did so in 11 of 31 runs, and always if one rank was 2 ms late.
+
+**Cause.** `halyard_checkpoint_step` copied the state and waited for nobody. A quick neighbour had made the next step's add before a slow rank took its snapshot, and made it again after the restore.
+With a quiet in place of the barrier, a slow neighbour's add of the step before could be left out too.
+
+**Fix.** At each restore the members agree whether any keeps memory that peers can write. If so, each snapshot lies between two barriers. They use the object's own messages, since another thread may be in a collective call on the group.
+
+**Tests.** `checkpoint.SymmetricState`, whose first two cases failed without the fix, and `checkpoint.SymmetricPipelines`.
+
+**Cost.** Two barriers and two short threads for each save of such a state. Other states pay nothing.
+
+**What is left, and why.** A program may wait, before its call, for something that another member does only after its own. No barrier can be made there, and such a program used to work. So the wait ends once the whole job is found to stand still,
+which takes about 10 s, and the object then does without. A program that polls shows no standstill, and to the waiters it looks just like a member that is slow. So the wait also ends after `HALYARD_STARTUP_TIMEOUT`, for that save, and for good if it does so twice running.
+Both give a warning, and the checkpoint can then mix steps as before: `known_bug.checkpoint.late_for_a_snapshot`. Memory counts only if it was symmetric at the latest restore, and a followed pointer counts by where it led when it was added.

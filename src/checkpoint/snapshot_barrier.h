@@ -1,0 +1,31 @@
+// Keeps peers' writes on their own side of a snapshot, where they can write to the kept memory.
+//
+// The invariant: no member copies its state until all have come to that save, and none goes on until all have copied.
+// So a write that was complete before its sender's call is in the snapshot, and one that was issued after it is not.
+//
+// A program may wait, before the call, for what another member does only after it. No barrier can be made there, and
+// the program must keep its writes apart by itself. So the messages go by other threads, and the callers stop waiting
+// for them, with a warning, once they are known to wait in vain.
+#pragma once
+
+#include "checkpoint/session.h"
+
+namespace halyard::checkpoint {
+
+class SnapshotBarrier {
+ public:
+  // Collective. The previous save must have ended.
+  void around(const std::shared_ptr<Session>& session, FunctionRef<void()> copy);
+  // At the end of a session. It waits for the other members, which need this one's part, unless the session has broken.
+  void reset();
+
+ private:
+  void meet(const std::shared_ptr<Session>& session, Topic topic, std::unique_ptr<BackgroundTask>& task);
+
+  uint64_t snapshots_ = 0;  // in this session
+  bool is_given_up_ = false;
+  std::unique_ptr<BackgroundTask> before_;
+  std::unique_ptr<BackgroundTask> after_;
+};
+
+}  // namespace halyard::checkpoint
