@@ -48,7 +48,6 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A group that one member refused to make was taken for its next](refused-creation.md)
 - [An exchange that one member refused, and did not repeat, shifted the rest](refused-exchange.md)
 - [A replacement joined the wrong job](replacement-in-a-later-job.md)
-- [A call that is waiting for its own disk is answered when the disk answers](restore-on-a-stalled-disk.md)
 - [The seismic example took a model in time for one in depth](seismic-model-in-time.md)
 - [Forks that crashed once the static variables had moved](shmem-forks.md)
 - [Replacements made other teams than the survivors had, and the job hung](shmem-teams-differ.md)
@@ -74,6 +73,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [A group began again at step 0, though the spare with its files had been started first](early-spare-unheard.md)
 - [One broken spare ended a job that would have lived with none](broken-spare-ends-the-job.md)
 - [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
+- [A restore that was waiting for its own disk was answered when the disk answered](restore-on-a-stalled-disk.md)
 - [A backup that was copied in beside damaged checkpoints was never tried](backup-never-tried.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)

@@ -17,14 +17,33 @@ bool is_of_other_format(const std::string& file) {
          file.find("-step-") != std::string::npos;
 }
 
+// Since the epoch, or zero if that cannot be found out.
+Duration written_at(const std::filesystem::path& file) {
+  struct stat status {};
+  if (lstat(file.c_str(), &status) != 0) return {};
+  return std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+}
+
+std::shared_ptr<Generation> load_part(const std::optional<CheckpointFile>& opened, const Catalog::File& file,
+                                      bool is_own, Store& store) {
+  if (!opened || opened->label().id != file.name.id || opened->provenance().member != file.member) return nullptr;
+  if (is_own) store.memory.require_fit(opened->label().bytes, opened->label().layout);
+  return opened->load(store.private_pool);
+}
+
 }  // namespace
 
 void Catalog::list_here() {
   const Directory& directory = *store_.directory;
   const bool is_on_spare = session_.group().agent().bootstrap().is_on_spare();
-  directory.list(self_);  // which makes the directory
-  for (const Member member : directory.members_in_care(store_.machines_with_own_directories(session_.machines()))) {
-    for (const std::string& file : directory.list(member)) {
+  const auto list = [&](Member member) {
+    return store_.disk.run(session_, [&directory, member] { return directory.list(member); });
+  };
+  list(self_);  // which makes the directory
+  const auto machines = store_.machines_with_own_directories(session_.machines());
+  for (const Member member :
+       store_.disk.run(session_, [&directory, machines] { return directory.members_in_care(machines); })) {
+    for (const std::string& file : list(member)) {
       if (const std::optional<FileName> name = FileName::parse(file))
         files_.push_back({*name, member, is_on_spare, std::nullopt});
       if (const std::optional<ExchangeNote> note = ExchangeNote::parse(file)) notes_.emplace_back(member, *note);
@@ -114,9 +133,8 @@ void Catalog::refuse_other_formats_since(const Run& run) {
   agreement_.attempt([&] {
     for (const auto& [member, file] : saved_) {
       if (!is_of_other_format(file)) continue;
-      struct stat status {};
-      if (lstat((store_.directory->folder_of(member) / file).c_str(), &status) != 0) continue;
-      const auto written = std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+      const Duration written =
+          store_.disk.run(session_, [path = store_.directory->folder_of(member) / file] { return written_at(path); });
       if (written > std::chrono::microseconds(run.began))
         fail(HALYARD_MISMATCH,
              "the checkpoint {} is not in the format of this version of Halyard, and is later than those that are; "
@@ -133,14 +151,17 @@ void Catalog::refuse(Member member, const std::string& file, bool only_if_it_sho
   if (!FileName::parse(file)) {
     difference = "is not in the format of this version of Halyard";
   } else if (only_if_it_shows) {
-    std::optional<CheckpointFile> opened;
-    capture_error([&] { opened = directory.open(member, file); });  // it is refused even if it cannot be read
-    if (!opened) return;
+    const std::optional<Provenance> found = store_.disk.run(session_, [&directory, member, file] {
+      std::optional<CheckpointFile> opened;
+      capture_error([&] { opened = directory.open(member, file); });  // it is refused even if it cannot be read
+      return opened ? std::optional(opened->provenance()) : std::nullopt;
+    });
+    if (!found) return;
     Provenance wanted = directory.provenance();
     wanted.member = member;
-    if (member != self_) wanted.layout = opened->provenance().layout;
-    if (opened->provenance() == wanted) return;
-    difference = describe_difference(opened->provenance(), wanted);
+    if (member != self_) wanted.layout = found->layout;
+    if (*found == wanted) return;
+    difference = describe_difference(*found, wanted);
   }
   fail(HALYARD_MISMATCH,
        "the checkpoint {} {}; to resume, run the same job with the same numbers of ranks and hosts; to start afresh, "
@@ -176,12 +197,13 @@ Exchanged Catalog::exchanged_after(GenerationId id) {
 }
 
 std::shared_ptr<Generation> Catalog::load(const File& file) const {
-  const std::optional<CheckpointFile> opened =
-      file.remote ? CheckpointFile::open(fetch_remote_file(session_, store_.options, *file.remote))
-                  : store_.directory->open(file.member, file.name.text());
-  if (!opened || opened->label().id != file.name.id || opened->provenance().member != file.member) return nullptr;
-  if (file.member == self_) store_.memory.require_fit(opened->label().bytes, opened->label().layout);
-  return opened->load(store_.private_pool);
+  const bool is_own = file.member == self_;
+  if (file.remote)
+    return load_part(CheckpointFile::open(fetch_remote_file(session_, store_.options, *file.remote)), file, is_own,
+                     store_);
+  return store_.disk.run(session_, [&store = store_, file, is_own] {
+    return load_part(store.directory->open(file.member, file.name.text()), file, is_own, store);
+  });
 }
 
 }  // namespace halyard::checkpoint

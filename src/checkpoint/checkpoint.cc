@@ -44,6 +44,7 @@ void Checkpoint::close() {
   if (std::exchange(is_closed_, true)) return;
   stop();
   interrupted_saves_.clear();
+  store_.disk.await([] {});
   note_writer_.reset();
   if (session_) announce_finished_files(*session_, store_);
   if (session_ && capture_error([&] { store_.receive_pool.quarantine_at_end(watch_last_writes(*session_)); }))
@@ -82,6 +83,7 @@ std::optional<uint64_t> Checkpoint::restore() {
   if (std::exchange(recovery_round_, round) != round && is_survivor && !drain_.has_begun()) schedule_.on_failure();
   end_session();
   await_interrupted_writes();
+  store_.disk.await([&] { group_.check(); });
   // Until its restore has ended, a replacement holds nothing that its predecessor's failure has not cost already.
   if (group_.agent().self().incarnation == 0) consent_.enrol(group_.agent().bootstrap());
 

@@ -45,6 +45,11 @@ uint64_t wall_clock() {
       .count();
 }
 
+void mark_saved(Store& store, const Session& session, const FileName& file) {
+  store.disk.run(session,
+                 [&directory = *store.directory, file] { directory.mark_saved(file.in_state(State::kWritten)); });
+}
+
 class DirectoryRestore {
  public:
   DirectoryRestore(Store& store, Session& session, Agreement& agreement, bool is_new_job)
@@ -224,7 +229,7 @@ void DirectoryRestore::fail_finished_loop() {
 }
 
 void DirectoryRestore::require_lock() const {
-  if (store_.directory->claim() == EBUSY)
+  if (store_.disk.run(session_, [&directory = *store_.directory] { return directory.claim(); }) == EBUSY)
     fail(HALYARD_NO_RESOURCES,
          "another job or group is using the checkpoints named '{}' in {}; end it, or give each its own name",
          store_.options.name, store_.options.directory.c_str());
@@ -245,10 +250,15 @@ void DirectoryRestore::check_rank_notes(Outcome outcome) {
   Agent& agent = session_.group().agent();
   if (agent.bootstrap().serves_files() || session_.group().members().size() == agent.size()) return;
   if (store_.directory_is_shared && !session_.is_on_one_machine()) return;
-  const RankNotes notes(store_.options.directory, session_, run_.command);
+  const RankNotes notes =
+      store_.disk.run(session_, [&path = store_.options.directory, &session = session_, command = run_.command] {
+        return RankNotes(path, session, command);
+      });
   if (outcome == Outcome::kNothingSaved) {
-    const auto plus_one = [](std::optional<Rank> rank) -> uint64_t { return rank ? *rank + 1 : 0; };
-    std::array<uint64_t, 2> displaced{plus_one(notes.displaced_rank(false)), plus_one(notes.displaced_rank(true))};
+    std::array<uint64_t, 2> displaced = store_.disk.run(session_, [notes] {
+      const auto plus_one = [](std::optional<Rank> rank) -> uint64_t { return rank ? *rank + 1 : 0; };
+      return std::array{plus_one(notes.displaced_rank(false)), plus_one(notes.displaced_rank(true))};
+    });
     agreement_.maximum(displaced);
     const auto explain = [&](uint64_t rank_plus_one) {
       return fmt::format(
@@ -263,7 +273,7 @@ void DirectoryRestore::check_rank_notes(Outcome outcome) {
     }
     if (displaced[1] != 0) warn(explain(displaced[1]));
   }
-  notes.add_own();
+  store_.disk.run(session_, [notes] { notes.add_own(); });
 }
 
 void DirectoryRestore::warn(const std::string& text) const {
@@ -359,8 +369,8 @@ bool DirectoryRestore::restore(const FileName& checkpoint) {
   history_.progress = checkpoint.progress;
   history_.furthest = furthest ? furthest->progress : 0;
   history_.step_offset = checkpoint.progress - checkpoint.step;
-  store_.directory->mark_saved(checkpoint.in_state(State::kWritten));
   store_.newest_seen_saved = last_saved_ ? last_saved_->id : kNoGeneration;
+  mark_saved(store_, session_, checkpoint);
   return true;
 }
 
@@ -377,21 +387,24 @@ bool DirectoryRestore::await_spares(Time deadline) {
 
 // The vote on the checkpoint in memory may have ended at members that have failed since. Its files then serve, if all
 // are there that the survivors wrote, since those hold the same shards as their memory.
-void adopt_restored_checkpoint(Store& store, Agreement& agreement, bool is_survivor) {
+void adopt_restored_checkpoint(Store& store, const Session& session, Agreement& agreement, bool is_survivor) {
   History& history = store.history;
   const GenerationId id = store.stable->label.id;
   const Directory& directory = *store.directory;
-  std::optional<FileName> own;
-  capture_error([&] {
-    for (const std::string& file : directory.list(directory.provenance().member))
-      if (const std::optional<FileName> name = FileName::parse(file); name && name->id == id)
-        if (directory.open(directory.provenance().member, file)) own = name;
+  const std::optional<FileName> own = store.disk.run(session, [&directory, id] {
+    std::optional<FileName> whole;
+    capture_error([&] {
+      for (const std::string& file : directory.list(directory.provenance().member))
+        if (const std::optional<FileName> name = FileName::parse(file); name && name->id == id)
+          if (directory.open(directory.provenance().member, file)) whole = name;
+    });
+    return whole;
   });
   std::array<uint64_t, 2> words{!own && (is_survivor || store.directory_is_shared), own ? own->progress + 1 : 0};
   agreement.maximum(words);
   const auto [is_lacking, progress_plus_one] = words;
   if (is_lacking || progress_plus_one == 0) return;
-  if (own) directory.mark_saved(own->in_state(State::kWritten));
+  if (own) mark_saved(store, session, *own);
   history.note_in_directory(id, progress_plus_one - 1);
 }
 
@@ -404,15 +417,16 @@ bool restore_from_directory(Store& store, Session& session, Agreement& agreement
 void tidy_directory(Store& store, Session& session, Agreement& agreement, bool is_survivor) {
   const History& history = store.history;
   if (store.stable && store.stable->label.id > history.in_directory)
-    adopt_restored_checkpoint(store, agreement, is_survivor);
-  store.directory->remove(history.run.lineage, store.machines_with_own_directories(session.machines()),
-                          [&](const FileName& file) {
-                            if (file.id == history.in_directory || file.id == history.previous_in_directory)
-                              return false;
-                            if (file.state == State::kWritten) return file.id != store.newest_seen_saved;
-                            return file.progress < history.progress ||
-                                   (file.run.began == history.run.began && file.id < history.in_directory);
-                          });
+    adopt_restored_checkpoint(store, session, agreement, is_survivor);
+  const auto is_obsolete = [history, newest_seen_saved = store.newest_seen_saved](const FileName& file) {
+    if (file.id == history.in_directory || file.id == history.previous_in_directory) return false;
+    if (file.state == State::kWritten) return file.id != newest_seen_saved;
+    return file.progress < history.progress || (file.run.began == history.run.began && file.id < history.in_directory);
+  };
+  const auto machines = store.machines_with_own_directories(session.machines());
+  store.disk.run(session, [&directory = *store.directory, lineage = history.run.lineage, machines, is_obsolete] {
+    directory.remove(lineage, machines, is_obsolete);
+  });
 }
 
 void note_finished_loop(const Store& store, const Group& group) {

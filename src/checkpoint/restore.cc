@@ -121,7 +121,9 @@ Restore::Summary Restore::open_session(const Timings& timings) {
   if (store_.stable) summary.proposals.newest_stable = store_.stable->label.id;
   if (store_.directory) {
     agreement_.attempt([&] {
-      if (claim_directory() && is_first_member) store_.directory->leave_marker(summary.token);
+      if (claim_directory() && is_first_member)
+        store_.disk.run(session_,
+                        [&directory = *store_.directory, token = summary.token] { directory.leave_marker(token); });
     });
   }
 
@@ -250,7 +252,8 @@ bool Restore::restore_from_memory(GenerationId id) {
 
 // Returns false if another job has the lock. No failure is reported here, since the checkpoint may be whole in memory.
 bool Restore::claim_directory() {
-  for (const Time end = now() + kLockTimeout; store_.directory->claim() == EBUSY; session_.check()) {
+  const auto claim = [&directory = *store_.directory] { return directory.claim(); };
+  for (const Time end = now() + kLockTimeout; store_.disk.run(session_, claim) == EBUSY; session_.check()) {
     if (is_survivor_ || now() >= end) return false;
     std::this_thread::sleep_for(kFailureCheckPeriod);
   }
@@ -258,9 +261,10 @@ bool Restore::claim_directory() {
 }
 
 void Restore::find_out_if_directory_is_shared(const Directory& directory) {
-  uint64_t is_local = !directory.sees_marker(session_.token());
+  uint64_t is_local =
+      !store_.disk.run(session_, [&directory, token = session_.token()] { return directory.sees_marker(token); });
   agreement_.maximum(is_local);
-  if (group_.members().self() == 0) directory.remove_marker();
+  if (group_.members().self() == 0) store_.disk.run(session_, [&directory] { directory.remove_marker(); });
   store_.directory_is_shared = !is_local;
 }
 

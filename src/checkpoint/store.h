@@ -3,6 +3,7 @@
 
 #include "base/digest.h"
 #include "checkpoint/directory.h"
+#include "checkpoint/disk_thread.h"
 #include "checkpoint/kept_memory.h"
 #include "checkpoint/shard_map.h"
 #include "checkpoint/symmetric_levels.h"
@@ -93,6 +94,7 @@ struct Store {
   std::shared_ptr<Generation> stable;
   std::shared_ptr<Generation> pending;
   History history;
+  DiskThread disk;  // last, so that it is joined first
 };
 
 }  // namespace halyard::checkpoint

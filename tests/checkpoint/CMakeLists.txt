@@ -44,6 +44,4 @@ halyard_python_tests(checkpoint evicted_test.py Evicted)
 
 add_executable(checkpoint_stalled_disk stalled_disk.c)
 target_link_libraries(checkpoint_stalled_disk PRIVATE halyard)
-halyard_known_bug(checkpoint.restore_on_a_stalled_disk SHOWS "the answer is late" ENV HALYARD_GRACE=60s
-                  COMMAND ${PROJECT_BINARY_DIR}/bin/halyard run -n 2 -- $<TARGET_FILE:checkpoint_stalled_disk>
-                          ${CMAKE_CURRENT_BINARY_DIR}/stalled-disk)
+halyard_python_tests(checkpoint files_test.py StalledDisk)

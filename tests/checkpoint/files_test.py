@@ -8,7 +8,7 @@ import unittest
 
 from cases import SPARE, Case, Test
 from faults_test import LONGEST
-from harness import send_signal, test_program
+from harness import Job, send_signal, test_program
 
 SHORT = {"directory": "saved", "every": 10, "steps": 35}
 
@@ -430,6 +430,14 @@ class RoomForThree(Test):
             larger.write(bytes(shutil.disk_usage(disk).free - 100_000))
         self.assertEqual(self.job(2, hosts("ab"), **SHORT | {"steps": 55}).finish().first_restores(), {(30, "directory")})
         self.assertEqual(sorted(path.stem[-2:] for path in self.files()), ["40", "50"])
+
+
+class StalledDisk(Test):
+    def test_a_restore_answers_a_failure_wherever_it_waits_for_its_disk_and_the_next_one_is_right(self):
+        with Job(1, 2) as job:
+            run = job.start(0, None, ["run", "-n", 2, "--restarts", 100, "--", test_program("checkpoint_stalled_disk"), self.folder])
+            self.assertEqual(run.wait(LONGEST), 0, run)
+            self.assertRegex(run.out, r"\b([5-9]|\d\d) calls stalled")
 
 
 class OlderFormat(Test):
