@@ -21,6 +21,9 @@ So it was after a drain, if the group had destroyed its object. And the drain of
 **A first fix that did harm.** It went early whenever the idle ranks were finalizing or unsafe. A tester of the fixes showed that this failed jobs which would have ended within the notice: another rank was still getting results
 from those ranks, or they had nothing to hand over.
 
+**Tried.** A destroyed object in memory was kept until the process left, and handed over like a living one. `known_bug.notice_of_a_destroyed_checkpoint` then passed. But replacements that skip the finished work, as the manual asks, and make a like object
+for the next, got the finished work's state in place of an error. [The two make the same calls](like-objects-change-places.md), so that was undone. It would also keep each destroyed object's memory.
+
 **Not built.** Ending the replacements' loops at once, since their predecessors had finished, was considered. A program that uses its state after the loop would then go on from the initial one, with no error.
 
 **Tests.** `moves.DrainsOfFinishedGroups`, `moves.NoticeOfAFinishedGroup`, `moves.NoticeOfAFinishedGroupsFiles`, `moves.NoticesOfAFinishedGroupsHosts` and `moves.NoticesOfAFinishedGroupsDisks`. `moves.NoticesThatGainNothingByHaste` failed with the first fix, and `moves.NoticesOfAFinishedGroupWithASharedDirectory` with the second.
