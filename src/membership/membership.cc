@@ -177,17 +177,23 @@ std::vector<Identity> Membership::liveness_stamps_to_read(Time now) const {
 
 // A full link would lose those pings too.
 std::vector<Rank> Membership::data_witnesses(Time now) const {
-  std::vector<Rank> witnesses;
-  if (!is_member() || !vector_.alerted(now) || vector_.congested(now) || !evaluator_.is_end_of_stall(now))
+  if (!is_member() || !vector_.alerted(now) || vector_.congested(now) || !evaluator_.is_end_of_stall(now)) return {};
+  const auto on_other_hosts = [&](FunctionRef<bool(const PeerState&)> is_fit) {
+    std::vector<Rank> witnesses;
+    std::set<HostIndex> used{mine_.host};
+    for (const auto& [rank, peer] : peers_)
+      if (peer.fixed && is_fit(peer) && witnesses.size() < thresholds::kDataWitnesses &&
+          used.insert(view_.host_of(rank)).second)
+        witnesses.push_back(rank);
     return witnesses;
-  std::set<HostIndex> used{mine_.host};
-  for (const auto& [rank, peer] : peers_) {
-    const HostIndex host = view_.host_of(rank);
-    if (peer.fixed && peer.ever_heard() && !peer.suspicion && !reports_.any_between(mine_.host, host) &&
-        witnesses.size() < thresholds::kDataWitnesses && used.insert(host).second)
-      witnesses.push_back(rank);
-  }
-  return witnesses;
+  };
+  std::vector<Rank> witnesses = on_other_hosts([&](const PeerState& peer) {
+    return peer.ever_heard() && !peer.suspicion && !reports_.any_between(mine_.host, view_.host_of(peer.id.rank));
+  });
+  if (!witnesses.empty()) return witnesses;
+  // The cut involves every host that this process observes. One alone cannot show which end is at fault.
+  witnesses = on_other_hosts([&](const PeerState& peer) { return peer.heard_at > now - timing_.probe_after; });
+  return witnesses.size() > 1 ? witnesses : std::vector<Rank>();
 }
 
 // The addresses tell machines apart where there is no launcher id.

@@ -219,6 +219,21 @@ TEST(HealedHost, KeepsItsNewRanksWhenTheNextHostLosesItsData) {
   }
 }
 
+TEST(DataWitnesses, AreTheOtherEndsIfEveryHostIsOneAndThereAreSeveral) {
+  for (const HostIndex hosts : {2, 3, 5}) {
+    Trial trial(1, even_placement(hosts, 1));
+    World& world = trial.world;
+    trial.start_job();
+    for (Rank rank = 1; rank < trial.size(); ++rank) world.start_flow(world.processes[0], world.processes[rank]);
+    world.run_for(500ms);
+    for (Rank rank = 1; rank < trial.size(); ++rank) world.black_holes.emplace(0, rank);
+    world.run_for(1500ms);
+    const auto witnesses_of = [&](Rank rank) { return world.processes[rank].membership->data_witnesses(world.now()); };
+    EXPECT_EQ(witnesses_of(0).size(), hosts == 2 ? 0 : std::min<size_t>(hosts - 1, thresholds::kDataWitnesses));
+    EXPECT_EQ(std::ranges::count(witnesses_of(1), 0), 0);
+  }
+}
+
 // Host 0 is in more broken pairs than host 10, but two of those are explained by hosts that are in still more.
 TEST(PartitionReports, EvictTheFewHostsThatExplainAllTheBrokenPairs) {
   std::vector<Endpoint> endpoints(20);

@@ -202,6 +202,18 @@ class YieldingToSpare(ClusterTest):
         job.stop_file.touch()
         self.assertEqual([launcher.wait() for launcher in job.launchers.values()], [0] * 5, job)
 
+    def test_a_host_that_loses_its_data_to_every_other_goes_whole_though_one_of_its_ranks_has_no_remote_peer(self):
+        job = self.cluster(running=False, hosts=3, ranks=6, STARTUP_TIMEOUT="1000s")
+        job.program = [MEMBER, "steps", job.stop_file]
+        job.start_all(spares=[5]).await_matches("is stepping", 6)
+        job.launchers[5].wait_for("waits as a spare")
+        time.sleep(1)  # until the start's messages have been acknowledged
+        network.drop(*(f"{network.between(*ends)} ip protocol tcp" for ends in (([network[0]], None), (None, [network[0]]))))
+        job.launchers[5].wait_for("is stepping", 2)
+        self.assertNotIn("incarnation 1", job.launchers[0].out, f"a rank was replaced behind the cut: {job}")
+        job.stop_file.touch()
+        self.assertEqual([job.launchers[machine].wait() for machine in (1, 2, 5)], [0] * 3, job)
+
     def test_a_job_that_was_split_evenly_twice_comes_back_on_its_own_hosts(self):
         job = self.cluster(hosts=4, ranks=8, spares=[5, 6])
         for _ in range(2):
