@@ -9,6 +9,7 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An array that was left out of the checkpoint](array-left-out.md)
 - [Deadlocks that a correct program could be in still hang](deadlocks-that-cannot-be-known.md)
 - [A cut between two ranks whose only common group had been destroyed evicted one](destroyed-groups-tie-ranks.md)
+- [A replacement began a later loop without the earlier one's result](later-loop-starts-wrong.md)
 - [A checkpoint of symmetric memory mixed two steps](snapshot-mixes-steps.md)
 - [A drain during a long set-up left an earlier job's files behind](drain-in-set-up.md)
 - [An error named a rank that lived on](error-names-a-healthy-rank.md)

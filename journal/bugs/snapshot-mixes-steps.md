@@ -13,7 +13,7 @@ With a quiet in place of the barrier, a slow neighbour's add of the step before 
 
 **Tests.** `checkpoint.SymmetricState`, whose first two cases failed without the fix, and `checkpoint.SymmetricPipelines`.
 
-**Cost.** Two barriers and two short threads for each save of such a state. Other states pay nothing.
+**Cost.** Two barriers and two short threads for each save of such a state. Two ranks on one machine that saved a word at each of 5,000 steps took 2.2 s in place of 1.2, in one run of each. Other states pay nothing.
 
 **What is left, and why.** A program may wait, before its call, for something that another member does only after its own. No barrier can be made there, and such a program used to work. So the wait ends once the whole job is found to stand still,
 which takes about 10 s, and the object then does without. A program that polls shows no standstill, and to the waiters it looks just like a member that is slow. So the wait also ends after `HALYARD_STARTUP_TIMEOUT`, for that save, and for good if it does so twice running.

@@ -1,6 +1,7 @@
 #include "checkpoint/checkpoint.h"
 
 #include <algorithm>
+#include <cstdio>
 #include <system_error>
 
 #include "base/digest.h"
@@ -10,6 +11,11 @@
 #include "checkpoint/shard_exchange.h"
 
 namespace halyard::checkpoint {
+namespace {
+
+std::atomic<bool> has_any_loop_ended;  // in this process; it orders nothing
+
+}  // namespace
 
 Checkpoint::Poll::Poll(std::shared_ptr<Session> session, const Words& mine)
     : words(mine), task(std::move(session), "halyard-poll", [this](Messenger& messenger) {
@@ -66,6 +72,8 @@ void Checkpoint::begin_loop(uint64_t earlier_loops) {
   store_.earlier_loops = earlier_loops;
   store_.is_in_loop = true;
   if (std::exchange(has_begun_, true)) return;
+  store_.history.follows_a_loop =
+      has_any_loop_ended && group_.agent().bootstrap().replaces_ranks() && group_.members().size() > 1;
   initial_.emplace(store_.memory);
   pointers_have_overlapped_ = store_.memory.pointers_overlap();
 }
@@ -139,6 +147,13 @@ std::optional<uint64_t> Checkpoint::restore() {
       save_->wait_for(kRebuildHeadStart);
     });
   }
+  if (!store_.shares_start) store_.start.reset();
+  if (store_.start) {
+    in_session([&] {
+      Messenger messenger(*session_, true);
+      spread(messenger, store_, *usual_shard_map_, *store_.start, nullptr);
+    });
+  }
   if (is_restored) report(Milestone::kRestored, latest_step_);
   restored_step_ = is_restored ? std::optional(latest_step_) : std::nullopt;
   return restored_step_;
@@ -179,10 +194,27 @@ bool Checkpoint::apply(halyard_origin origin) {
   const KeptMemory& memory = store_.memory;
   const bool overlap = !binding_keeps_levels() && memory.pointers_overlap();
   if (overlap && !pointers_have_overlapped_) fail_overlapping_pointers();
-  if (!store_.stable) return initial_->restore(memory), true;
+  if (!store_.stable) return apply_initial_state(), true;
   memory.copy_from(store_.stable->state());
   if (overlap && !memory.pointers_hold(store_.stable->state())) fail_overlapping_pointers();
   return true;
+}
+
+// The snapshot is taken here, since peers may write to the memory as soon as the restore has ended.
+void Checkpoint::apply_initial_state() {
+  const KeptMemory& memory = store_.memory;
+  if (store_.start) return memory.copy_from(store_.start->state());
+  if (initial_) initial_->restore(memory);
+  if (const Identity self = group_.agent().self();
+      self.incarnation > 0 && store_.history.follows_a_loop && !has_any_loop_ended)
+    std::fprintf(stderr,
+                 "halyard: warning: the replacement of rank %d begins a loop from its own memory, and has run no "
+                 "earlier one; if this loop goes on from an earlier one's results, it must have loaded those\n",
+                 self.rank);
+  if (!store_.shares_start) return;
+  const Label label{.id = kStartGeneration, .bytes = memory.bytes(), .layout = memory.layout_digest()};
+  store_.start = std::make_shared<Generation>(Generation::with_snapshot(label, store_.private_pool));
+  memory.copy_to(store_.start->state());
 }
 
 void Checkpoint::add_pointer(std::string_view name, const void* pointer, size_t bytes) {
@@ -294,6 +326,8 @@ void Checkpoint::require_no_member_ahead() {
 }
 
 void Checkpoint::end_loop() {
+  if (restored_step_) has_any_loop_ended = true;  // a replacement that came after the end has no results
+  store_.start.reset();
   note_finished_loop(store_, group_);
   consent_.hand_over().on_loop_ended();
   stop();
@@ -481,6 +515,7 @@ void Checkpoint::finish_save() {
   HALYARD_ASSERT(store_.pending && store_.pending->is_complete);
   store_.stable = std::exchange(store_.pending, nullptr);
   store_.history.has_saved = 1;
+  store_.start.reset();
   if (!store_.options.start_again_if_lost) initial_.reset();
   schedule_.on_saved(snapshot_time_ + outcome.processor_time, now());
 

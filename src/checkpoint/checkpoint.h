@@ -101,6 +101,7 @@ class Checkpoint {
   void await_interrupted_writes();
   void await_last_steps();
   bool apply(halyard_origin origin);
+  void apply_initial_state();
   bool binding_keeps_levels() const;
 
   bool count_step();

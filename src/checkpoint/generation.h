@@ -12,6 +12,9 @@
 
 namespace halyard::checkpoint {
 
+// That of Store::start. No save has it, since their sequence numbers begin at 1.
+constexpr GenerationId kStartGeneration = 1;
+
 // Describes one member's state in one checkpoint. It is sent with each shard, and stored in files.
 struct Label {
   GenerationId id = kNoGeneration;

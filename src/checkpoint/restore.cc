@@ -46,6 +46,8 @@ class Restore {
     uint64_t twin = 0;  // as proposed
     uint64_t wants_to_move = 0;
     uint64_t is_symmetric = 0;
+    uint64_t is_outside_loop = 0;
+    uint64_t has_start = 0;
     uint64_t largest_state = 0;
     uint64_t complement_of_room = 0;  // ~bytes that a member has for shards
     Unanimous options;
@@ -62,6 +64,7 @@ class Restore {
   halyard_origin find_elsewhere();
   bool had_nothing_to_lose();
   bool restore_from_memory(GenerationId id);
+  void recover_start();
   bool claim_directory();
   void find_out_if_directory_is_shared(const Directory& directory);
 
@@ -86,6 +89,8 @@ Restored Restore::run(const Timings& timings, FunctionRef<void(halyard_origin)> 
       history.has_saved && !history.has_restored && !store_.directory && summary.proposals.complement_of_oldest == 0;
   const halyard_origin origin = find_checkpoint(may_be_left ? propose_left_parts() : summary.proposals);
   if (store_.directory) tidy_directory(store_, session_, agreement_, is_survivor_);
+  store_.shares_start = origin == HALYARD_ORIGIN_START && history.follows_a_loop && !summary.is_outside_loop;
+  if (store_.shares_start && summary.has_start) recover_start();
   agreement_.attempt([&] {
     store_.symmetric_levels.compare(summary.levels, !summary.history.has_restored);
     apply(origin);
@@ -110,6 +115,8 @@ Restore::Summary Restore::open_session(const Timings& timings) {
       .twin = store_.twins.proposed_number(),
       .wants_to_move = group_.agent().bootstrap().move_requested(),
       .is_symmetric = is_symmetric(store_.memory, group_.agent().regions()),
+      .is_outside_loop = !store_.is_in_loop,
+      .has_start = store_.start != nullptr,
       .largest_state = store_.memory.bytes(),
       .complement_of_room = ~store_.receive_pool.room(),
       .options = Unanimous(digest_of(store_.options)),
@@ -248,6 +255,17 @@ bool Restore::restore_from_memory(GenerationId id) {
   if (store_.directory) return false;
   if (!store_.stable) agreement_.attempt([&] { store_.stable = take_over(session_, store_, left_parts(), id); });
   return reassemble(store_, session_, agreement_, id, no_part);
+}
+
+// No checkpoint has been found, so `stable` is free for the reassembly to use.
+void Restore::recover_start() {
+  HALYARD_ASSERT(!store_.stable);
+  store_.stable = store_.start;
+  const std::exception_ptr error = capture_error([&] {
+    reassemble(store_, session_, agreement_, kStartGeneration, [](Member) { return std::shared_ptr<Generation>(); });
+  });
+  store_.start = std::exchange(store_.stable, nullptr);
+  if (error) std::rethrow_exception(error);
 }
 
 // Returns false if another job has the lock. No failure is reported here, since the checkpoint may be whole in memory.

@@ -11,6 +11,34 @@ constexpr size_t kRoomForLabels = 16 * kKiB;  // more than a file's header and t
 
 }  // namespace
 
+void spread(Messenger& messenger, Store& store, const ShardMap& shard_map, Generation& generation,
+            const Generation* previous) {
+  Group& group = messenger.session().group();
+  const Member self = group.members().self();
+  Label label = generation.label;
+  label.checksum = digest(generation.state());
+  label.code = shard_map.code();
+  const ByteView snapshot = generation.snapshot.bytes();
+  const size_t parity_bytes = label.code.is_copies() ? 0 : label.code.parity * label.shard_bytes();
+  const SharedBuffer parities = parity_bytes > 0 ? store.private_pool.take(parity_bytes) : SharedBuffer();
+  label.code.encode(snapshot, label.shard_bytes(), parities.bytes());
+
+  std::vector<OutgoingShard> outgoing;
+  for (const Member holder : shard_map.holders_of(self)) {
+    const auto index = static_cast<int32_t>(outgoing.size());
+    OutgoingShard& shard = outgoing.emplace_back(OutgoingShard{
+        holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
+    if (!previous) continue;
+    shard.changes = changed_ranges(label.code, index, label.shard_bytes(), previous->snapshot.bytes(), snapshot);
+    if (shard.changes.empty() || shard.changes.front().bytes < label.shard_bytes()) shard.base = previous->label;
+  }
+  const Group::UseGuard use(group);
+  generation.held = exchange_shards(messenger, outgoing, shard_map.owners_held_by(self), store.receive_pool,
+                                    previous ? previous->held : std::span<const Shard>());
+  generation.label = label;
+  generation.is_complete = true;
+}
+
 // Where each host has a directory of its own, a disk is lost with its host, so the files hold the shards too.
 Save::Save(Store& store, std::shared_ptr<Session> session, std::shared_ptr<const ShardMap> shard_map,
            bool leaves_others, int hosts_that_job_survives, MoveConsent& consent)
@@ -34,7 +62,8 @@ Save::Outcome Save::wait() {
 }
 
 void Save::run(Messenger& messenger) {
-  spread(messenger);
+  outcome_.tolerance = shard_map_->tolerance();
+  spread(messenger, store_, *shard_map_, *generation_, previous_.get());
   consent_.hand_over().on_spread(generation_);
 
   struct {
@@ -64,36 +93,6 @@ void Save::run(Messenger& messenger) {
   consent_.hand_over().on_saved(generation_, is_in_directory ? file_.run.lineage : 0);
   consent_.on_saved(generation_->label.id, is_in_directory);
   outcome_.processor_time = thread_processor_time();
-}
-
-void Save::spread(Messenger& messenger) {
-  Group& group = messenger.session().group();
-  const Member self = group.members().self();
-  const ShardMap& shard_map = *shard_map_;
-  outcome_.tolerance = shard_map.tolerance();
-
-  Label label = generation_->label;
-  label.checksum = digest(generation_->state());
-  label.code = shard_map.code();
-  const ByteView snapshot = generation_->snapshot.bytes();
-  const size_t parity_bytes = label.code.is_copies() ? 0 : label.code.parity * label.shard_bytes();
-  const SharedBuffer parities = parity_bytes > 0 ? store_.private_pool.take(parity_bytes) : SharedBuffer();
-  label.code.encode(snapshot, label.shard_bytes(), parities.bytes());
-
-  std::vector<OutgoingShard> outgoing;
-  for (const Member holder : shard_map.holders_of(self)) {
-    const auto index = static_cast<int32_t>(outgoing.size());
-    OutgoingShard& shard = outgoing.emplace_back(OutgoingShard{
-        holder, {label, self, index}, label.code.shard(index, snapshot, label.shard_bytes(), parities.bytes())});
-    if (!previous_) continue;
-    shard.changes = changed_ranges(label.code, index, label.shard_bytes(), previous_->snapshot.bytes(), snapshot);
-    if (shard.changes.empty() || shard.changes.front().bytes < label.shard_bytes()) shard.base = previous_->label;
-  }
-  const Group::UseGuard use(group);
-  generation_->held = exchange_shards(messenger, outgoing, shard_map.owners_held_by(self), store_.receive_pool,
-                                      previous_ ? previous_->held : std::span<const Shard>());
-  generation_->label = label;
-  generation_->is_complete = true;
 }
 
 // A save for a move can give a member more shards than the documented room allows for. If such a file leaves none for

@@ -21,6 +21,11 @@ struct DiskError {
   uint64_t word = 0;
 };
 
+// Collective. Sends the generation's shards, and gives it those that this member is to hold. Only what has changed
+// since `previous` is sent, if there is one.
+void spread(Messenger& messenger, Store& store, const ShardMap& shard_map, Generation& generation,
+            const Generation* previous);
+
 class Save {
  public:
   struct Outcome {
@@ -42,7 +47,6 @@ class Save {
 
  private:
   void run(Messenger& messenger);
-  void spread(Messenger& messenger);
   std::span<const uint64_t> own_directories(const Session& session) const;
   int write_file(const Session& session) const;
   bool keeps_larger_file() const;

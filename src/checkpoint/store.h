@@ -35,12 +35,13 @@ inline uint64_t digest_of(const Options& options) {
 // What the group has done so far. A restore merges the members' histories by taking the maximum of each field, which
 // is how a replacement learns it.
 struct History {
-  uint64_t knows_past = 0;    // some member has had the object since before its first save
-  uint64_t has_restored = 0;  // in this job
-  uint64_t has_saved = 0;     // in this job, or in one whose files it found
-  uint64_t is_stepped = 0;    // the program calls halyard_checkpoint_step, and does not only save by hand
-  uint64_t twin = 0;          // the object's number among its twins
-  uint64_t sequence = 0;      // the highest sequence number of any checkpoint so far
+  uint64_t knows_past = 0;      // some member has had the object since before its first save
+  uint64_t has_restored = 0;    // in this job
+  uint64_t has_saved = 0;       // in this job, or in one whose files it found
+  uint64_t is_stepped = 0;      // the program calls halyard_checkpoint_step, and does not only save by hand
+  uint64_t follows_a_loop = 0;  // some member had finished another loop when it began this one
+  uint64_t twin = 0;            // the object's number among its twins
+  uint64_t sequence = 0;        // the highest sequence number of any checkpoint so far
   GenerationId in_directory = kNoGeneration;  // the newest checkpoint known to be complete on disk
   GenerationId previous_in_directory = kNoGeneration;
   Run run;
@@ -93,6 +94,10 @@ struct Store {
   // common.
   std::shared_ptr<Generation> stable;
   std::shared_ptr<Generation> pending;
+  // The initial state, of a loop that follows another. That may be the other's result, which a replacement that has
+  // skipped it cannot make. So it has shards like a checkpoint until the first save, though it counts as none.
+  std::shared_ptr<Generation> start;
+  bool shares_start = false;  // as the latest restore has agreed
   History history;
   DiskThread disk;  // last, so that it is joined first
 };

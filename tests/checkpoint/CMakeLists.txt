@@ -20,8 +20,10 @@ add_executable(checkpoint_shorten shorten.cc)
 target_link_libraries(checkpoint_shorten PRIVATE halyard_layers)
 halyard_python_tests(checkpoint files_test.py OtherMachines MachinesLeftBehind LateSpares OneDirectory RoomForThree OlderFormat
                      EveryLauncherSignalled EveryLauncherSignalledOnSmallDisks)
-halyard_python_tests(checkpoint loops_test.py Loops SymmetricState SymmetricPipelines ShortOfMemory)
+halyard_python_tests(checkpoint loops_test.py Loops LaterLoops SymmetricState SymmetricPipelines ShortOfMemory)
 set_tests_properties(checkpoint.ShortOfMemory PROPERTIES LABELS unsanitized) # it limits the address space
+halyard_known_bug(checkpoint.failure_between_loops SHOWS "WRONG total"
+                  COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py FailureBetweenLoops)
 halyard_known_bug(checkpoint.late_for_a_snapshot SOMETIMES SHOWS "WRONG tally"
                   COMMAND python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/loops_test.py LateForASnapshot)
 

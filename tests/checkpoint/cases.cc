@@ -262,6 +262,27 @@ void two_loops() {
   }
 }
 
+// The second loop goes on from the first one's count, and a replacement skips the first. In the second, rank 1 fails at
+// the step `kill_at` until it has had `kills` replacements, or with `between` it fails before that loop.
+void carried() {
+  uint64_t total = 0;
+  for (int index = incarnation > 0; index < 2; ++index) {
+    Loop loop(HALYARD_WORLD, index == 0 ? "first" : "second");
+    must(halyard_checkpoint_add(loop.handle, "total", &total, sizeof total));
+    const bool fails = index == 1 && rank == 1 && incarnation < count("kills", 1);
+    if (fails && setting("between")) raise(SIGKILL);
+    loop.run(20, [&](uint64_t step) {
+      const halyard_status status = halyard_barrier(HALYARD_WORLD);
+      if (fails && step == count("kill_at", 20)) raise(SIGKILL);
+      total += rank + 1;
+      return status;
+    });
+    if (loop.info().saves != 0) std::printf("%d WRONG number of saves\n", rank);
+    must(halyard_checkpoint_destroy(loop.handle));
+  }
+  if (total != uint64_t{40} * (rank + 1)) std::printf("%d WRONG total %lu\n", rank, total);
+}
+
 // It does not wait for its only save. With `destroy` it destroys the object, and otherwise leaves that to the library.
 void last_save() {
   Loop loop;
@@ -289,17 +310,12 @@ int main(int argc, char** argv) {
   must(halyard_rank(&rank));
   must(halyard_size(&ranks));
   must(halyard_incarnation(&incarnation));
-  const std::map<std::string, void (*)()> cases{{"plain", plain},
-                                                {"shots", shots},
-                                                {"arrays", arrays},
-                                                {"late_object", late_object},
-                                                {"slows_down", slows_down},
-                                                {"ends_early", ends_early},
-                                                {"tallies", tallies},
-                                                {"pipeline", pipeline},
-                                                {"short_of_memory", short_of_memory},
-                                                {"last_save", last_save},
-                                                {"two_loops", two_loops}};
+  const std::map<std::string, void (*)()> cases{{"plain", plain},           {"shots", shots},
+                                                {"arrays", arrays},         {"late_object", late_object},
+                                                {"slows_down", slows_down}, {"ends_early", ends_early},
+                                                {"tallies", tallies},       {"carried", carried},
+                                                {"pipeline", pipeline},     {"short_of_memory", short_of_memory},
+                                                {"last_save", last_save},   {"two_loops", two_loops}};
   cases.at(setting("case") ? setting("case") : "plain")();
   std::printf("%d done\n", rank);
   halyard_finalize();

@@ -30,6 +30,25 @@ class Loops(Test):
         self.assert_fails(job, "no checkpoint")
 
 
+class LaterLoops(Test):
+    def test_a_replacement_gets_the_state_from_which_its_predecessor_began(self):
+        for machines, more in (None, {"kill_at": 0}), ({"a": 0, "b": 1}, {"kill_at": 7, "kills": 3, "directory": "saved"}):
+            job = self.job(4, machines, restarts=3, case="carried", every=100, **more).finish()
+            self.assertEqual({restore for rank in range(4) for restore in job.restores(rank)}, {(0, "start")})
+            self.assertNotIn("warning", job.launchers["a"].err)
+        self.assertEqual(self.files("a", "b"), {})
+
+    def test_or_a_warning_if_that_had_not_begun(self):
+        job = self.job(4, restarts=1, case="carried", every=100, between=1)
+        job.await_exit(120, success=True)
+        self.assertIn("the replacement of rank 1 begins a loop from its own memory", job.launchers["a"].err)
+
+
+class FailureBetweenLoops(Test):
+    def test(self):
+        self.job(4, restarts=1, case="carried", every=100, between=1).finish()
+
+
 class SymmetricState(Test):
     def test_no_write_of_a_neighbours_next_step_is_saved(self):
         for more in {}, {"by_pointer": 1}:

@@ -1,0 +1,19 @@
+# A replacement began a later loop without the earlier one's result
+
+**Found by** a tester of the core.
+
+**Open.** In part: a failure between the two loops gives only a warning.
+
+**How it showed.** A forward pass and a backward pass kept one array. A rank was killed in the second, before its first save. The job ended with 7,000 for 8,000, and status 0. A kill at any later step gave the right result.
+
+**Cause.** With nothing saved, each member went back to its own copy of the initial state. The survivors' was the first loop's result. The replacement had skipped that loop, as the manual asks, so its own was the set-up's zeros.
+
+**Fix.** If ranks can be replaced, and some member has finished an earlier loop, the members spread shards of the initial state before the body first runs, and again after each recovery until the first save. A replacement is given its predecessor's.
+It is no checkpoint: the origin is still `HALYARD_ORIGIN_START`, nothing counts it, and it has no file. A file of step 0 would have refused the next short loop with that name, and given a later job the old input.
+
+**Tests.** `checkpoint.LaterLoops`, both of whose cases failed without the fix.
+
+**Cost.** Each loop after a process's first waits for as long as one save in memory takes, and holds one checkpoint's memory from its beginning. The first loop, and jobs with no restarts, pay nothing.
+
+**What is left, and why.** The rank may fail after the first loop and before its shards have landed, or more may be lost than they survive. The replacement then begins from its own memory, and prints a warning: `known_bug.checkpoint.failure_between_loops`.
+It cannot be an error. A program that fills the same arrays inside its body, when the step is 0, makes the same calls with the same memory, and is right. A new job that skips the first loop has no member that knows of it, and so gives no warning.
