@@ -249,6 +249,7 @@ void Supervisor::on_long_stop(RankProcess& process) {
   const Admissions& admissions = parts_.admissions;
   const RankTable* table = admissions.rank_table();
   const Rank rank = process.rank();
+  if (!table && admissions.replaces_ranks()) return on_evicted(process, {{rank, 0}, HALYARD_CAUSE_PAUSED});
   if (!table || !admissions.in_job(rank)) return;
   const bool joined = admissions.joined(rank);
   if (admissions.replaces_ranks() ? joined || table->is_missing(rank) : joined && self_.options.hosts > 1)
