@@ -213,6 +213,15 @@ class Ending(LaunchTest):
         job.process.stdout.close()
         self.expect(job, 141)
 
+    def test_so_it_does_if_only_the_last_words_meet_no_reader(self):
+        for _ in range(10):
+            job = self.run_job(1, "sh", "-c", f"until [ -e {self.stop_file} ]; do sleep 0.01; done; printf result",
+                               streams={"stdout": subprocess.PIPE})
+            job.process.stdout.close()
+            self.stop_file.touch()
+            self.expect(job, 141)
+            self.stop_file.unlink()
+
     def test_output_that_could_not_be_written_is_a_failure(self):
         full = self.enterContext(open("/dev/full", "w"))
         self.expect(self.run_job(2, "echo", "lost", streams={"stdout": full}), 1, "No space left")
@@ -275,6 +284,12 @@ class Restarting(LaunchTest):
             for pid in pids:
                 os.kill(pid, blow)
         job.wait_for("is stepping", 8)
+        self.finishes(job)
+
+    def test_a_rank_that_is_paused_before_the_ranks_have_met_is_replaced(self):
+        pause = f"[ $HALYARD_RANK = 1 ] && mkdir {self.folder / 'first'} && kill -STOP $$"
+        job = self.stepping(1, "sh", "-c", f'{pause}; exec "$@"', "wrapper")
+        self.assertEqual(re.findall(r"rank (\d) .*replacing it", job.err), ["1"], job)
         self.finishes(job)
 
     def test_a_replacement_that_is_paused_before_it_joins_is_replaced(self):

@@ -71,6 +71,7 @@ void Launcher::run_until_the_end() {
     if (!shutdown_.ending() && !rendezvous_.has_reported_done() && local_work_done()) {
       while (!shutdown_.ending() && !output_.flushed()) loop_.run_once(now() + 1ms);
       check_output();
+      if (!shutdown_.ending() && output_.error() == EPIPE) on_reader_left();  // with no more output to show it
       if (!shutdown_.ending() && local_work_done()) rendezvous_.report_done(missing_ranks_.describe_end());
       if (admissions_.over()) placement_.retire();
     }
