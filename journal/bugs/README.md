@@ -77,6 +77,9 @@ at 1ca4a8b, a K number is a row of the list of defects that were known then, and
 - [An outer launcher's variables were taken for the inner one's](inherited-launcher-variables.md)
 - [A restore that was waiting for its own disk was answered when the disk answered](restore-on-a-stalled-disk.md)
 - [A backup that was copied in beside damaged checkpoints was never tried](backup-never-tried.md)
+- [A notice to the last hosts with ranks ended the job, though spares were free](notice-to-the-last-hosts.md)
+- [A rank that was stopped before the ranks had met was never replaced](paused-before-the-first-init.md)
+- [The status was 0 though the last output had no reader](last-output-had-no-reader.md)
 - [A thread that blocked with the agent's lock cost the wrong rank](blocked-library.md)
 - [A send took away a SIGPIPE that the program had blocked](blocked-sigpipe-taken-away.md)
 - [A broadcast wrote to its root's buffer](broadcast-writes-to-root.md)

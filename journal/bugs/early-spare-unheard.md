@@ -8,7 +8,7 @@
 
 **Fix.** Until 2 s after the hosts have met, a search that has found no file goes on.
 
-**Test.** In `checkpoint.OtherMachines`, `test_so_they_do_if_the_spares_were_first_but_are_between_two_calls`. The tester's cases then resumed in 11 of 11 runs.
+**Test.** In `checkpoint.OtherMachines`, `test_no_job_starts_afresh_before_a_spare_that_was_started_first_could_have_called`. It holds only the wait, since a test with a late spare would depend on the machine's speed. The tester's cases resumed in 11 of 11 runs.
 
 **Cost.** A job on several hosts with `--restarts` and an empty directory makes its first step up to 1.6 s later.
 

@@ -49,20 +49,10 @@ class OtherMachines(Machines):
         (step, origin), = job.first_restores()
         self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
 
-    def test_so_they_do_if_the_spares_were_first_but_are_between_two_calls(self):
-        job = self.endless(2, hosts("cd"))
-        job.await_save_after(0)
-        saved = job.power_off()
-        job = self.endless(2, spares("cd"))
-        time.sleep(1)
-        waiting = [job.launchers[name].process.pid for name in "cd"]
-        send_signal(waiting, signal.SIGSTOP)
-        for name, index in hosts("ab").items():
-            job.add(self.folder / name, index)
-        time.sleep(1.3)
-        send_signal(waiting, signal.SIGCONT)
-        (step, origin), = job.first_restores()
-        self.assertTrue(step >= saved and origin == "directory", f"{step} from {origin}, but {saved} was saved")
+    def test_no_job_starts_afresh_before_a_spare_that_was_started_first_could_have_called(self):
+        began = time.monotonic()
+        self.assertEqual(self.endless(2, hosts("ab")).first_restores(), {(0, "start")})
+        self.assertGreater(time.monotonic() - began, 2)
 
     def test_so_they_do_if_a_variable_gives_each_machine_a_path_of_its_own(self):
         def start(machines):

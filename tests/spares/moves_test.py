@@ -162,6 +162,30 @@ class Notices(MoveTest):
         job.finish()
 
 
+class NoticesOfTheLastHosts(MoveTest):
+    def test_with_a_shared_directory_every_host_can_have_notice_at_once(self):
+        job = self.start(2, 4, spares=range(2, 8), shared_disk=True)
+        for _ in range(3):
+            hosts = [launcher for machine, launcher in job.launchers.items() if not launcher.exited and job.ranks_on(machine)]
+            for launcher in hosts:
+                launcher.process.terminate()
+            self.assertEqual([launcher.wait() for launcher in hosts], [143, 143], job)
+            self.settled()
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+    def test_a_host_with_every_rank_sends_its_guests_home_first(self):
+        job = self.start(2, 4)
+        self.drain(1)
+        for spare in [job.start_spare(machine) for machine in (5, 6)]:
+            spare.wait_for("waits as a spare")
+        job.launchers[0].process.terminate()
+        self.assertEqual(job.launchers[0].wait(), 143, job)
+        self.settled()
+        self.assertEqual(self.losses(), [], job)
+        job.finish()
+
+
 class Refusals(MoveTest):
     def test_a_group_on_one_host_is_not_drained_if_it_has_no_directory(self):
         self.start(3, 6, "shape=001122", spares=[5])

@@ -20,7 +20,8 @@ Drains::Drains(Loop& loop, const Self& self, const Parts& parts)
       eviction_timer_(loop),
       joining_timer_(loop),
       command_timer_(loop),
-      leaving_timer_(loop) {
+      leaving_timer_(loop),
+      notice_timer_(loop) {
   parts.rendezvous.subscribe<DrainRequest>([this](Token from, DrainRequest& request) { on_request(from, request); });
   parts.rendezvous.subscribe<rendezvous::OtherEndOfCut>([this](Token from, rendezvous::OtherEndOfCut& /*message*/) {
     if (self_.placement) other_end_of_cut_ = self_.placement->index_of(from);
@@ -127,13 +128,24 @@ bool Drains::leave_on(int signal) {
     parts_.shutdown.end_by_signal(signal, Tell::kEveryHost);
     return true;
   }
-  signal_ = signal;
   signal_deadline_ = now() + (signal == SIGTERM ? kPreemptionTimeout : 0s);
   parts_.output.say(fmt::format("draining host {}, on {}", host_, signal_name(signal)));
+  act_on_notice(signal);
+  return true;
+}
+
+// If every rank is here, nothing of the job would outlive this host. So its guests go home first, if they can in time.
+void Drains::act_on_notice(int signal) {
+  if (!can_move()) return parts_.shutdown.end_by_signal(signal, Tell::kNobody);
+  const bool has_every_rank = std::ssize(parts_.admissions.ranks()) == self_.options.ranks;
+  const Duration waited = now() + kPreemptionTimeout - signal_deadline_;
+  const Duration patience = self_.placement->any_can_go_home() ? kPreemptionTimeout / 2 : kForNewSpareToTakeIndex;
+  if (!reason_ && has_every_rank && waited < patience && parts_.shutdown.exit_deadline() == kNever)
+    return notice_timer_.set(kMissingRankReview, [this, signal] { act_on_notice(signal); });
+  signal_ = signal;
   is_announced_ = true;
   answer_askers(DrainState::kAccepted);
   begin_move(DrainReason::kSignal);
-  return true;
 }
 
 void Drains::yield_to_spare() {

@@ -87,6 +87,7 @@ class Drains {
   void follow_commands();
   void begin_move(DrainReason reason);
   void begin_move_of_guests();
+  void act_on_notice(int signal);
   void review_soon();
   void make_move(Move::Kind kind);
   void advance_move();
@@ -143,6 +144,7 @@ class Drains {
   Timer joining_timer_;
   Timer command_timer_;
   Timer leaving_timer_;
+  Timer notice_timer_;
 };
 
 }  // namespace halyard::launcher

@@ -151,6 +151,9 @@ Move::Outcome Move::advance_notice() {
   if (now() >= deadline_) return Outcome::kCommitted;
   if (answers_.sum.is_idle) parts_.files.probe_finished_files();
   if (!answers_.is_complete) return Outcome::kPending;
+  // Only a rank that is left in the job can let the replacements in, so the last host waits for those ahead of it.
+  is_worth_waiting |=
+      answers_.any_checkpoints && std::ssize(leavers_) == self_.options.ranks && leavers_.size() > ranks_.size();
   if (is_worth_waiting) return is_job_leaving() ? Outcome::kCommitted : Outcome::kPending;
   const bool is_in_order = is_reserved() || !answers_.any_checkpoints || now() - began_at_ >= kLeavingTimeout;
   return (is_ready() || must_leave_time_to_hand_over()) && is_in_order ? Outcome::kCommitted : Outcome::kPending;

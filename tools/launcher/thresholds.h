@@ -126,6 +126,8 @@ constexpr Duration kGuestRetry = 2s;
 constexpr uint64_t kPercentOfFreeMemoryForGuests = 80;
 // Time for a checkpoint after SIGTERM. The shortest notice that a cloud gives is 30 s.
 constexpr Duration kPreemptionTimeout = 25s;
+// From a spare's coming until it holds an index that was vacant.
+constexpr Duration kForNewSpareToTakeIndex = 1s;
 // With this much of that left, a host stops waiting for its turn to save.
 constexpr Duration kTimeForLastSave = 10s;
 // How long a group that has saved for a move stands still for ranks of the same move that make no steps. They may be
