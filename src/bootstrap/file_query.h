@@ -76,6 +76,7 @@ struct FileQuery {
   RemoteFile file;
   RunRecord run;
   LeftPart part;
+  JobId job = 0;  // for kListLeft
 };
 
 // It carries a file in memory, unless it has an error.

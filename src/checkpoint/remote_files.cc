@@ -130,7 +130,7 @@ bool is_seen_elsewhere(const Session& session, const Options& options) {
 }
 
 std::vector<OfferedPart> list_left_parts(const Session& session, const LeftPart& like) {
-  const FileQuery query{.kind = FileQuery::Kind::kListLeft, .part = like};
+  const FileQuery query{.kind = FileQuery::Kind::kListLeft, .part = like, .job = session.group().agent().job_id()};
   const Fd socket = session.group().agent().bootstrap().query_files(bytes_of(query));
   if (!socket) return {};
   Fd contents;

@@ -165,7 +165,7 @@ void Restore::fail_different_options(uint64_t greatest) {
 }
 
 // Every member is a replacement, and proposes for the incarnation just before it. The group may have saved again since
-// any earlier one left its parts.
+// any earlier one left its parts, unless the launchers know better, and they then list those as the later one's.
 Restore::Proposals Restore::propose_left_parts() {
   struct {
     Proposals proposals;

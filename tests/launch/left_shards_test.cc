@@ -58,5 +58,15 @@ TEST_F(LeftParts, GoWhenAReplacementHasSavedThatObjectAndNotItsTwin) {
   EXPECT_TRUE(shards.empty());
 }
 
+TEST_F(LeftParts, PassOnlyOverLaterProcessesOfTheirRankAndJobThatAreAllKnownToHaveSavedNothing) {
+  leave(part(0, 1));
+  shards.note_saved_nothing({.job = 0, .rank = 0, .incarnation = 2});
+  shards.note_saved_nothing({.job = 0, .rank = 1, .incarnation = 1});
+  shards.note_saved_nothing({.job = 1, .rank = 0, .incarnation = 1});
+  EXPECT_EQ(kept(), std::vector{part(0, 1)});
+  shards.note_saved_nothing({.job = 0, .rank = 0, .incarnation = 1});
+  EXPECT_EQ(kept(), std::vector{part(2, 1)});
+}
+
 }  // namespace
 }  // namespace halyard::launcher

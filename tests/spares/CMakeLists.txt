@@ -19,7 +19,7 @@ set(move_tests GuestsGoHome SlowGroups Notices NoticesOfTheLastHosts Refusals Un
                NoticeOfAOneHostGroupWithASharedDirectory NoticeOfTheFilesOfAnObjectThatIsNotTheLast
                NoticesOfTheDisksOfAnObjectThatIsNotTheLast DrainOfTheSameCommand)
 halyard_python_tests(moves moves_test.py ${move_tests})
-set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups Pauses)
+set(hand_over_tests FailuresInMoves LastRanksInMoves WholeGroups ReplacementsInTheirSetUp Pauses)
 halyard_python_tests(moves hand_over_test.py ${hand_over_tests})
 list(APPEND move_tests ${hand_over_tests})
 list(TRANSFORM move_tests PREPEND moves.)

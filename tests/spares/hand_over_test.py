@@ -124,6 +124,40 @@ class WholeGroups(HandOverTest):
         job.finish()
 
 
+class ReplacementsInTheirSetUp(HandOverTest):
+    def give_notice_to_a_whole_group(self):
+        job = self.start_behind_gate(3, 6, "shape=000011", spares=[5, 6])
+        job.launchers[2].process.terminate()
+        job.await_matches("has joined", 8)
+        return job, next(machine for machine in (5, 6) if "4 has joined" in job.launchers[machine].out)
+
+    def expect_nothing_lost(self):
+        self.expect_restore(4, "memory")
+        self.assertEqual(self.job.launchers[2].wait(), 143, self.job)
+        self.job.await_stepping()
+
+    def test_may_be_given_notice_too(self):
+        job, spare = self.give_notice_to_a_whole_group()
+        job.launchers[spare].process.terminate()
+        job.await_matches("has joined", 10)
+        self.expect_nothing_lost()
+
+    def test_may_all_crash(self):
+        job, _ = self.give_notice_to_a_whole_group()
+        job.kill(4, 5)
+        job.await_matches("has joined", 10)
+        self.expect_nothing_lost()
+
+    def test_are_not_drained_while_the_machine_with_their_checkpoint_runs_out_of_time(self):
+        job, spare = self.give_notice_to_a_whole_group()
+        drain = self.begin_drain(2)
+        time.sleep(5)
+        self.assertEqual(job.ranks_on(spare), [4, 5], job)
+        self.expect_nothing_lost()
+        self.assertNotEqual(drain.wait(), 0, job)
+        self.assertIn("a checkpoint could not be restored", drain.out)
+
+
 class Pauses(HandOverTest):
     def test_the_checkpoint_survives_a_pause_of_half_of_the_ranks_if_its_level_names_so_many(self):
         for hosts, ranks in (2, 2), (4, 4), (1, 2):

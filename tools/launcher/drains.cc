@@ -363,6 +363,7 @@ void Drains::stop_ranks() {
   HALYARD_ASSERT(move_->unsafe().empty() || move_->kind() == Move::Kind::kNotice);
   left_at_checkpoint_ = reason_ && move_->is_at_checkpoint();
   unsafe_.assign(move_->unsafe().begin(), move_->unsafe().end());
+  parts_.files.left_shards().set_vital({unsafe_.begin(), unsafe_.end()});
   were_all_asked_ = move_->is_answered();
   had_only_files_ = move_->kind() == Move::Kind::kAnywhere && !bound_.empty();
   if (had_only_files_)  // whether or not they live to hand over

@@ -88,7 +88,7 @@ void FileService::serve(const Fd& socket, const FileQuery& query, ByteView rest)
     case FileQuery::Kind::kRecall:
       return recall(socket, query.run.key);
     case FileQuery::Kind::kListLeft:
-      searches_.push_back({keep_for_query(socket), query.part});
+      searches_.push_back({keep_for_query(socket), query.part, query.job});
       return review_searches();
     case FileQuery::Kind::kFinished:
       return finished_files_.note(query);
@@ -137,7 +137,7 @@ void FileService::recall(const Fd& socket, uint64_t key) const {
 // than a fetch that gets no answer.
 void FileService::review_searches() {
   std::erase_if(searches_, [&](const Search& search) {
-    const std::vector<OfferedPart> parts = left_shards_.list(search.like);
+    const std::vector<OfferedPart> parts = left_shards_.list(search.like, search.job);
     if (parts.empty() && self_.placement && now() - search.began < kTimeForSpares) return false;
     if (!left_shards_.are_offers_fresh(search.like, search.began)) return false;
     send_contents(search.socket, {}, std::as_bytes(std::span(parts)));

@@ -43,6 +43,7 @@ class FileService {
   struct Search {
     Fd socket;
     LeftPart like;
+    JobId job;
     Time began = now();
   };
   struct Fetch {

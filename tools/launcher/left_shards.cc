@@ -9,7 +9,9 @@ namespace halyard::launcher {
 LeftShards::LeftShards(Loop& loop, const Self& self, rendezvous::Rendezvous& rendezvous,
                        std::function<void(const LeftPart&)> on_superseded)
     : self_(self), rendezvous_(rendezvous), timer_(loop) {
-  rendezvous.subscribe<rendezvous::OfferParts>([this](Token from, auto& offer) { on_offer(from, offer.parts); });
+  rendezvous.subscribe<rendezvous::OfferParts>([this](Token from, auto& offer) { on_offer(from, offer); });
+  rendezvous.subscribe<rendezvous::SavedNothing>(
+      [this](Token /*from*/, auto& news) { saved_nothing_.insert(news.processes.begin(), news.processes.end()); });
   rendezvous.subscribe<rendezvous::ReleaseParts>(
       [this, on_superseded = std::move(on_superseded)](Token /*from*/, auto& release) {
         for (const LeftPart& successor : release.successors) on_superseded(successor);
@@ -54,14 +56,28 @@ void LeftShards::note_finalizing(Identity process) {
   for (const LeftPart& successor : successors) note_taken_over(successor);
 }
 
+void LeftShards::note_saved_nothing(const rendezvous::SavedNothing::Process& process) {
+  saved_nothing_.insert(process);
+  const auto is_its = [&](const auto& each) {
+    return each.first.rank == process.rank && each.first.generation != LeftPart::kOnDisk;
+  };
+  if (self_.placement && (std::ranges::any_of(kept_, is_its) || std::ranges::any_of(offers_, is_its)))
+    rendezvous_.send_to(placement::kEveryone, rendezvous::SavedNothing{{process}});
+}
+
 const LeftPart* LeftShards::successor_of(const LeftPart& part) const {
   const auto found = taken_over_by_.find({part.rank, part.object, part.twin});
   return found != taken_over_by_.end() && found->second.incarnation > part.incarnation ? &found->second : nullptr;
 }
 
+void LeftShards::add_to(rendezvous::OfferParts& offer, const LeftPart& part) const {
+  offer.parts.push_back(part);
+  if (vital_.contains(part.rank)) offer.vital.push_back(part.rank);
+}
+
 void LeftShards::offer_to_everyone() {
   rendezvous::OfferParts all;
-  for (const auto& [part, kept] : kept_) all.parts.push_back(part);
+  for (const auto& [part, kept] : kept_) add_to(all, part);
   if (!empty()) rendezvous_.send_to(placement::kEveryone, std::move(all));
 }
 
@@ -80,23 +96,29 @@ void LeftShards::offer() {
   std::erase_if(kept_, [&](const auto& kept) { return now() - kept.second.since > lifetime; });
   std::map<Token, rendezvous::OfferParts> by_launcher;
   for (const auto& [part, kept] : kept_)
-    if (self_.placement) by_launcher[self_.placement->holder(self_.host_of(part.rank)).token].parts.push_back(part);
-  for (auto& [launcher, parts] : by_launcher)
-    if (launcher != 0 && launcher != self_.token) rendezvous_.send_to(launcher, std::move(parts));
+    if (self_.placement) add_to(by_launcher[self_.placement->holder(self_.host_of(part.rank)).token], part);
+  for (auto& [launcher, offer] : by_launcher) {
+    if (launcher == 0 || launcher == self_.token) continue;
+    rendezvous::SavedNothing news;  // that launcher may have joined since
+    for (const auto& process : saved_nothing_)
+      if (std::ranges::count(offer.parts, process.rank, &LeftPart::rank) > 0) news.processes.push_back(process);
+    if (!news.processes.empty()) rendezvous_.send_to(launcher, std::move(news));
+    rendezvous_.send_to(launcher, std::move(offer));
+  }
   if (!empty()) timer_.set(kFileQueryPeriod, [this] { offer(); });
 }
 
-void LeftShards::on_offer(Token from, std::span<const LeftPart> parts) {
-  std::erase_if(offers_, [&](const auto& offer) {
-    return !offer.second.stands() || (parts.empty() && offer.second.launcher == from);
+void LeftShards::on_offer(Token from, const rendezvous::OfferParts& offer) {
+  std::erase_if(offers_, [&](const auto& each) {
+    return !each.second.stands() || (offer.parts.empty() && each.second.launcher == from);
   });
   rendezvous::ReleaseParts release;
-  for (const LeftPart& part : parts) {
+  for (const LeftPart& part : offer.parts) {
     if (const LeftPart* successor = successor_of(part)) {
       release.parts.push_back(part);
       release.successors.push_back(*successor);
     } else {
-      offers_[part] = {from};
+      offers_[part] = {from, std::ranges::count(offer.vital, part.rank) > 0};
     }
   }
   if (!release.parts.empty()) rendezvous_.send_to(from, std::move(release));
@@ -119,17 +141,26 @@ bool LeftShards::has_part_of(Rank rank) const {
   return std::ranges::any_of(kept_, [&](const auto& kept) { return kept.first.rank == rank; });
 }
 
+bool LeftShards::is_vital_part_offered(Rank rank) const {
+  return std::ranges::any_of(offers_, [&](const auto& each) {
+    return each.first.rank == rank && each.second.is_vital && each.second.stands();
+  });
+}
+
 const Fd* LeftShards::find(std::string_view name) const {
   const auto found = std::ranges::find(kept_, name, [](const auto& kept) { return kept.first.name(); });
   return found == kept_.end() || !found->second.file ? nullptr : &found->second.file;
 }
 
-std::vector<OfferedPart> LeftShards::list(const LeftPart& like) const {
+std::vector<OfferedPart> LeftShards::list(const LeftPart& like, JobId job) const {
   std::vector<OfferedPart> parts;
   for (const auto& [part, kept] : kept_)
     if (part.is_like(like)) parts.push_back({part, self_.token});
   for (const auto& [part, offer] : offers_)
     if (part.is_like(like) && offer.stands()) parts.push_back({part, offer.launcher});
+  for (auto& [part, launcher] : parts)
+    while (part.generation != LeftPart::kOnDisk && saved_nothing_.contains({job, part.rank, part.incarnation + 1}))
+      ++part.incarnation;
   return parts;
 }
 

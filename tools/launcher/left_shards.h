@@ -24,6 +24,10 @@ class LeftShards {
   void note_taken_over(const LeftPart& part);
   // Nor does one that has begun to finalize need anything, of any object.
   void note_finalizing(Identity process);
+  // A part that was the newest when that process began is so still, and is listed as if the process had left it.
+  void note_saved_nothing(const rendezvous::SavedNothing::Process& process);
+  // These ranks have been stopped without their consent.
+  void set_vital(std::set<Rank> ranks) { vital_ = std::move(ranks); }
   // Nobody knows yet where the ranks that leave will run, and their replacements may restore at once.
   void offer_to_everyone();
   // This launcher is about to end, and nobody must wait for it.
@@ -37,10 +41,12 @@ class LeftShards {
   // Whether some parts are kept, and all those are files, which outlast this launcher.
   bool has_only_files() const;
   bool has_part_of(Rank rank) const;
+  // Whether another launcher, which must soon go, has a part without which the rank's checkpoint is lost.
+  bool is_vital_part_offered(Rank rank) const;
   // `name` is as LeftPart gives it.
   const Fd* find(std::string_view name) const;
   // The parts of the same rank and object, or of its twins, here and elsewhere.
-  std::vector<OfferedPart> list(const LeftPart& like) const;
+  std::vector<OfferedPart> list(const LeftPart& like, JobId job = 0) const;
   // Whether every offer of those has been repeated since then. One that has not may be from beyond a cut.
   bool are_offers_fresh(const LeftPart& like, Time since) const;
   // The other launchers that stay for the sake of their machines' files.
@@ -53,13 +59,15 @@ class LeftShards {
   };
   struct Offer {
     Token launcher;
+    bool is_vital = false;
     Time heard_at = now();
 
     bool stands() const { return now() - heard_at < kOfferLifetime; }
   };
 
   void offer();
-  void on_offer(Token from, std::span<const LeftPart> parts);
+  void on_offer(Token from, const rendezvous::OfferParts& offer);
+  void add_to(rendezvous::OfferParts& offer, const LeftPart& part) const;
   // Null until the part has been taken over.
   const LeftPart* successor_of(const LeftPart& part) const;
 
@@ -68,6 +76,8 @@ class LeftShards {
   std::map<LeftPart, Kept> kept_;
   std::map<LeftPart, Offer> offers_;
   std::map<std::tuple<Rank, uint64_t, uint32_t>, LeftPart> taken_over_by_;  // by rank, object and twin
+  std::set<rendezvous::SavedNothing::Process> saved_nothing_;
+  std::set<Rank> vital_;
   Timer timer_;
 };
 

@@ -55,13 +55,14 @@ void Move::pose_question() {
 
 // A process that has destroyed its checkpoint objects is finishing its work, which a move would throw away. If its
 // whole group is here, the replacements may also find nothing to restore. One that has had none has nothing to wait
-// for, unless it is about to restore from this host's disk.
+// for, unless it is about to restore from this host's disk, or from a machine that has had notice.
 std::optional<MoveAnswer> Move::answer_of(Rank rank) const {
   const RankProcess* process = parts_.ranks.find(rank);
   if (!process || !process->has_checkpointed()) {
     if (kind_ == Kind::kNotice) return MoveAnswer{};
     if (process && !is_hurried_ && now() - process->started_at() < kTimeForSetUp) return std::nullopt;
-    return MoveAnswer{.safety = parts_.bound.contains(rank) ? MoveSafety::kNotNow : MoveSafety::kSafe};
+    const bool must_restore = parts_.bound.contains(rank) || parts_.files.left_shards().is_vital_part_offered(rank);
+    return MoveAnswer{.safety = must_restore ? MoveSafety::kNotNow : MoveSafety::kSafe};
   }
   if (!process->keeps_checkpoints()) {
     const bool is_safe = !parts_.bound.contains(rank) || (process->uses_files && kind_ == Kind::kAnywhere);

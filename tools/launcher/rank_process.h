@@ -94,7 +94,8 @@ class RankProcess {
   bool irreplaceable = false;    // a replacement would have the same fault
   bool uses_files = false;       // it has named a checkpoint directory, or asked about files
   bool named_directory = false;  // the former
-  bool was_member = false;       // it had joined the job when it exited
+  std::optional<std::pair<JobId, Incarnation>> admitted_as;  // by its own account
+  bool was_member = false;                                   // it had joined the job when it exited
   std::optional<Verdict> heard;  // another rank's failure, which may be the cause of its own
 
  private:

@@ -86,6 +86,8 @@ void Supervisor::on_report(RankProcess& process, const Report& report, const Fd&
     case Report::Kind::kOverdue:
       return parts_.admissions.refuse_as_overdue(rank);
     case Report::Kind::kJoined:
+      if (const RankTable* table = parts_.admissions.rank_table(); table && report.rank == rank)
+        process.admitted_as = {table->job(), report.endpoint.incarnation};
       if (report.rank == rank) parts_.admissions.note_started(rank);
       if (report.rank == rank) parts_.output.events().record("joined {} {}", rank, report.endpoint.incarnation);
       return on_joined(report.rank, report.endpoint);
@@ -319,6 +321,9 @@ bool Supervisor::has_missing_rank(HostIndex host) const {
 }
 
 void Supervisor::on_member_exit(RankProcess& process) {
+  if (const auto as = std::exchange(process.admitted_as, std::nullopt);
+      as && as->second > 0 && !process.has_checkpointed())
+    parts_.files.left_shards().note_saved_nothing({as->first, process.rank(), as->second});
   if (process.dismissed()) return;
   const Rank rank = process.rank();
   process.was_member = process.was_member || parts_.admissions.joined(rank);

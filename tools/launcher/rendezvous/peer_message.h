@@ -182,7 +182,21 @@ struct WantRuns {
 // See left_shards.h. An empty offer takes the sender's earlier ones back.
 struct OfferParts {
   std::vector<LeftPart> parts;
-  HALYARD_FIELDS(parts)
+  std::vector<Rank> vital{};  // those whose checkpoints cannot be restored without the sender
+  HALYARD_FIELDS(parts, vital)
+};
+
+// These processes have exited without having restored any checkpoint object, so their groups saved nothing with them.
+struct SavedNothing {
+  struct Process {
+    JobId job = 0;
+    Rank rank = 0;
+    Incarnation incarnation = 0;
+
+    auto operator<=>(const Process&) const = default;
+  };
+  std::vector<Process> processes;
+  HALYARD_FIELDS(processes)
 };
 
 struct ReleaseParts {
@@ -194,6 +208,6 @@ struct ReleaseParts {
 using PeerMessage =
     std::variant<placement::Envelope, WantJob, RunningJob, Awaited, DrainRequest, DrainReply, LeftBeforeCheckpoints,
                  OtherEndOfCut, WantLoad, LoadReport, WatchLoad, InputCopy, WantFiles, FileList, WantChunk, FileChunk,
-                 KeepRun, OfferParts, ReleaseParts, WantRuns, SeenExits>;
+                 KeepRun, OfferParts, ReleaseParts, WantRuns, SeenExits, SavedNothing>;
 
 }  // namespace halyard::launcher::rendezvous
