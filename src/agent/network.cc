@@ -239,6 +239,7 @@ Connection::ConnectResult Network::start_connect(const Connection& connection, u
                                  std::max(setup_.self.rank, connection.peer().rank)};
   Fd socket = open_socket(connection.endpoint(), XXH32(pair.data(), sizeof pair, 0) + size_t{ordinal});
   if (!socket) return Connection::ConnectResult::kRefused;
+  shortage_since_ = kNever;
   connection_manager_.start_connect(std::move(socket), !is_local(connection.endpoint()), connection.peer(),
                                     Purpose::kFrames, ordinal);
   return Connection::ConnectResult::kStarted;
@@ -255,12 +256,11 @@ void Network::attach(Identity owner) {
 Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
   try {
     Fd socket = is_local(endpoint) ? connect_local(endpoint.token) : connect_peer(endpoint, address);
-    shortage_since_ = kNever;
+    if (!socket) shortage_since_ = kNever;  // otherwise the caller knows whether it needs more
     return socket;
   } catch (const Error& error) {
-    shortage_since_ = std::min(shortage_since_, now());
-    if (!connection_manager_.drop_silent_caller() && !close_least_used(nullptr, false) &&
-        now() - shortage_since_ > thresholds::kDescriptorShortageTimeout) {
+    const bool has_lasted = note_shortage();
+    if (!connection_manager_.drop_silent_caller() && !close_least_used(nullptr, false) && has_lasted) {
       // The next poll throws it. Thrown from here, it could end a call whose operation is queued and still uses its
       // buffer.
       shortage_ = error;
@@ -270,10 +270,16 @@ Fd Network::open_socket(const Endpoint& endpoint, size_t address) {
   }
 }
 
+// Returns whether it has lasted too long. One that was last met so long ago has ended meanwhile.
+bool Network::note_shortage() {
+  const Time present = now();
+  const Time long_ago = present - thresholds::kDescriptorShortageTimeout;
+  shortage_since_ = std::exchange(shortage_met_at_, present) < long_ago ? present : std::min(shortage_since_, present);
+  return shortage_since_ < long_ago;
+}
+
 void Network::on_out_of_descriptors() {
-  if (close_least_used(nullptr, true)) return;
-  shortage_since_ = std::min(shortage_since_, now());
-  if (now() - shortage_since_ > thresholds::kDescriptorShortageTimeout)
+  if (!close_least_used(nullptr, true) && note_shortage())
     fail(HALYARD_NO_RESOURCES, "there is no descriptor left for a peer's connection; raise the limit with ulimit -n");
 }
 
@@ -314,6 +320,7 @@ void Network::on_mapping_handle(Identity writer, Fd handle) {
 
 void Network::on_granted(Identity owner, const Fd& heap, uint32_t writer_guard) {
   attaching_.erase(owner.rank);
+  shortage_since_ = kNever;
   if (writer_guard < Segment::kWriterGuards) setup_.granted(owner, heap, writer_guard);
 }
 

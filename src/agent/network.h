@@ -113,6 +113,7 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   bool is_local(const Endpoint& endpoint) const;
   Entry& activate(Connection& connection);
   Fd open_socket(const Endpoint& endpoint, size_t address);
+  bool note_shortage();
   bool close_least_used(const Connection* except, bool even_if_busy);
   void review(Time now);
   void report(Entry& entry, std::vector<Backlog>& backlogs, Time now);
@@ -140,7 +141,8 @@ class Network final : private Connection::Owner, private ConnectionManager::Clie
   Time due_ = kNever;  // no active connection is due sooner
   Time review_at_ = kNever;
   Time overloaded_until_{};
-  Time shortage_since_ = kNever;   // of descriptors
+  Time shortage_since_ = kNever;  // of descriptors
+  Time shortage_met_at_ = kLongAgo;
   std::optional<Error> shortage_;  // a shortage that has lasted too long, which the next poll throws
   std::atomic<bool> holds_batch_{false};
   std::atomic<Time> last_traffic_{};

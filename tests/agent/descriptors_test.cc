@@ -115,6 +115,28 @@ TEST(Descriptors, ACallThatRanOutDoesNotWriteItsResultLater) {
   job.expect_all_to_succeed();
 }
 
+// There is one for the socket to a local peer, and none for the heap that comes over it.
+TEST(Descriptors, BeingOneShortIsAnErrorThatSaysSoAndBlamesNoPeer) {
+  constexpr int kRanks = 12;
+  ForkedJob job(kRanks, kShm.settings);
+  LowDescriptors low;
+  const auto play = [&](int rank) {
+    auto* word = allocate<uint64_t>(1);
+    ASSERT_OK(halyard_barrier(HALYARD_WORLD));
+    job.meet();
+    if (rank != kRanks - 1) return job.await_stage(1);
+    low.forbid_all_others();
+    low.free_one();
+    halyard_status status = HALYARD_OK;
+    for (int to = 0; to < rank && status == HALYARD_OK; ++to) status = halyard_put(kDefault, word, word, 8, to);
+    job.next_stage();
+    ASSERT_STATUS(status, HALYARD_NO_RESOURCES);
+    EXPECT_THAT(last_message(), testing::HasSubstr("ulimit -n"));
+  };
+  job.start(play, [&](int) { low.take(); });
+  job.expect_all_to_succeed();
+}
+
 // Ranks 3 and 1 are no neighbours in the world's tree, so the one must call and the other accept.
 TEST(Descriptors, ASoftLimitThatIsUsedUpCostsNoRankAndIsLeftAsItWas) {
   ForkedJob job(4, kTcp.settings);

@@ -19,6 +19,7 @@ class LowDescriptors {
     const rlimit limit{held_.back() + rlim_t{1}, held_.back() + rlim_t{1}};
     setrlimit(RLIMIT_NOFILE, &limit);
   }
+  void free_one() const { close(held_.front()); }
   void free() const {
     for (const int descriptor : held_) close(descriptor);
   }
