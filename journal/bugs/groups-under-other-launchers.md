@@ -10,8 +10,17 @@
 the group's machines. Another group's files alone would not show that: it may share the machine or the directory, and have saved first.
 A tester of the fixes showed that this missed a machine which had only gained ranks. So a note also has a digest of the ranks on its machine, and one that differs counts too.
 
-**Open.** In part: the group does not resume. A rank of another group would have to serve the files, but it may have ended, or not yet have named its directory, and no group may wait for another. That needs a process
-that outlives the ranks, which is what `halyard run` is. [Known defects](../../docs/semantics.md#known-defects) lists the cases in which the notes show nothing.
+**Open.** In part: the group does not resume. [Known defects](../../docs/semantics.md#known-defects) lists the cases in which the notes show nothing.
+
+**Tried.** Ranks served their own disks by control messages, from their first restore until the job's last barrier, and left a `.left` note beside each file that they gave out. A group asked one rank of every other machine, for up to 10 s.
+
+| A group asked | What worked | What broke |
+|---|---|---|
+| Only where it is now refused | The known bug's case, swapping back and forth, and two groups of two machines | It was still refused, 10 s later, if the other machine's group had a set-up of 13 s or no checkpoint object this time. A group on a new machine still began at step 0 in silence. |
+| Whenever it found nothing | A group on a new machine resumed too | Every first job waited 10 s. And after a job in a wrong order had failed, the right order was refused, since one group had taken its files away. |
+
+Both were undone. The first cures only cases that get an error today, and takes away that error's promise that the earlier order resumes: it then depends on another group's set-up.
+A server in every process from `halyard_init` would not depend on that. But each group's first restore would then connect to every machine of the job, and a cut from any of them could evict it. That has not been built.
 
 **Tests.** `launch.Reordered`, and the known bug `groups_under_other_launchers`.
 
