@@ -59,6 +59,10 @@ class Oshrun(unittest.TestCase):
                    "--oversubscribe", "--timeout", 100, "sh", "-c", "echo $A $PWD")
         self.assertEqual((done.stdout, done.stderr), ("1 /usr\n" * 2, ""))
 
+    def test_shares_no_variable_with_the_program(self):
+        done = run("oshrun", "-np", 2, "-x", "ranks=3", "sh", "-c", "echo $ranks $options $option", options="fast", option="one")
+        self.assertEqual(done.stdout, "3 fast one\n" * 2)
+
     def test_says_what_it_ignores(self):
         done = run("oshrun", "--mca", "spml", "ucx", "--map-by", "node", "echo", "ran")
         self.assertEqual(done.stdout, "ran\n")
