@@ -107,7 +107,9 @@ class Request {
   }
 
   std::span<const Rank> listed() const { return {options_.ranks, options_.ranks ? options_.rank_count : 0}; }
-  WaitReason reason(Activity activity) const { return {activity, listed()}; }
+  WaitReason reason(Activity activity) const {
+    return {.activity = activity, .ranks = listed(), .has_timeout = options_.timeout_ns != 0};
+  }
 
   Time deadline() const {
     constexpr uint64_t kAsGoodAsNever = uint64_t{1} << 62;

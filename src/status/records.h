@@ -87,8 +87,9 @@ struct WaitRecord {
 
   // The condition on the lowest of the words, if there are any.
   uint32_t words = 0;
-  uint16_t compare = 0;  // a halyard_compare
-  uint16_t type = 0;     // a halyard_word_type
+  uint16_t compare = 0;     // a halyard_compare
+  uint8_t type = 0;         // a halyard_word_type
+  uint8_t has_timeout = 0;  // of the program's choosing
   Address word;
   Address last_word;
   uint64_t pointer = 0;  // to `word`, in the process

@@ -81,6 +81,7 @@ WaitRecord WaitRecorder::describe() const {
   record.words = conditions_.size();
   record.compare = lowest.compare;
   record.type = lowest.type;
+  record.has_timeout = reason_.has_timeout;
   record.word = regions_.find(lowest.word, 1).value_or(Address());
   record.last_word = regions_.find(highest.word, 1).value_or(Address());
   record.pointer = reinterpret_cast<uintptr_t>(lowest.word);

@@ -14,6 +14,7 @@ struct WaitReason {
   std::span<const Rank> ranks;  // whom for, if that is known; the first may be changed in place during the wait
   ProgressCounter awaited;
   uint64_t object = 0;  // as in WaitRecord
+  bool has_timeout = false;
 };
 
 class WaitRecorder {

@@ -116,6 +116,9 @@ class Why(InspectTest):
         self.why(self.subject(5, "deadlock"),
                  "probably a deadlock: rank 0 waits on rank 2, which waits on rank 1, which waits on rank 0; 2 ranks .*")
 
+    def test_a_circle_of_waits_with_timeouts_is_no_certain_deadlock(self):
+        self.why(self.subject(2, "timed_circle"), r"probably a deadlock: rank \d waits on .*")
+
     def test_exits_with_3_on_a_deadlock_that_is_no_guess(self):
         job = self.subject(8, "halo_deadlock", 5)
         until(lambda: tool("why", "--pid", job.process.pid).returncode == 3, lambda: f"a deadlock: {job}")

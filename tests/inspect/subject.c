@@ -97,6 +97,14 @@ static void deadlock(void) {
   await(words, 2);
 }
 
+static void timed_circle(void) {
+  const int other = 1 - me;
+  const halyard_wait_options options = {
+      .size = sizeof options, .ranks = &other, .rank_count = 1, .timeout_ns = 1000000000000};
+  ready();
+  must(halyard_wait(words, HALYARD_EQ, 7, &options, NULL));
+}
+
 static void named(void) {
   const halyard_wait_options options = {.size = sizeof options, .ranks = &late, .rank_count = 1};
   ready();
@@ -159,6 +167,7 @@ static const struct {
                  {"finalize", finalize},
                  {"counter", counter},
                  {"deadlock", deadlock},
+                 {"timed_circle", timed_circle},
                  {"named", named},
                  {"quiet", quiet},
                  {"window", window},

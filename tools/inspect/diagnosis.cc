@@ -163,6 +163,9 @@ void Diagnostician::report(Cause cause, std::vector<Rank> ranks) {
       // A deadlock is as certain as the waits that form its cycle, whoever else waits on it.
       const bool counts = cause != Cause::kDeadlock || std::ranges::count(finding.ranks, follower) > 0;
       if (distance == 0 && counts && dependence->basis != Basis::kKnown) finding.certain = false;
+      // After a timeout or a failed test, the program may go on to something else.
+      const bool may_end = dependence->wait->has_timeout != 0 || dependence->wait->activity == Activity::kPoll;
+      if (distance == 0 && counts && cause == Cause::kDeadlock && may_end) finding.certain = false;
       if (distance > 0 && same_call(rank, *dependence))
         queue.emplace_front(follower, distance);
       else
