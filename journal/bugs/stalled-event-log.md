@@ -11,4 +11,6 @@ One that outlasted `HALYARD_STARTUP_TIMEOUT` would have failed the recovery.
 
 **Test.** `launch.StalledEventLog`, which was an expected failure. On a stopped FUSE folder, 55 of 60 ranks were killed at once: all ran again during the stall, and before the fix none did.
 
+A tester of the operator's tools found that a log at `ulimit -f` killed the launcher with SIGXFSZ. The thread takes no signals, so that line is now merely lost: `test_an_event_log_that_may_not_grow_stops_nothing`.
+
 **Cost.** One more thread, with `--event-log`. A launcher that is killed loses the lines that it has yet to write, and of over a million such lines the oldest are dropped.

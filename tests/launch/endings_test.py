@@ -337,6 +337,13 @@ class Waits(EndingsTest):
         job.process.kill()
         self.expect(job, -signal.SIGKILL)
 
+    def test_no_host_is_drained_if_another_was_started_without_restarts(self):
+        job = 3, 3, MEMBER, "steps", self.stop_file
+        launchers = self.stepping([self.host(index, *job, options=RESTARTS if index < 2 else []) for index in range(3)])
+        self.expect(self.start([HALYARD, "drain", "--pid", launchers[0].process.pid, 1]), 1, "--restarts")
+        self.stop_file.touch()
+        self.expect(launchers, 0)
+
     def test_a_host_that_cannot_start_the_program_any_more_yields_to_a_spare(self):
         for folder in "good", "bad":
             (self.folder / folder).mkdir()

@@ -222,6 +222,12 @@ class Ending(LaunchTest):
             self.expect(job, 141)
             self.stop_file.unlink()
 
+    def test_an_event_log_that_may_not_grow_stops_nothing(self):
+        with open(self.folder / "events", "wb") as events:
+            events.truncate(1 << 40)
+        limited = "prlimit", f"--fsize={1 << 40}"
+        self.expect(self.run_job(2, "true", options=["--event-log", self.folder / "events"], before=limited), 0)
+
     def test_output_that_could_not_be_written_is_a_failure(self):
         full = self.enterContext(open("/dev/full", "w"))
         self.expect(self.run_job(2, "echo", "lost", streams={"stdout": full}), 1, "No space left")

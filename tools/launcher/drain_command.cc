@@ -83,7 +83,7 @@ std::string_view refusal_for(DrainState state) {
              "--spare; or every other host is leaving too, so try again when they have moved; or they need a command "
              "or a standard input that the machine which would take them lacks";
     case DrainState::kNoRestarts:
-      return "ranks can move only in a job on several hosts that was started with --restarts, and only in the "
+      return "ranks can move only in a job on several hosts that were all started with --restarts, and only in the "
              "program's first job or one with a HALYARD_JOB_NAME of its own";
     case DrainState::kNoHolder:
       return "no machine holds that index now";

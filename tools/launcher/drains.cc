@@ -61,6 +61,8 @@ void Drains::on_request(Token from, const DrainRequest& request) {
   if (request.since != held_since_ || request.reason >= DrainReason::kSignal) return;
   DrainState state = is_announced_ ? DrainState::kAccepted : DrainState::kAsked;
   if (!can_move()) state = parts_.admissions.moves_ranks() ? DrainState::kNotRunning : DrainState::kNoRestarts;
+  for (HostIndex host = 0; self_.placement && host < self_.placement->host_count(); ++host)
+    if (self_.placement->holder(host).replaces_none != 0) state = DrainState::kNoRestarts;
   if (parts_.pmi.is_used()) state = DrainState::kUsesMpi;
   if (request.reason == DrainReason::kCommand) {
     Asker& asker = askers_[from];

@@ -33,9 +33,12 @@ PlacementService::PlacementService(Loop& loop, Self& self, rendezvous::Rendezvou
 
 placement::Holder PlacementService::begin(const IpAddress& address, bool founder, uint64_t input) {
   const bool replaces_ranks = !founder || self_.options.restarts > 0;
-  standby_ = {
-      .as_holder = {.token = self_.token, .hub_address = address, .command = self_.options.command, .input = input},
-      .preferred = self_.host};
+  standby_ = {.as_holder = {.token = self_.token,
+                            .hub_address = address,
+                            .command = self_.options.command,
+                            .input = input,
+                            .replaces_none = !replaces_ranks},
+              .preferred = self_.host};
   standby_.as_holder.hub_port = rendezvous_.serve_backup_hub(address);
   if (!replaces_ranks) node_.retire();
   if (!founder) {

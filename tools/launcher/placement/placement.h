@@ -35,7 +35,8 @@ struct Holder {
   // A digest of the command that the index was first started with, which differs only with --mixed. In a spare's offer
   // it is that of its own.
   uint64_t command = 0;
-  uint64_t input = 0;  // a digest of this launcher's own input, if that is a file too large to be copied
+  uint64_t input = 0;          // a digest of this launcher's own input, if that is a file too large to be copied
+  uint64_t replaces_none = 0;  // it began the job without --restarts, so its ranks wait for no replacement
 };
 
 struct HolderChange {
