@@ -60,6 +60,8 @@ void handle_error() {
 
 void forget_failure() { failed_pe = -1; }
 
+bool exits_at_a_failure() { return failure_mode == SHMEMX_FAILURE_EXITS; }
+
 bool should_set_up_despite_failure() { return failure_mode == SHMEMX_FAILURE_CARRIES_ON; }
 
 }  // namespace halyard::shmem

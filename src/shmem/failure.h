@@ -20,6 +20,7 @@ inline bool ok(halyard_status status) {
 }
 
 void forget_failure();
+bool exits_at_a_failure();
 bool should_set_up_despite_failure();
 
 }  // namespace halyard::shmem

@@ -37,4 +37,7 @@ struct Image {
   static Image of_executable();
 };
 
+// Whether any code that is loaded now has a call by which a replacement could rejoin the job.
+bool program_can_recover();
+
 }  // namespace halyard::shmem

@@ -125,8 +125,12 @@ halyard_status recover_world(Pe& pe) {
 
 }  // namespace
 
+// A replacement skips the barriers of its set-up. In a program that never recovers, that would be all of them.
 void barrier_all() {
-  if (!initialized_pe().rejoining) ok(halyard_barrier(HALYARD_WORLD));
+  if (!initialized_pe().rejoining)
+    ok(halyard_barrier(HALYARD_WORLD));
+  else if (exits_at_a_failure() && !program_can_recover())
+    fatal("this process replaces a failed PE, but the program never calls shmemx_recover; run it without --restarts");
 }
 
 }  // namespace halyard::shmem

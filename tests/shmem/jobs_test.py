@@ -186,6 +186,15 @@ class Recovery(Case):
         self.assertNotEqual(job.status, 0)
         self.assertIn("PE 2 has not had this team since a recovery", job.output)
 
+    def test_a_replacement_in_a_program_that_never_recovers_passes_no_barrier(self):
+        job = Job(3, "plain_crash", options=["--restarts", "3"])
+        self.assertNotIn("passed the barrier", job.output)
+        self.assertIn("never calls shmemx_recover", job.output)
+        self.assertNotEqual(job.status, 0)
+
+    def test_one_that_chooses_its_failure_mode_after_a_barrier_recovers(self):
+        self.ends(Job(2, "late_mode", options=["--restarts", "1"]), 0, "replacing it")
+
     def test_a_crash_during_set_up_can_be_outlived(self):
         for call in range(5):
             with self.subTest(call):
