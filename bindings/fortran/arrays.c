@@ -37,7 +37,7 @@ static int refuse_polymorphic(void) {
   return refuse(BAD_ARRAY, "the type of a polymorphic array is not known; pass it from inside SELECT TYPE");
 }
 
-int read_layout(const CFI_cdesc_t* array, Layout* layout) {
+int read_destination(const CFI_cdesc_t* array, Layout* layout) {
   *layout = (Layout){.base = array->base_addr, .bytes = array->elem_len, .block_bytes = array->elem_len};
   if (array->type == CFI_type_other) return refuse_polymorphic();
   // The last extent of an assumed-size array, such as a(*), is -1. gfortran says the same of an empty a(5:3).
@@ -64,8 +64,18 @@ int read_layout(const CFI_cdesc_t* array, Layout* layout) {
   if (description && description->elements == MISPLACED)
     return refuse(BAD_ARRAY, "a part of each element is not contiguous; add the whole array to the checkpoint");
   if (description && description->elements == CUT_SHORT) return refuse_polymorphic();
-  if (array->type != CFI_type_struct) return HALYARD_OK;
-  return require_no_component(layout, array->elem_len, description ? description->allocating_type : NULL);
+  // A type with an allocatable component is never unset.
+  if (array->type != CFI_type_struct || !description || !description->allocating_type) return HALYARD_OK;
+  return require_no_component(layout, array->elem_len, description->allocating_type);
+}
+
+int require_no_descriptor(const CFI_cdesc_t* array, const Layout* layout) {
+  return array->type == CFI_type_struct ? require_no_component(layout, array->elem_len, NULL) : HALYARD_OK;
+}
+
+int read_layout(const CFI_cdesc_t* array, Layout* layout) {
+  const int status = read_destination(array, layout);
+  return status ? status : require_no_descriptor(array, layout);
 }
 
 int read_string(const CFI_cdesc_t* text, char** copy) {

@@ -21,6 +21,10 @@ typedef struct {
 
 // The functions that return an int give HALYARD_OK, or a refusal.
 int read_layout(const CFI_cdesc_t* array, Layout* layout);
+// Its two parts. An array that is only written may be unset, and hold the descriptor of any array that was there
+// before.
+int read_destination(const CFI_cdesc_t* array, Layout* layout);
+int require_no_descriptor(const CFI_cdesc_t* array, const Layout* layout);
 // For an array of a derived type. read_layout includes it. `allocating_type` is a Description's, or NULL.
 int require_no_component(const Layout* array, size_t element_bytes, const TypeTable* allocating_type);
 int require_bytes(const Layout* array, size_t bytes);

@@ -41,20 +41,24 @@ static bool is_made(Call call, const halyard_group* group, int* stat) {
 }
 
 // The library compares only sizes in a broadcast or an allgather. This extra round fails at every member if their
-// types differ.
-static int agree_on_type(halyard_group group, const CFI_cdesc_t* array) {
+// types differ, or if one has a component that it cannot send.
+static int agree_on_type(halyard_group group, const CFI_cdesc_t* array, bool has_component) {
   if (is_mixed(group)) return HALYARD_OK;
-  TypeCode extremes[2] = {type_of(array), -type_of(array)};
+  TypeCode extremes[2] = {has_component ? INT64_MAX : type_of(array), -type_of(array)};
   const int status = halyard_allreduce(group, extremes, extremes, 2, HALYARD_INT64, HALYARD_MAX);
+  if (!status && extremes[0] == INT64_MAX) return refuse_component();
   return status ? status : require_type(extremes[0], "be exchanged with another member's", -extremes[1]);
 }
 
 static int broadcast(halyard_group group, const CFI_cdesc_t* data, int root) {
   Layout array;
   char* packed = NULL;
-  int status = read_layout(data, &array);
+  int status = read_destination(data, &array), member = -1;
+  const bool is_root = !status && !halyard_group_member(group, &member) && member == root;
+  const bool has_component = is_root && require_no_descriptor(data, &array);
+  if (has_component && is_mixed(group)) status = refuse_component();
   if (!status) status = make_contiguous(&array, &packed);
-  if (!checked(BROADCAST, group, status)) status = agree_on_type(group, data);
+  if (!checked(BROADCAST, group, status)) status = agree_on_type(group, data, has_component);
   if (!status) status = halyard_broadcast(group, packed, array.bytes, root);
   release_contiguous(&array, packed, true);
   return status;
@@ -65,13 +69,13 @@ static int allgather(halyard_group group, const CFI_cdesc_t* mine, const CFI_cde
   char *from = NULL, *to = NULL;
   int members = 0;
   int status = read_layout(mine, &part);
-  if (!status) status = read_layout(all, &whole);
+  if (!status) status = read_destination(all, &whole);
   if (!status) status = require_type(type_of(mine), "be gathered into one of", type_of(all));
   if (!status) status = halyard_group_size(group, &members);
   if (!status) status = require_bytes(&whole, members * part.bytes);
   if (!status) status = make_contiguous(&part, &from);
   if (!status) status = make_contiguous(&whole, &to);
-  if (!checked(ALLGATHER, group, status)) status = agree_on_type(group, mine);
+  if (!checked(ALLGATHER, group, status)) status = agree_on_type(group, mine, false);
   if (!status) status = halyard_allgather(group, from, to, part.bytes);
   release_contiguous(&part, from, false);
   release_contiguous(&whole, to, true);

@@ -67,7 +67,7 @@ static int read_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data, Edge
   const EdgeNote* notes = notes_of(halo);
   if (!notes) return refuse(HALYARD_INVALID_ARGUMENT, "the halo object could not be made");
   *note = notes[edge - 1];
-  const int status = read_layout(data, array);
+  const int status = read_destination(data, array);
   return status ? status : require_declared_type(data, note->type);
 }
 
@@ -77,6 +77,7 @@ static int pack_strip(halyard_halo halo, int edge, const CFI_cdesc_t* data) {
   Layout array = {0};
   int status = halyard_halo_outbox(halo, (size_t)edge - 1, &strip);
   if (!status) status = read_strip(halo, edge, data, &note, &array);
+  if (!status) status = require_no_descriptor(data, &array);
   if (!status) status = require_bytes(&array, note.edge.send_bytes);
   if (status || array.bytes == 0 || note.edge.member == HALYARD_NO_MEMBER) return status;
   pack(&array, strip);

@@ -13,7 +13,7 @@ typedef struct {
 
 static int prepare(Transfer* transfer, const CFI_cdesc_t* remote, const CFI_cdesc_t* local, const char* verb) {
   int status = read_layout(remote, &transfer->remote);
-  if (!status) status = read_layout(local, &transfer->local);
+  if (!status) status = read_destination(local, &transfer->local);
   if (!status) status = require_type(type_of(local), verb, type_of(remote));
   if (!status) status = require_bytes(&transfer->local, transfer->remote.bytes);
   if (status) return status;
@@ -36,6 +36,10 @@ int halyard_fortran_put(const CFI_cdesc_t* target, const CFI_cdesc_t* source, ui
   Transfer put;
   int status = prepare(&put, target, source, "be put into one of");
   if (status) return status;
+  if ((status = require_no_descriptor(source, &put.local))) {
+    release_contiguous(&put.local, put.packed, false);
+    return status;
+  }
   const halyard_context context = HALYARD_DEFAULT_CONTEXT;
   if (put.remote.dimensions > 0)
     status = halyard_put_strided(context, put.remote.base, put.packed, &put.strides, signal, value, op, rank);

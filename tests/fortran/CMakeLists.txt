@@ -52,6 +52,7 @@ if(TARGET halyard_fortran)
   foreach(case SavedPointer SentAllocatableInArray FieldOfAPointer SavedComponent)
     halyard_known_bug(fortran.${case} SHOWS "a wrong address was accepted" COMMAND $<TARGET_FILE:fortran_known_bugs> ${case})
   endforeach()
+  halyard_known_bug(fortran.OldDescriptor SHOWS "allocatable or pointer component" COMMAND $<TARGET_FILE:fortran_known_bugs> OldDescriptor)
   halyard_python_tests(fortran compiling_test.py Compiling)
   set_tests_properties(fortran.Compiling PROPERTIES ENVIRONMENT_MODIFICATION
                        "FC=set:${CMAKE_Fortran_COMPILER};MODULES=set:${PROJECT_BINARY_DIR}/modules")

@@ -11,6 +11,7 @@ program known_bugs
   if (chosen == 'SentAllocatableInArray') call send_an_array()
   if (chosen == 'FieldOfAPointer') call add_a_section_of_a_pointer()
   if (chosen == 'SavedComponent') call save_a_component()
+  if (chosen == 'OldDescriptor') call send_a_partly_set_variable()
   call halyard_finalize()
   if (stat == HALYARD_OK .and. is_wrong) error stop 'a wrong address was accepted'
 
@@ -40,6 +41,22 @@ contains
     call halyard_checkpoint_add(checkpoint, 'p', cells%p, stat)
     is_wrong = cells(1)%rho /= 1
     stat = HALYARD_OK  ! a refusal must leave the array alone too
+  end subroutine
+
+  subroutine send_a_partly_set_variable()
+    type plain
+      integer(8) :: words(8)
+    end type
+    type holder
+      real(8), allocatable :: cells(:)
+    end type
+    type(plain) :: unset
+    type(holder) :: earlier
+    allocate (earlier%cells(3))
+    unset = transfer(earlier, unset)
+    call halyard_broadcast(HALYARD_WORLD, unset, 0)
+    stat = HALYARD_OK
+    is_wrong = .false.
   end subroutine
 
   subroutine send_an_array()

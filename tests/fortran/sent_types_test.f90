@@ -21,6 +21,7 @@ program sent_types_test
   call halyard_rank(rank)
   call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 16, 16)], halo)
   call an_allocated_scalar_component_is_refused()
+  call old_contents_of_a_destination_do_not_matter()
   call a_polymorphic_scalar_arrives_whole()
   call a_polymorphic_array_arrives_whole_or_is_refused()
   call a_scalar_is_of_the_same_type_as_an_array_of_its_kind()
@@ -33,6 +34,38 @@ contains
   subroutine expect_a_refusal(what)
     character(*), intent(in) :: what
     call expect(stat == HALYARD_BAD_ARRAY, what//' is refused')
+  end subroutine
+
+  ! A variable that has not been set may lie where an earlier call left the descriptor of an array.
+  subroutine old_contents_of_a_destination_do_not_matter()
+    type plain
+      integer(8) :: words(8)
+    end type
+    type holder
+      real(8), allocatable :: cells(:)
+    end type
+    type(plain) :: stale, one, both(2)
+    type(holder) :: holders(1)
+    type(halyard_halo) :: wide
+    allocate (holders(1)%cells(3))
+    stale = transfer(holders(1), stale)
+    one = merge(plain(7), stale, rank == 1)
+    call halyard_broadcast(HALYARD_WORLD, one, 1, stat)
+    call expect(stat == HALYARD_OK .and. all(one%words == 7), 'a broadcast overwrites an old descriptor')
+    one = plain(7)
+    both = stale
+    call halyard_allgather(HALYARD_WORLD, one, both, stat)
+    call expect(stat == HALYARD_OK .and. all(both(2)%words == 7), 'so does an allgather')
+    call halyard_halo_create(HALYARD_WORLD, [halyard_edge(1 - rank, 1, 1, 64, 64)], wide)
+    call halyard_halo_pack(wide, 1, one)
+    call halyard_halo_start(wide)
+    call halyard_halo_wait(wide)
+    one = stale
+    call halyard_halo_unpack(wide, 1, one, stat)
+    call expect(stat == HALYARD_OK .and. all(one%words == 7), 'and a strip')
+    if (rank == 0) deallocate (holders(1)%cells)
+    call halyard_broadcast(HALYARD_WORLD, holders, 1, stat)
+    call expect_a_refusal("at every member, the root's allocated component")
   end subroutine
 
   subroutine an_allocated_scalar_component_is_refused()
